@@ -1,0 +1,86 @@
+// Package codec encodes stored records and the messages between a node's machines, as CBOR.
+package codec
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+var (
+	// Sorted maps make equal values encode alike, which replays and digests rely on.
+	encoder = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339NanoUTC}.UserBufferEncMode())
+	// Text from peers and users is stored as it came, valid UTF-8 or not.
+	decoder = must(cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Marshal encodes v. Only a type that CBOR cannot hold fails, and that is a bug, so it panics.
+func Marshal(v any) []byte { return must(encoder.Marshal(v)) }
+
+// Unmarshal decodes data into v.
+func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+
+// Stored decodes a record that this program wrote and the store has checksummed. Carrying on
+// without such a record could lose money, so a failure stops the process.
+func Stored[T any](data []byte) *T {
+	v := new(T)
+	if err := Unmarshal(data, v); err != nil {
+		panic(fmt.Errorf("stored %T record is unreadable: %w", *v, err))
+	}
+	return v
+}
+
+var (
+	tagOf  = map[reflect.Type]uint16{}
+	typeOf = map[uint16]reflect.Type{}
+)
+
+// Register numbers the given pointer types from first upward, for Pack. The numbers are stored, so
+// a list may only grow at its end. Call it from init.
+func Register(first uint16, pointers ...any) {
+	for i, p := range pointers {
+		tag, t := first+uint16(i), reflect.TypeOf(p)
+		if typeOf[tag] != nil || t.Kind() != reflect.Pointer {
+			panic(fmt.Sprintf("cannot register %v as message %d", t, tag))
+		}
+		tagOf[t], typeOf[tag] = tag, t.Elem()
+	}
+}
+
+// Pack encodes a pointer of a registered type, with its number in front.
+func Pack(v any) []byte {
+	tag, ok := tagOf[reflect.TypeOf(v)]
+	if !ok {
+		panic(fmt.Sprintf("%T is not a registered message", v))
+	}
+	buf := bytes.NewBuffer(binary.BigEndian.AppendUint16(make([]byte, 0, 128), tag))
+	if err := encoder.MarshalToBuffer(v, buf); err != nil {
+		panic(err)
+	}
+	return buf.Bytes()
+}
+
+// Unpack reverses Pack.
+func Unpack(data []byte) (any, error) {
+	if len(data) < 2 {
+		return nil, errors.New("message has no type")
+	}
+	tag := binary.BigEndian.Uint16(data)
+	t := typeOf[tag]
+	if t == nil {
+		return nil, fmt.Errorf("unknown message type %d", tag)
+	}
+	v := reflect.New(t).Interface()
+	return v, Unmarshal(data[2:], v)
+}

@@ -1,0 +1,92 @@
+// Package group is the contract between a node's state machines and whatever runs them.
+//
+// A node is one control group and one or more shards. Each is an App that runs only on its group's
+// leader, ahead of the log. An App has no sockets, disks, clocks or goroutines of its own: given the
+// same events and the same Env it does the same things, so it must not let map order show.
+//
+// All the writes of one Step become one record. Whatever the Step sends, answers or defers waits at
+// the gate until that record and every earlier one are flushed on a majority of disks, and then
+// leaves in order. When leadership is lost the App is stopped and all that it held is discarded; the
+// next leader starts a fresh App from the stored records.
+package group
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+// Index names a group within one node.
+type Index uint16
+
+// Control is the group that holds the wallet and coordinates settlements.
+const Control Index = 0
+
+// Shard returns the group of shard n, counted from 0.
+func Shard(n int) Index { return Index(n + 1) }
+
+// Store is a group's ordered keys and values. Reads see earlier writes at once.
+type Store interface {
+	// Get returns nil if there is no such key. The caller must not change the result.
+	Get(key []byte) []byte
+	// Scan visits the keys that begin with prefix and are not below from, in order, until visit
+	// returns false. visit must not write, and must copy what it keeps.
+	Scan(prefix, from []byte, visit func(key, value []byte) bool)
+	// Put may keep value, which must not be empty or be changed afterwards. It copies key.
+	Put(key, value []byte)
+	Delete(key []byte)
+}
+
+// Env is all that an App can reach. Only Post may be called outside Start and Step.
+type Env interface {
+	Store
+	Self() Index
+	// Now is the time at which this Step began.
+	Now() time.Time
+	// Rand is good enough for keys.
+	Rand() *rand.ChaCha8
+	Curve() *curve.Batch
+	// Send passes a registered message through the gate to the leader of another group of this
+	// node. It may be lost. Nobody may change it afterwards, since it may travel as a pointer.
+	Send(to Index, message any)
+	// After runs effect once it has passed the gate. effect must not block or touch the App.
+	After(effect func())
+	// Fence makes this Step commit a record even if it wrote nothing, which proves to its effects
+	// that this replica still leads.
+	Fence()
+	// Post queues an event for this App from any goroutine. It is dropped if the App has stopped.
+	Post(event any)
+}
+
+// App is a group's state machine.
+type App interface {
+	// Step handles events, which may be none, and returns the time at which it wants to run again
+	// even without any, or the zero time.
+	Step(events []any) (wake time.Time)
+	// Stop says that leadership is over. The App closes what it holds open, without using Env.
+	Stop()
+}
+
+// Start builds an App from its stored records. The first Step follows at once, and commits
+// whatever Start wrote.
+type Start func(Env) App
+
+// Message is the event for another group's Send.
+type Message struct {
+	From Index
+	Body any
+}
+
+// Call is the event for a request from outside the groups. The caller repeats it if the leader
+// changes before it is answered, so every request must be safe to repeat.
+type Call struct {
+	Request any
+	// Reply answers once, in this Step or a later one. It fences, and passes through the gate.
+	Reply func(answer any)
+}
+
+// Droppable is an event that must know if no App will ever see it.
+type Droppable interface {
+	Dropped()
+}

@@ -1,0 +1,98 @@
+package ln
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+// NodeID is a node's public key.
+type NodeID = curve.Point
+
+// Hash is a payment hash.
+type Hash [32]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Preimage is the proof of a payment.
+type Preimage [32]byte
+
+// Hash returns the payment hash that p unlocks.
+func (p Preimage) Hash() Hash { return sha256.Sum256(p[:]) }
+
+// ChannelID names a channel on the wire. Splices do not change it.
+type ChannelID [32]byte
+
+// NewChannelID derives a channel's id from its first funding output.
+func NewChannelID(funding wire.OutPoint) ChannelID {
+	id := ChannelID(funding.Hash)
+	id[30] ^= byte(funding.Index >> 8)
+	id[31] ^= byte(funding.Index)
+	return id
+}
+
+func (c ChannelID) String() string { return hex.EncodeToString(c[:]) }
+
+// ShortID names a channel in onions and invoices: a position in the chain, or an alias.
+type ShortID uint64
+
+// aliasHeight puts aliases at block heights that the chain will not reach for centuries.
+const aliasHeight = 16_000_000
+
+// MaxShards is the most shards that aliases can tell apart.
+const MaxShards = 4096
+
+// NewShortID packs a position in the chain.
+func NewShortID(height, tx uint32, output uint16) ShortID {
+	return ShortID(height)<<40 | ShortID(tx&0xffffff)<<16 | ShortID(output)
+}
+
+// NewAlias makes an alias that names its shard, so that forwarding needs no look-up.
+func NewAlias(shard int, random uint64) ShortID {
+	return ShortID(aliasHeight+shard)<<40 | ShortID(random&(1<<40-1))
+}
+
+// Shard returns the shard that an alias of ours names.
+func (s ShortID) Shard() (shard int, ok bool) {
+	shard = int(s>>40) - aliasHeight
+	return shard, shard >= 0 && shard < MaxShards
+}
+
+func (s ShortID) String() string {
+	return fmt.Sprintf("%dx%dx%d", uint64(s>>40), uint64(s>>16&0xffffff), uint64(s&0xffff))
+}
+
+// ShardOf spreads node ids, payment hashes and idempotency keys over a node's shards.
+func ShardOf(key []byte, shards int) int {
+	if shards == 1 {
+		return 0
+	}
+	sum := sha256.Sum256(key)
+	return int(binary.BigEndian.Uint32(sum[:]) % uint32(shards))
+}
+
+// Policy is what a node charges to forward over a channel.
+type Policy struct {
+	BaseFee     Msat
+	FeePPM      uint32
+	ExpiryDelta uint16
+}
+
+// Fee is the charge for forwarding amount.
+func (p Policy) Fee(amount Msat) Msat {
+	// Two terms, because amount times the rate can overflow.
+	ppm := Msat(p.FeePPM)
+	return p.BaseFee + amount/1e6*ppm + amount%1e6*ppm/1e6
+}
+
+// Hop is one step of a route hint: Node forwards over Channel.
+type Hop struct {
+	Node    NodeID
+	Channel ShortID
+	Policy  Policy
+}

@@ -1,0 +1,159 @@
+package op
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Connect makes the peer's shard keep a connection to it, across restarts too. It answers Done at
+// once; Wait makes it answer only when the connection is up.
+type Connect struct {
+	Peer  ln.NodeID
+	Addrs []string
+	Wait  bool
+}
+
+// Disconnect closes the connection and stops dialling. It answers Done.
+type Disconnect struct{ Peer ln.NodeID }
+
+// ListPeers asks one shard for its Peers.
+type ListPeers struct{}
+
+// Peers answers ListPeers.
+type Peers struct{ Peers []Peer }
+
+// Peer is a node that we are connected to, dial, or share a channel with.
+type Peer struct {
+	ID        ln.NodeID
+	Addrs     []string
+	Connected bool
+	Channels  int
+}
+
+// Open asks the control group to open channels to connected peers with one transaction. It answers
+// Opened once that is signed and stored. Either all the channels open or none does.
+type Open struct {
+	Key      string
+	Channels []NewChannel
+	// FeeRate is the market's if zero.
+	FeeRate ln.FeeRate
+}
+
+// NewChannel is one channel of an Open.
+type NewChannel struct {
+	Peer     ln.NodeID
+	Capacity ln.Sat
+	Push     ln.Msat
+}
+
+// Opened lists the channels in the order of the request.
+type Opened struct {
+	TxID     chainhash.Hash
+	Fee      ln.Sat
+	Channels []ln.ShortID
+}
+
+// Close starts to close a channel and answers with the Channel.
+type Close struct {
+	Channel ln.ShortID
+	// Force publishes our commitment instead of negotiating.
+	Force bool
+}
+
+// ListChannels asks one shard for its Channels, in order of alias. Zero fields match all.
+type ListChannels struct {
+	Alias ln.ShortID
+	ID    ln.ChannelID
+	Peer  ln.NodeID
+	After ln.ShortID
+	Limit int
+}
+
+// Channels answers ListChannels.
+type Channels struct{ Channels []Channel }
+
+// ChannelStatus is where a channel is in its life.
+type ChannelStatus string
+
+// The statuses, in order.
+const (
+	ChannelOpening      ChannelStatus = "opening"
+	ChannelOpen         ChannelStatus = "open"
+	ChannelClosing      ChannelStatus = "closing"
+	ChannelForceClosing ChannelStatus = "force_closing"
+	ChannelClosed       ChannelStatus = "closed"
+)
+
+// Channel is one channel as its local end sees it.
+type Channel struct {
+	// Alias is our handle for the channel. It never changes.
+	Alias  ln.ShortID
+	ID     ln.ChannelID
+	Peer   ln.NodeID
+	Status ChannelStatus
+	Opener bool
+	// Online means connected and reestablished. Synced means that, in addition, every commitment
+	// signed before this connection has been acknowledged.
+	Online, Synced, Paused bool
+
+	Funding  wire.OutPoint
+	Capacity ln.Sat
+	// Local, Remote and InFlight add up to Capacity. The opener's share includes the commitment fee.
+	Local, Remote, InFlight ln.Msat
+	// Spendable and Receivable allow for reserves, fees and every candidate.
+	Spendable, Receivable ln.Msat
+	// Pending is what the newest candidate will add to Local when it locks; negative for a splice-out.
+	Pending ln.Sat
+	HTLCs   int
+	// Settled means that both commitments hold every update and no revocation is awaited.
+	Settled                   bool
+	LocalNumber, RemoteNumber uint64
+	CommitFeeRate             ln.FeeRate
+	Candidates                []Candidate
+	// Hint is how a payer reaches us over this channel. Its Channel is zero until the peer has told us.
+	Hint ln.Hop
+
+	ClosingTx   chainhash.Hash
+	CloseReason string
+}
+
+// Candidate is a funding output that may replace the current one.
+type Candidate struct {
+	Funding                 wire.OutPoint
+	Capacity                ln.Sat
+	LocalDelta, RemoteDelta ln.Sat
+	// Settlement is zero for a standard splice.
+	Settlement uint64
+	// Signed means that input signatures are recorded, so that only a lock or death removes it.
+	Signed                 bool
+	Confirmations          int
+	LockSent, LockReceived bool
+	Dead                   bool
+}
+
+// ReadCommitments rebuilds a channel from its stored records and answers with Commitments. It is for
+// audits in the same process. The API never offers it, because publishing one later forfeits the channel.
+type ReadCommitments struct{ Channel ln.ShortID }
+
+// Commitments holds our commitment on the current funding, then on each candidate.
+type Commitments struct {
+	Channel     Channel
+	Commitments []Commitment
+}
+
+// Commitment is fully signed.
+type Commitment struct {
+	Funding       wire.OutPoint
+	FundingOutput wire.TxOut
+	Tx            *wire.MsgTx
+	// ToLocal is the value of our own output.
+	ToLocal ln.Sat
+}
+
+func init() {
+	codec.Register(110, &Connect{}, &Disconnect{}, &ListPeers{}, &Peers{}, &Open{}, &Opened{}, &Close{},
+		&ListChannels{}, &Channels{}, &Channel{}, &ReadCommitments{}, &Commitments{})
+}

@@ -1,0 +1,66 @@
+// Package op defines what can be asked of a node, what it answers, and the events that it raises.
+// Requests, answers and events travel as pointers and are never changed once handed over.
+package op
+
+import (
+	"fmt"
+
+	"harborlane.example/spliced/internal/codec"
+)
+
+// Code is the stable name of a kind of failure.
+type Code string
+
+// Failures that will happen again if the request is repeated unchanged.
+const (
+	Invalid           Code = "invalid"
+	NotFound          Code = "not_found"
+	Conflict          Code = "conflict"
+	Unsupported       Code = "unsupported"
+	InsufficientFunds Code = "insufficient_funds"
+	NoRoute           Code = "no_route"
+	Rejected          Code = "rejected"
+)
+
+// Failures after which nothing has moved and the same request may succeed.
+const (
+	Paused      Code = "paused"
+	PeerOffline Code = "peer_offline"
+	Busy        Code = "busy"
+	Unavailable Code = "unavailable"
+)
+
+// Retryable reports whether the same request may succeed later.
+func (c Code) Retryable() bool {
+	return c == Paused || c == PeerOffline || c == Busy || c == Unavailable
+}
+
+// Error is the answer to any request that failed.
+type Error struct {
+	Code Code
+	// Field names the part of the request that is at fault, if one is, as the API spells it.
+	Field   string
+	Message string
+}
+
+// Errorf makes an Error that blames no field.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// BadField makes an Invalid error.
+func BadField(field, format string, args ...any) *Error {
+	return &Error{Code: Invalid, Field: field, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string {
+	if e.Field != "" {
+		return e.Field + ": " + e.Message
+	}
+	return e.Message
+}
+
+// Done is the answer to a request that has nothing to report.
+type Done struct{}
+
+func init() { codec.Register(100, &Error{}, &Done{}) }

@@ -1,0 +1,22 @@
+package op
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Observer hears of changes once they are durable, on the machine that made them. It must not block.
+// An event is one of:
+//
+//   - *Channel, when anything changes other than by a payment
+//   - *Splice, *Settlement, *Invoice or *Payment, when its status changes
+//   - *Pause, when one ends
+type Observer func(event any)
+
+// Pause is a time in which one end of a channel took no new payments because of a splice.
+type Pause struct {
+	Channel    ln.ChannelID
+	Peer       ln.NodeID
+	Start, End time.Time
+}

@@ -1,0 +1,116 @@
+package op
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// BindKey ties an idempotency key to the digest of a request, on the key's shard. It answers Done,
+// or Conflict if the key was used for another request.
+type BindKey struct {
+	Key    string
+	Digest [32]byte
+}
+
+// Pay goes to the shard of Hash, and answers with the Payment once it has succeeded or failed.
+// Repeating it joins a pending attempt, returns a final outcome again, and tries anew after a
+// retryable failure. A hash is never paid twice, under any key.
+type Pay struct {
+	Key string
+	// Bind is set when the key lives on the same shard, to save a flush.
+	Bind   *BindKey
+	Payee  ln.NodeID
+	Hash   ln.Hash
+	Amount ln.Msat
+	// Secret and Metadata come from an invoice. Keysend is set instead for a payment without one.
+	Secret   [32]byte
+	Metadata []byte
+	Keysend  *ln.Preimage
+	// FinalDelta is the least number of blocks that the payee wants left.
+	FinalDelta uint32
+	Hints      [][]ln.Hop
+	// FeeLimit is the most that the route may charge. Zero means the node's default.
+	FeeLimit ln.Msat
+	// Channel, if set, is the only one of ours to use.
+	Channel ln.ShortID
+}
+
+// GetPayment answers with the Payment as it is now.
+type GetPayment struct{ Hash ln.Hash }
+
+// PaymentStatus is where a payment is in its life.
+type PaymentStatus string
+
+// The statuses.
+const (
+	PaymentPending   PaymentStatus = "pending"
+	PaymentSucceeded PaymentStatus = "succeeded"
+	PaymentFailed    PaymentStatus = "failed"
+)
+
+// Payment is one that we sent.
+type Payment struct {
+	Key         string
+	Hash        ln.Hash
+	Payee       ln.NodeID
+	Amount, Fee ln.Msat
+	Status      PaymentStatus
+	Preimage    ln.Preimage
+	Failure     *Error
+	Attempts    int
+	Created     time.Time
+}
+
+// AddInvoice goes to the shard of Hash, and answers with the Invoice.
+type AddInvoice struct {
+	Hash ln.Hash
+	// Preimage is nil for an invoice that holds the payment until SettleInvoice or CancelInvoice.
+	Preimage *ln.Preimage
+	Secret   [32]byte
+	// Amount is zero if the payer chooses.
+	Amount      ln.Msat
+	Description string
+	Expires     time.Time
+	FinalDelta  uint32
+	// Text is the BOLT 11 form, if one was made.
+	Text string
+}
+
+// SettleInvoice accepts a held payment, and answers with the Invoice.
+type SettleInvoice struct{ Preimage ln.Preimage }
+
+// CancelInvoice turns down held and future payments, and answers with the Invoice.
+type CancelInvoice struct{ Hash ln.Hash }
+
+// GetInvoice answers with the Invoice.
+type GetInvoice struct{ Hash ln.Hash }
+
+// InvoiceStatus is where an invoice is in its life.
+type InvoiceStatus string
+
+// The statuses.
+const (
+	InvoiceOpen      InvoiceStatus = "open"
+	InvoiceHeld      InvoiceStatus = "held"
+	InvoicePaid      InvoiceStatus = "paid"
+	InvoiceCancelled InvoiceStatus = "cancelled"
+	InvoiceExpired   InvoiceStatus = "expired"
+)
+
+// Invoice is one of ours, or the record of a keysend payment to us.
+type Invoice struct {
+	Hash             ln.Hash
+	Amount, Received ln.Msat
+	Description      string
+	Status           InvoiceStatus
+	Keysend          bool
+	Created, Expires time.Time
+	Text             string
+}
+
+func init() {
+	codec.Register(170, &BindKey{}, &Pay{}, &GetPayment{}, &Payment{}, &AddInvoice{}, &SettleInvoice{},
+		&CancelInvoice{}, &GetInvoice{}, &Invoice{})
+}

@@ -1,0 +1,167 @@
+package op
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// SpliceMode says which transaction carries a splice.
+type SpliceMode string
+
+// The modes.
+const (
+	// SpliceAuto waits for a settlement if one end of the channel coordinates them and the other
+	// takes part, and is SpliceNow otherwise.
+	SpliceAuto SpliceMode = ""
+	// SpliceNow starts a standard splice.
+	SpliceNow SpliceMode = "now"
+	// SpliceJoin waits for the peer's next standard splice or replacement, and contributes to it.
+	SpliceJoin SpliceMode = "join"
+)
+
+// RequestSplice answers with the Splice as soon as it is stored. A channel has at most one
+// unfinished request from each end.
+type RequestSplice struct {
+	Key     string
+	Channel ln.ShortID
+	// Amount is added to our balance from the wallet, which also pays the fee. If negative, it is
+	// paid to Script, and our balance also pays the fee.
+	Amount ln.Sat
+	// Script is a new address of our wallet if empty.
+	Script []byte
+	// FeeLimit is the most that we pay. Zero means the node's default.
+	FeeLimit ln.Sat
+	// FeeRate, for SpliceNow, is the market's if zero.
+	FeeRate ln.FeeRate
+	Mode    SpliceMode
+}
+
+// CancelSplice withdraws the channel's request, unless inputs have been signed for it, and answers
+// with the Splice.
+type CancelSplice struct{ Channel ln.ShortID }
+
+// BumpSplice replaces the channel's standard splice, whichever end began it. It answers with the
+// Channel once the replacement is signed.
+type BumpSplice struct {
+	Channel ln.ShortID
+	FeeRate ln.FeeRate
+}
+
+// ListSplices asks one shard for its Splices, finished ones too. A zero Channel matches all.
+type ListSplices struct{ Channel ln.ShortID }
+
+// Splices answers ListSplices.
+type Splices struct{ Splices []Splice }
+
+// SpliceStatus is where a request is in its life.
+type SpliceStatus string
+
+// The statuses. A request whose negotiation aborts or whose candidates die is queued again.
+const (
+	SpliceQueued      SpliceStatus = "queued"
+	SpliceNegotiating SpliceStatus = "negotiating"
+	SplicePending     SpliceStatus = "pending"
+	SpliceLocked      SpliceStatus = "locked"
+	SpliceCancelled   SpliceStatus = "cancelled"
+	SpliceFailed      SpliceStatus = "failed"
+)
+
+// Splice is one request of ours.
+type Splice struct {
+	Key      string
+	Channel  ln.ShortID
+	Amount   ln.Sat
+	FeeLimit ln.Sat
+	Status   SpliceStatus
+	// Fee and TxID are the newest candidate's, and once locked the confirmed one's.
+	Fee  ln.Sat
+	TxID chainhash.Hash
+	// Reason says why it failed or last went back to the queue.
+	Reason  string
+	Created time.Time
+}
+
+// Settle asks the control group to settle every waiting request, and answers with the Settlements
+// that it began.
+type Settle struct {
+	Key string
+	// FeeRate is the market's if zero.
+	FeeRate ln.FeeRate
+}
+
+// BumpSettlement orders a replacement and answers at once with the Settlement. Ordering a rate that
+// has been ordered already changes nothing.
+type BumpSettlement struct {
+	ID      uint64
+	FeeRate ln.FeeRate
+}
+
+// ListSettlements answers with Settlements, oldest first. A zero ID matches all.
+type ListSettlements struct {
+	ID       uint64
+	OpenOnly bool
+}
+
+// Settlements answers Settle and ListSettlements.
+type Settlements struct {
+	Settlements []Settlement
+	// Waiting counts the channels with a request that no settlement holds.
+	Waiting int
+}
+
+// SettlementStatus is the step that a settlement has reached. A bump goes back to drafting.
+type SettlementStatus string
+
+// The statuses, in order.
+const (
+	SettlementRollCall   SettlementStatus = "roll_call"
+	SettlementDrafting   SettlementStatus = "drafting"
+	SettlementCommitting SettlementStatus = "committing"
+	SettlementSigning    SettlementStatus = "signing"
+	SettlementBroadcast  SettlementStatus = "broadcast"
+	SettlementLocked     SettlementStatus = "locked"
+	SettlementAbandoned  SettlementStatus = "abandoned"
+)
+
+// Settlement is one batch of splices.
+type Settlement struct {
+	ID      uint64
+	Status  SettlementStatus
+	Created time.Time
+	// FeeRate is the highest ordered.
+	FeeRate ln.FeeRate
+	Members []Member
+	// Released lists the complete transactions, oldest first.
+	Released []SettlementTx
+	// Confirmed is the one that is in a block, if any.
+	Confirmed     chainhash.Hash
+	Confirmations int
+	Reason        string
+}
+
+// Member is a channel that was called to a settlement.
+type Member struct {
+	Channel ln.ShortID
+	Peer    ln.NodeID
+	// LeftOut says why it is not in the newest transaction, or is empty.
+	LeftOut string
+}
+
+// SettlementTx is one released candidate of a settlement.
+type SettlementTx struct {
+	TxID    chainhash.Hash
+	Members int
+	FeeRate ln.FeeRate
+	Fee     ln.Sat
+	Weight  ln.Weight
+	At      time.Time
+}
+
+func init() {
+	codec.Register(140, &RequestSplice{}, &CancelSplice{}, &BumpSplice{}, &ListSplices{}, &Splices{}, &Splice{},
+		&Settle{}, &BumpSettlement{}, &ListSettlements{}, &Settlements{}, &Settlement{})
+}

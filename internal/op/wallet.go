@@ -1,0 +1,56 @@
+package op
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// NewAddress asks the control group for an Address.
+type NewAddress struct{}
+
+// Address is an unused P2WPKH script of the wallet.
+type Address struct{ Script []byte }
+
+// GetWallet asks the control group for the Wallet.
+type GetWallet struct{}
+
+// Wallet is the node's money on chain. The three amounts do not overlap.
+type Wallet struct {
+	// Height is the last block that the wallet has seen.
+	Height int32
+	// Spendable coins are deep enough to use, Pending ones are not yet, and Reserved ones are
+	// promised to a transaction.
+	Spendable, Pending, Reserved ln.Sat
+	Coins                        []Coin
+}
+
+// Coin is one unspent output of the wallet.
+type Coin struct {
+	OutPoint      wire.OutPoint
+	Amount        ln.Sat
+	Confirmations int
+	// ReservedBy says what holds the coin, or is empty.
+	ReservedBy string
+}
+
+// Withdraw pays from the wallet, and answers Withdrawn once the transaction is stored.
+type Withdraw struct {
+	Key    string
+	Script []byte
+	Amount ln.Sat
+	// FeeRate is the market's if zero.
+	FeeRate ln.FeeRate
+}
+
+// Withdrawn answers Withdraw.
+type Withdrawn struct {
+	TxID chainhash.Hash
+	Fee  ln.Sat
+}
+
+func init() {
+	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{})
+}
