@@ -1,0 +1,165 @@
+package grouptest
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/group"
+)
+
+// Group is one App with its store, its gate and its queue of events.
+type Group struct {
+	// Stalled keeps the World from committing this group's Steps, like a disk that hangs.
+	Stalled bool
+	// Records counts the committed Steps that wrote or fenced, each of which would cost a flush.
+	Records int
+
+	node        *Node
+	index       group.Index
+	start       group.Start
+	disk        map[string][]byte
+	app         group.App
+	env         *env
+	wake        time.Time
+	uncommitted []record
+	calls       []*Call
+}
+
+// record is what one Step did. A nil value in writes is a deletion.
+type record struct {
+	writes  map[string][]byte
+	fenced  bool
+	effects []func()
+}
+
+func (r *record) needsFlush() bool { return r.fenced || len(r.writes) > 0 }
+
+// Call is a request, which is repeated after each crash until it is answered.
+type Call struct {
+	Request any
+	// Answer is nil until the answer has passed the gate.
+	Answer any
+}
+
+// App returns the running App, or nil while the group is stopped.
+func (g *Group) App() group.App { return g.app }
+
+// Env returns the running App's Env.
+func (g *Group) Env() group.Env { return g.env }
+
+// Wake returns the time that the last Step asked for.
+func (g *Group) Wake() time.Time { return g.wake }
+
+// Keys lists the committed keys that begin with prefix, in order.
+func (g *Group) Keys(prefix string) []string { return sortedKeys(g.disk, prefix) }
+
+// Submit queues events for the next Step. A stopped group drops them.
+func (g *Group) Submit(events ...any) {
+	for _, event := range events {
+		g.env.Post(event)
+	}
+}
+
+// Call queues a request for the next Step.
+func (g *Group) Call(request any) *Call {
+	c := &Call{Request: request}
+	g.calls = append(g.calls, c)
+	g.ask(c)
+	return c
+}
+
+// Ask makes a Call, runs the World, and returns the answer, or nil if there is none yet.
+func (g *Group) Ask(request any) any {
+	c := g.Call(request)
+	g.node.world.Run()
+	return c.Answer
+}
+
+func (g *Group) ask(c *Call) {
+	e, replied := g.env, false
+	e.Post(&group.Call{Request: c.Request, Reply: func(answer any) {
+		if replied {
+			panic("grouptest: a Call was answered twice")
+		}
+		replied = true
+		answer = overWire(answer)
+		e.Fence()
+		e.After(func() {
+			c.Answer = answer
+			g.calls = slices.DeleteFunc(g.calls, func(other *Call) bool { return other == c })
+		})
+	}})
+}
+
+func (g *Group) ready() bool {
+	return g.app != nil && (g.env.waiting() || !g.wake.IsZero() && !g.wake.After(g.node.world.now))
+}
+
+// Step runs the App on the queued events and the given ones. Its effects wait for Commit.
+func (g *Group) Step(events ...any) {
+	g.wake = g.app.Step(append(g.env.take(), events...))
+	if r := g.env.seal(); r.needsFlush() || len(r.effects) > 0 {
+		g.uncommitted = append(g.uncommitted, r)
+	}
+}
+
+// Commit makes every Step so far durable, and lets its effects go.
+func (g *Group) Commit() {
+	for len(g.uncommitted) > 0 {
+		g.commitOne()
+	}
+}
+
+func (g *Group) commitOne() {
+	for _, effect := range g.flushOne() {
+		effect()
+	}
+}
+
+func (g *Group) flushOne() (effects []func()) {
+	r := g.uncommitted[0]
+	g.uncommitted = g.uncommitted[1:]
+	for key, value := range r.writes {
+		apply(g.disk, key, value)
+	}
+	if r.needsFlush() {
+		g.Records++
+	}
+	return r.effects
+}
+
+// Stop ends the App and drops its uncommitted Steps. The group hears nothing until Restart.
+func (g *Group) Stop() {
+	if g.app == nil {
+		return
+	}
+	g.env.stop()
+	g.app.Stop()
+	g.app, g.uncommitted, g.wake = nil, nil, time.Time{}
+}
+
+// Restart builds a fresh App from the committed records of a stopped group, and runs its first Step.
+func (g *Group) Restart() {
+	g.env = newEnv(g, maps.Clone(g.disk))
+	g.app = g.start(g.env)
+	g.Step()
+	for _, c := range g.calls {
+		g.ask(c)
+	}
+}
+
+// Crash is Stop and then Restart.
+func (g *Group) Crash() {
+	g.Stop()
+	g.Restart()
+}
+
+// CrashMidFlush is a Crash in which some of the uncommitted Steps, the oldest first, turn out to be
+// durable although their effects never left.
+func (g *Group) CrashMidFlush() {
+	for range g.node.world.Rand.IntN(len(g.uncommitted) + 1) {
+		g.flushOne()
+	}
+	g.Crash()
+}

@@ -1,0 +1,133 @@
+package mail
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+)
+
+const (
+	// ackDelay is how long an acknowledgement waits for a letter to ride on.
+	ackDelay = 100 * time.Millisecond
+	// pollEvery is how long a sender waits for progress before it asks where the receiver is. A poll
+	// carries no letters, so a receiver that is only slow is not given more to do.
+	pollEvery = 250 * time.Millisecond
+	// A packet is full at packetBytes, and a link at windowBytes unacknowledged. Either can be
+	// passed by one letter.
+	packetBytes = 512 << 10
+	windowBytes = 4 << 20
+)
+
+// packet is all that one Step has to say to one group.
+type packet struct {
+	_ struct{} `cbor:",toarray"`
+	// First is the number of Letters[0], or of the next letter if there are none.
+	First   uint64
+	Letters [][]byte
+	// Poll asks for an answer at once.
+	Poll bool
+	// Expected acknowledges every letter below it. Missing asks for the rest again.
+	Expected uint64
+	Missing  bool
+}
+
+func init() { codec.Register(300, &packet{}) }
+
+// link is the traffic with one group, both ways.
+type link struct {
+	peer   group.Index
+	busy   bool
+	stored counters
+
+	// queue holds the letters from number acked on. The first sent of them, flying bytes in all,
+	// are on their way.
+	queue           [][]byte
+	acked           uint64
+	sent, flying    int
+	pollAt, pruneAt time.Time
+
+	expected uint64
+	ackAt    time.Time
+	// ackBytes counts what has come in since the last acknowledgement.
+	ackBytes int
+	// missing says that a gap is to be reported. inGap keeps every later packet from reporting it again.
+	missing, inGap bool
+}
+
+// receive returns the letters of p that are new.
+func (l *link) receive(p *packet, now time.Time) [][]byte {
+	l.acknowledge(p, now)
+	if p.First > l.expected {
+		l.missing = l.missing || p.Poll || !l.inGap
+		l.inGap = true
+		return nil
+	}
+	fresh := p.Letters[min(l.expected-p.First, uint64(len(p.Letters))):]
+	if len(fresh) > 0 {
+		l.expected += uint64(len(fresh))
+		l.inGap = false
+		l.ackBytes += size(fresh)
+		l.ackAt = Sooner(l.ackAt, now.Add(ackDelay))
+	}
+	if p.Poll || len(fresh) < len(p.Letters) || l.ackBytes >= windowBytes/4 {
+		l.ackAt = now
+	}
+	return fresh
+}
+
+func (l *link) acknowledge(p *packet, now time.Time) {
+	// Below the range is an old packet. Above it, this replica no longer leads and will soon be stopped.
+	if p.Expected < l.acked || p.Expected > l.acked+uint64(len(l.queue)) {
+		return
+	}
+	if n := int(p.Expected - l.acked); n > 0 {
+		landed := min(n, l.sent)
+		l.sent -= landed
+		l.flying -= size(l.queue[:landed])
+		clear(l.queue[:n])
+		l.queue, l.acked = l.queue[n:], p.Expected
+		l.pollAt = time.Time{}
+		l.pruneAt = Sooner(l.pruneAt, now.Add(pruneDelay))
+	}
+	if p.Missing {
+		l.sent, l.flying, l.pollAt = 0, 0, time.Time{}
+	}
+}
+
+func (l *link) canSend() bool { return l.sent < len(l.queue) && l.flying < windowBytes }
+
+// next returns the packet to send now, if there is one.
+func (l *link) next(now time.Time) *packet {
+	poll, first := due(l.pollAt, now), l.sent
+	for limit := l.flying + packetBytes; l.canSend() && l.flying < limit; l.sent++ {
+		l.flying += len(l.queue[l.sent])
+	}
+	if l.sent > 0 && (poll || l.pollAt.IsZero()) {
+		l.pollAt = now.Add(pollEvery)
+	}
+	if l.sent == first && !poll && !l.missing && !due(l.ackAt, now) {
+		return nil
+	}
+	p := &packet{
+		First: l.acked + uint64(first), Letters: slices.Clone(l.queue[first:l.sent]),
+		Poll: poll, Expected: l.expected, Missing: l.missing,
+	}
+	l.missing, l.ackAt, l.ackBytes = false, time.Time{}, 0
+	return p
+}
+
+func (l *link) wake(now time.Time) time.Time {
+	if l.canSend() {
+		return now
+	}
+	return Sooner(l.pollAt, Sooner(l.ackAt, l.pruneAt))
+}
+
+func size(letters [][]byte) (bytes int) {
+	for _, letter := range letters {
+		bytes += len(letter)
+	}
+	return bytes
+}

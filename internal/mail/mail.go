@@ -1,0 +1,166 @@
+// Package mail carries letters between a node's groups: durably, in order and exactly once.
+//
+// A letter is stored in the record of the Step that sends it, under the next number for its
+// destination. The receiver stores only the number that it expects next, in the record that holds
+// the letter's effects. Letters and acknowledgements both leave through the gate, so no crash can
+// take back one that was seen.
+package mail
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+)
+
+// pruneDelay is how long acknowledged letters wait for a Step that writes anyway. A crash in that
+// time only repeats them.
+const pruneDelay = 2 * time.Second
+
+const keyPrefix, counterKind, letterKind = 'm', 'c', 'l'
+
+func counterKey(peer group.Index) []byte {
+	return binary.BigEndian.AppendUint16([]byte{keyPrefix, counterKind}, uint16(peer))
+}
+
+func letterKey(peer group.Index, number uint64) []byte {
+	key := append(make([]byte, 0, 12), keyPrefix, letterKind)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, uint16(peer)), number)
+}
+
+// counters is the stored state of a link, apart from its letters.
+type counters struct {
+	_ struct{} `cbor:",toarray"`
+	// Oldest is the number of the first letter still stored. Expected is that of the next to come in.
+	Oldest, Expected uint64
+}
+
+// Box is one group's end of all its links.
+type Box struct {
+	env   group.Env
+	links map[group.Index]*link
+	// busy lists the links that Flush must look at.
+	busy []*link
+	// wrote says that this Step has a record in any case.
+	wrote bool
+}
+
+// Open loads a group's unacknowledged letters. The next Flush repeats them.
+func Open(env group.Env) *Box {
+	b := &Box{env: env, links: map[group.Index]*link{}}
+	// Counters sort before letters.
+	env.Scan([]byte{keyPrefix}, nil, func(key, value []byte) bool {
+		l := b.touch(group.Index(binary.BigEndian.Uint16(key[2:])))
+		if key[1] == letterKind {
+			l.queue = append(l.queue, slices.Clone(value))
+			return true
+		}
+		l.stored = *codec.Stored[counters](value)
+		l.acked, l.expected = l.stored.Oldest, l.stored.Expected
+		// What was on its way to the last leader is gone, so ask for it without waiting for a poll.
+		l.missing = true
+		return true
+	})
+	return b
+}
+
+func (b *Box) touch(peer group.Index) *link {
+	l := b.links[peer]
+	if l == nil {
+		l = &link{peer: peer}
+		b.links[peer] = l
+	}
+	if !l.busy {
+		l.busy = true
+		b.busy = append(b.busy, l)
+	}
+	return l
+}
+
+// Send stores a letter with this Step's record. body is a registered pointer, and is encoded at
+// once. Send never refuses: a caller that takes on new work checks Backlog first.
+func (b *Box) Send(to group.Index, body any) {
+	l, letter := b.touch(to), codec.Pack(body)
+	b.env.Put(letterKey(to, l.acked+uint64(len(l.queue))), letter)
+	l.queue = append(l.queue, letter)
+	b.wrote = true
+}
+
+// Backlog counts the letters that a group has not acknowledged.
+func (b *Box) Backlog(to group.Index) int {
+	if l := b.links[to]; l != nil {
+		return len(l.queue)
+	}
+	return 0
+}
+
+// Receive hands the new letters in m to handle, which may Send. It returns false if m is not mail.
+func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any)) bool {
+	p, ok := m.Body.(*packet)
+	if !ok {
+		return false
+	}
+	for _, letter := range b.touch(m.From).receive(p, b.env.Now()) {
+		body, err := codec.Unpack(letter)
+		if err != nil {
+			// To skip it could lose a preimage.
+			panic(fmt.Errorf("letter from group %d is unreadable: %w", m.From, err))
+		}
+		b.wrote = true
+		handle(m.From, body)
+	}
+	return true
+}
+
+// Flush must end every Step. It sends at most one message to each group, and returns the time at
+// which it needs another Step, or the zero time.
+func (b *Box) Flush() (wake time.Time) {
+	now := b.env.Now()
+	b.busy = slices.DeleteFunc(b.busy, func(l *link) bool {
+		if b.wrote || due(l.pruneAt, now) {
+			b.save(l)
+		}
+		if p := l.next(now); p != nil {
+			b.post(l.peer, p)
+		}
+		at := l.wake(now)
+		wake = Sooner(wake, at)
+		l.busy = !at.IsZero()
+		return !l.busy
+	})
+	b.wrote = false
+	return wake
+}
+
+func (b *Box) save(l *link) {
+	current := counters{Oldest: l.acked, Expected: l.expected}
+	if current == l.stored {
+		return
+	}
+	for number := l.stored.Oldest; number < l.acked; number++ {
+		b.env.Delete(letterKey(l.peer, number))
+	}
+	b.env.Put(counterKey(l.peer), codec.Marshal(&current))
+	l.stored, l.pruneAt = current, time.Time{}
+}
+
+func (b *Box) post(to group.Index, p *packet) {
+	if env := b.env; to == env.Self() {
+		env.After(func() { env.Post(&group.Message{From: to, Body: p}) })
+	} else {
+		env.Send(to, p)
+	}
+}
+
+// Sooner returns the earlier of two wake times, where the zero time means never.
+func Sooner(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }
