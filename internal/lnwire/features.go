@@ -1,0 +1,85 @@
+package lnwire
+
+import "slices"
+
+// Feature is a pair of BOLT 9 bits, named by the even one, which means "required".
+type Feature uint16
+
+// The features that we know.
+const (
+	DataLossProtect Feature = 0
+	VarOnion        Feature = 8
+	StaticRemoteKey Feature = 12
+	PaymentSecret   Feature = 14
+	BasicMPP        Feature = 16
+	LargeChannels   Feature = 18
+	Anchors         Feature = 22
+	AnySegwit       Feature = 26
+	Quiesce         Feature = 34
+	ChannelType     Feature = 44
+	ScidAlias       Feature = 46
+	Keysend         Feature = 54
+	Splice          Feature = 62
+	// Settlements is our extension: shared splice transactions, and redirection to a shard's leader.
+	Settlements Feature = 300
+)
+
+// Features is a big-endian bit field. Its methods never modify it.
+type Features []byte
+
+// Offered returns what we put in init.
+func Offered() Features {
+	return Features(nil).
+		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements)
+}
+
+// AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.
+func AnchorChannel() Features { return Features(nil).Require(StaticRemoteKey, Anchors) }
+
+// Bit reports whether one bit is set.
+func (f Features) Bit(bit int) bool {
+	i := len(f) - 1 - bit/8
+	return i >= 0 && f[i]>>(bit%8)&1 == 1
+}
+
+// Has reports whether either bit of the pair is set.
+func (f Features) Has(feature Feature) bool { return f.Bit(int(feature)) || f.Bit(int(feature)+1) }
+
+// Require returns a copy with the even bits set.
+func (f Features) Require(features ...Feature) Features { return f.with(features, 0) }
+
+// Offer returns a copy with the odd bits set.
+func (f Features) Offer(features ...Feature) Features { return f.with(features, 1) }
+
+func (f Features) with(features []Feature, odd int) Features {
+	f = slices.Clone(f)
+	for _, feature := range features {
+		bit := int(feature) + odd
+		if missing := bit/8 + 1 - len(f); missing > 0 {
+			f = append(make(Features, missing), f...)
+		}
+		f[len(f)-1-bit/8] |= 1 << (bit % 8)
+	}
+	return f
+}
+
+// Equal ignores leading zero bytes.
+func (f Features) Equal(other Features) bool { return slices.Equal(f.trimmed(), other.trimmed()) }
+
+func (f Features) trimmed() Features {
+	for len(f) > 0 && f[0] == 0 {
+		f = f[1:]
+	}
+	return f
+}
+
+// Unsupported returns the lowest feature that f requires and known lacks.
+func (f Features) Unsupported(known Features) (bit int, found bool) {
+	for bit := 0; bit < 8*len(f); bit += 2 {
+		if f.Bit(bit) && !known.Bit(bit) && !known.Bit(bit+1) {
+			return bit, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,107 @@
+// Package lnwire encodes and decodes the Lightning peer messages of BOLTs 1, 2 and 7 that we use,
+// and those of our settlement extension.
+//
+// Decoding checks form and the range of amounts. It does not check that keys are on the curve:
+// whoever uses a key finds that out in the same batch as the rest of its work.
+package lnwire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// MaxSize is the most bytes that the transport carries in one message, its type included.
+const MaxSize = 65535
+
+// Message is a pointer to one of this package's message structs.
+type Message interface {
+	Type() Type
+	layout(*Coder)
+	extension() *Extension
+}
+
+// ChannelMessage is a message about one channel.
+type ChannelMessage interface {
+	Message
+	Channel() ln.ChannelID
+}
+
+// On names a message's channel. Until funding_signed it holds the temporary id.
+type On struct{ ID ln.ChannelID }
+
+// Channel returns the id.
+func (o On) Channel() ln.ChannelID { return o.ID }
+
+func (o *On) code(c *Coder) { c.Fixed(o.ID[:]) }
+
+// Extension keeps a message's unknown odd TLV records, in increasing order.
+type Extension struct{ Extra []Record }
+
+func (e *Extension) extension() *Extension { return e }
+
+// Unknown is a message that may be ignored: one of an odd type that we do not know, or gossip.
+type Unknown struct {
+	Kind Type
+	Body []byte
+	Extension
+}
+
+// Type implements Message.
+func (m *Unknown) Type() Type { return m.Kind }
+
+func (m *Unknown) layout(c *Coder) { c.Rest(&m.Body) }
+
+// A Coder passed through an interface would otherwise cost an allocation per message.
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+func run(start Coder, m Message) (out []byte, unknown []Record, err error) {
+	c := coders.Get().(*Coder)
+	*c = start
+	m.layout(c)
+	unknown, err = c.Finish()
+	out, *c = c.buf, Coder{}
+	coders.Put(c)
+	return out, unknown, err
+}
+
+// Encode appends m to dst. The transport refuses a result longer than MaxSize.
+func Encode(dst []byte, m Message) []byte {
+	dst = binary.BigEndian.AppendUint16(dst, uint16(m.Type()))
+	dst, _, _ = run(Coder{buf: dst, records: recordState{unknown: m.extension().Extra}}, m)
+	return dst
+}
+
+// TypeOf returns the type of an encoded message.
+func TypeOf(data []byte) (t Type, ok bool) {
+	if len(data) < 2 {
+		return 0, false
+	}
+	return Type(binary.BigEndian.Uint16(data)), true
+}
+
+// Decode parses one message. The result's byte slices alias data.
+func Decode(data []byte) (Message, error) {
+	t, ok := TypeOf(data)
+	if !ok {
+		return nil, errors.New("message has no type")
+	}
+	var m Message
+	switch kind, known := kinds[t]; {
+	case known:
+		m = kind.make()
+	case t%2 == 1 || t.Gossip():
+		m = &Unknown{Kind: t}
+	default:
+		return nil, fmt.Errorf("message type %d is even and unknown", uint16(t))
+	}
+	_, unknown, err := run(Coder{buf: data[2:], reading: true}, m)
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", t, err)
+	}
+	m.extension().Extra = unknown
+	return m, nil
+}

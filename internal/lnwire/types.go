@@ -1,0 +1,183 @@
+package lnwire
+
+import "fmt"
+
+// Type is the number that starts a message.
+type Type uint16
+
+// The message types. Ours start at 41001 and are odd, so other nodes ignore them.
+const (
+	TypeWarning                 Type = 1
+	TypeStfu                    Type = 2
+	TypeInit                    Type = 16
+	TypeError                   Type = 17
+	TypePing                    Type = 18
+	TypePong                    Type = 19
+	TypeOpenChannel             Type = 32
+	TypeAcceptChannel           Type = 33
+	TypeFundingCreated          Type = 34
+	TypeFundingSigned           Type = 35
+	TypeChannelReady            Type = 36
+	TypeShutdown                Type = 38
+	TypeClosingSigned           Type = 39
+	TypeTxAddInput              Type = 66
+	TypeTxAddOutput             Type = 67
+	TypeTxRemoveInput           Type = 68
+	TypeTxRemoveOutput          Type = 69
+	TypeTxComplete              Type = 70
+	TypeTxSignatures            Type = 71
+	TypeTxInitRBF               Type = 72
+	TypeTxAckRBF                Type = 73
+	TypeTxAbort                 Type = 74
+	TypeSpliceLocked            Type = 77
+	TypeSpliceInit              Type = 80
+	TypeSpliceAck               Type = 81
+	TypeStartBatch              Type = 127
+	TypeUpdateAddHTLC           Type = 128
+	TypeUpdateFulfillHTLC       Type = 130
+	TypeUpdateFailHTLC          Type = 131
+	TypeCommitmentSigned        Type = 132
+	TypeRevokeAndAck            Type = 133
+	TypeUpdateFee               Type = 134
+	TypeUpdateFailMalformedHTLC Type = 135
+	TypeChannelReestablish      Type = 136
+	TypeChannelUpdate           Type = 258
+	TypeRedirect                Type = 41001
+	TypeRelay                   Type = 41003
+	TypeSpliceRequest           Type = 41005
+	TypeSpliceCancel            Type = 41007
+	TypeRollCall                Type = 41009
+	TypeRollAnswer              Type = 41011
+	TypeRollEnd                 Type = 41013
+	TypeDraft                   Type = 41015
+	TypeDraftAck                Type = 41017
+	TypeAttemptStart            Type = 41019
+	TypeAttemptQuiet            Type = 41021
+	TypeAttemptSigned           Type = 41023
+	TypeAttemptAbort            Type = 41025
+	TypeAskSignatures           Type = 41027
+	TypeCandidateSent           Type = 41029
+	TypeCandidateDead           Type = 41031
+)
+
+var kinds = map[Type]struct {
+	name string
+	make func() Message
+}{
+	TypeWarning:                 {"warning", func() Message { return new(Warning) }},
+	TypeStfu:                    {"stfu", func() Message { return new(Stfu) }},
+	TypeInit:                    {"init", func() Message { return new(Init) }},
+	TypeError:                   {"error", func() Message { return new(Error) }},
+	TypePing:                    {"ping", func() Message { return new(Ping) }},
+	TypePong:                    {"pong", func() Message { return new(Pong) }},
+	TypeOpenChannel:             {"open_channel", func() Message { return new(OpenChannel) }},
+	TypeAcceptChannel:           {"accept_channel", func() Message { return new(AcceptChannel) }},
+	TypeFundingCreated:          {"funding_created", func() Message { return new(FundingCreated) }},
+	TypeFundingSigned:           {"funding_signed", func() Message { return new(FundingSigned) }},
+	TypeChannelReady:            {"channel_ready", func() Message { return new(ChannelReady) }},
+	TypeShutdown:                {"shutdown", func() Message { return new(Shutdown) }},
+	TypeClosingSigned:           {"closing_signed", func() Message { return new(ClosingSigned) }},
+	TypeTxAddInput:              {"tx_add_input", func() Message { return new(TxAddInput) }},
+	TypeTxAddOutput:             {"tx_add_output", func() Message { return new(TxAddOutput) }},
+	TypeTxRemoveInput:           {"tx_remove_input", func() Message { return new(TxRemoveInput) }},
+	TypeTxRemoveOutput:          {"tx_remove_output", func() Message { return new(TxRemoveOutput) }},
+	TypeTxComplete:              {"tx_complete", func() Message { return new(TxComplete) }},
+	TypeTxSignatures:            {"tx_signatures", func() Message { return new(TxSignatures) }},
+	TypeTxInitRBF:               {"tx_init_rbf", func() Message { return new(TxInitRBF) }},
+	TypeTxAckRBF:                {"tx_ack_rbf", func() Message { return new(TxAckRBF) }},
+	TypeTxAbort:                 {"tx_abort", func() Message { return new(TxAbort) }},
+	TypeSpliceLocked:            {"splice_locked", func() Message { return new(SpliceLocked) }},
+	TypeSpliceInit:              {"splice_init", func() Message { return new(SpliceInit) }},
+	TypeSpliceAck:               {"splice_ack", func() Message { return new(SpliceAck) }},
+	TypeStartBatch:              {"start_batch", func() Message { return new(StartBatch) }},
+	TypeUpdateAddHTLC:           {"update_add_htlc", func() Message { return new(UpdateAddHTLC) }},
+	TypeUpdateFulfillHTLC:       {"update_fulfill_htlc", func() Message { return new(UpdateFulfillHTLC) }},
+	TypeUpdateFailHTLC:          {"update_fail_htlc", func() Message { return new(UpdateFailHTLC) }},
+	TypeCommitmentSigned:        {"commitment_signed", func() Message { return new(CommitmentSigned) }},
+	TypeRevokeAndAck:            {"revoke_and_ack", func() Message { return new(RevokeAndAck) }},
+	TypeUpdateFee:               {"update_fee", func() Message { return new(UpdateFee) }},
+	TypeUpdateFailMalformedHTLC: {"update_fail_malformed_htlc", func() Message { return new(UpdateFailMalformedHTLC) }},
+	TypeChannelReestablish:      {"channel_reestablish", func() Message { return new(ChannelReestablish) }},
+	TypeChannelUpdate:           {"channel_update", func() Message { return new(ChannelUpdate) }},
+	TypeRedirect:                {"redirect", func() Message { return new(Redirect) }},
+	TypeRelay:                   {"relay", func() Message { return new(Relay) }},
+	TypeSpliceRequest:           {"splice_request", func() Message { return new(SpliceRequest) }},
+	TypeSpliceCancel:            {"splice_cancel", func() Message { return new(SpliceCancel) }},
+	TypeRollCall:                {"roll_call", func() Message { return new(RollCall) }},
+	TypeRollAnswer:              {"roll_answer", func() Message { return new(RollAnswer) }},
+	TypeRollEnd:                 {"roll_end", func() Message { return new(RollEnd) }},
+	TypeDraft:                   {"draft", func() Message { return new(Draft) }},
+	TypeDraftAck:                {"draft_ack", func() Message { return new(DraftAck) }},
+	TypeAttemptStart:            {"attempt_start", func() Message { return new(AttemptStart) }},
+	TypeAttemptQuiet:            {"attempt_quiet", func() Message { return new(AttemptQuiet) }},
+	TypeAttemptSigned:           {"attempt_signed", func() Message { return new(AttemptSigned) }},
+	TypeAttemptAbort:            {"attempt_abort", func() Message { return new(AttemptAbort) }},
+	TypeAskSignatures:           {"ask_signatures", func() Message { return new(AskSignatures) }},
+	TypeCandidateSent:           {"candidate_sent", func() Message { return new(CandidateSent) }},
+	TypeCandidateDead:           {"candidate_dead", func() Message { return new(CandidateDead) }},
+}
+
+// String returns the name that the specification uses.
+func (t Type) String() string {
+	if kind, ok := kinds[t]; ok {
+		return kind.name
+	}
+	return fmt.Sprintf("message %d", uint16(t))
+}
+
+// Gossip reports whether t is one of BOLT 7's announcements or queries.
+func (t Type) Gossip() bool { return t >= 256 && t <= 265 && t != 260 }
+
+// Each message's Type method implements Message.
+
+func (*Warning) Type() Type                 { return TypeWarning }
+func (*Stfu) Type() Type                    { return TypeStfu }
+func (*Init) Type() Type                    { return TypeInit }
+func (*Error) Type() Type                   { return TypeError }
+func (*Ping) Type() Type                    { return TypePing }
+func (*Pong) Type() Type                    { return TypePong }
+func (*OpenChannel) Type() Type             { return TypeOpenChannel }
+func (*AcceptChannel) Type() Type           { return TypeAcceptChannel }
+func (*FundingCreated) Type() Type          { return TypeFundingCreated }
+func (*FundingSigned) Type() Type           { return TypeFundingSigned }
+func (*ChannelReady) Type() Type            { return TypeChannelReady }
+func (*Shutdown) Type() Type                { return TypeShutdown }
+func (*ClosingSigned) Type() Type           { return TypeClosingSigned }
+func (*TxAddInput) Type() Type              { return TypeTxAddInput }
+func (*TxAddOutput) Type() Type             { return TypeTxAddOutput }
+func (*TxRemoveInput) Type() Type           { return TypeTxRemoveInput }
+func (*TxRemoveOutput) Type() Type          { return TypeTxRemoveOutput }
+func (*TxComplete) Type() Type              { return TypeTxComplete }
+func (*TxSignatures) Type() Type            { return TypeTxSignatures }
+func (*TxInitRBF) Type() Type               { return TypeTxInitRBF }
+func (*TxAckRBF) Type() Type                { return TypeTxAckRBF }
+func (*TxAbort) Type() Type                 { return TypeTxAbort }
+func (*SpliceLocked) Type() Type            { return TypeSpliceLocked }
+func (*SpliceInit) Type() Type              { return TypeSpliceInit }
+func (*SpliceAck) Type() Type               { return TypeSpliceAck }
+func (*StartBatch) Type() Type              { return TypeStartBatch }
+func (*UpdateAddHTLC) Type() Type           { return TypeUpdateAddHTLC }
+func (*UpdateFulfillHTLC) Type() Type       { return TypeUpdateFulfillHTLC }
+func (*UpdateFailHTLC) Type() Type          { return TypeUpdateFailHTLC }
+func (*CommitmentSigned) Type() Type        { return TypeCommitmentSigned }
+func (*RevokeAndAck) Type() Type            { return TypeRevokeAndAck }
+func (*UpdateFee) Type() Type               { return TypeUpdateFee }
+func (*UpdateFailMalformedHTLC) Type() Type { return TypeUpdateFailMalformedHTLC }
+func (*ChannelReestablish) Type() Type      { return TypeChannelReestablish }
+func (*ChannelUpdate) Type() Type           { return TypeChannelUpdate }
+func (*Redirect) Type() Type                { return TypeRedirect }
+func (*Relay) Type() Type                   { return TypeRelay }
+func (*SpliceRequest) Type() Type           { return TypeSpliceRequest }
+func (*SpliceCancel) Type() Type            { return TypeSpliceCancel }
+func (*RollCall) Type() Type                { return TypeRollCall }
+func (*RollAnswer) Type() Type              { return TypeRollAnswer }
+func (*RollEnd) Type() Type                 { return TypeRollEnd }
+func (*Draft) Type() Type                   { return TypeDraft }
+func (*DraftAck) Type() Type                { return TypeDraftAck }
+func (*AttemptStart) Type() Type            { return TypeAttemptStart }
+func (*AttemptQuiet) Type() Type            { return TypeAttemptQuiet }
+func (*AttemptSigned) Type() Type           { return TypeAttemptSigned }
+func (*AttemptAbort) Type() Type            { return TypeAttemptAbort }
+func (*AskSignatures) Type() Type           { return TypeAskSignatures }
+func (*CandidateSent) Type() Type           { return TypeCandidateSent }
+func (*CandidateDead) Type() Type           { return TypeCandidateDead }

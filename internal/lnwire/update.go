@@ -1,0 +1,197 @@
+package lnwire
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// OnionSize is the length of the onion in UpdateAddHTLC.
+const OnionSize = 1366
+
+// UpdateAddHTLC offers an HTLC.
+type UpdateAddHTLC struct {
+	On
+	HTLC   uint64
+	Amount ln.Msat
+	Hash   ln.Hash
+	Expiry uint32
+	Onion  []byte // OnionSize bytes
+	Extension
+}
+
+func (m *UpdateAddHTLC) layout(c *Coder) {
+	m.code(c)
+	c.U64(&m.HTLC)
+	c.Msat("amount_msat", &m.Amount)
+	c.Fixed(m.Hash[:])
+	c.U32(&m.Expiry)
+	c.Sized(&m.Onion, OnionSize)
+}
+
+// UpdateFulfillHTLC claims an HTLC.
+type UpdateFulfillHTLC struct {
+	On
+	HTLC     uint64
+	Preimage ln.Preimage
+	Extension
+}
+
+func (m *UpdateFulfillHTLC) layout(c *Coder) {
+	m.code(c)
+	c.U64(&m.HTLC)
+	c.Fixed(m.Preimage[:])
+}
+
+// UpdateFailHTLC returns an HTLC with an encrypted reason.
+type UpdateFailHTLC struct {
+	On
+	HTLC   uint64
+	Reason []byte
+	Extension
+}
+
+func (m *UpdateFailHTLC) layout(c *Coder) {
+	m.code(c)
+	c.U64(&m.HTLC)
+	c.Var(&m.Reason)
+}
+
+// UpdateFailMalformedHTLC returns an HTLC whose onion could not be read.
+type UpdateFailMalformedHTLC struct {
+	On
+	HTLC      uint64
+	OnionHash [32]byte
+	Code      uint16
+	Extension
+}
+
+func (m *UpdateFailMalformedHTLC) layout(c *Coder) {
+	m.code(c)
+	c.U64(&m.HTLC)
+	c.Fixed(m.OnionHash[:])
+	c.U16(&m.Code)
+}
+
+// UpdateFee changes the commitment fee rate.
+type UpdateFee struct {
+	On
+	FeeRate ln.FeeRate
+	Extension
+}
+
+func (m *UpdateFee) layout(c *Coder) {
+	m.code(c)
+	c.FeeRate(&m.FeeRate)
+}
+
+// StartBatch says that the next Size messages belong together.
+type StartBatch struct {
+	On
+	Size        uint16
+	MessageType *Type
+	Extension
+}
+
+func (m *StartBatch) layout(c *Coder) {
+	m.code(c)
+	c.U16(&m.Size)
+	if Optional(c, 1, &m.MessageType) {
+		c.U16((*uint16)(m.MessageType))
+	}
+}
+
+// CommitmentSigned signs the receiver's next commitment on one funding.
+type CommitmentSigned struct {
+	On
+	Signature      curve.Signature
+	HTLCSignatures []curve.Signature
+	FundingTxID    *chainhash.Hash
+	Extension
+}
+
+func (m *CommitmentSigned) layout(c *Coder) {
+	m.code(c)
+	c.Fixed(m.Signature[:])
+	signatures(c, &m.HTLCSignatures)
+	if Optional(c, 1, &m.FundingTxID) {
+		c.Fixed(m.FundingTxID[:])
+	}
+}
+
+func signatures(c *Coder, list *[]curve.Signature) {
+	List(c, list, len(curve.Signature{}), func(c *Coder, s *curve.Signature) { c.Fixed(s[:]) })
+}
+
+// RevokeAndAck revokes the sender's previous commitment.
+type RevokeAndAck struct {
+	On
+	Secret    curve.Scalar
+	NextPoint curve.Point
+	Extension
+}
+
+func (m *RevokeAndAck) layout(c *Coder) {
+	m.code(c)
+	c.Fixed(m.Secret[:])
+	c.Fixed(m.NextPoint[:])
+}
+
+// FundingRef names a funding transaction, and what the sender wants repeated for it.
+type FundingRef struct {
+	TxID       chainhash.Hash
+	Retransmit uint8
+}
+
+// RetransmitCommitment, in NextFunding, asks for the commitment_signed of that funding.
+const RetransmitCommitment uint8 = 1
+
+func (f *FundingRef) code(c *Coder) {
+	c.Fixed(f.TxID[:])
+	c.U8(&f.Retransmit)
+}
+
+// HeldCandidate is a settlement transaction that the sender holds a commitment for.
+type HeldCandidate struct {
+	TxID chainhash.Hash
+	Dead bool
+}
+
+func codeCandidate(c *Coder, h *HeldCandidate) {
+	c.Fixed(h.TxID[:])
+	c.Bool(&h.Dead)
+}
+
+// ChannelReestablish tells the peer where the sender stands after a reconnection.
+type ChannelReestablish struct {
+	On
+	NextCommitment uint64
+	NextRevocation uint64
+	YourLastSecret curve.Scalar
+	MyCurrentPoint curve.Point
+	NextFunding    *FundingRef
+	FundingLocked  *FundingRef
+	Candidates     []HeldCandidate // our extension
+	Extension
+}
+
+func (m *ChannelReestablish) layout(c *Coder) {
+	m.code(c)
+	c.U64(&m.NextCommitment)
+	c.U64(&m.NextRevocation)
+	c.Fixed(m.YourLastSecret[:])
+	c.Fixed(m.MyCurrentPoint[:])
+	if Optional(c, 1, &m.NextFunding) {
+		m.NextFunding.code(c)
+	}
+	if Optional(c, 5, &m.FundingLocked) {
+		m.FundingLocked.code(c)
+	}
+	if c.Record(extensionRecord, len(m.Candidates) > 0) {
+		untilEnd(c, &m.Candidates, codeCandidate)
+		if len(m.Candidates) == 0 {
+			c.Fail(errShort)
+		}
+	}
+}

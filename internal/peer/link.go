@@ -1,0 +1,54 @@
+// Package peer keeps a node's connections: it accepts and dials, brings each peer to the machine
+// that leads its shard, and turns connections into events for that shard.
+//
+// State machines see only this file.
+package peer
+
+import (
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Link is one connection to a peer, after both sides' init. Links can be compared with ==.
+type Link interface {
+	Peer() ln.NodeID
+	// Init returns the peer's init.
+	Init() *lnwire.Init
+	// Send queues messages for one socket write. It never blocks, and has encoded them when it
+	// returns. A peer that leaves too much unread loses the link.
+	Send(...lnwire.Message)
+	// Close ends the link after what is queued. Down follows.
+	Close()
+}
+
+// Up is a link's first event. If the peer has an older link, the shard closes that one.
+type Up struct{ Link Link }
+
+// Received carries messages in order. Init, ping, pong and unknown messages are not among them.
+type Received struct {
+	Link     Link
+	Messages []lnwire.Message
+	// Done must be called once the messages are handled. Until then they count against the bound
+	// on the link's unread input.
+	Done func()
+}
+
+// Down is a link's last event.
+type Down struct{ Link Link }
+
+// Dropped closes the link, because no shard here will serve it.
+func (u *Up) Dropped() { u.Link.Close() }
+
+// Dropped closes the link, because its messages can no longer arrive in order.
+func (r *Received) Dropped() {
+	r.Link.Close()
+	r.Done()
+}
+
+// Dialer keeps connections up. Its methods do not block.
+type Dialer interface {
+	// Keep dials peer at once unless it is connected, and again whenever its link ends.
+	Keep(peer ln.NodeID, addrs []string)
+	// Forget stops dialling. It leaves an existing link alone.
+	Forget(peer ln.NodeID)
+}
