@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica"
+)
+
+// caller is the part of a Host that carries requests.
+type caller interface {
+	Call(ctx context.Context, id replica.GroupID, request any) (any, error)
+}
+
+// maxFanOut bounds the goroutines of one request to every shard.
+const maxFanOut = 64
+
+// call asks one group, which answers with an A or an error.
+func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+	answer, err := n.host.Call(ctx, n.groupID(to), request)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return nil, op.Errorf(op.Unavailable, "no answer: %v", err)
+	}
+	switch answer := answer.(type) {
+	case *op.Error:
+		return nil, answer
+	case *A:
+		return answer, nil
+	}
+	return nil, op.Errorf(op.Unsupported, "group %d answered %T with %T", to, request, answer)
+}
+
+// callShards asks every shard, and fails if any does: a partial listing would look complete.
+func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) {
+	answers := make([]*A, n.cfg.Shards)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxFanOut)
+	for i := range answers {
+		calls.Go(func() (err error) {
+			answers[i], err = call[A](ctx, n, group.Shard(i), request)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+// callChannel asks the shard that an alias names.
+func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request any) (*A, error) {
+	to, err := n.shardOfAlias(alias)
+	if err != nil {
+		return nil, err
+	}
+	return call[A](ctx, n, to, request)
+}
+
+func (n *Node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.cfg.Shards)) }
+
+func (n *Node) shardOfAlias(alias ln.ShortID) (group.Index, error) {
+	if alias == 0 {
+		return 0, op.BadField("channel", "is required")
+	}
+	shard, ok := alias.Shard()
+	if !ok || shard >= n.cfg.Shards {
+		return 0, noChannel(alias.String())
+	}
+	return group.Shard(shard), nil
+}
+
+func noChannel(name string) error {
+	return &op.Error{Code: op.NotFound, Field: "channel", Message: "this node has no channel " + name}
+}
+
+// NewKey returns an idempotency key that nobody has used.
+func NewKey() string { return rand.Text() }
+
+// bind makes request, whose Key field is *key, safe to repeat. A caller's key is tied to the
+// request, so that reusing it for another is refused. A missing key is made up, since the Host
+// repeats a request when a leader changes; nobody else knows that one, so it needs no record.
+func (n *Node) bind(ctx context.Context, key *string, request any) error {
+	if *key == "" {
+		*key = NewKey()
+		return nil
+	}
+	if err := checkKey(*key); err != nil {
+		return err
+	}
+	return n.storeBinding(ctx, binding(*key, request))
+}
+
+func binding(key string, request any) *op.BindKey {
+	return &op.BindKey{Key: key, Digest: sha256.Sum256(codec.Pack(request))}
+}
+
+func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) error {
+	_, err := call[op.Done](ctx, n, n.shardOf([]byte(b.Key)), b)
+	return err
+}

@@ -1,0 +1,170 @@
+// Package node assembles a Lightning node from its groups and connections, and is its typed front.
+//
+// Any machine of a node can answer any request: a method checks it, sends it to the group that owns
+// it, and merges the answers if that is every shard. Methods are safe for concurrent use and leave
+// their arguments unchanged. An error is an *op.Error or the context's. After the context's, the
+// request may still take effect; repeating it under the same idempotency key finds out.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/control"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/shard"
+)
+
+// Config describes one node on one machine. Every machine of a node must agree on all but Host,
+// Listener and the functions.
+type Config struct {
+	Seed   keys.Seed
+	Params *chaincfg.Params
+	// Host and Chain stay the caller's to close, and may be shared by many nodes.
+	Host  *replica.Host
+	Chain chain.Source
+	// Tenant tells apart the nodes that share a Host.
+	Tenant uint32
+	// Shards is 1 if zero. It can never change.
+	Shards int
+
+	// Coordinator makes the node a hub, which gathers its peers' splices into settlements.
+	Coordinator bool
+	// SettleEvery is the period of the settlement timer. Zero means only on command.
+	SettleEvery time.Duration
+	// MaxMembers is the most channels in one settlement. Zero means the default.
+	MaxMembers int
+	// Policy is what the node charges to forward.
+	Policy ln.Policy
+	// Birth is the height to scan the chain from. Zero means the tip at the first start.
+	Birth int32
+
+	// Listener, if set, accepts peers. The node closes it.
+	Listener net.Listener
+	// PeerAddrs holds the address at which peers reach each machine.
+	PeerAddrs []string
+	// Dial reaches a peer. It is plain TCP if nil.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Tap, if set, wraps the decrypted messages of each connection.
+	Tap      func(ln.NodeID, peer.Stream) peer.Stream
+	Observer op.Observer
+	Log      *slog.Logger
+}
+
+// Node is a running node, as seen from one of its machines.
+type Node struct {
+	cfg   Config
+	ring  *keys.Ring
+	host  caller
+	peers *peer.Manager
+}
+
+// Start adds the node's groups to the Host and begins to accept peers. It does not wait for the
+// groups to have leaders; Ready does.
+func Start(cfg Config) (*Node, error) {
+	cfg.Shards = cmp.Or(cfg.Shards, 1)
+	switch {
+	case cfg.Params == nil || cfg.Host == nil || cfg.Chain == nil:
+		return nil, errors.New("a node needs Params, Host and Chain")
+	case cfg.Seed == keys.Seed{}:
+		return nil, errors.New("a node needs a Seed")
+	case cfg.Shards < 1 || cfg.Shards > ln.MaxShards:
+		return nil, fmt.Errorf("a node has 1 to %d shards, not %d", ln.MaxShards, cfg.Shards)
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Observer == nil {
+		cfg.Observer = func(any) {}
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = dialTCP
+	}
+
+	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: cfg.Host}
+	n.peers = peer.NewManager(peer.Config{
+		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
+		Locate: n.locate, Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, Log: cfg.Log,
+	})
+	cfg.Host.Add(n.groupID(group.Control), control.Start(control.Config{
+		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
+		SettleEvery: cfg.SettleEvery, MaxMembers: cfg.MaxMembers, Birth: cfg.Birth,
+		Observer: cfg.Observer, Log: cfg.Log,
+	}))
+	startShard := shard.Start(shard.Config{
+		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers,
+		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Birth: cfg.Birth,
+		Observer: cfg.Observer, Log: cfg.Log,
+	})
+	for i := range cfg.Shards {
+		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)
+	}
+	if cfg.Listener != nil {
+		go n.serve()
+	}
+	return n, nil
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func (n *Node) serve() {
+	if err := n.peers.Serve(n.cfg.Listener); err != nil && !errors.Is(err, net.ErrClosed) {
+		n.cfg.Log.Error("no longer accepting peers", "err", err)
+	}
+}
+
+// Close ends the node's connections. Its groups stop when the Host closes.
+func (n *Node) Close() {
+	if n.cfg.Listener != nil {
+		n.cfg.Listener.Close()
+	}
+	n.peers.Close()
+}
+
+// ID returns the node's public key.
+func (n *Node) ID() ln.NodeID { return n.ring.NodeID() }
+
+// Params returns the node's network.
+func (n *Node) Params() *chaincfg.Params { return n.cfg.Params }
+
+// Ready waits until every group has answered a request.
+func (n *Node) Ready(ctx context.Context) error {
+	if _, err := n.GetWallet(ctx, &op.GetWallet{}); err != nil {
+		return err
+	}
+	_, err := callShards[op.Channels](ctx, n, &op.ListChannels{Limit: 1})
+	return err
+}
+
+func (n *Node) groupID(index group.Index) replica.GroupID {
+	return replica.GroupID{Node: n.cfg.Tenant, Index: index}
+}
+
+// locate tells the front door where a peer's shard leads.
+func (n *Node) locate(id ln.NodeID) (here bool, addr string) {
+	machine, ok := n.cfg.Host.Leader(n.groupID(n.shardOf(id[:])))
+	switch {
+	case ok && machine == n.cfg.Host.Self():
+		return true, ""
+	case ok && machine < len(n.cfg.PeerAddrs):
+		return false, n.cfg.PeerAddrs[machine]
+	}
+	return false, ""
+}
+
+func (n *Node) deliver(id ln.NodeID, event any) {
+	n.cfg.Host.Submit(n.groupID(n.shardOf(id[:])), event)
+}

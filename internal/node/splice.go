@@ -1,0 +1,118 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// RequestSplice stores a request to resize a channel.
+func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*op.Splice, error) {
+	r := *request
+	to, err := n.shardOfAlias(r.Channel)
+	if err := cmp.Or(err, checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
+		return nil, err
+	}
+	if err := n.bind(ctx, &r.Key, &r); err != nil {
+		return nil, err
+	}
+	return call[op.Splice](ctx, n, to, &r)
+}
+
+func checkSplice(r *op.RequestSplice) error {
+	size := max(r.Amount, -r.Amount)
+	if err := cmp.Or(checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
+		return err
+	}
+	switch {
+	case r.Mode != op.SpliceAuto && r.Mode != op.SpliceNow && r.Mode != op.SpliceJoin:
+		return op.BadField("mode", "%q is not a mode", r.Mode)
+	case len(r.Script) == 0:
+		return nil
+	case r.Amount > 0:
+		return op.BadField("address", "is only for a splice-out")
+	case !txscript.IsWitnessProgram(r.Script):
+		// Some implementations abort a shared transaction over any other kind of output.
+		return op.BadField("address", "must be a segwit address")
+	}
+	return checkOutput(r.Script, size)
+}
+
+// CancelSplice withdraws a channel's request, unless inputs have been signed for it.
+func (n *Node) CancelSplice(ctx context.Context, r *op.CancelSplice) (*op.Splice, error) {
+	return callChannel[op.Splice](ctx, n, r.Channel, r)
+}
+
+// BumpSplice replaces a channel's standard splice with one at a higher fee rate.
+func (n *Node) BumpSplice(ctx context.Context, request *op.BumpSplice) (*op.Channel, error) {
+	r := *request
+	if err := settleFeeRate(&r.FeeRate, true); err != nil {
+		return nil, err
+	}
+	return callChannel[op.Channel](ctx, n, r.Channel, &r)
+}
+
+// ListSplices lists this node's requests, oldest first.
+func (n *Node) ListSplices(ctx context.Context, r *op.ListSplices) ([]op.Splice, error) {
+	var answers []*op.Splices
+	var err error
+	if r.Channel == 0 {
+		answers, err = callShards[op.Splices](ctx, n, r)
+	} else {
+		answers = make([]*op.Splices, 1)
+		answers[0], err = callChannel[op.Splices](ctx, n, r.Channel, r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var splices []op.Splice
+	for _, a := range answers {
+		splices = append(splices, a.Splices...)
+	}
+	slices.SortStableFunc(splices, func(a, b op.Splice) int { return a.Created.Compare(b.Created) })
+	return splices, nil
+}
+
+// Settle begins settlements for every waiting request.
+func (n *Node) Settle(ctx context.Context, request *op.Settle) (*op.Settlements, error) {
+	r := *request
+	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, false)); err != nil {
+		return nil, err
+	}
+	if err := n.bind(ctx, &r.Key, &r); err != nil {
+		return nil, err
+	}
+	return call[op.Settlements](ctx, n, group.Control, &r)
+}
+
+// BumpSettlement orders a replacement of a settlement at a higher fee rate.
+func (n *Node) BumpSettlement(ctx context.Context, request *op.BumpSettlement) (*op.Settlement, error) {
+	r := *request
+	if r.ID == 0 {
+		return nil, op.BadField("settlement_id", "is required")
+	}
+	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, true)); err != nil {
+		return nil, err
+	}
+	return call[op.Settlement](ctx, n, group.Control, &r)
+}
+
+// ListSettlements lists settlements, oldest first.
+func (n *Node) ListSettlements(ctx context.Context, r *op.ListSettlements) (*op.Settlements, error) {
+	if err := n.checkCoordinator(); err != nil {
+		return nil, err
+	}
+	return call[op.Settlements](ctx, n, group.Control, r)
+}
+
+func (n *Node) checkCoordinator() error {
+	if !n.cfg.Coordinator {
+		return op.Errorf(op.Unsupported, "only a hub runs settlements, and this node is not one")
+	}
+	return nil
+}
