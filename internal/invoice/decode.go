@@ -1,0 +1,194 @@
+package invoice
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/btcsuite/btcd/address/v2/bech32"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Decode reads an invoice and checks its signature. It takes what people paste: capitals, a
+// "lightning:" prefix, and space around it. The caller checks Network and Expires.
+func Decode(text string) (*Invoice, error) {
+	text = strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || r == '\uFEFF' })
+	if scheme, rest, ok := strings.Cut(text, ":"); ok && strings.EqualFold(scheme, "lightning") {
+		text = strings.TrimPrefix(rest, "//")
+	}
+	switch {
+	case len(text) > MaxLength:
+		return nil, fmt.Errorf("longer than the limit of %d characters", MaxLength)
+	case len(text) < 2 || !strings.EqualFold(text[:2], "ln"):
+		return nil, errors.New(`not a Lightning invoice: those begin with "ln"`)
+	case strings.ContainsFunc(text, unicode.IsSpace):
+		return nil, errors.New("there is a space or a line break inside it")
+	case strings.ContainsFunc(text, func(r rune) bool { return r < '!' || r > '~' }):
+		return nil, errors.New("there is a character in it that is not printable ASCII")
+	}
+	prefix, words, err := bech32.DecodeNoLimit(text)
+	if errors.As(err, new(bech32.ErrInvalidChecksum)) {
+		// The library's text offers the checksum that would fit, which must not be tried.
+		return nil, errors.New("the checksum is wrong: it was mistyped or cut short")
+	} else if err != nil {
+		return nil, fmt.Errorf("not bech32: %w", err)
+	}
+	return parse(prefix, words)
+}
+
+func parse(prefix string, words []byte) (*Invoice, error) {
+	inv := &Invoice{Expiry: DefaultExpiry, FinalDelta: DefaultFinalDelta}
+	if err := inv.readPrefix(prefix); err != nil {
+		return nil, err
+	}
+	if len(words) < timeWords+signatureWords {
+		return nil, errors.New("too short to hold a time and a signature")
+	}
+	words, signature := words[:len(words)-signatureWords], toBytes(words[len(words)-signatureWords:])
+	inv.Created = time.Unix(int64(toNumber(words[:timeWords])), 0).UTC()
+	seen, err := inv.readFields(words[timeWords:])
+	switch {
+	case err != nil:
+		return nil, err
+	case !seen[tagHash]:
+		return nil, errors.New("the payment hash is missing")
+	case !seen[tagSecret]:
+		return nil, errors.New("the payment secret is missing")
+	case seen[tagDescription] == seen[tagDescriptionHash]:
+		return nil, errors.New("it must have either a description or a description hash")
+	}
+
+	hash, sig := signedHash(prefix, words), curve.Signature(signature)
+	if seen[tagPayee] {
+		if !curve.Verify(inv.Payee, hash, sig) {
+			return nil, errors.New("the signature is not the payee's")
+		}
+	} else if inv.Payee, err = curve.Recover(hash, sig, signature[len(sig)]); err != nil {
+		return nil, fmt.Errorf("the signature is invalid: %w", err)
+	}
+	return inv, nil
+}
+
+func (inv *Invoice) readPrefix(prefix string) (err error) {
+	rest := strings.TrimPrefix(prefix, "ln")
+	amount := strings.TrimLeftFunc(rest, unicode.IsLetter)
+	if inv.Network = strings.TrimSuffix(rest, amount); !slices.Contains(networks, inv.Network) {
+		return fmt.Errorf("network %q is unknown", inv.Network)
+	}
+	inv.Amount, err = parseAmount(amount)
+	return err
+}
+
+// readFields keeps the first field of each kind, which is the payee's preference, and every hint.
+func (inv *Invoice) readFields(words []byte) (seen [32]bool, err error) {
+	for len(words) > 0 {
+		if len(words) < 3 || toNumber(words[1:3]) > uint64(len(words)-3) {
+			return seen, errors.New("a field runs past the end")
+		}
+		tag, end := words[0], 3+toNumber(words[1:3])
+		into := inv
+		if seen[tag] && tag != tagHint {
+			into = new(Invoice)
+		}
+		if err := into.readField(tag, words[3:end]); err != nil {
+			return seen, err
+		}
+		seen[tag], words = true, words[end:]
+	}
+	return seen, nil
+}
+
+func (inv *Invoice) readField(tag byte, words []byte) error {
+	switch tag {
+	case tagHash:
+		return readFixed(inv.Hash[:], words, "payment hash")
+	case tagSecret:
+		return readFixed(inv.Secret[:], words, "payment secret")
+	case tagPayee:
+		return readFixed(inv.Payee[:], words, "payee")
+	case tagDescriptionHash:
+		inv.DescriptionHash = new([32]byte)
+		return readFixed(inv.DescriptionHash[:], words, "description hash")
+	case tagDescription:
+		if inv.Description = string(toBytes(words)); !utf8.ValidString(inv.Description) {
+			return errors.New("the description is not UTF-8")
+		}
+	case tagMetadata:
+		inv.Metadata = toBytes(words)
+	case tagExpiry:
+		inv.Expiry = time.Duration(min(toNumber(words), uint64(math.MaxInt64/time.Second))) * time.Second
+	case tagFinalDelta:
+		inv.FinalDelta = uint32(min(toNumber(words), math.MaxUint32))
+	case tagHint:
+		return inv.readHint(toBytes(words))
+	case tagFeatures:
+		return inv.readFeatures(words)
+	}
+	return nil
+}
+
+func readFixed(into, words []byte, name string) error {
+	if len(words) != (len(into)*8+4)/5 {
+		return fmt.Errorf("the %s has the wrong length", name)
+	}
+	copy(into, toBytes(words))
+	return nil
+}
+
+func (inv *Invoice) readHint(data []byte) error {
+	if len(data)%hopBytes != 0 {
+		return errors.New("a route hint has the wrong length")
+	}
+	var hint []ln.Hop
+	for hop := range slices.Chunk(data, hopBytes) {
+		hint = append(hint, ln.Hop{
+			Node:    ln.NodeID(hop),
+			Channel: ln.ShortID(binary.BigEndian.Uint64(hop[33:])),
+			Policy: ln.Policy{
+				BaseFee:     ln.Msat(binary.BigEndian.Uint32(hop[41:])),
+				FeePPM:      binary.BigEndian.Uint32(hop[45:]),
+				ExpiryDelta: binary.BigEndian.Uint16(hop[49:]),
+			},
+		})
+	}
+	if len(hint) > 0 && len(inv.Hints) < MaxHints {
+		inv.Hints = append(inv.Hints, hint)
+	}
+	return nil
+}
+
+func (inv *Invoice) readFeatures(words []byte) error {
+	known := []int{featureTLVOnion, featureSecret, featureMultiPart, featureMetadata}
+	for bit := range 5 * len(words) {
+		if words[len(words)-1-bit/5]>>(bit%5)&1 == 0 {
+			continue
+		}
+		if bit%2 == 0 && !slices.Contains(known, bit) {
+			return fmt.Errorf("it requires feature %d, which this node does not have", bit)
+		}
+		inv.Features = append(inv.Features, bit)
+	}
+	return nil
+}
+
+// toBytes drops the padding.
+func toBytes(words []byte) []byte { return regroup(words, 5, 8)[:len(words)*5/8] }
+
+// toNumber stops at the largest value that it can return.
+func toNumber(words []byte) (n uint64) {
+	for _, word := range words {
+		if n > math.MaxUint64>>5 {
+			return math.MaxUint64
+		}
+		n = n<<5 | uint64(word)
+	}
+	return n
+}
