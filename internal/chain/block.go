@@ -1,0 +1,114 @@
+// Package chain is a node's view of Bitcoin: indexed blocks, the Source that delivers them, and a
+// Client that is a Source over the JSON-RPC calls that bitcoind and btcd have in common.
+package chain
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+// Cursor names a block.
+type Cursor struct {
+	Height int32
+	Hash   chainhash.Hash
+}
+
+// Tx is a transaction of a block.
+type Tx struct {
+	*wire.MsgTx
+	ID chainhash.Hash
+	// Index is the position in the block. The coinbase has 0.
+	Index int
+
+	strip    sync.Once
+	stripped []byte
+}
+
+// Stripped returns the transaction without witnesses. All callers share the result.
+func (t *Tx) Stripped() []byte {
+	t.strip.Do(func() {
+		buf := bytes.NewBuffer(make([]byte, 0, t.SerializeSizeStripped()))
+		_ = t.SerializeNoWitness(buf) // a Buffer does not fail
+		t.stripped = buf.Bytes()
+	})
+	return t.stripped
+}
+
+// Block is indexed once and then shared by every node in the process, so nobody may change it or
+// anything that it returns. A node asks it about what the node watches, and does not scan it.
+type Block struct {
+	Cursor
+	Prev chainhash.Hash
+	Txs  []*Tx
+
+	byID     map[chainhash.Hash]*Tx
+	spenders map[wire.OutPoint]*Tx
+	paying   map[string][]wire.OutPoint
+}
+
+// NewBlock indexes b, and keeps its transactions.
+func NewBlock(height int32, b *wire.MsgBlock) *Block {
+	block := &Block{
+		Cursor:   Cursor{height, b.BlockHash()},
+		Prev:     b.Header.PrevBlock,
+		Txs:      make([]*Tx, len(b.Transactions)),
+		byID:     make(map[chainhash.Hash]*Tx, len(b.Transactions)),
+		spenders: map[wire.OutPoint]*Tx{},
+		paying:   map[string][]wire.OutPoint{},
+	}
+	for i, msg := range b.Transactions {
+		tx := &Tx{MsgTx: msg, ID: msg.TxHash(), Index: i}
+		block.Txs[i], block.byID[tx.ID] = tx, tx
+		for _, in := range msg.TxIn {
+			if in.PreviousOutPoint != coinbaseInput {
+				block.spenders[in.PreviousOutPoint] = tx
+			}
+		}
+		for n, out := range msg.TxOut {
+			script := string(out.PkScript)
+			block.paying[script] = append(block.paying[script], wire.OutPoint{Hash: tx.ID, Index: uint32(n)})
+		}
+	}
+	return block
+}
+
+var coinbaseInput = wire.OutPoint{Index: wire.MaxPrevOutIndex}
+
+// Tx returns the block's transaction with that id, or nil.
+func (b *Block) Tx(id chainhash.Hash) *Tx { return b.byID[id] }
+
+// Spender returns the block's transaction that spends o, or nil.
+func (b *Block) Spender(o wire.OutPoint) *Tx { return b.spenders[o] }
+
+// Paying returns the block's outputs to script, in the block's order.
+func (b *Block) Paying(script []byte) []wire.OutPoint { return b.paying[string(script)] }
+
+// Inputs counts the outputs that the block spends. Whoever watches more than that does better to
+// walk the block than to call Spender for each.
+func (b *Block) Inputs() int { return len(b.spenders) }
+
+// Scripts counts the different scripts that the block pays, as Inputs does for Paying.
+func (b *Block) Scripts() int { return len(b.paying) }
+
+// EncodeTx returns a transaction as it travels, with witnesses.
+func EncodeTx(tx *wire.MsgTx) []byte {
+	buf := bytes.NewBuffer(make([]byte, 0, tx.SerializeSize()))
+	_ = tx.Serialize(buf) // a Buffer does not fail
+	return buf.Bytes()
+}
+
+// DecodeTx reverses EncodeTx.
+func DecodeTx(raw []byte) (*wire.MsgTx, error) {
+	tx, r := new(wire.MsgTx), bytes.NewReader(raw)
+	if err := tx.Deserialize(r); err != nil {
+		return nil, err
+	}
+	if r.Len() > 0 {
+		return nil, errors.New("bytes follow the transaction")
+	}
+	return tx, nil
+}

@@ -1,0 +1,36 @@
+package chain
+
+import (
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Output is what the best chain says of an output. The mempool is ignored. An output that is spent
+// or was never confirmed is the zero value.
+type Output struct {
+	Unspent       bool
+	Amount        ln.Sat
+	Script        []byte
+	Confirmations int
+	Coinbase      bool
+}
+
+// Source is how state machines reach the chain. Nothing blocks. A callback may run on any
+// goroutine, even before the call returns, and must not block: it should only Post.
+type Source interface {
+	// Tip is the best block known.
+	Tip() Cursor
+	// FeeRate is the market's, and at least ln.MinFeeRate.
+	FeeRate() ln.FeeRate
+	// Next delivers one block, the one that follows after, when there is one. If after has left
+	// the best chain it delivers the first block of the new branch, so a Height at or below
+	// after.Height means that all from that Height up is undone. With a zero Hash, the height is
+	// trusted.
+	Next(after Cursor, deliver func(*Block))
+	// Outputs looks outputs up, trying until it works. The answer is never older than a block
+	// that Next has delivered.
+	Outputs(outpoints []wire.OutPoint, done func([]Output))
+	// Broadcast reports nil if the transaction is accepted or already known. done may be nil.
+	Broadcast(tx *wire.MsgTx, done func(error))
+}
