@@ -1,0 +1,157 @@
+package chain
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// The error codes of bitcoind, which btcd shares.
+const (
+	CodeMisc           = -1
+	CodeNotFound       = -5
+	CodeBadParameter   = -8
+	CodeUndecodable    = -22
+	CodeVerify         = -25
+	CodeRejected       = -26
+	CodeAlreadyInChain = -27
+	CodeWarmingUp      = -28
+	CodeBadRequest     = -32600
+	CodeNoMethod       = -32601
+	CodeParse          = -32700
+)
+
+// RPCError is a server's refusal of one call.
+type RPCError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *RPCError) Error() string { return fmt.Sprintf("%q (code %d)", e.Message, e.Code) }
+
+// HasCode reports whether err is a refusal with that code.
+func HasCode(err error, code int) bool {
+	var refusal *RPCError
+	return errors.As(err, &refusal) && refusal.Code == code
+}
+
+const (
+	rpcTimeout = 30 * time.Second
+	// maxReply is several times the largest block in hexadecimal.
+	maxReply = 64 << 20
+)
+
+// RPC makes JSON-RPC calls in bitcoind's dialect. It is safe for concurrent use.
+type RPC struct {
+	url, user, password string
+	http                *http.Client
+}
+
+// NewRPC does not connect yet.
+func NewRPC(url, user, password string) *RPC {
+	// A transport of its own, so that the password never goes to a proxy named in the environment.
+	transport := &http.Transport{IdleConnTimeout: 20 * time.Second}
+	return &RPC{url, user, password, &http.Client{Transport: transport, Timeout: rpcTimeout}}
+}
+
+// Close drops idle connections.
+func (r *RPC) Close() { r.http.CloseIdleConnections() }
+
+// call is one request of a batch. Its answer goes to result, unless that is nil, or to err.
+type call struct {
+	method string
+	params []any
+	result any
+	err    error
+}
+
+func newCall(result any, method string, params ...any) *call {
+	return &call{method: method, params: append([]any{}, params...), result: result}
+}
+
+// Call decodes the answer into result, unless that is nil. A refusal wraps an *RPCError.
+func (r *RPC) Call(ctx context.Context, result any, method string, params ...any) error {
+	c := newCall(result, method, params...)
+	if err := r.batch(ctx, c); err != nil {
+		return err
+	}
+	return c.err
+}
+
+// batch makes calls in one round trip. It fails only if the exchange as a whole did.
+func (r *RPC) batch(ctx context.Context, calls ...*call) error {
+	type request struct {
+		Version string `json:"jsonrpc"`
+		ID      int    `json:"id"`
+		Method  string `json:"method"`
+		Params  []any  `json:"params"`
+	}
+	requests := make([]request, len(calls))
+	for i, c := range calls {
+		requests[i] = request{"1.0", i, c.method, c.params}
+	}
+	body, err := json.Marshal(requests)
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if r.user != "" || r.password != "" {
+		req.SetBasicAuth(r.user, r.password)
+	}
+	resp, err := r.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	switch resp.StatusCode {
+	case http.StatusOK:
+	case http.StatusUnauthorized:
+		return errors.New("the chain server refused the user name or password")
+	default:
+		return fmt.Errorf("the chain server answered with HTTP status %d", resp.StatusCode)
+	}
+	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxReply)); err != nil {
+		return err
+	}
+	return matchReplies(body, calls)
+}
+
+// matchReplies gives each call its answer. A server may send them in any order.
+func matchReplies(body []byte, calls []*call) error {
+	var replies []struct {
+		ID     int
+		Result json.RawMessage
+		Error  *RPCError
+	}
+	if err := json.Unmarshal(body, &replies); err != nil {
+		return fmt.Errorf("the chain server's answer is not JSON-RPC: %w", err)
+	}
+	if len(replies) != len(calls) {
+		return fmt.Errorf("the chain server gave %d answers to %d calls", len(replies), len(calls))
+	}
+	answered := make([]bool, len(calls))
+	for _, reply := range replies {
+		if reply.ID < 0 || reply.ID >= len(calls) || answered[reply.ID] {
+			return fmt.Errorf("the chain server answered call %d, which was not open", reply.ID)
+		}
+		answered[reply.ID] = true
+		c := calls[reply.ID]
+		if reply.Error != nil {
+			c.err = fmt.Errorf("%s: %w", c.method, reply.Error)
+		} else if c.result != nil {
+			if err := json.Unmarshal(reply.Result, c.result); err != nil {
+				return fmt.Errorf("%s: unreadable answer: %w", c.method, err)
+			}
+		}
+	}
+	return nil
+}
