@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -107,4 +108,9 @@ func binding(key string, request any) *op.BindKey {
 func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) error {
 	_, err := call[op.Done](ctx, n, n.shardOf([]byte(b.Key)), b)
 	return err
+}
+
+func hasCode(err error, code op.Code) bool {
+	failure, ok := errors.AsType[*op.Error](err)
+	return ok && failure.Code == code
 }

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Limits on invoices.
+const (
+	// DefaultExpiry is how long an invoice lasts unless told.
+	DefaultExpiry = time.Hour
+	// MaxExpiry is the longest that one can last.
+	MaxExpiry = 365 * 24 * time.Hour
+
+	// Each hint makes an invoice's QR code denser and shows the payer one more channel.
+	invoiceHints = 3
+)
+
+// NewInvoice asks for a BOLT 11 invoice.
+type NewInvoice struct {
+	// Amount is zero if the payer chooses.
+	Amount      ln.Msat
+	Description string
+	// Expiry is DefaultExpiry if zero.
+	Expiry time.Duration
+	// Hold, if set, is the hash of a preimage that the caller keeps. The payment then waits for
+	// SettleInvoice or CancelInvoice.
+	Hold *ln.Hash
+}
+
+// CreateInvoice stores an invoice and returns it with its text.
+func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, error) {
+	expiry := cmp.Or(r.Expiry, DefaultExpiry)
+	if expiry < time.Second || expiry > MaxExpiry {
+		return nil, op.BadField("expiry_seconds", "must be from 1 to %.0f", MaxExpiry.Seconds())
+	}
+	if err := checkInvoice(r.Amount, r.Description); err != nil {
+		return nil, err
+	}
+	hints, err := n.hints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	inv := invoice.Invoice{
+		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
+		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
+		FinalDelta: finalDelta, Hints: hints,
+	}
+	rand.Read(inv.Secret[:])
+	var preimage *ln.Preimage
+	if r.Hold != nil {
+		inv.Hash = *r.Hold
+	} else {
+		preimage = new(ln.Preimage)
+		rand.Read(preimage[:])
+		inv.Hash = preimage.Hash()
+	}
+	text, err := inv.Encode(n.ring.NodeKey())
+	if err != nil {
+		return nil, op.Errorf(op.Invalid, "cannot write this invoice: %v", err)
+	}
+	return n.AddInvoice(ctx, &op.AddInvoice{
+		Hash: inv.Hash, Preimage: preimage, Secret: inv.Secret, Amount: inv.Amount, Description: inv.Description,
+		Expires: inv.Expires(), FinalDelta: inv.FinalDelta, Text: text,
+	})
+}
+
+// hints names the channels that can receive the most. A hub gives none: its payers are its peers,
+// and its channels are its customers.
+func (n *Node) hints(ctx context.Context) ([][]ln.Hop, error) {
+	if n.cfg.Coordinator {
+		return nil, nil
+	}
+	channels, err := n.ListChannels(ctx, &op.ListChannels{})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(channels, func(a, b op.Channel) int { return cmp.Compare(b.Receivable, a.Receivable) })
+	var hints [][]ln.Hop
+	for _, c := range channels {
+		if c.Status == op.ChannelOpen && c.Hint.Channel != 0 && len(hints) < invoiceHints {
+			hints = append(hints, []ln.Hop{c.Hint})
+		}
+	}
+	return hints, nil
+}
+
+func checkInvoice(amount ln.Msat, description string) error {
+	switch {
+	case len(description) > invoice.MaxDescription:
+		return op.BadField("description", "is longer than %d bytes", invoice.MaxDescription)
+	case !utf8.ValidString(description):
+		return op.BadField("description", "is not UTF-8")
+	}
+	return checkAmount("amount_msat", amount, 0)
+}
+
+// AddInvoice stores an invoice whose hash and secret the caller has chosen.
+func (n *Node) AddInvoice(ctx context.Context, r *op.AddInvoice) (*op.Invoice, error) {
+	if err := checkInvoice(r.Amount, r.Description); err != nil {
+		return nil, err
+	}
+	if r.Preimage != nil && r.Preimage.Hash() != r.Hash {
+		return nil, op.BadField("payment_hash", "is not the hash of the preimage")
+	}
+	return call[op.Invoice](ctx, n, n.shardOf(r.Hash[:]), r)
+}
+
+// SettleInvoice accepts a held payment.
+func (n *Node) SettleInvoice(ctx context.Context, r *op.SettleInvoice) (*op.Invoice, error) {
+	hash := r.Preimage.Hash()
+	return call[op.Invoice](ctx, n, n.shardOf(hash[:]), r)
+}
+
+// CancelInvoice turns down held and future payments of an invoice.
+func (n *Node) CancelInvoice(ctx context.Context, r *op.CancelInvoice) (*op.Invoice, error) {
+	return call[op.Invoice](ctx, n, n.shardOf(r.Hash[:]), r)
+}
+
+// GetInvoice returns one of our invoices, or the record of a keysend to us.
+func (n *Node) GetInvoice(ctx context.Context, r *op.GetInvoice) (*op.Invoice, error) {
+	return call[op.Invoice](ctx, n, n.shardOf(r.Hash[:]), r)
+}
+
+// PayInvoice asks to pay a BOLT 11 invoice. Its other fields mean what they do in op.Pay.
+type PayInvoice struct {
+	Key     string
+	Invoice string
+	// Amount is for an invoice that leaves it to the payer.
+	Amount   ln.Msat
+	FeeLimit ln.Msat
+	Channel  ln.ShortID
+}
+
+// PayInvoice pays an invoice, as Pay does.
+func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, error) {
+	if r.Invoice == "" {
+		return nil, op.BadField("invoice", "is required")
+	}
+	inv, err := invoice.Decode(r.Invoice)
+	switch {
+	case err != nil:
+		return nil, op.BadField("invoice", "%v", err)
+	case inv.Network != invoice.Network(n.cfg.Params):
+		return nil, op.BadField("invoice", "is for another network than %s", n.cfg.Params.Name)
+	case inv.Amount == 0 && r.Amount == 0:
+		return nil, op.BadField("amount_msat", "is required, because the invoice has no amount")
+	case inv.Amount != 0 && r.Amount != 0 && r.Amount != inv.Amount:
+		return nil, op.BadField("amount_msat", "differs from the invoice's %d msat", inv.Amount)
+	}
+	if time.Now().After(inv.Expires()) {
+		if err := n.checkSent(ctx, inv); err != nil {
+			return nil, err
+		}
+	}
+	return n.Pay(ctx, &op.Pay{
+		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
+		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+	})
+}
+
+// checkSent refuses an expired invoice, unless it was paid in time: a late retry must hear the
+// truth, or its caller would pay again another way.
+func (n *Node) checkSent(ctx context.Context, inv *invoice.Invoice) error {
+	sent, err := n.GetPayment(ctx, &op.GetPayment{Hash: inv.Hash})
+	if err != nil && !hasCode(err, op.NotFound) {
+		return err
+	}
+	if sent == nil || sent.Status == op.PaymentFailed {
+		return op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
+	}
+	return nil
+}
