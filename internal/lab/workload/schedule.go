@@ -1,0 +1,204 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// The most that a schedule may hold.
+const (
+	maxChannels = 5_000_000
+	maxPayments = 200_000_000
+	maxSessions = 50_000_000
+)
+
+// Schedule is everything that a run will ask of the hub.
+type Schedule struct {
+	*Workload
+	Scale, Load float64
+	// Peers lists the phones, then the merchants.
+	Peers    []Peer
+	Channels []Channel
+	Waves    []Wave
+	Backlogs []Backlog
+	// Payments is in time order, and holds those that Plan was told to keep.
+	Payments []Payment
+
+	phones int
+}
+
+// Span is the time from Start up to End.
+type Span struct{ Start, End time.Duration }
+
+// Contains reports whether t is in the span.
+func (s Span) Contains(t time.Duration) bool { return s.Start <= t && t < s.End }
+
+// Overlaps reports whether the spans share an instant, counting their ends.
+func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.End }
+
+// Length is End less Start.
+func (s Span) Length() time.Duration { return s.End - s.Start }
+
+// Peer is a phone or a merchant.
+type Peer struct {
+	RTT time.Duration
+	// Sessions lists its periods online, in order.
+	Sessions []Span
+	Channels []int
+}
+
+// InSession reports whether t is in one of the peer's periods online.
+func (p *Peer) InSession(t time.Duration) bool {
+	next, _ := slices.BinarySearchFunc(p.Sessions, t+1, func(s Span, t time.Duration) int { return cmp.Compare(s.Start, t) })
+	return next > 0 && t < p.Sessions[next-1].End
+}
+
+// Channel joins a peer to the hub.
+type Channel struct {
+	Peer int
+	// Opening is what each end starts with.
+	Opening ln.Sat
+
+	payments  int
+	sent, got ln.Sat
+}
+
+// Payment goes from the peer of channel From to the peer of channel To.
+type Payment struct {
+	// Number is its place in the whole schedule.
+	Number   int
+	At, Hold time.Duration
+	// Wake is how long the payee takes to start connecting, if it is offline.
+	Wake     time.Duration
+	Amount   ln.Sat
+	From, To int32
+	Reject   bool
+}
+
+// Deadline is the last moment at which the payment can succeed or an attempt can start.
+func (p *Payment) Deadline() time.Duration { return p.At + Patience + p.Hold }
+
+// Backlog lists the channels that all pay at the start of a slow_disk fault.
+type Backlog struct {
+	At       time.Duration
+	Channels []int32
+}
+
+// Each purpose draws from a stream of its own, so that adding a wave, say, moves no payment.
+const (
+	streamPeers = iota << 32
+	streamRanks
+	streamFlows
+	streamWaves
+	streamBacklogs
+)
+
+func (s *Schedule) stream(id int) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(s.Seed), uint64(id)*0x9e3779b97f4a7c15))
+}
+
+// Plan makes the schedule. It keeps the payments for which keep, given the paying and the paid peer,
+// returns true, or all of them if keep is nil.
+func (w *Workload) Plan(scale, load float64, keep func(payer, payee int) bool) (*Schedule, error) {
+	if err := w.checkSize(scale, load); err != nil {
+		return nil, err
+	}
+	s := &Schedule{Workload: w, Scale: scale, Load: load}
+	s.populate(w.Phones, s.stream(streamPeers))
+	s.phones = len(s.Peers)
+	s.populate(w.Merchants, s.stream(streamPeers+1))
+
+	number := 0
+	err := s.drawPayments(func(p Payment) {
+		from, to := &s.Channels[p.From], &s.Channels[p.To]
+		from.payments, from.sent = from.payments+1, from.sent+p.Amount
+		to.payments, to.got = to.payments+1, to.got+p.Amount
+		p.Number, number = number, number+1
+		if keep == nil || keep(from.Peer, to.Peer) {
+			s.Payments = append(s.Payments, p)
+		}
+	})
+	if err == nil {
+		err = s.drawWaves()
+	}
+	if err != nil {
+		return nil, err
+	}
+	var total ln.Sat
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		c.Opening = max(c.Opening, (5*max(c.sent, c.got)+3)/4+200_000)
+		if total += 2 * c.Opening; total > ln.MaxMoney {
+			return nil, fmt.Errorf("at scale %g and load %g the channels need more bitcoin than exists", scale, load)
+		}
+	}
+	return s, nil
+}
+
+func scaled(n int, scale float64) int { return int(math.Round(float64(n) * scale)) }
+
+// checkSize refuses, before any work, a run that cannot be planned.
+func (w *Workload) checkSize(scale, load float64) error {
+	factor := bounds{1e-6, 1e6}
+	if _, ok := factor.holds(scale); !ok {
+		return fmt.Errorf("scale: must be a number %v", factor)
+	}
+	if _, ok := factor.holds(load); !ok {
+		return fmt.Errorf("load: must be a number %v", factor)
+	}
+	phones, merchants := w.Phones.Count*w.Phones.Channels, w.Merchants.Count*w.Merchants.Channels
+	if float64(phones+merchants)*scale > maxChannels {
+		return fmt.Errorf("scale: %g makes more than %d channels", scale, maxChannels)
+	}
+	if p := w.Phones; p.On > 0 && max(2, float64(p.Count)*scale)*w.Duration.Seconds()/(p.On+p.Off).Seconds() > maxSessions {
+		return fmt.Errorf("phones.session_s: makes more than %d sessions", maxSessions)
+	}
+	var payments, sats float64
+	for i, f := range w.Flows {
+		n := f.Rate.area(w.Duration.Seconds()) * scale * load
+		payments, sats = payments+n, sats+n*f.AmountSat.Max
+		written := map[Group]int{Phones: phones, Merchants: merchants, Everyone: phones + merchants}[f.From]
+		if each := 2 * f.Rate.Peak() * load / float64(written); f.Even && each > w.ChannelCap {
+			return fmt.Errorf("flow[%d].rate: at load %g it puts %g payments a second on each channel, over channel_cap", i+1, load, each)
+		}
+	}
+	if payments > maxPayments || sats > 1e17 {
+		return fmt.Errorf("flow: at scale %g and load %g the flows hold over %d payments, or could move over 1e17 sat", scale, load, maxPayments)
+	}
+	return nil
+}
+
+func (s *Schedule) populate(p Population, r *rand.Rand) {
+	for range max(2, scaled(p.Count, s.Scale)) {
+		peer := Peer{RTT: seconds(p.RTTMillis.draw(r) / 1000), Sessions: drawSessions(p, s.Duration, r)}
+		for range p.Channels {
+			peer.Channels = append(peer.Channels, len(s.Channels))
+			s.Channels = append(s.Channels, Channel{Peer: len(s.Peers), Opening: ln.Sat(p.CapacitySat+1) / 2})
+		}
+		s.Peers = append(s.Peers, peer)
+	}
+}
+
+func drawSessions(p Population, until time.Duration, r *rand.Rand) []Span {
+	if p.On == 0 {
+		return []Span{{0, Forever}}
+	}
+	length := func(mean time.Duration) time.Duration { return seconds(r.ExpFloat64() * mean.Seconds()) }
+	var sessions []Span
+	var t time.Duration
+	if r.Float64()*float64(p.On+p.Off) >= float64(p.On) {
+		t = length(p.Off)
+	}
+	for t < until {
+		end := t + length(p.On)
+		sessions = append(sessions, Span{t, end})
+		t = end + length(p.Off)
+	}
+	return sessions
+}

@@ -1,0 +1,193 @@
+// Package workload reads a workload file and turns it into a schedule: who pays whom and when, who
+// is online, and who splices. The schedule depends on the file, the scale and the load alone, so
+// every process of a run computes it for itself.
+package workload
+
+import "time"
+
+// Workload is a file as written, with its defaults filled in.
+type Workload struct {
+	Seed             int64
+	Duration, Warmup time.Duration
+	// ChannelCap is in payments a second, sent plus received.
+	ChannelCap        float64
+	Phones, Merchants Population
+	Flows             []Flow
+	Splices           []Splice
+	Chain             Chain
+	Faults            []Fault
+	Limits            Limits
+}
+
+// Population describes the phones or the merchants.
+type Population struct {
+	Count, Channels int
+	CapacitySat     int64
+	RTTMillis       Spread
+	// On and Off are the mean lengths of a session and of the gap after it. Zero means always on.
+	On, Off     time.Duration
+	WakeSeconds Spread
+}
+
+// Group names a set of peers.
+type Group string
+
+// The groups.
+const (
+	Phones    Group = "phones"
+	Merchants Group = "merchants"
+	Everyone  Group = "all"
+)
+
+// Flow is one stream of payments.
+type Flow struct {
+	From, To         Group
+	Rate             Curve
+	Even             bool
+	FromZipf, ToZipf float64
+	AmountSat        Spread
+	HoldSeconds      Spread
+	RejectShare      float64
+}
+
+// Pick says which channels a wave takes.
+type Pick string
+
+// The picks.
+const (
+	PickRandom  Pick = "random"
+	PickBusiest Pick = "busiest"
+	PickAgain   Pick = "again"
+)
+
+// Winner says which candidate of a settlement is mined.
+type Winner string
+
+// The winners.
+const (
+	WinnerNewest Winner = "newest"
+	WinnerOldest Winner = "oldest"
+	WinnerRandom Winner = "random"
+)
+
+// Splice describes a wave. Bumps and Mine count from At.
+type Splice struct {
+	At        time.Duration
+	Requests  int
+	Pick      Pick
+	InShare   float64
+	AmountSat Spread
+	Bumps     []time.Duration
+	Mine      time.Duration
+	Winner    Winner
+	Bad       []Bad
+}
+
+// Act is a way for a member to misbehave.
+type Act string
+
+// The acts.
+const (
+	Stall       Act = "stall"
+	Vanish      Act = "vanish"
+	DoubleSpend Act = "double_spend"
+)
+
+// Step is a point in a splice, as a member sees it.
+type Step string
+
+// The steps, in order.
+const (
+	StepQuiesce   Step = "quiesce"
+	StepBuild     Step = "build"
+	StepCommitSig Step = "commit_sig"
+	StepInputSig  Step = "input_sig"
+	StepBroadcast Step = "broadcast"
+	StepLocked    Step = "locked"
+)
+
+var steps = []Step{StepQuiesce, StepBuild, StepCommitSig, StepInputSig, StepBroadcast, StepLocked}
+
+// Bad describes members of a wave that misbehave.
+type Bad struct {
+	Count int
+	Act   Act
+	Step  Step
+	Round int
+	For   time.Duration
+}
+
+// Chain describes the miners and the fee market.
+type Chain struct {
+	BlockEvery time.Duration
+	// FeeRate is in sat/vB.
+	FeeRate    Curve
+	ReorgDepth int
+}
+
+// FaultKind is what goes wrong.
+type FaultKind string
+
+// The kinds that a file can name.
+const (
+	Kill      FaultKind = "kill"
+	Pause     FaultKind = "pause"
+	Partition FaultKind = "partition"
+	SlowDisk  FaultKind = "slow_disk"
+	Wipe      FaultKind = "wipe"
+	Rollback  FaultKind = "rollback"
+	Drop      FaultKind = "drop"
+)
+
+// Sigkill ends a machine's process and, unlike Kill, leaves it the writes that it had not flushed.
+// The demo uses it. A file cannot.
+const Sigkill FaultKind = "sigkill"
+
+// OpensWindow reports whether payments are excused while the hub recovers from the fault.
+func (k FaultKind) OpensWindow() bool { return k != SlowDisk && k != Drop }
+
+// Target says which machines a fault hits.
+type Target string
+
+// The targets.
+const (
+	TargetOne     Target = "one"
+	TargetSettler Target = "settler"
+	TargetAll     Target = "all"
+)
+
+// Forever is the length of a fault that never ends. It is later than any run, yet safe to add to.
+const Forever = time.Duration(1) << 61
+
+// Fault describes one failure of the hub or the network. Step is empty if it waits for none.
+type Fault struct {
+	At      time.Duration
+	Step    Step
+	Kind    FaultKind
+	Target  Target
+	For     time.Duration
+	Write   time.Duration
+	Backlog int
+	Share   float64
+}
+
+// Limits says what counts as a pass.
+type Limits struct {
+	P99, SlowP99, Pause, Converge time.Duration
+	SettledShare, LockedShare     float64
+	ExtraTxs                      int
+}
+
+// Figures that the format fixes.
+const (
+	// PerSettlement is the most members in one transaction.
+	PerSettlement = 300
+	// Patience is how long a payment may take, not counting its hold.
+	Patience = 30 * time.Second
+	// RequestWindow is how long before its wave a member may ask.
+	RequestWindow = 5 * time.Second
+	// DustLimitSat is the least amount that has an output of its own on a commitment.
+	DustLimitSat = 354
+
+	minSpliceSat = 10_000
+)
