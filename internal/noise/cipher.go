@@ -1,0 +1,64 @@
+package noise
+
+import (
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+const (
+	tagSize = chacha20poly1305.Overhead
+	// usesPerKey is how many times a key encrypts before the next one is derived from it.
+	usesPerKey = 1000
+)
+
+// cipherState is a key, its count of uses, and the chain that the next key comes from.
+type cipherState struct {
+	chain [32]byte
+	key   [32]byte
+	aead  cipher.AEAD
+	uses  uint64
+	nonce [chacha20poly1305.NonceSize]byte
+}
+
+// split is BOLT 8's HKDF: two keys from a chaining key and a secret.
+func split(chain [32]byte, secret []byte) (first, second [32]byte) {
+	keys, err := hkdf.Key(sha256.New, secret, chain[:], "", 64)
+	if err != nil {
+		panic(err) // only for lengths other than these
+	}
+	return [32]byte(keys), [32]byte(keys[32:])
+}
+
+func (s *cipherState) reset(chain, key [32]byte) {
+	aead, err := chacha20poly1305.New(key[:])
+	if err != nil {
+		panic(err) // only for a key of another length
+	}
+	*s = cipherState{chain: chain, key: key, aead: aead}
+}
+
+// mix moves on to a key that depends on secret.
+func (s *cipherState) mix(secret [32]byte) { s.reset(split(s.chain, secret[:])) }
+
+// advance sets the nonce for one use.
+func (s *cipherState) advance() {
+	if s.uses == usesPerKey {
+		s.mix(s.key)
+	}
+	binary.LittleEndian.PutUint64(s.nonce[4:], s.uses)
+	s.uses++
+}
+
+func (s *cipherState) seal(dst, plain, associated []byte) []byte {
+	s.advance()
+	return s.aead.Seal(dst, s.nonce[:], plain, associated)
+}
+
+func (s *cipherState) open(dst, sealed, associated []byte) ([]byte, error) {
+	s.advance()
+	return s.aead.Open(dst, s.nonce[:], sealed, associated)
+}

@@ -1,0 +1,123 @@
+package noise
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"sync"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+const (
+	// MaxMessage is the longest message that a length prefix can describe.
+	MaxMessage = math.MaxUint16
+
+	headerSize = 2 + tagSize
+	maxFrame   = headerSize + MaxMessage + tagSize
+	// idleSize is the buffer that a connection waits on. It holds an HTLC and its commitment.
+	idleSize = 2048
+)
+
+// ErrTooLong refuses a message longer than MaxMessage.
+var ErrTooLong = errors.New("message is longer than 65,535 bytes")
+
+// frames lends large buffers, for only as long as a transfer is in progress.
+var frames = sync.Pool{New: func() any { return new([maxFrame]byte) }}
+
+// Conn carries whole messages. One goroutine may read while another writes.
+type Conn struct {
+	socket io.ReadWriter
+	remote curve.Point
+	send   cipherState
+
+	receive cipherState
+	idle    []byte
+	lent    *[maxFrame]byte // replaces idle while a message is incomplete
+	unread  []byte          // within idle or lent
+	frame   int             // the next frame's size, or 0 until its header is decrypted
+	err     error
+}
+
+func newConn(socket io.ReadWriter, remote curve.Point, chain, send, receive [32]byte) *Conn {
+	c := &Conn{socket: socket, remote: remote, idle: make([]byte, idleSize)}
+	c.send.reset(chain, send)
+	c.receive.reset(chain, receive)
+	return c
+}
+
+// Remote returns the key that the other side proved it holds.
+func (c *Conn) Remote() curve.Point { return c.remote }
+
+// Write sends messages in one socket write for every 64 KiB. If one is too long it sends none.
+func (c *Conn) Write(messages [][]byte) error {
+	for _, m := range messages {
+		if len(m) > MaxMessage {
+			return ErrTooLong
+		}
+	}
+	buf := frames.Get().(*[maxFrame]byte)
+	defer frames.Put(buf)
+	out := buf[:0]
+	for _, m := range messages {
+		if len(out)+headerSize+len(m)+tagSize > maxFrame {
+			if _, err := c.socket.Write(out); err != nil {
+				return err
+			}
+			out = out[:0]
+		}
+		length := binary.BigEndian.AppendUint16(out, uint16(len(m)))[len(out):]
+		out = c.send.seal(out, length, nil)
+		out = c.send.seal(out, m, nil)
+	}
+	_, err := c.socket.Write(out)
+	return err
+}
+
+// Ready reports whether Read would return without waiting for the socket.
+func (c *Conn) Ready() bool {
+	if c.err == nil && c.frame == 0 && len(c.unread) >= headerSize {
+		var length []byte
+		if length, c.err = c.receive.open(c.unread[:0], c.unread[:headerSize], nil); c.err == nil {
+			c.frame = headerSize + int(binary.BigEndian.Uint16(length)) + tagSize
+		}
+	}
+	return c.err != nil || c.frame > 0 && len(c.unread) >= c.frame
+}
+
+// Read returns the next message, in memory that is the caller's. Errors are final.
+func (c *Conn) Read() ([]byte, error) {
+	for !c.Ready() {
+		c.fill()
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	var message []byte
+	message, c.err = c.receive.open(nil, c.unread[headerSize:c.frame], nil)
+	c.unread, c.frame = c.unread[c.frame:], 0
+	return message, c.err
+}
+
+// fill reads from the socket once.
+func (c *Conn) fill() {
+	buf := c.idle
+	if len(c.unread) > 0 {
+		if c.lent == nil {
+			c.lent = frames.Get().(*[maxFrame]byte)
+		}
+		buf = c.lent[:]
+	} else if c.lent != nil {
+		frames.Put(c.lent)
+		c.lent = nil
+	}
+	// The copy costs nothing when a frame that trickles in is already in place.
+	have := copy(buf, c.unread)
+	c.unread = buf[:have]
+	n, err := io.ReadAtLeast(c.socket, buf[have:], 1)
+	if have > 0 && errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	c.unread, c.err = buf[:have+n], err
+}

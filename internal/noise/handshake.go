@@ -1,0 +1,173 @@
+// Package noise is BOLT 8: the authenticated, encrypted transport between Lightning nodes.
+//
+// It sets no deadlines. The caller owns the socket, and closes it after any error.
+package noise
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+const (
+	protocolName = "Noise_XK_secp256k1_ChaChaPoly_SHA256"
+	prologue     = "lightning"
+	version      = 0
+	pointSize    = len(curve.Point{})
+)
+
+// Identity is a key pair.
+type Identity struct {
+	secret curve.Scalar
+	public curve.Point
+}
+
+// NewIdentity derives the public key, once for all handshakes.
+func NewIdentity(secret curve.Scalar) *Identity { return &Identity{secret, curve.Public(secret)} }
+
+// Public returns the public key.
+func (id *Identity) Public() curve.Point { return id.public }
+
+// Initiate shakes hands as the side that dialled. It succeeds only if the other side holds remote.
+func (id *Identity) Initiate(socket io.ReadWriter, remote curve.Point) (*Conn, error) {
+	return id.initiate(socket, remote, curve.NewSecret(rand.Reader))
+}
+
+// Respond shakes hands as the side that accepted.
+func (id *Identity) Respond(socket io.ReadWriter) (*Conn, error) {
+	return id.respond(socket, curve.NewSecret(rand.Reader))
+}
+
+func (id *Identity) initiate(socket io.ReadWriter, remote curve.Point, ephemeral curve.Scalar) (*Conn, error) {
+	h := newHandshake(socket, remote)
+	if err := h.sendEphemeral(ephemeral, remote); err != nil {
+		return nil, fmt.Errorf("handshake act one: %w", err)
+	}
+	theirs, err := h.receiveEphemeral(ephemeral)
+	if err != nil {
+		return nil, fmt.Errorf("handshake act two: %w", err)
+	}
+	if err := h.prove(h.encrypt([]byte{version}, id.public[:]), id.secret, theirs); err != nil {
+		return nil, fmt.Errorf("handshake act three: %w", err)
+	}
+	send, receive := split(h.chain, nil)
+	return newConn(socket, remote, h.chain, send, receive), nil
+}
+
+func (id *Identity) respond(socket io.ReadWriter, ephemeral curve.Scalar) (*Conn, error) {
+	h := newHandshake(socket, id.public)
+	theirs, err := h.receiveEphemeral(id.secret)
+	if err != nil {
+		return nil, fmt.Errorf("handshake act one: %w", err)
+	}
+	if err := h.sendEphemeral(ephemeral, theirs); err != nil {
+		return nil, fmt.Errorf("handshake act two: %w", err)
+	}
+	remote, err := h.receiveStatic(ephemeral)
+	if err != nil {
+		return nil, fmt.Errorf("handshake act three: %w", err)
+	}
+	receive, send := split(h.chain, nil)
+	return newConn(socket, remote, h.chain, send, receive), nil
+}
+
+// handshake is what both sides accumulate over the three acts.
+type handshake struct {
+	cipherState
+	socket     io.ReadWriter
+	transcript [32]byte
+}
+
+func newHandshake(socket io.ReadWriter, responder curve.Point) *handshake {
+	h := &handshake{socket: socket, transcript: sha256.Sum256([]byte(protocolName))}
+	h.chain = h.transcript
+	h.absorb([]byte(prologue))
+	h.absorb(responder[:])
+	return h
+}
+
+func (h *handshake) absorb(data []byte) {
+	h.transcript = sha256.Sum256(append(h.transcript[:], data...))
+}
+
+func (h *handshake) encrypt(act, plain []byte) []byte {
+	start := len(act)
+	act = h.seal(act, plain, h.transcript[:])
+	h.absorb(act[start:])
+	return act
+}
+
+func (h *handshake) decrypt(sealed []byte) ([]byte, error) {
+	plain, err := h.open(nil, sealed, h.transcript[:])
+	h.absorb(sealed)
+	return plain, err
+}
+
+func (h *handshake) agree(ours curve.Scalar, theirs curve.Point) error {
+	shared, err := curve.ECDH(theirs, ours)
+	if err != nil {
+		return err
+	}
+	h.mix(shared)
+	return nil
+}
+
+// prove ends an act with a tag that only a holder of ours could make, and sends it.
+func (h *handshake) prove(act []byte, ours curve.Scalar, theirs curve.Point) error {
+	if err := h.agree(ours, theirs); err != nil {
+		return err
+	}
+	_, err := h.socket.Write(h.encrypt(act, nil))
+	return err
+}
+
+// check is the other end of prove.
+func (h *handshake) check(tag []byte, ours curve.Scalar, theirs curve.Point) error {
+	if err := h.agree(ours, theirs); err != nil {
+		return err
+	}
+	_, err := h.decrypt(tag)
+	return err
+}
+
+// readAct returns the size bytes between an act's version and its final tag.
+func (h *handshake) readAct(size int) (body, tag []byte, err error) {
+	act := make([]byte, 1+size+tagSize)
+	if _, err := io.ReadFull(h.socket, act); err != nil {
+		return nil, nil, err
+	}
+	if act[0] != version {
+		return nil, nil, fmt.Errorf("unknown version %d", act[0])
+	}
+	return act[1 : 1+size], act[1+size:], nil
+}
+
+func (h *handshake) sendEphemeral(ephemeral curve.Scalar, theirs curve.Point) error {
+	public := curve.Public(ephemeral)
+	h.absorb(public[:])
+	return h.prove(append([]byte{version}, public[:]...), ephemeral, theirs)
+}
+
+func (h *handshake) receiveEphemeral(ours curve.Scalar) (curve.Point, error) {
+	key, tag, err := h.readAct(pointSize)
+	if err != nil {
+		return curve.Point{}, err
+	}
+	h.absorb(key)
+	return curve.Point(key), h.check(tag, ours, curve.Point(key))
+}
+
+func (h *handshake) receiveStatic(ephemeral curve.Scalar) (curve.Point, error) {
+	sealed, tag, err := h.readAct(pointSize + tagSize)
+	if err != nil {
+		return curve.Point{}, err
+	}
+	key, err := h.decrypt(sealed)
+	if err != nil {
+		return curve.Point{}, err
+	}
+	return curve.Point(key), h.check(tag, ephemeral, curve.Point(key))
+}

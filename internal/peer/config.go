@@ -1,0 +1,100 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Config describes one machine's part of a node.
+type Config struct {
+	Key         curve.Scalar
+	Chain       chainhash.Hash
+	Coordinator bool
+	Log         *slog.Logger // nil discards
+	Limits      Limits
+
+	// Locate tells whether a peer's shard leads here, or else the peer address of the machine where
+	// it does. It returns neither while no leader is known. It must be quick.
+	Locate func(ln.NodeID) (here bool, addr string)
+	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
+	// and one link's Down comes before the next link's Up.
+	Deliver func(peer ln.NodeID, event any)
+	// Dial opens a connection. Nil means TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Tap, if set, wraps each link's messages from after init.
+	Tap func(ln.NodeID, Stream) Stream
+}
+
+// Stream is a connection's decrypted messages. One goroutine reads while another writes.
+type Stream interface {
+	// Read returns a message in memory that becomes the caller's.
+	Read() ([]byte, error)
+	// Write must not keep messages after it returns.
+	Write(messages [][]byte) error
+	// Close interrupts Read and Write.
+	Close() error
+}
+
+// Limits bound what peers can make us hold or do. A zero field takes its default.
+type Limits struct {
+	// Sockets is the most connections before new ones are refused. The default is what the limit
+	// on open files allows, less a reserve for the disk.
+	Sockets int
+	// Handshakes is the most accepted connections that have not yet sent init (1,024).
+	Handshakes int
+	// Handshake is how long a connection may take to send init (10 s). While others wait for its
+	// place it has a fifth of that.
+	Handshake time.Duration
+	// LeaderWait is how long a connection waits for its shard to have a leader (1 s).
+	LeaderWait time.Duration
+	// Idle is the silence after which the side that dialled pings (20 s). The other side waits half
+	// as long again, so that usually only one does.
+	Idle time.Duration
+	// Probe is how long the side that dialled lets a message go unanswered before it pings (3 s).
+	Probe time.Duration
+	// Pong is how long a ping may go unanswered before the link counts as dead (8 s).
+	Pong time.Duration
+	// Rate is how many messages we read from a peer each second (50,000). A message counts once
+	// more for each KiB.
+	Rate int
+	// UnreadInput is how many bytes may wait for the shard before reading pauses (1 MiB).
+	UnreadInput int
+	// UnreadOutput is how many bytes may wait for the socket before the link is cut (16 MiB).
+	UnreadOutput int
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Sockets:      cmp.Or(l.Sockets, socketsAllowed()),
+		Handshakes:   cmp.Or(l.Handshakes, 1024),
+		Handshake:    cmp.Or(l.Handshake, 10*time.Second),
+		LeaderWait:   cmp.Or(l.LeaderWait, time.Second),
+		Idle:         cmp.Or(l.Idle, 20*time.Second),
+		Probe:        cmp.Or(l.Probe, 3*time.Second),
+		Pong:         cmp.Or(l.Pong, 8*time.Second),
+		Rate:         cmp.Or(l.Rate, 50_000),
+		UnreadInput:  cmp.Or(l.UnreadInput, 1<<20),
+		UnreadOutput: cmp.Or(l.UnreadOutput, 16<<20),
+	}
+}
+
+// socketsAllowed keeps some descriptors back, so that a crowd of peers cannot stop the log.
+func socketsAllowed() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
+	files := int(min(limit.Cur, 1<<30))
+	return files - min(files/4, 1024)
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}

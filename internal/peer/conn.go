@@ -1,0 +1,124 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/noise"
+)
+
+// linger is how long a closing connection may take to hand over its last words.
+const linger = 2 * time.Second
+
+var offered = lnwire.Offered()
+
+// conn is a socket after the handshake. It implements Stream.
+type conn struct {
+	*noise.Conn
+	socket  net.Conn
+	began   time.Time
+	dialled bool
+}
+
+func (c *conn) Close() error { return c.socket.Close() }
+
+func (c *conn) send(messages ...lnwire.Message) error {
+	encoded := make([][]byte, len(messages))
+	for i, m := range messages {
+		encoded[i] = lnwire.Encode(nil, m)
+	}
+	return c.Write(encoded)
+}
+
+// receive reads one message of the exchange that comes before a link.
+func (c *conn) receive() (lnwire.Message, error) {
+	data, err := c.Read()
+	if err != nil {
+		return nil, err
+	}
+	m, err := lnwire.Decode(data)
+	if err != nil {
+		return nil, c.refuse(err)
+	}
+	return m, nil
+}
+
+// refuse tells the peer why the connection ends, and returns the reason.
+func (c *conn) refuse(reason error) error {
+	if c.send(warning(reason)) == nil {
+		c.drain()
+	}
+	return reason
+}
+
+func warning(reason error) *lnwire.Warning { return &lnwire.Warning{Data: []byte(reason.Error())} }
+
+// closeWrite lets the peer read to the end of what was sent, and gives it a while to hang up.
+func (c *conn) closeWrite() bool {
+	socket, ok := c.socket.(interface{ CloseWrite() error })
+	return ok && socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(linger)) == nil
+}
+
+// drain waits for the peer to hang up. Closing a socket with input unread resets it, and that
+// discards what we sent last.
+func (c *conn) drain() {
+	if c.closeWrite() {
+		_, _ = io.CopyN(io.Discard, c.socket, 1<<20) // however it ends, the socket closes next
+	}
+}
+
+// open dials addr and shakes hands with peer. The socket's deadline is then timeout from the start.
+func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout time.Duration) (*conn, error) {
+	c := &conn{began: time.Now(), dialled: true}
+	deadline := c.began.Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var err error
+	if c.socket, err = m.cfg.Dial(ctx, addr); err != nil {
+		return nil, err
+	}
+	if !m.track(c.socket, math.MaxInt) {
+		return nil, net.ErrClosed
+	}
+	if err = c.socket.SetDeadline(deadline); err == nil {
+		c.Conn, err = m.identity.Initiate(c.socket, peer)
+	}
+	if err != nil {
+		m.release(c.socket)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (m *Manager) ourInit() *lnwire.Init {
+	return &lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{m.cfg.Chain}, Coordinator: m.cfg.Coordinator}
+}
+
+// checkInit accepts a connection's first message if it is an init that we can work with.
+func (m *Manager) checkInit(c *conn, first lnwire.Message) (*lnwire.Init, error) {
+	if w, ok := first.(*lnwire.Warning); ok {
+		return nil, fmt.Errorf("the peer refused us: %.200q", w.Data)
+	}
+	init, ok := first.(*lnwire.Init)
+	if !ok {
+		return nil, c.refuse(fmt.Errorf("expected init, got %v", first.Type()))
+	}
+	if init.Networks != nil && !slices.Contains(*init.Networks, m.cfg.Chain) {
+		return nil, c.refuse(fmt.Errorf("init: networks lacks our chain %v", m.cfg.Chain))
+	}
+	for _, features := range []lnwire.Features{init.Features, init.GlobalFeatures} {
+		if bit, found := features.Unsupported(offered); found {
+			return nil, c.refuse(fmt.Errorf("init: required feature %d is not supported", bit))
+		}
+	}
+	return init, nil
+}

@@ -1,0 +1,216 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+const (
+	// The pause before a retry starts at firstRetry, grows by half, and is jittered by 0.5 to 1.25.
+	firstRetry = 200 * time.Millisecond
+	lastRetry  = 3 * time.Second
+	// firstDialTimeout moves on from a frozen machine quickly. Later tries allow longer, up to
+	// Limits.Handshake, so that a slow path or a busy hub still gets through.
+	firstDialTimeout = 3 * time.Second
+	maxRedirects     = 3
+	maxAddrLength    = 255 + len(":65535")
+	// handOverAfter is how long a peer's shard must lead elsewhere before we stop keeping the peer.
+	// A new leader here calls Keep again.
+	handOverAfter = 30 * time.Second
+)
+
+var errNoAddress = errors.New("no address to try")
+
+// keeper keeps one peer connected.
+type keeper struct {
+	m      *Manager
+	peer   ln.NodeID
+	cancel context.CancelFunc
+	urged  signal
+
+	// Guarded by m.mu.
+	addrs  []string
+	wanted time.Time // when Keep was last called, or the shard last led here
+
+	// Its goroutine's own.
+	last   string // where the last link was made
+	silent string // where the last link died without a word
+}
+
+// Keep implements Dialer.
+func (m *Manager) Keep(peer ln.NodeID, addrs []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil || peer == m.identity.Public() {
+		return
+	}
+	k := m.kept[peer]
+	if k == nil {
+		ctx, cancel := context.WithCancel(m.ctx)
+		k = &keeper{m: m, peer: peer, cancel: cancel, urged: newSignal()}
+		m.kept[peer] = k
+		m.running.Go(func() { k.run(ctx) })
+	} else {
+		k.urged.raise()
+	}
+	k.addrs, k.wanted = slices.Clone(addrs), time.Now()
+}
+
+// Forget implements Dialer.
+func (m *Manager) Forget(peer ln.NodeID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if k := m.kept[peer]; k != nil {
+		k.forget()
+	}
+}
+
+// forget needs m.mu.
+func (k *keeper) forget() {
+	k.cancel()
+	if k.m.kept[k.peer] == k {
+		delete(k.m.kept, k.peer)
+	}
+}
+
+func (k *keeper) run(ctx context.Context) {
+	for failures := 0; ; failures++ {
+		began := time.Now()
+		s := k.m.linkTo(k.peer)
+		if s == nil {
+			var err error
+			if s, err = k.connect(ctx, failures); err != nil && failures == 0 && ctx.Err() == nil {
+				k.m.cfg.Log.Info("cannot reach a peer; still trying", "peer", k.peer, "error", err)
+			}
+		}
+		if s != nil {
+			linked := time.Now()
+			select {
+			case <-s.gone:
+			case <-ctx.Done():
+				return
+			}
+			if s.dialled && errors.Is(s.reason, errSilent) {
+				k.silent = k.last
+			}
+			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
+			if time.Since(linked) > lastRetry {
+				failures = 0
+			}
+		}
+		// Keep cuts the pause short, but cannot make us spin.
+		if !sleep(retryPause(failures), ctx.Done(), k.urged) || !sleep(firstRetry/2-time.Since(began), ctx.Done(), nil) {
+			return
+		}
+	}
+}
+
+func retryPause(failures int) time.Duration {
+	pause := firstRetry
+	for ; failures > 0 && pause < lastRetry; failures-- {
+		pause = min(pause*3/2, lastRetry)
+	}
+	return pause/2 + rand.N(pause*3/4)
+}
+
+// connect tries where the last link was made, then each configured address.
+func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
+	addrs, err := k.addresses(ctx)
+	if err != nil {
+		return nil, err
+	}
+	timeout := min(firstDialTimeout+time.Duration(failures)*time.Second, k.m.cfg.Limits.Handshake)
+	// An address gets one try in a pass, however many machines send us to it.
+	tried := []string{"", k.silent}
+	k.silent, err = "", errNoAddress
+	for _, addr := range addrs {
+		for hop := 0; hop <= maxRedirects && !slices.Contains(tried, addr); hop++ {
+			tried = append(tried, addr)
+			var s *session
+			var next string
+			if s, next, err = k.dial(ctx, addr, timeout); s != nil {
+				k.last = addr
+				return s, nil
+			}
+			if errors.Is(err, errDuplicate) {
+				return k.m.linkTo(k.peer), nil
+			}
+			if next != "" {
+				err = fmt.Errorf("redirected to %q, which did not take us", next)
+			}
+			err, addr = fmt.Errorf("%q: %w", addr, err), next
+		}
+	}
+	k.last = ""
+	return nil, err
+}
+
+// addresses lists where to dial, if the peer's shard leads here.
+func (k *keeper) addresses(ctx context.Context) ([]string, error) {
+	leader, err := k.m.awaitLeader(ctx, k.peer)
+	if err != nil {
+		return nil, err
+	}
+	k.m.mu.Lock()
+	defer k.m.mu.Unlock()
+	if leader != "" {
+		if time.Since(k.wanted) > handOverAfter {
+			k.forget()
+		}
+		return nil, errElsewhere
+	}
+	k.wanted = time.Now()
+	// A random start spreads a crowd of peers over a hub's machines.
+	first := rand.N(max(len(k.addrs), 1))
+	return slices.Concat([]string{k.last}, k.addrs[first:], k.addrs[:first]), nil
+}
+
+// dial makes one connection, and returns a running link or the address that it was redirected to.
+func (k *keeper) dial(ctx context.Context, addr string, timeout time.Duration) (s *session, next string, err error) {
+	c, err := k.m.open(ctx, addr, k.peer, timeout)
+	if err != nil {
+		return nil, "", err
+	}
+	if s, next, err = k.introduce(ctx, c); s == nil {
+		k.m.release(c.socket)
+		return nil, next, err
+	}
+	go func() {
+		defer k.m.release(c.socket)
+		s.run()
+	}()
+	return s, "", nil
+}
+
+func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next string, err error) {
+	if err := c.send(k.m.ourInit()); err != nil {
+		return nil, "", err
+	}
+	first, err := c.receive()
+	if err != nil {
+		return nil, "", err
+	}
+	if redirect, ok := first.(*lnwire.Redirect); ok {
+		if _, _, err := net.SplitHostPort(redirect.Addr); err != nil || len(redirect.Addr) > maxAddrLength {
+			return nil, "", c.refuse(errors.New("redirect: address is not host:port"))
+		}
+		return nil, redirect.Addr, nil
+	}
+	init, err := k.m.checkInit(c, first)
+	if err != nil {
+		return nil, "", err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, "", err
+	}
+	s, err = k.m.link(c, k.peer, init)
+	return s, "", err
+}

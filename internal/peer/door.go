@@ -1,0 +1,147 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// acceptRetry is the pause after a failed accept, which usually means no descriptors are left.
+const acceptRetry = 100 * time.Millisecond
+
+// Serve accepts peers until the Manager closes, and then returns nil. It closes listener.
+func (m *Manager) Serve(listener net.Listener) error {
+	defer listener.Close()
+	m.mu.Lock()
+	if m.ctx.Err() != nil {
+		m.mu.Unlock()
+		return nil
+	}
+	m.running.Add(1)
+	m.mu.Unlock()
+	defer m.running.Done()
+	defer context.AfterFunc(m.ctx, func() { listener.Close() })()
+
+	for m.ctx.Err() == nil {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			m.admit(socket)
+		case m.ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			m.cfg.Log.Warn("cannot accept a peer", "error", err)
+			sleep(acceptRetry, m.ctx.Done(), nil)
+		}
+	}
+	return nil
+}
+
+func (m *Manager) admit(socket net.Conn) {
+	if !m.track(socket, m.cfg.Limits.Sockets) {
+		m.crowded.Do(func() {
+			m.cfg.Log.Warn("refusing peers: too many connections; raise the limit on open files", "limit", m.cfg.Limits.Sockets)
+		})
+		return
+	}
+	leave := m.handshakes.enter(socket, m.ctx.Done())
+	if leave == nil {
+		m.release(socket)
+		return
+	}
+	v := &visitor{conn: &conn{socket: socket, began: time.Now()}}
+	go func() {
+		defer m.release(socket)
+		err := m.identify(v)
+		leave()
+		if err == nil {
+			err = m.route(v)
+		}
+		if err != nil {
+			m.cfg.Log.Debug("turned a connection away", "from", socket.RemoteAddr(), "error", err)
+		}
+	}()
+}
+
+// visitor is an accepted connection that is not yet a link.
+type visitor struct {
+	*conn
+	peer    ln.NodeID
+	init    *lnwire.Init
+	relayed bool // it comes through another of our machines
+	greeted bool // our init has been sent
+}
+
+// identify runs the handshake and reads the peer's init.
+func (m *Manager) identify(v *visitor) (err error) {
+	if err := v.socket.SetDeadline(v.began.Add(m.cfg.Limits.Handshake)); err != nil {
+		return err
+	}
+	if v.Conn, err = m.identity.Respond(v.socket); err != nil {
+		return err
+	}
+	v.peer = v.Remote()
+	// Only our own machines hold our key, so only they can speak for someone else.
+	if self := m.identity.Public(); v.peer == self {
+		first, err := v.receive()
+		if err != nil {
+			return err
+		}
+		relay, ok := first.(*lnwire.Relay)
+		if !ok || relay.Peer == self {
+			return v.refuse(errors.New("a node cannot connect to itself"))
+		}
+		v.peer, v.relayed = relay.Peer, true
+	}
+	// Some clients wait for our init before they send theirs.
+	if here, _ := m.cfg.Locate(v.peer); here {
+		if err := m.greet(v); err != nil {
+			return err
+		}
+	}
+	first, err := v.receive()
+	if err != nil {
+		return err
+	}
+	v.init, err = m.checkInit(v.conn, first)
+	return err
+}
+
+func (m *Manager) greet(v *visitor) error {
+	v.greeted = true
+	return v.send(m.ourInit())
+}
+
+// route brings a visitor to its shard's leader, and returns when its connection is over.
+func (m *Manager) route(v *visitor) error {
+	if !v.greeted {
+		addr, err := m.awaitLeader(m.ctx, v.peer)
+		switch {
+		case err != nil:
+		case addr == "":
+			err = m.greet(v)
+		case v.relayed:
+			// Machines can disagree about the leader, so a second hop could go round in circles.
+			err = errElsewhere
+		case v.init.Has(lnwire.Settlements):
+			return v.send(&lnwire.Redirect{Addr: addr})
+		default:
+			return m.relay(v, addr)
+		}
+		if err != nil {
+			return fmt.Errorf("peer %v: %w", v.peer, err)
+		}
+	}
+	s, err := m.link(v.conn, v.peer, v.init)
+	if err != nil {
+		return err
+	}
+	s.run()
+	return nil
+}

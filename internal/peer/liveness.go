@@ -1,0 +1,109 @@
+package peer
+
+import (
+	"errors"
+	"time"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+var errSilent = errors.New("the peer did not answer a ping")
+
+// liveness notices a dead link. Any message is a sign of life, so a busy link sends no pings.
+type liveness struct {
+	timer  *time.Timer
+	due    time.Time // when it fires
+	sent   time.Time
+	heard  time.Time
+	asked  time.Time // the first Send since then, or zero
+	pinged time.Time // the first ping since then, or zero
+	paused bool      // we are not reading, so silence means nothing
+}
+
+func (l *liveness) hear() { l.heard, l.asked, l.pinged = time.Now(), time.Time{}, time.Time{} }
+
+func (s *session) watch() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reason == nil {
+		s.life.hear()
+		s.life.due = s.life.heard.Add(s.idleLimit())
+		s.life.sent = s.life.heard
+		s.life.timer = time.AfterFunc(s.idleLimit(), s.check)
+	}
+}
+
+func (s *session) idleLimit() time.Duration {
+	if s.dialled {
+		return s.m.cfg.Limits.Idle
+	}
+	return s.m.cfg.Limits.Idle * 3 / 2
+}
+
+// expectAnswer starts the probe's clock. Only the side that dialled is in a hurry to learn of a
+// dead link, since only it can make a new one. The caller holds mu.
+func (s *session) expectAnswer() {
+	if s.dialled && s.life.asked.IsZero() {
+		s.life.asked = s.life.sent
+		s.life.checkBy(s.life.asked.Add(s.m.cfg.Limits.Probe))
+	}
+}
+
+// checkBy brings the next check forward. On a busy link it is already soon enough.
+func (l *liveness) checkBy(t time.Time) {
+	if l.due.IsZero() || t.Before(l.due) {
+		l.due = t
+		l.timer.Reset(time.Until(t))
+	}
+}
+
+// check pings, gives up, or sets the time to look again.
+func (s *session) check() {
+	here, _ := s.m.cfg.Locate(s.peer)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !here {
+		s.endLocked(errElsewhere, linger)
+	}
+	if s.reason != nil {
+		return
+	}
+	l, limits, now := &s.life, &s.m.cfg.Limits, time.Now()
+	l.due = time.Time{}
+	if l.paused {
+		// The peer's pings are stuck behind its other messages, so tell it that we are alive.
+		s.queue(&lnwire.Ping{PongBytes: noPong})
+		l.checkBy(now.Add(limits.Probe))
+		return
+	}
+	if l.pinged.IsZero() {
+		if due := s.pingDue(); due.After(now) {
+			l.checkBy(due)
+			return
+		}
+		l.pinged = now
+		s.queue(&lnwire.Ping{})
+	}
+	if deadline := l.pinged.Add(limits.Pong); deadline.After(now) {
+		l.checkBy(deadline)
+		return
+	}
+	s.endLocked(errSilent, 0)
+}
+
+// pingDue counts quiet in either direction, so that a relay can tell a live leader from a dead one.
+func (s *session) pingDue() time.Time {
+	l := &s.life
+	due := earlier(l.heard, l.sent).Add(s.idleLimit())
+	if l.asked.IsZero() {
+		return due
+	}
+	return earlier(due, l.asked.Add(s.m.cfg.Limits.Probe))
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,185 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/noise"
+)
+
+const (
+	// crossingWindow is how close in time two opposite dials must be to count as simultaneous.
+	crossingWindow = 5 * time.Second
+	leaderPoll     = 20 * time.Millisecond
+)
+
+var (
+	errNoLeader  = errors.New("the peer's shard has no leader")
+	errElsewhere = errors.New("the peer's shard leads on another machine")
+	errDuplicate = errors.New("another link to the peer is preferred")
+)
+
+// Manager owns one machine's peer connections. It runs no goroutine until it serves or dials.
+type Manager struct {
+	cfg        Config
+	identity   *noise.Identity
+	handshakes handshakes
+	crowded    rate.Sometimes
+	ctx        context.Context
+	cancel     context.CancelFunc
+	running    sync.WaitGroup
+
+	mu      sync.Mutex
+	sockets map[net.Conn]struct{}
+	links   map[ln.NodeID]*session
+	kept    map[ln.NodeID]*keeper
+}
+
+// NewManager returns a Manager with no connections.
+func NewManager(cfg Config) *Manager {
+	cfg.Limits = cfg.Limits.withDefaults()
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = dialTCP
+	}
+	m := &Manager{
+		cfg:        cfg,
+		identity:   noise.NewIdentity(cfg.Key),
+		handshakes: handshakes{most: cfg.Limits.Handshakes, grace: cfg.Limits.Handshake / 5, freed: newSignal()},
+		crowded:    rate.Sometimes{Interval: time.Minute},
+		sockets:    map[net.Conn]struct{}{},
+		links:      map[ln.NodeID]*session{},
+		kept:       map[ln.NodeID]*keeper{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m
+}
+
+// Close ends every listener and connection. Nothing is delivered after it returns.
+func (m *Manager) Close() {
+	m.mu.Lock()
+	m.cancel()
+	for _, s := range m.links {
+		s.end(net.ErrClosed, 0)
+	}
+	for socket := range m.sockets {
+		socket.Close()
+	}
+	m.mu.Unlock()
+	m.running.Wait()
+}
+
+// track takes charge of a socket, or closes it if the Manager is closed or has most already.
+func (m *Manager) track(socket net.Conn, most int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil || len(m.sockets) >= most {
+		socket.Close()
+		return false
+	}
+	m.sockets[socket] = struct{}{}
+	m.running.Add(1)
+	return true
+}
+
+// release closes a tracked socket, once its goroutine has no more to do.
+func (m *Manager) release(socket net.Conn) {
+	socket.Close()
+	m.mu.Lock()
+	delete(m.sockets, socket)
+	m.mu.Unlock()
+	m.running.Done()
+}
+
+// register makes s its peer's link, and returns the link that it displaces.
+func (m *Manager) register(s *session) (old *session, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	old = m.links[s.peer]
+	if old != nil && !m.displaces(s, old) {
+		return nil, errDuplicate
+	}
+	m.links[s.peer] = s
+	return old, nil
+}
+
+// displaces picks between two links to one peer in a way that both ends agree on. The later one
+// wins, since the earlier may be dead. But two dials that cross can reach the ends in opposite
+// orders, so then the one from the lower node id wins.
+func (m *Manager) displaces(s, old *session) bool {
+	apart := s.began.Sub(old.began)
+	switch {
+	case old.ending():
+		return true
+	case s.dialled == old.dialled || apart.Abs() > crossingWindow:
+		return apart >= 0
+	}
+	self := m.identity.Public()
+	return s.dialled == (bytes.Compare(self[:], s.peer[:]) < 0)
+}
+
+func (m *Manager) unregister(s *session) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.links[s.peer] == s {
+		delete(m.links, s.peer)
+	}
+}
+
+func (m *Manager) linkTo(peer ln.NodeID) *session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.links[peer]
+}
+
+// awaitLeader is Locate with a short wait for an election to finish. It returns "" for here.
+func (m *Manager) awaitLeader(ctx context.Context, peer ln.NodeID) (addr string, err error) {
+	deadline := time.Now().Add(m.cfg.Limits.LeaderWait)
+	for {
+		here, addr := m.cfg.Locate(peer)
+		switch {
+		case here:
+			return "", nil
+		case addr != "":
+			return addr, nil
+		case time.Now().After(deadline) || !sleep(leaderPoll, ctx.Done(), nil):
+			return "", errNoLeader
+		}
+	}
+}
+
+// signal wakes one waiter, now or when it next waits.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for d, or less if woken. It returns false if stopped.
+func sleep(d time.Duration, stop, wake <-chan struct{}) bool {
+	select {
+	case <-time.After(d):
+	case <-wake:
+	case <-stop:
+		return false
+	}
+	return true
+}
