@@ -1,0 +1,83 @@
+// Package commit builds, signs and checks the transactions of BOLT 3, for channels with
+// option_anchors.
+//
+// The owner of a commitment is the side that can publish it. While a splice is open, one commitment
+// exists once for each funding output, and the copies differ only in that output and the two
+// balances. So a [Template] holds all that they share, and is applied to each [Funding].
+package commit
+
+import (
+	"crypto/sha256"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+// Basepoints are the public keys from which one side's per-commitment keys derive.
+type Basepoints struct{ Revocation, Payment, Delayed, HTLC curve.Point }
+
+// Secrets are the private keys behind Basepoints, and the seed of the per-commitment secrets.
+type Secrets struct {
+	Revocation, Payment, Delayed, HTLC curve.Scalar
+	Seed                               [32]byte
+}
+
+// Basepoints derives the public keys. It waits on b.
+func (s *Secrets) Basepoints(b *curve.Batch) Basepoints {
+	var p Basepoints
+	b.Public(s.Revocation, &p.Revocation)
+	b.Public(s.Payment, &p.Payment)
+	b.Public(s.Delayed, &p.Delayed)
+	b.Public(s.HTLC, &p.HTLC)
+	b.Wait()
+	return p
+}
+
+// Keys are the public keys in one commitment's scripts.
+type Keys struct{ Revocation, Delayed, OwnerHTLC, OtherHTLC curve.Point }
+
+// DeriveKeys returns all the keys of the commitment with the given per-commitment point. It waits on b.
+func DeriveKeys(b *curve.Batch, owner, other *Basepoints, point curve.Point) Keys {
+	var k Keys
+	queueRevocationKey(b, other.Revocation, point, nil, nil, &k.Revocation)
+	queueKey(b, owner.Delayed, point, &k.Delayed)
+	queueKey(b, owner.HTLC, point, &k.OwnerHTLC)
+	queueKey(b, other.HTLC, point, &k.OtherHTLC)
+	b.Wait()
+	return k
+}
+
+func tweak(first, second curve.Point) curve.Scalar {
+	var both [2 * len(first)]byte
+	copy(both[:], first[:])
+	copy(both[len(first):], second[:])
+	return sha256.Sum256(both[:])
+}
+
+func queueKey(b *curve.Batch, base, point curve.Point, out *curve.Point) {
+	b.TweakAdd(base, tweak(point, base), out)
+}
+
+// queueRevocationKey uses the secret of either term, if given, to make that term a multiple of G.
+func queueRevocationKey(b *curve.Batch, base, point curve.Point, baseSecret, pointSecret *curve.Scalar, out *curve.Point) {
+	ofBase, ofPoint := tweak(base, point), tweak(point, base)
+	switch {
+	case baseSecret != nil:
+		b.MulAdd(point, ofPoint, curve.MulScalars(*baseSecret, ofBase), out)
+	case pointSecret != nil:
+		b.MulAdd(base, ofBase, curve.MulScalars(*pointSecret, ofPoint), out)
+	default:
+		b.Combine(base, ofBase, point, ofPoint, out)
+	}
+}
+
+// DeriveSecret returns the private key of a delayed or HTLC key, from its basepoint's secret.
+func DeriveSecret(baseSecret curve.Scalar, base, point curve.Point) curve.Scalar {
+	return curve.AddScalars(baseSecret, tweak(point, base))
+}
+
+// RevocationSecret returns the private key that punishes a commitment whose secret was revealed.
+func RevocationSecret(baseSecret curve.Scalar, base curve.Point, pointSecret curve.Scalar, point curve.Point) curve.Scalar {
+	return curve.AddScalars(
+		curve.MulScalars(baseSecret, tweak(base, point)),
+		curve.MulScalars(pointSecret, tweak(point, base)))
+}

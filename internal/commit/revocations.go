@@ -1,0 +1,80 @@
+package commit
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/bits"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+const (
+	numberBits = 48
+	// MaxNumber is the highest commitment number.
+	MaxNumber = 1<<numberBits - 1
+)
+
+// CommitmentSecret returns the per-commitment secret. Numbers count up from 0, where BOLT 3's
+// indexes count down from MaxNumber.
+func CommitmentSecret(seed [32]byte, number uint64) curve.Scalar {
+	return descend(seed, numberBits, number)
+}
+
+// descend walks down the given number of levels of the tree of secrets.
+func descend(secret curve.Scalar, levels int, number uint64) curve.Scalar {
+	for bit := levels - 1; bit >= 0; bit-- {
+		if number>>bit&1 == 0 {
+			secret[bit/8] ^= 1 << (bit % 8)
+			secret = sha256.Sum256(secret[:])
+		}
+	}
+	return secret
+}
+
+// Revocations holds every secret that the peer has revealed, in at most 49 slots. The secret in
+// slot i yields those of the 2^i commitments that end with it.
+type Revocations struct{ Slots []Slot }
+
+// Slot is one stored secret.
+type Slot struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	Secret curve.Scalar
+}
+
+// Count returns how many commitments are revoked, which is also the number of the next.
+func (r *Revocations) Count() uint64 {
+	var n uint64
+	for i := range r.Slots {
+		n = max(n, r.Slots[i].Number+1)
+	}
+	return n
+}
+
+// Add stores the next secret and returns the only slot that changed. After an error, none has.
+func (r *Revocations) Add(number uint64, secret curve.Scalar) (slot int, err error) {
+	if next := r.Count(); number != next || number > MaxNumber {
+		return 0, fmt.Errorf("got the secret of commitment %d, expected that of %d", number, next)
+	}
+	slot = bits.TrailingZeros64(^number)
+	for _, earlier := range r.Slots[:slot] {
+		if descend(secret, slot, earlier.Number) != earlier.Secret {
+			return 0, fmt.Errorf("the secret of commitment %d does not yield that of %d", number, earlier.Number)
+		}
+	}
+	if slot == len(r.Slots) {
+		r.Slots = append(r.Slots, Slot{})
+	}
+	r.Slots[slot] = Slot{Number: number, Secret: secret}
+	return slot, nil
+}
+
+// Secret returns the secret of a revoked commitment.
+func (r *Revocations) Secret(number uint64) (curve.Scalar, bool) {
+	for i, s := range r.Slots {
+		if s.Number>>i == number>>i {
+			return descend(s.Secret, i, number), true
+		}
+	}
+	return curve.Scalar{}, false
+}

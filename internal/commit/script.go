@@ -1,0 +1,149 @@
+package commit
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"golang.org/x/crypto/ripemd160" //nolint:staticcheck // Bitcoin's scripts are defined with it
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// script is a script being written. txscript's builder would allocate 500 bytes for each.
+type script []byte
+
+func newScript(size int) script { return make(script, 0, size) }
+
+func (s script) op(codes ...byte) script { return append(s, codes...) }
+
+// push takes 2 to 75 bytes.
+func (s script) push(data []byte) script { return append(append(s, byte(len(data))), data...) }
+
+func (s script) number(n uint32) script {
+	switch {
+	case n == 0:
+		return s.op(txscript.OP_0)
+	case n <= 16:
+		return s.op(txscript.OP_1 + byte(n-1))
+	}
+	start := len(s)
+	s = append(s, 0)
+	for ; n > 0; n >>= 8 {
+		s = append(s, byte(n))
+	}
+	if s[len(s)-1]&0x80 != 0 { // it would read as negative
+		s = append(s, 0)
+	}
+	s[start] = byte(len(s) - start - 1)
+	return s
+}
+
+func ripemd(digest [32]byte) []byte {
+	h := ripemd160.New() //nolint:staticcheck // see the import
+	h.Write(digest[:])
+	return h.Sum(nil)
+}
+
+func keyHash(p curve.Point) []byte { return ripemd(sha256.Sum256(p[:])) }
+
+// scriptOutput is a P2WSH output script.
+type scriptOutput [34]byte
+
+func payTo(witnessScript []byte) scriptOutput {
+	out := scriptOutput{txscript.OP_0, txscript.OP_DATA_32}
+	*(*[32]byte)(out[2:]) = sha256.Sum256(witnessScript)
+	return out
+}
+
+// ScriptOutput returns the P2WSH output script for a witness script.
+func ScriptOutput(witnessScript []byte) []byte {
+	out := payTo(witnessScript)
+	return out[:]
+}
+
+// WitnessSignature returns a signature as a witness carries it.
+func WitnessSignature(sig curve.Signature, covers txscript.SigHashType) []byte {
+	return append(sig.DER(), byte(covers))
+}
+
+// FundingScript returns the two-of-two witness script. The order of the keys does not matter.
+func FundingScript(a, b curve.Point) []byte {
+	if bytes.Compare(a[:], b[:]) > 0 {
+		a, b = b, a
+	}
+	return newScript(71).op(txscript.OP_2).push(a[:]).push(b[:]).op(txscript.OP_2, txscript.OP_CHECKMULTISIG)
+}
+
+// FundingOutput returns the output script of a funding output.
+func FundingOutput(a, b curve.Point) []byte { return ScriptOutput(FundingScript(a, b)) }
+
+// FundingWitness spends a funding output.
+func FundingWitness(a, b curve.Point, sigA, sigB curve.Signature) wire.TxWitness {
+	if bytes.Compare(a[:], b[:]) > 0 {
+		sigA, sigB = sigB, sigA
+	}
+	return wire.TxWitness{nil, WitnessSignature(sigA, txscript.SigHashAll), WitnessSignature(sigB, txscript.SigHashAll), FundingScript(a, b)}
+}
+
+// KeyOutput returns the P2WPKH output script for a key.
+func KeyOutput(p curve.Point) []byte { return newScript(22).op(txscript.OP_0).push(keyHash(p)) }
+
+// KeyScriptCode returns the script that a signature for a P2WPKH output covers.
+func KeyScriptCode(p curve.Point) []byte {
+	return newScript(25).op(txscript.OP_DUP, txscript.OP_HASH160).push(keyHash(p)).op(txscript.OP_EQUALVERIFY, txscript.OP_CHECKSIG)
+}
+
+// KeyWitness spends a P2WPKH output.
+func KeyWitness(p curve.Point, sig curve.Signature) wire.TxWitness {
+	return wire.TxWitness{WitnessSignature(sig, txscript.SigHashAll), p[:]}
+}
+
+// AnchorScript returns the witness script of the anchor of the side with that funding key.
+func AnchorScript(fundingKey curve.Point) []byte {
+	return newScript(40).push(fundingKey[:]).op(txscript.OP_CHECKSIG, txscript.OP_IFDUP,
+		txscript.OP_NOTIF, txscript.OP_16, txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_ENDIF)
+}
+
+// RemoteScript returns the witness script of to_remote, which pays the side that did not publish.
+func RemoteScript(payment curve.Point) []byte {
+	return newScript(37).push(payment[:]).op(txscript.OP_CHECKSIGVERIFY, txscript.OP_1, txscript.OP_CHECKSEQUENCEVERIFY)
+}
+
+// DelayedScript returns the witness script of to_local, and of the output of each HTLC transaction.
+func (k *Keys) DelayedScript(delay uint16) []byte {
+	return newScript(78).
+		op(txscript.OP_IF).push(k.Revocation[:]).
+		op(txscript.OP_ELSE).number(uint32(delay)).op(txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_DROP).push(k.Delayed[:]).
+		op(txscript.OP_ENDIF, txscript.OP_CHECKSIG)
+}
+
+// HTLCScript returns the witness script of an HTLC output. The amount plays no part.
+func (k *Keys) HTLCScript(h HTLC) []byte { return k.htlcScript(keyHash(k.Revocation), h) }
+
+func (k *Keys) htlcScript(revocationHash []byte, h HTLC) []byte {
+	s := newScript(146).op(txscript.OP_DUP, txscript.OP_HASH160).push(revocationHash).
+		op(txscript.OP_EQUAL, txscript.OP_IF, txscript.OP_CHECKSIG, txscript.OP_ELSE).
+		push(k.OtherHTLC[:]).op(txscript.OP_SWAP, txscript.OP_SIZE).number(32).op(txscript.OP_EQUAL)
+	if h.Offered {
+		s = s.op(txscript.OP_NOTIF, txscript.OP_DROP).bothSign(k.OwnerHTLC).
+			op(txscript.OP_ELSE).reveal(h.Hash)
+	} else {
+		s = s.op(txscript.OP_IF).reveal(h.Hash).bothSign(k.OwnerHTLC).
+			op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY, txscript.OP_DROP)
+	}
+	return s.op(txscript.OP_CHECKSIG, txscript.OP_ENDIF,
+		txscript.OP_1, txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_DROP, txscript.OP_ENDIF)
+}
+
+// bothSign requires signatures for the key on top of the stack and for owner.
+func (s script) bothSign(owner curve.Point) script {
+	return s.op(txscript.OP_2, txscript.OP_SWAP).push(owner[:]).op(txscript.OP_2, txscript.OP_CHECKMULTISIG)
+}
+
+// reveal requires the preimage of hash.
+func (s script) reveal(hash ln.Hash) script {
+	return s.op(txscript.OP_HASH160).push(ripemd(hash)).op(txscript.OP_EQUALVERIFY)
+}

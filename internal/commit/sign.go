@@ -1,0 +1,155 @@
+package commit
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+const (
+	// HTLCHashType is what the other side's signature covers of an HTLC transaction. It leaves the
+	// owner free to add inputs and outputs, which is how the fee gets paid.
+	HTLCHashType = txscript.SigHashSingle | txscript.SigHashAnyOneCanPay
+	// HTLCSequence is the sequence of every input that spends an HTLC or to_remote output.
+	HTLCSequence = 1
+)
+
+// Sigs are the other side's signatures for a commitment on one funding.
+type Sigs struct {
+	_      struct{} `cbor:",toarray"`
+	Commit curve.Signature
+	HTLCs  []curve.Signature // in output order
+}
+
+// digests calls visit with each hash that the other side signs for one funding: with -1 for the
+// commitment, then with the position of each HTLC signature. It builds no transaction.
+func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]byte)) {
+	t.lay(f, l)
+	spent := appendOutPoint(make([]byte, 0, 36), f.OutPoint)
+	sequence := le.AppendUint32(make([]byte, 0, 4), t.sequence)
+	all := covered{
+		version:   txVersion,
+		prevouts:  doubleSHA(spent),
+		sequences: doubleSHA(sequence),
+		outputs:   doubleSHA(l.outputs),
+		lockTime:  t.lockTime,
+		hashType:  txscript.SigHashAll,
+	}
+	visit(-1, all.digest(f.OutPoint, t.sequence, FundingScript(f.OwnerKey, f.OtherKey), f.Capacity))
+	if len(t.htlcs) == 0 {
+		return
+	}
+
+	buf := appendCount(le.AppendUint32(make([]byte, 0, 64), txVersion), 1)
+	buf = append(appendScript(append(buf, spent...), nil), sequence...)
+	serialized := sha256.New()
+	serialized.Write(appendCount(buf, l.count))
+	serialized.Write(l.outputs)
+	serialized.Write(le.AppendUint32(buf[:0], t.lockTime))
+	txid := sha256.Sum256(serialized.Sum(buf[:0]))
+	for i := range t.htlcs {
+		h := &t.htlcs[i]
+		visit(i, h.second.digest(wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}, HTLCSequence, h.witnessScript, h.amount))
+	}
+}
+
+// Sign signs the commitment and its HTLC transactions on each funding, as the other side.
+// fundingKeys[i] is the secret of fundings[i].OtherKey. It waits on b once.
+func (t *Template) Sign(b *curve.Batch, fundings []Funding, fundingKeys []curve.Scalar, htlcBase curve.Scalar) []Sigs {
+	sigs := make([]Sigs, len(fundings))
+	if t.Err() != nil {
+		return sigs
+	}
+	var htlcKey curve.Scalar
+	if len(t.htlcs) > 0 {
+		htlcKey = DeriveSecret(htlcBase, t.other.HTLC, t.point)
+	}
+	var l layout
+	for i := range fundings {
+		s := &sigs[i]
+		if len(t.htlcs) > 0 {
+			s.HTLCs = make([]curve.Signature, len(t.htlcs))
+		}
+		t.digests(&fundings[i], &l, func(htlc int, hash [32]byte) {
+			if htlc < 0 {
+				b.Sign(fundingKeys[i], hash, &s.Commit)
+			} else {
+				b.Sign(htlcKey, hash, &s.HTLCs[htlc])
+			}
+		})
+	}
+	b.Wait()
+	return sigs
+}
+
+// Verify checks the other side's signatures on each funding, as the owner. It waits on b once.
+func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error {
+	if err := t.Err(); err != nil {
+		return err
+	}
+	if len(sigs) != len(fundings) {
+		return fmt.Errorf("got signatures for %d fundings, expected %d", len(sigs), len(fundings))
+	}
+	for i := range sigs {
+		if got := len(sigs[i].HTLCs); got != len(t.htlcs) {
+			return fmt.Errorf("got %d HTLC signatures on funding %v, expected %d", got, fundings[i].OutPoint, len(t.htlcs))
+		}
+	}
+	each := 1 + len(t.htlcs)
+	valid := make([]bool, each*len(fundings))
+	var l layout
+	for i := range fundings {
+		t.digests(&fundings[i], &l, func(htlc int, hash [32]byte) {
+			ok := &valid[i*each+1+htlc]
+			if htlc < 0 {
+				b.Verify(fundings[i].OtherKey, hash, sigs[i].Commit, ok)
+			} else {
+				b.Verify(t.keys.OtherHTLC, hash, sigs[i].HTLCs[htlc], ok)
+			}
+		})
+	}
+	b.Wait()
+	for i, ok := range valid {
+		switch {
+		case ok:
+		case i%each == 0:
+			return fmt.Errorf("the commitment signature on funding %v is invalid", fundings[i/each].OutPoint)
+		default:
+			return fmt.Errorf("HTLC signature %d on funding %v is invalid", i%each-1, fundings[i/each].OutPoint)
+		}
+	}
+	return nil
+}
+
+// Signed returns the owner's commitment, ready to publish, and the value of its to_local output.
+// fundingKey is the secret of f.OwnerKey. It waits on b.
+func (t *Template) Signed(b *curve.Batch, f Funding, fundingKey curve.Scalar, theirs curve.Signature) (tx *wire.MsgTx, toOwner ln.Sat) {
+	tx, _ = t.Unsigned(f)
+	var ours curve.Signature
+	b.Sign(fundingKey, NewHasher(tx).SigHash(0, FundingScript(f.OwnerKey, f.OtherKey), f.Capacity), &ours)
+	b.Wait()
+	tx.TxIn[0].Witness = FundingWitness(f.OwnerKey, f.OtherKey, ours, theirs)
+	toOwner, _ = t.balances(&f)
+	return tx, toOwner
+}
+
+// HTLCTx returns the owner's unsigned transaction for the HTLC at that output: HTLC-timeout for one
+// it offered, HTLC-success otherwise. It pays no fee until the owner adds an input.
+func (k *Keys) HTLCTx(h HTLC, at wire.OutPoint, delay uint16) *wire.MsgTx {
+	return &wire.MsgTx{
+		Version:  txVersion,
+		TxIn:     []*wire.TxIn{{PreviousOutPoint: at, Sequence: HTLCSequence}},
+		TxOut:    []*wire.TxOut{wire.NewTxOut(int64(h.Amount.Sat()), ScriptOutput(k.DelayedScript(delay)))},
+		LockTime: h.LockTime(),
+	}
+}
+
+// HTLCWitness spends an HTLC output in an HTLC transaction. preimage is empty for a timeout.
+func HTLCWitness(witnessScript []byte, other, owner curve.Signature, preimage []byte) wire.TxWitness {
+	return wire.TxWitness{nil, WitnessSignature(other, HTLCHashType), WitnessSignature(owner, txscript.SigHashAll), preimage, witnessScript}
+}

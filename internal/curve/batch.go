@@ -1,0 +1,152 @@
+package curve
+
+import (
+	"crypto/sha256"
+	"sync"
+)
+
+// kind says what a job computes. The numbers are shared with libsecp.h.
+type kind uint8
+
+const (
+	kindPublic   kind = iota // p = xG, x secret
+	kindTweakAdd             // p = p + xG
+	kindCombine              // p = xp + yq
+	kindMulAdd               // p = xp + yG, y secret
+	kindMul                  // p = xp, x secret
+	kindSign                 // sig = signature of hash y by secret x
+	kindVerify               // whether sig signs hash y for p
+)
+
+// job is one operation and, once run, its result. It holds only bytes, so C reads it in place.
+type job struct {
+	kind kind
+	ok   bool
+	p, q Point
+	x, y Scalar
+	sig  Signature
+}
+
+// A backend does the arithmetic. It must be safe for concurrent use.
+type backend interface {
+	name() string
+	// run sets ok on each job, and the job's result where ok is true.
+	run(jobs []job)
+}
+
+var engine backend = libsecp{}
+
+// Backend names the implementation in use.
+func Backend() string { return engine.name() }
+
+// queue holds jobs and, at the same index, the pointer that each result goes to.
+type queue struct {
+	jobs []job
+	outs []any
+}
+
+// Queues are borrowed only while they hold work, so an idle Batch keeps no memory.
+var queues = sync.Pool{New: func() any { return new(queue) }}
+
+// Batch collects operations so that the back end can run them together. It is not safe for
+// concurrent use.
+//
+// Operations copy their inputs, and their outputs are valid after Wait. One that fails, through a
+// bad point, a bad scalar or a result at infinity, gives the zero value.
+type Batch struct {
+	engine  backend
+	queue   *queue
+	running *worker // the coroutine that has control; nil outside Each
+}
+
+// NewBatch returns an empty batch.
+func NewBatch() *Batch { return &Batch{engine: engine} }
+
+func (b *Batch) add(j job, out any) {
+	if b.queue == nil {
+		b.queue = queues.Get().(*queue)
+	}
+	b.queue.jobs = append(b.queue.jobs, j)
+	b.queue.outs = append(b.queue.outs, out)
+}
+
+// Public queues secret·G.
+func (b *Batch) Public(secret Scalar, out *Point) {
+	b.add(job{kind: kindPublic, x: secret}, out)
+}
+
+// TweakAdd queues p + t·G. The tweak must not be secret.
+func (b *Batch) TweakAdd(p Point, t Scalar, out *Point) {
+	b.add(job{kind: kindTweakAdd, p: p, x: t}, out)
+}
+
+// Combine queues x·p + y·q. The factors must not be secret or zero.
+func (b *Batch) Combine(p Point, x Scalar, q Point, y Scalar, out *Point) {
+	b.add(job{kind: kindCombine, p: p, x: x, q: q, y: y}, out)
+}
+
+// MulAdd queues x·p + secret·G, where x is public and neither is zero. It is faster than Combine.
+func (b *Batch) MulAdd(p Point, x, secret Scalar, out *Point) {
+	b.add(job{kind: kindMulAdd, p: p, x: x, y: secret}, out)
+}
+
+// Mul queues secret·p.
+func (b *Batch) Mul(p Point, secret Scalar, out *Point) {
+	b.add(job{kind: kindMul, p: p, x: secret}, out)
+}
+
+// ECDH queues the SHA-256 of secret·p in compressed form.
+func (b *Batch) ECDH(p Point, secret Scalar, out *[32]byte) {
+	b.add(job{kind: kindMul, p: p, x: secret}, out)
+}
+
+// Sign queues a low-S ECDSA signature with the nonce of RFC 6979.
+func (b *Batch) Sign(secret Scalar, hash [32]byte, out *Signature) {
+	b.add(job{kind: kindSign, x: secret, y: hash}, out)
+}
+
+// Verify queues a signature check. It refuses a high S, which Bitcoin nodes do not relay.
+func (b *Batch) Verify(p Point, hash [32]byte, sig Signature, ok *bool) {
+	b.add(job{kind: kindVerify, p: p, y: hash, sig: sig}, ok)
+}
+
+// Wait returns once everything queued has run. In a task of Each, the other tasks first run up to
+// their own Wait.
+func (b *Batch) Wait() {
+	if b.running != nil {
+		b.running.park()
+		return
+	}
+	q := b.queue
+	if q == nil {
+		return
+	}
+	b.queue = nil
+	b.engine.run(q.jobs)
+	for i := range q.jobs {
+		q.jobs[i].deliver(q.outs[i])
+	}
+	clear(q.jobs) // they hold secrets
+	clear(q.outs)
+	q.jobs, q.outs = q.jobs[:0], q.outs[:0]
+	queues.Put(q)
+}
+
+func (j *job) deliver(out any) {
+	if !j.ok {
+		*j = job{}
+	}
+	switch out := out.(type) {
+	case *Point:
+		*out = j.p
+	case *Signature:
+		*out = j.sig
+	case *bool:
+		*out = j.ok
+	case *[32]byte:
+		*out = [32]byte{}
+		if j.ok {
+			*out = sha256.Sum256(j.p[:])
+		}
+	}
+}

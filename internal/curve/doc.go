@@ -1,0 +1,14 @@
+// Package curve does secp256k1 arithmetic, one operation at a time or in batches.
+//
+// Protocol code queues operations on a [Batch] and calls [Batch.Wait] when it needs the results.
+// Run under [Batch.Each], many such straight-line functions share each trip to the back end:
+//
+//	b.Each(len(channels), func(i int) {
+//		var ok bool
+//		b.Verify(channels[i].key, channels[i].hash, channels[i].sig, &ok)
+//		b.Wait() // the other channels queue their work, then all of it runs at once
+//		channels[i].accept(ok)
+//	})
+//
+// Every operation on a secret takes constant time.
+package curve

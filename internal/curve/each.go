@@ -1,0 +1,147 @@
+package curve
+
+import (
+	"fmt"
+	"iter"
+	"runtime/debug"
+)
+
+const (
+	// maxWaiting bounds the tasks of one Each that are under way, since each holds a stack.
+	maxWaiting = 256
+	// maxIdle bounds the coroutines that the process keeps for reuse.
+	maxIdle = 4096
+)
+
+// TaskPanic is what Each panics with after a task has. Without it, the task's stack would be lost.
+type TaskPanic struct {
+	Value any
+	Stack []byte
+}
+
+func (p *TaskPanic) Error() string { return fmt.Sprintf("%v\n\ntask's %s", p.Value, p.Stack) }
+
+// Each calls task(0) to task(n-1) and returns when all have finished. The tasks are coroutines: they
+// start in order, only one runs at a time, and control moves only inside Wait, in the same way on
+// every run. Up to 256 are under way at once. A task may call Each.
+//
+// Coroutines are shared by the whole process, so the caller must not be locked to its thread or be
+// inside a testing/synctest bubble.
+func (b *Batch) Each(n int, task func(i int)) {
+	if n <= 1 {
+		if n == 1 {
+			task(0)
+		}
+		return
+	}
+	list := &taskList{n: n, task: task}
+	caller := b.running
+	// A finished worker leaves nil behind, so that a panic never stops one that was given back.
+	workers := make([]*worker, 0, min(n, maxWaiting))
+	defer func() {
+		for _, w := range workers {
+			if w != nil {
+				b.running = w
+				w.stop()
+			}
+		}
+		b.running = caller
+	}()
+	resume := func(i int) (waiting bool) {
+		w := workers[i]
+		b.running = w
+		w.next()
+		b.running = caller
+		if w.list != nil {
+			return true
+		}
+		workers[i] = nil
+		w.release()
+		return false
+	}
+
+	// A worker takes task after task, so another is needed only when one waits.
+	waiting := false
+	for list.started < n && len(workers) < maxWaiting {
+		workers = append(workers, takeWorker(list))
+		waiting = resume(len(workers)-1) || waiting
+	}
+	for waiting {
+		b.Wait()
+		waiting = false
+		for i, w := range workers {
+			if w != nil && resume(i) {
+				waiting = true
+			}
+		}
+	}
+}
+
+// taskList is the work of one Each.
+type taskList struct {
+	task       func(i int)
+	n, started int
+}
+
+// worker is a coroutine that outlives its tasks, so that its stack is grown only once.
+type worker struct {
+	list  *taskList // nil once it has no task left
+	next  func() (struct{}, bool)
+	yield func(struct{}) bool
+	stop  func()
+}
+
+var idleWorkers = make(chan *worker, maxIdle)
+
+func takeWorker(list *taskList) *worker {
+	var w *worker
+	select {
+	case w = <-idleWorkers:
+	default:
+		w = new(worker)
+		w.next, w.stop = iter.Pull(w.serve)
+	}
+	w.list = list
+	return w
+}
+
+func (w *worker) release() {
+	select {
+	case idleWorkers <- w:
+	default:
+		w.stop()
+	}
+}
+
+// abandoned unwinds a waiting task whose Each is itself unwinding.
+type abandoned struct{}
+
+func (w *worker) park() {
+	if !w.yield(struct{}{}) {
+		panic(abandoned{})
+	}
+}
+
+func (w *worker) serve(yield func(struct{}) bool) {
+	w.yield = yield
+	defer func() {
+		// iter.Pull raises these panics again in whoever resumed us.
+		switch p := recover().(type) {
+		case nil, abandoned:
+		case *TaskPanic:
+			panic(p)
+		default:
+			panic(&TaskPanic{Value: p, Stack: debug.Stack()})
+		}
+	}()
+	for {
+		for w.list.started < w.list.n {
+			w.list.started++
+			w.list.task(w.list.started - 1)
+		}
+		w.list = nil
+		if !yield(struct{}{}) {
+			return
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package curve
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+// once runs a lone job, for which no back end beats the scalar one.
+func once[T any](j job) (out T, ok bool) {
+	jobs := [1]job{j}
+	libsecp{}.run(jobs[:])
+	jobs[0].deliver(&out)
+	return out, jobs[0].ok
+}
+
+// Public returns secret's public key, or zero if secret is not a valid key.
+func Public(secret Scalar) Point {
+	p, _ := once[Point](job{kind: kindPublic, x: secret})
+	return p
+}
+
+// ECDH returns the SHA-256 of secret·p in compressed form.
+func ECDH(p Point, secret Scalar) ([32]byte, error) {
+	shared, ok := once[[32]byte](job{kind: kindMul, p: p, x: secret})
+	if !ok {
+		return shared, errors.New("invalid key for ECDH")
+	}
+	return shared, nil
+}
+
+// Sign returns a low-S signature with the nonce of RFC 6979, or zero if secret is not a valid key.
+func Sign(secret Scalar, hash [32]byte) Signature {
+	sig, _ := once[Signature](job{kind: kindSign, x: secret, y: hash})
+	return sig
+}
+
+// Verify checks a signature. It refuses a high S.
+func Verify(p Point, hash [32]byte, sig Signature) bool {
+	_, ok := once[bool](job{kind: kindVerify, p: p, y: hash, sig: sig})
+	return ok
+}
+
+// NewSecret draws a secret key. It panics if random fails, which crypto/rand's Reader never does.
+func NewSecret(random io.Reader) Scalar {
+	for {
+		var s Scalar
+		if _, err := io.ReadFull(random, s[:]); err != nil {
+			panic(fmt.Errorf("drawing a secret key: %w", err))
+		}
+		if validSecret(s) {
+			return s
+		}
+	}
+}

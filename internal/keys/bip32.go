@@ -1,0 +1,49 @@
+package keys
+
+import (
+	"crypto/hmac"
+	"crypto/sha512"
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+const hardened = 1 << 31
+
+// extended is a private key of BIP 32. btcutil's hdkeychain is not used, because its arithmetic on
+// secrets does not take constant time.
+type extended struct {
+	key   curve.Scalar
+	chain [32]byte
+	point curve.Point // set by withPoint; only children that are not hardened need it
+}
+
+func split(key, data []byte) extended {
+	mac := hmac.New(sha512.New, key)
+	mac.Write(data)
+	sum := mac.Sum(nil)
+	return extended{key: curve.Scalar(sum[:32]), chain: [32]byte(sum[32:])}
+}
+
+func (e extended) withPoint() extended {
+	e.point = curve.Public(e.key)
+	return e
+}
+
+func (e extended) child(index uint32) extended {
+	data := e.point[:]
+	if index >= hardened {
+		data = append([]byte{0}, e.key[:]...)
+	}
+	c := split(e.chain[:], binary.BigEndian.AppendUint32(data, index))
+	c.key = curve.AddScalars(e.key, c.key)
+	return c
+}
+
+// branches are the two chains of addresses in the first account of BIP 84.
+type branches struct{ receive, change extended }
+
+func newBranches(seed []byte) *branches {
+	account := split([]byte("Bitcoin seed"), seed).child(hardened + 84).child(hardened).child(hardened).withPoint()
+	return &branches{receive: account.child(0).withPoint(), change: account.child(1).withPoint()}
+}

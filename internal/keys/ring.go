@@ -1,0 +1,80 @@
+// Package keys derives all of a node's secrets from one seed.
+//
+// The derivations are part of the stored format: changing one loses the money behind it.
+package keys
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Seed is a node's root secret.
+type Seed [32]byte
+
+// Ring derives keys from a seed. It is immutable and safe for concurrent use.
+type Ring struct {
+	seed    Seed
+	nodeKey curve.Scalar
+	nodeID  ln.NodeID
+	wallet  func() *branches
+}
+
+// NewRing returns the ring of a seed.
+func NewRing(seed Seed) *Ring {
+	r := &Ring{seed: seed, wallet: sync.OnceValue(func() *branches { return newBranches(seed[:]) })}
+	r.nodeKey = r.Secret("node")
+	r.nodeID = curve.Public(r.nodeKey)
+	return r
+}
+
+// NodeKey returns the secret of the node's identity.
+func (r *Ring) NodeKey() curve.Scalar { return r.nodeKey }
+
+// NodeID returns the node's identity.
+func (r *Ring) NodeID() ln.NodeID { return r.nodeID }
+
+// Secret returns a value that is independent for each purpose and list of data. It can serve as a
+// secret key: the chance of one out of range is 2^-128. The purposes "node" and "channel/..." are
+// this package's own.
+func (r *Ring) Secret(purpose string, data ...[]byte) [32]byte {
+	// Lengths keep ("ab", "c") apart from ("a", "bc").
+	input := append(binary.BigEndian.AppendUint32(make([]byte, 0, 128), uint32(len(purpose))), purpose...)
+	for _, d := range data {
+		input = append(binary.BigEndian.AppendUint32(input, uint32(len(d))), d...)
+	}
+	mac := hmac.New(sha256.New, r.seed[:])
+	mac.Write(input)
+	return [32]byte(mac.Sum(input[:0]))
+}
+
+// Channel returns the secrets of one channel. The salt must be new for each. The payment key ignores
+// it, so that the seed and the peer's id are enough to find what a peer's close pays us.
+func (r *Ring) Channel(peer ln.NodeID, salt [32]byte) commit.Secrets {
+	return commit.Secrets{
+		Payment:    r.Secret("channel/payment", peer[:]),
+		Revocation: r.Secret("channel/revocation", peer[:], salt[:]),
+		Delayed:    r.Secret("channel/delayed", peer[:], salt[:]),
+		HTLC:       r.Secret("channel/htlc", peer[:], salt[:]),
+		Seed:       r.Secret("channel/commitments", peer[:], salt[:]),
+	}
+}
+
+// Funding returns a channel's nth funding key.
+func (r *Ring) Funding(salt [32]byte, n uint64) curve.Scalar {
+	return r.Secret("channel/funding", salt[:], binary.BigEndian.AppendUint64(nil, n))
+}
+
+// Wallet returns the key at m/84'/0'/0'/change/index, with the seed as the seed of BIP 32. The path
+// is the same on every network.
+func (r *Ring) Wallet(change bool, index uint32) curve.Scalar {
+	if change {
+		return r.wallet().change.child(index).key
+	}
+	return r.wallet().receive.child(index).key
+}
