@@ -1,0 +1,123 @@
+package onion
+
+import (
+	"crypto/hmac"
+	"errors"
+	"slices"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+const (
+	// paddedSize hides which failure a return packet holds.
+	paddedSize = 256
+	// causeRecord is ours, and odd, so other implementations skip it.
+	causeRecord = 41001
+	// longestRoute is the most hops that fit in a payment's packet.
+	longestRoute = 27
+)
+
+// Cause says why a temporary failure happened, which its Code does not.
+type Cause uint8
+
+// The causes. Zero gives none.
+const (
+	CausePaused Cause = iota + 1
+	CauseOffline
+	CauseBusy
+)
+
+// Failure is why a hop turned a payment down. Each Code carries only the fields that BOLT 4 gives it.
+// The channel_update that some have room for is optional: it is left empty, and skipped when read.
+type Failure struct {
+	Code Code
+	// Amount is in millisatoshis.
+	Amount uint64
+	// Height is the hop's block height for IncorrectDetails, and otherwise the expiry at fault.
+	Height    uint32
+	OnionHash [32]byte
+	Cause     Cause
+}
+
+func (f *Failure) layout(c *lnwire.Coder) {
+	c.U16((*uint16)(&f.Code))
+	switch f.Code {
+	case AmountBelowMinimum, FeeInsufficient, FinalIncorrectAmount:
+		c.U64(&f.Amount)
+	case IncorrectExpiry, FinalIncorrectExpiry:
+		c.U32(&f.Height)
+	case IncorrectDetails:
+		c.U64(&f.Amount)
+		c.U32(&f.Height)
+	case ChannelDisabled:
+		c.U16(new(uint16))
+	case InvalidPayload:
+		c.BigSize(new(uint64))
+		c.U16(new(uint16))
+	}
+	if f.Code.Malformed() {
+		c.Fixed(f.OnionHash[:])
+	}
+	if f.Code&flagUpdate != 0 {
+		c.Var(new([]byte))
+	}
+	if c.Record(causeRecord, f.Cause != 0) {
+		c.U8((*uint8)(&f.Cause))
+	}
+	// The Code is enough to act on, and a reader must put up with whatever follows its data.
+	_, _ = c.Finish()
+}
+
+// Fail returns the reason for update_fail_htlc at the hop that turns a payment down.
+func Fail(s Secret, f Failure) []byte {
+	c := lnwire.NewWriter(nil)
+	f.layout(c)
+	return seal(s, c.Bytes())
+}
+
+func seal(s Secret, message []byte) []byte {
+	padding := make([]byte, max(paddedSize-len(message), 0))
+	c := lnwire.NewWriter(make([]byte, macSize, macSize+4+paddedSize))
+	c.Var(&message)
+	c.Var(&padding)
+	reason := c.Bytes()
+	sum := s.mac("um", reason[macSize:])
+	copy(reason, sum[:])
+	s.xor("ammag", reason)
+	return reason
+}
+
+// Wrap returns the reason to pass upstream for one that came from downstream.
+func Wrap(s Secret, reason []byte) []byte {
+	reason = slices.Clone(reason)
+	s.xor("ammag", reason)
+	return reason
+}
+
+// Unwrap reads a reason at the payer, and says which hop, counted from 0, wrote it.
+func Unwrap(secrets []Secret, reason []byte) (hop int, f Failure, err error) {
+	if len(reason) < macSize {
+		return 0, f, errors.New("the failure is too short")
+	}
+	reason = slices.Clone(reason)
+	var body []byte
+	// Always the same number of rounds, so that timing does not tell a hop its place on the route.
+	for i := range max(longestRoute, len(secrets)) {
+		var s Secret
+		if i < len(secrets) {
+			s = secrets[i]
+		}
+		s.xor("ammag", reason)
+		sum := s.mac("um", reason[macSize:])
+		if hmac.Equal(sum[:], reason[:macSize]) && i < len(secrets) && body == nil {
+			hop, body = i, slices.Clone(reason[macSize:])
+		}
+	}
+	var message []byte
+	lnwire.NewReader(body).Var(&message)
+	if len(message) < 2 {
+		return 0, f, errors.New("no hop of the route wrote a failure that can be read")
+	}
+	f.layout(lnwire.NewReader(message))
+	return hop, f, nil
+}

@@ -1,0 +1,195 @@
+// Package onion builds and peels the routing packets of BOLT 4, and carries failures back.
+package onion
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/chacha20"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// PaymentSize is the length of the packet in update_add_htlc.
+const PaymentSize = 1366
+
+// A packet is a version byte, a public key, the hops' frames and a MAC.
+const (
+	headSize = 1 + len(curve.Point{})
+	macSize  = sha256.Size
+	// Payload lengths 0 and 1 are reserved.
+	minPayload = 2
+)
+
+// Secret is shared by the sender and one hop.
+type Secret [32]byte
+
+func mac(key []byte, data ...[]byte) (sum [macSize]byte) {
+	h := hmac.New(sha256.New, key)
+	for _, d := range data {
+		h.Write(d)
+	}
+	h.Sum(sum[:0])
+	return sum
+}
+
+// mac authenticates data under the key that s yields for purpose.
+func (s Secret) mac(purpose string, data ...[]byte) [macSize]byte {
+	key := mac([]byte(purpose), s[:])
+	return mac(key[:], data...)
+}
+
+func (s Secret) stream(purpose string) *chacha20.Cipher {
+	key := mac([]byte(purpose), s[:])
+	c, err := chacha20.NewUnauthenticatedCipher(key[:], make([]byte, chacha20.NonceSize))
+	if err != nil {
+		panic(err) // both lengths are fixed
+	}
+	return c
+}
+
+// xor encrypts or decrypts data in place.
+func (s Secret) xor(purpose string, data []byte) { s.stream(purpose).XORKeyStream(data, data) }
+
+// blinding is the factor between one hop's public key and the next's.
+func (s Secret) blinding(key curve.Point) curve.Scalar {
+	return sha256.Sum256(append(key[:], s[:]...))
+}
+
+// Hop is a node on a route and what it is to read.
+type Hop struct {
+	Node    ln.NodeID
+	Payload []byte
+}
+
+// Build makes a packet of size bytes that is bound to data, usually the payment hash. The hops'
+// secrets are needed to read a failure. session must be random and never used again. Build waits on b.
+func Build(b *curve.Batch, size int, session curve.Scalar, hops []Hop, data []byte) ([]byte, []Secret, error) {
+	if len(hops) == 0 {
+		return nil, nil, errors.New("the route has no hops")
+	}
+	room, used := size-headSize-macSize, 0
+	frames := make([][]byte, len(hops))
+	for i, hop := range hops {
+		frames[i] = append(lnwire.AppendBigSize(nil, uint64(len(hop.Payload))), hop.Payload...)
+		used += len(frames[i]) + macSize
+	}
+	if used > room {
+		return nil, nil, fmt.Errorf("the route needs %d bytes and an onion holds %d", used, room)
+	}
+	first, secrets, err := shareSecrets(b, session, hops)
+	if err != nil {
+		return nil, nil, err
+	}
+
+	packet := make([]byte, size)
+	copy(packet[1:], first[:])
+	body, tag := packet[headSize:headSize+room], packet[headSize+room:]
+	Secret(session).xor("pad", body)
+	streams, filler := hopStreams(secrets, frames, room)
+	for i := len(hops) - 1; i >= 0; i-- {
+		copy(body[len(frames[i])+macSize:], body)
+		copy(body[copy(body, frames[i]):], tag)
+		subtle.XORBytes(body, body, streams[i])
+		if i == len(hops)-1 {
+			copy(body[room-len(filler):], filler)
+		}
+		sum := secrets[i].mac("mu", body, data)
+		copy(tag, sum[:])
+	}
+	return packet, secrets, nil
+}
+
+func shareSecrets(b *curve.Batch, session curve.Scalar, hops []Hop) (first curve.Point, secrets []Secret, err error) {
+	secrets = make([]Secret, len(hops))
+	for i, hop := range hops {
+		var key curve.Point
+		last := i == len(hops)-1
+		if i == 0 || !last {
+			b.Public(session, &key)
+		}
+		b.ECDH(hop.Node, session, (*[32]byte)(&secrets[i]))
+		b.Wait()
+		if secrets[i] == (Secret{}) {
+			return first, nil, fmt.Errorf("node id %v is not a public key", hop.Node)
+		}
+		if i == 0 {
+			first = key
+		}
+		if !last {
+			session = curve.MulScalars(session, secrets[i].blinding(key))
+		}
+	}
+	return first, secrets, nil
+}
+
+// hopStreams returns each hop's key stream for a body of room bytes, and the filler: what the hops
+// before the last will have appended by the time that it checks its MAC.
+func hopStreams(secrets []Secret, frames [][]byte, room int) (streams [][]byte, filler []byte) {
+	for i, secret := range secrets {
+		shift := len(frames[i]) + macSize
+		stream := make([]byte, room+shift)
+		secret.xor("rho", stream)
+		streams = append(streams, stream[:room])
+		if i < len(secrets)-1 {
+			filler = append(filler, make([]byte, shift)...)
+			subtle.XORBytes(filler, filler, stream[len(stream)-len(filler):])
+		}
+	}
+	return streams, filler
+}
+
+// Layer is what one hop finds in a packet.
+type Layer struct {
+	Secret  Secret
+	Payload []byte
+	// Next is the packet to pass on. It is nil at the last hop.
+	Next []byte
+}
+
+// Peel opens the outer layer of a packet of any size, and waits on b. If the Code is not zero the
+// packet is refused; the Layer then has only its Secret, and not even that if the Code is Malformed.
+func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
+	room := len(packet) - headSize - macSize
+	if room <= 0 || packet[0] != 0 {
+		return Layer{}, InvalidVersion
+	}
+	point, body := curve.Point(packet[1:headSize]), packet[headSize:headSize+room]
+	var secret Secret
+	b.ECDH(point, key, (*[32]byte)(&secret))
+	b.Wait()
+	if secret == (Secret{}) {
+		return Layer{}, InvalidKey
+	}
+	if sum := secret.mac("mu", body, data); !hmac.Equal(sum[:], packet[headSize+room:]) {
+		return Layer{}, InvalidHMAC
+	}
+
+	stream, plain := secret.stream("rho"), make([]byte, room)
+	stream.XORKeyStream(plain, body)
+	length, lengthSize, err := lnwire.ReadBigSize(plain)
+	rest := plain[lengthSize:]
+	if err != nil || length < minPayload || len(rest) < macSize || length > uint64(len(rest)-macSize) {
+		return Layer{Secret: secret}, InvalidPayload
+	}
+	layer := Layer{Secret: secret, Payload: rest[:length]}
+	tag, rest := rest[length:length+macSize], rest[length+macSize:]
+	if [macSize]byte(tag) == [macSize]byte{} {
+		return layer, 0
+	}
+
+	var next curve.Point
+	b.Mul(point, secret.blinding(point), &next)
+	layer.Next = make([]byte, len(packet))
+	tail := layer.Next[headSize+copy(layer.Next[headSize:], rest) : headSize+room]
+	stream.XORKeyStream(tail, tail)
+	copy(layer.Next[headSize+room:], tag)
+	b.Wait()
+	copy(layer.Next[1:], next[:])
+	return layer, 0
+}

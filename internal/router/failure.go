@@ -1,0 +1,78 @@
+package router
+
+import (
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// failureFor tells a payer why the next channel refused. A lack of funds is given no cause, so that
+// it does not reveal a balance.
+func failureFor(refusal *op.Error) onion.Failure {
+	f := onion.Failure{Code: onion.TemporaryChannelFailure}
+	switch refusal.Code {
+	case op.NotFound:
+		f.Code = onion.UnknownNextPeer
+	case op.Rejected:
+		f.Code = onion.PermanentChannelFailure
+	case op.Invalid:
+		f.Code = onion.AmountBelowMinimum
+	case op.Paused:
+		f.Cause = onion.CausePaused
+	case op.PeerOffline:
+		f.Cause = onion.CauseOffline
+	case op.Busy:
+		f.Cause = onion.CauseBusy
+	}
+	return f
+}
+
+// explain turns the failure of a payment's current attempt into an error for the payer. stop says
+// that the payee itself refused, so that no other route would do better.
+func (p *payment) explain(rt route, o Outcome) (err *op.Error, stop bool) {
+	if o.Malformed != 0 {
+		return op.Errorf(op.NoRoute, "peer %v could not read the payment (%v)", rt.node(0), onion.Code(o.Malformed)), false
+	}
+	hop, f, unreadable := onion.Unwrap(p.Flight.Secrets, o.Reason)
+	if unreadable != nil {
+		return op.Errorf(op.Unavailable, "the payment was turned down, but %v", unreadable), false
+	}
+	node, payee := rt.node(hop), hop == len(rt.hops)
+	switch {
+	case f.Code == onion.IncorrectDetails && payee && int64(f.Height)+int64(finalDelta(p.Flight.Request)) > int64(p.Flight.FinalExpiry):
+		return op.Errorf(op.Unavailable, "too many blocks were found before the payment arrived"), true
+	case f.Code == onion.IncorrectDetails && payee:
+		return op.Errorf(op.Rejected, "the payee refused: its invoice is unknown, expired, cancelled, paid, or for another amount"), true
+	case f.Code.Permanent() && payee:
+		return op.Errorf(op.Rejected, "the payee refused (%v)", f.Code), true
+	case f.Code.Permanent(), f.Code == onion.FeeInsufficient, f.Code == onion.IncorrectExpiry,
+		f.Code == onion.AmountBelowMinimum, f.Code == onion.ExpiryTooFar:
+		return op.Errorf(op.NoRoute, "node %v would not forward the payment (%v)", node, f.Code), false
+	case f.Cause == onion.CausePaused:
+		return op.Errorf(op.Paused, "the next channel of node %v is paused for a splice", node), false
+	case f.Cause == onion.CauseOffline, f.Code == onion.ChannelDisabled:
+		return op.Errorf(op.PeerOffline, "the next peer of node %v is offline", node), false
+	case f.Cause == onion.CauseBusy:
+		return op.Errorf(op.Busy, "node %v has too many payments in flight", node), false
+	}
+	return op.Errorf(op.Unavailable, "node %v cannot take the payment now (%v)", node, f.Code), false
+}
+
+// moreUseful picks which of two routes' failures to report; the earlier may be nil. A retryable one
+// wins, because then the payment as a whole may still succeed.
+func moreUseful(earlier, later *op.Error) *op.Error {
+	rank := func(e *op.Error) int {
+		switch {
+		case e == nil:
+			return 0
+		case e.Code == op.NotFound:
+			return 1
+		case !e.Code.Retryable():
+			return 2
+		}
+		return 3
+	}
+	if rank(later) > rank(earlier) {
+		return later
+	}
+	return earlier
+}

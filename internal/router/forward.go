@@ -1,0 +1,113 @@
+package router
+
+import (
+	"crypto/sha256"
+
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Committed takes incoming HTLCs. It must be told of each one once, in the Step that stores that it
+// is irrevocably committed.
+func (r *Router) Committed(htlcs []Incoming) {
+	layers, codes := make([]onion.Layer, len(htlcs)), make([]onion.Code, len(htlcs))
+	b := r.env.Curve()
+	b.Each(len(htlcs), func(i int) { layers[i], codes[i] = onion.Peel(b, r.key, htlcs[i].Onion, htlcs[i].Hash[:]) })
+
+	for i := range htlcs {
+		in, layer := &htlcs[i], layers[i]
+		from := upstream{HTLC: htlcID{Channel: in.Channel, ID: in.ID}, Secret: layer.Secret}
+		if codes[i].Malformed() {
+			r.answer(from, Outcome{Malformed: uint16(codes[i]), OnionHash: sha256.Sum256(in.Onion)})
+			continue
+		}
+		if f := r.dispatch(from, in, layer); f != nil {
+			r.fail(from, *f)
+		}
+	}
+}
+
+// dispatch passes an HTLC on, or returns why not. Only the onion decides whether it is for us: the
+// hash of a forwarded HTLC is never looked up among our invoices.
+func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion.Failure {
+	p, err := onion.DecodePayload(layer.Payload)
+	switch {
+	case err != nil:
+		return &onion.Failure{Code: onion.InvalidPayload}
+	case layer.Next == nil:
+		return r.arrive(from, in, p)
+	case p.Channel == nil:
+		return &onion.Failure{Code: onion.InvalidPayload}
+	case in.Amount-p.Amount < r.cfg.Policy.Fee(p.Amount):
+		return &onion.Failure{Code: onion.FeeInsufficient, Amount: uint64(in.Amount)}
+	case int64(in.Expiry)-int64(p.Expiry) < int64(r.cfg.Policy.ExpiryDelta):
+		return &onion.Failure{Code: onion.IncorrectExpiry, Height: p.Expiry}
+	case r.blocksLeft(p.Expiry) < minOfferDelta:
+		return &onion.Failure{Code: onion.ExpiryTooSoon}
+	case r.blocksLeft(in.Expiry) > MaxExpiry:
+		return &onion.Failure{Code: onion.ExpiryTooFar}
+	case p.Amount == 0:
+		return &onion.Failure{Code: onion.AmountBelowMinimum}
+	case *p.Channel == 0:
+		return &onion.Failure{Code: onion.UnknownNextPeer}
+	case in.Refuse:
+		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
+	}
+	refusal := r.offer(&Offer{
+		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Origin: from.origin(),
+	})
+	if refusal != nil {
+		return new(failureFor(refusal))
+	}
+	return nil
+}
+
+// offer returns a refusal that is known at once. Otherwise the outcome comes through Resolved.
+func (r *Router) offer(o *Offer) *op.Error {
+	to, ok := r.shardOfAlias(o.Channel)
+	if o.Channel == 0 {
+		to, ok = r.shardOf(o.Peer[:]), true
+	}
+	switch {
+	case !ok:
+		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)
+	case to == r.env.Self():
+		return r.offerHere(o)
+	case r.congested(to):
+		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
+	}
+	r.box.Send(to, o)
+	return nil
+}
+
+func (r *Router) offerHere(o *Offer) *op.Error {
+	// The letter may have waited out an outage, and an HTLC that is about to expire would close the channel.
+	if r.blocksLeft(o.Expiry) < minOfferDelta {
+		return op.Errorf(op.Unavailable, "the payment waited too long for its channel")
+	}
+	return r.channels.Offer(*o)
+}
+
+func (r *Router) forwardEnded(from upstream, o Outcome) {
+	switch {
+	case o.Preimage != nil:
+		r.answer(from, Outcome{Preimage: o.Preimage})
+	case o.Local != nil:
+		r.fail(from, failureFor(o.Local))
+	case onion.Code(o.Malformed).Malformed():
+		r.fail(from, onion.Failure{Code: onion.Code(o.Malformed), OnionHash: o.OnionHash})
+	case len(o.Reason) > 0:
+		r.answer(from, Outcome{Reason: onion.Wrap(from.Secret, o.Reason)})
+	default:
+		r.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure})
+	}
+}
+
+func (r *Router) fail(from upstream, f onion.Failure) {
+	r.answer(from, Outcome{Reason: onion.Fail(from.Secret, f)})
+}
+
+func (r *Router) answer(from upstream, o Outcome) {
+	to, _ := r.shardOfAlias(from.HTLC.Channel)
+	r.deliver(to, &resolution{HTLC: from.HTLC, Outcome: o})
+}

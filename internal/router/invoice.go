@@ -1,0 +1,164 @@
+package router
+
+import (
+	"cmp"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// maxFinalDelta leaves half of MaxExpiry for the route.
+	maxFinalDelta = MaxExpiry / 2
+	// expiriesPerStep keeps a crowd of expiring invoices from delaying payments.
+	expiriesPerStep = 256
+)
+
+// invoice is the stored form of one of ours, or of a keysend payment to us.
+type invoice struct {
+	_    struct{} `cbor:",toarray"`
+	Hash ln.Hash
+	// Preimage is nil for a hold invoice until it is settled.
+	Preimage         *ln.Preimage
+	Secret           [32]byte
+	Amount, Received ln.Msat
+	FinalDelta       uint32
+	Status           op.InvoiceStatus
+	Keysend          bool
+	// Expires is zero for never.
+	Created, Expires  time.Time
+	Description, Text string
+}
+
+func (inv *invoice) view() *op.Invoice {
+	return &op.Invoice{
+		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Description: inv.Description,
+		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Text: inv.Text,
+	}
+}
+
+func (r *Router) addInvoice(add *op.AddInvoice) any {
+	inv := &invoice{
+		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
+		FinalDelta: cmp.Or(add.FinalDelta, DefaultFinalDelta), Created: r.env.Now(), Expires: add.Expires,
+		Description: add.Description, Text: add.Text,
+	}
+	switch {
+	case inv.Preimage != nil && inv.Preimage.Hash() != inv.Hash:
+		return op.BadField("preimage", "does not match the payment hash")
+	case inv.Amount < 0 || inv.Amount > ln.MaxMoney.Msat():
+		return op.BadField("amount_msat", "must be between 0 and 21 million bitcoin")
+	case inv.FinalDelta < MinFinalDelta || inv.FinalDelta > maxFinalDelta:
+		return op.BadField("final_delta", "must be between %d and %d blocks", MinFinalDelta, maxFinalDelta)
+	case inv.Expires.Year() < 1 || inv.Expires.Year() > 9998:
+		return op.BadField("expiry", "is out of range")
+	}
+	if old := r.invoice(inv.Hash); old != nil {
+		if old.Keysend || old.Secret != inv.Secret || old.Amount != inv.Amount || old.Description != inv.Description {
+			return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "another invoice has this hash"}
+		}
+		return old.view()
+	}
+	r.setStatus(inv, op.InvoiceOpen)
+	return inv.view()
+}
+
+// invoice returns nil if there is none. It never returns an open invoice whose time is up.
+func (r *Router) invoice(hash ln.Hash) *invoice {
+	inv := load[invoice](r.env, hashKey(invoicePrefix, hash))
+	if inv != nil && inv.Status == op.InvoiceOpen && !inv.Expires.IsZero() && !inv.Expires.After(r.env.Now()) {
+		r.withdraw(inv, op.InvoiceExpired)
+	}
+	return inv
+}
+
+// withInvoice answers a request about one invoice.
+func (r *Router) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
+	inv := r.invoice(hash)
+	if inv == nil {
+		return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no invoice has this hash"}
+	}
+	if err := act(inv); err != nil {
+		return err
+	}
+	return inv.view()
+}
+
+func (r *Router) settle(inv *invoice, preimage ln.Preimage) *op.Error {
+	switch inv.Status {
+	case op.InvoicePaid:
+	case op.InvoiceHeld:
+		inv.Preimage = &preimage
+		r.claim(inv, r.sets[inv.Hash])
+	default:
+		return op.Errorf(op.Conflict, "the invoice holds no payment: it is %s", inv.Status)
+	}
+	return nil
+}
+
+func (r *Router) cancel(inv *invoice) *op.Error {
+	switch inv.Status {
+	case op.InvoicePaid:
+		return op.Errorf(op.Conflict, "the invoice is already paid")
+	case op.InvoiceOpen, op.InvoiceHeld:
+		r.withdraw(inv, op.InvoiceCancelled)
+	}
+	return nil
+}
+
+// withdraw ends an invoice unpaid, and gives back whatever has arrived for it.
+func (r *Router) withdraw(inv *invoice, status op.InvoiceStatus) {
+	if s := r.sets[inv.Hash]; s != nil {
+		r.giveBack(s, (*part).rejection)
+	}
+	inv.Received = 0
+	r.setStatus(inv, status)
+}
+
+// setStatus stores an invoice, and keeps it in the index of expiries for as long as it is open.
+func (r *Router) setStatus(inv *invoice, status op.InvoiceStatus) {
+	if at := expiryTime(inv.Expires); !inv.Expires.IsZero() {
+		if status == op.InvoiceOpen {
+			r.env.Put(expiryKey(at, inv.Hash), []byte{0})
+			r.nextExpiry = mail.Sooner(r.nextExpiry, at)
+		} else if inv.Status == op.InvoiceOpen {
+			r.env.Delete(expiryKey(at, inv.Hash))
+		}
+	}
+	inv.Status = status
+	r.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))
+	r.announce(inv.view())
+}
+
+func (r *Router) expireInvoices() {
+	if r.nextExpiry.IsZero() || r.nextExpiry.After(r.env.Now()) {
+		return
+	}
+	var due []ln.Hash
+	due, r.nextExpiry = r.scanExpiries(expiriesPerStep)
+	for _, hash := range due {
+		r.invoice(hash)
+	}
+}
+
+// scanExpiries returns up to limit invoices whose time is up, and the expiry of the one after them.
+func (r *Router) scanExpiries(limit int) (due []ln.Hash, next time.Time) {
+	var from []byte
+	if !r.nextExpiry.IsZero() {
+		// Starting here spares the store a walk over the entries that were deleted before it.
+		from = expiryKey(r.nextExpiry, ln.Hash{})
+	}
+	r.env.Scan([]byte(expiryPrefix), from, func(key, _ []byte) bool {
+		at, hash := parseExpiryKey(key)
+		if len(due) == limit || at.After(r.env.Now()) {
+			next = at
+			return false
+		}
+		due = append(due, hash)
+		return true
+	})
+	return due, next
+}

@@ -1,0 +1,62 @@
+package router
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+)
+
+// An origin is all that is remembered about why an HTLC was offered. Its first byte is its kind.
+const (
+	originForward = 'f' // channel, id, shared secret
+	originPayment = 'p' // hash, round, route
+)
+
+// htlcID names an incoming HTLC.
+type htlcID struct {
+	_       struct{} `cbor:",toarray"`
+	Channel ln.ShortID
+	ID      uint64
+}
+
+// upstream is what it takes to answer an incoming HTLC.
+type upstream struct {
+	_      struct{} `cbor:",toarray"`
+	HTLC   htlcID
+	Secret onion.Secret
+}
+
+// attemptID names one try of one route for a payment of ours.
+type attemptID struct {
+	_            struct{} `cbor:",toarray"`
+	Hash         ln.Hash
+	Round, Route uint32
+}
+
+func (u upstream) origin() []byte {
+	origin := append(make([]byte, 0, 49), originForward)
+	origin = binary.BigEndian.AppendUint64(origin, uint64(u.HTLC.Channel))
+	return append(binary.BigEndian.AppendUint64(origin, u.HTLC.ID), u.Secret[:]...)
+}
+
+func (a attemptID) origin() []byte {
+	origin := append(append(make([]byte, 0, 41), originPayment), a.Hash[:]...)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(origin, a.Round), a.Route)
+}
+
+// Resolved takes the end of an HTLC that was offered: a preimage as soon as it is known, or a failure
+// once that is irrevocable. It must be called once, in the Step that stores the fact.
+func (r *Router) Resolved(origin []byte, o Outcome) {
+	switch kind, data := origin[0], origin[1:]; kind {
+	case originForward:
+		id := htlcID{Channel: ln.ShortID(binary.BigEndian.Uint64(data)), ID: binary.BigEndian.Uint64(data[8:])}
+		r.forwardEnded(upstream{HTLC: id, Secret: onion.Secret(data[16:])}, o)
+	case originPayment:
+		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
+		r.deliver(r.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
+	default:
+		panic(fmt.Sprintf("stored HTLC has an origin of unknown kind %d", kind))
+	}
+}

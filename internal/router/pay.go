@@ -1,0 +1,246 @@
+package router
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// maxHints bounds the routes that one request can have us try.
+	maxHints = 64
+	// maxWaiting bounds the calls that wait for one payment. Most of them have been given up.
+	maxWaiting = 16
+)
+
+// payment is the stored form of one of our own. It has at most one HTLC in flight.
+type payment struct {
+	_           struct{} `cbor:",toarray"`
+	Key         string
+	Hash        ln.Hash
+	Payee       ln.NodeID
+	Amount, Fee ln.Msat
+	Status      op.PaymentStatus
+	Preimage    ln.Preimage
+	// Failure is, while the payment is pending, the most useful one of this round so far.
+	Failure *op.Error
+	// Rounds counts the times that the list of routes was begun.
+	Rounds  uint32
+	Created time.Time
+	// Flight is nil unless the payment is pending.
+	Flight *flight
+}
+
+// flight is what it takes to read a failure and go on to the next route.
+type flight struct {
+	_           struct{} `cbor:",toarray"`
+	Request     *op.Pay
+	Route       uint32
+	Secrets     []onion.Secret
+	FinalExpiry uint32
+}
+
+func (p *payment) attempt() attemptID {
+	return attemptID{Hash: p.Hash, Round: p.Rounds, Route: p.Flight.Route}
+}
+
+func (p *payment) view() *op.Payment {
+	v := &op.Payment{
+		Key: p.Key, Hash: p.Hash, Payee: p.Payee, Amount: p.Amount, Fee: p.Fee, Status: p.Status,
+		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created,
+	}
+	if p.Status == op.PaymentFailed {
+		v.Failure = p.Failure
+	}
+	return v
+}
+
+// final reports whether the request's key has its answer for good.
+func (p *payment) final() bool {
+	return p.Status == op.PaymentSucceeded || p.Status == op.PaymentFailed && !p.Failure.Code.Retryable()
+}
+
+func (r *Router) bind(b *op.BindKey) *op.Error {
+	key := append([]byte(bindingPrefix), b.Key...)
+	if digest := r.env.Get(key); digest == nil {
+		r.env.Put(key, b.Digest[:])
+	} else if [32]byte(digest) != b.Digest {
+		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for a different request"}
+	}
+	return nil
+}
+
+func (r *Router) getPayment(hash ln.Hash) any {
+	if p := load[payment](r.env, hashKey(paymentPrefix, hash)); p != nil {
+		return p.view()
+	}
+	return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no payment has this hash"}
+}
+
+func checkPay(pay *op.Pay) *op.Error {
+	switch {
+	case pay.Amount <= 0 || pay.Amount > ln.MaxMoney.Msat():
+		return op.BadField("amount_msat", "must be between 1 msat and 21 million bitcoin")
+	case pay.FeeLimit < 0:
+		return op.BadField("fee_limit_msat", "must not be negative")
+	case len(pay.Hints) > maxHints:
+		return op.BadField("hints", "there are %d, and the limit is %d", len(pay.Hints), maxHints)
+	case pay.Keysend != nil && pay.Keysend.Hash() != pay.Hash:
+		return op.BadField("preimage", "does not match the payment hash")
+	}
+	return nil
+}
+
+func (r *Router) pay(c *group.Call, pay *op.Pay) {
+	err := checkPay(pay)
+	if err == nil && pay.Bind != nil {
+		err = r.bind(pay.Bind)
+	}
+	var p *payment
+	if err == nil {
+		p, err = r.paymentFor(pay)
+	}
+	switch {
+	case err != nil:
+		c.Reply(err)
+	case p.final():
+		c.Reply(p.view())
+	case p.Status == op.PaymentPending:
+		r.await(p, c)
+	default:
+		r.await(p, c)
+		request := *pay
+		request.Key, request.Bind = "", nil
+		p.Status, p.Failure, p.Flight = op.PaymentPending, nil, &flight{Request: &request}
+		p.Rounds++
+		if r.tryRoutes(p, r.routes(pay)); p.Status == op.PaymentPending {
+			r.announce(p.view())
+		}
+	}
+}
+
+// paymentFor returns the payment that a request repeats, or a new one that has no Status yet. Under
+// another key, a hash can be tried again only if it has failed.
+func (r *Router) paymentFor(pay *op.Pay) (*payment, *op.Error) {
+	latest := load[payment](r.env, hashKey(paymentPrefix, pay.Hash))
+	if latest != nil {
+		if latest.Key == pay.Key {
+			return latest, nil
+		}
+		if earlier := load[payment](r.env, earlierPaymentKey(pay.Hash, pay.Key)); earlier != nil {
+			return earlier, nil
+		}
+		switch {
+		case latest.Status == op.PaymentPending:
+			return nil, op.Errorf(op.Conflict, "payment %v is already in flight under another idempotency key", pay.Hash)
+		case latest.Status == op.PaymentSucceeded:
+			return nil, op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash)
+		case latest.final():
+			r.env.Put(earlierPaymentKey(pay.Hash, latest.Key), codec.Marshal(latest))
+		}
+	}
+	return &payment{Key: pay.Key, Hash: pay.Hash, Payee: pay.Payee, Amount: pay.Amount, Created: r.env.Now()}, nil
+}
+
+func (r *Router) await(p *payment, c *group.Call) {
+	calls := append(r.waiting[p.Hash], c)
+	if len(calls) > maxWaiting {
+		calls[0].Reply(p.view())
+		calls = calls[1:]
+	}
+	r.waiting[p.Hash] = calls
+}
+
+// tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
+func (r *Router) tryRoutes(p *payment, routes []route) {
+	for f := p.Flight; int(f.Route) < len(routes); {
+		offer, err := r.prepare(p, routes[f.Route])
+		if err != nil {
+			p.skip(err)
+		} else if err = r.offer(offer); err != nil {
+			p.refused(routes, err)
+		} else {
+			r.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+			return
+		}
+	}
+	if p.Failure.Code == op.NotFound {
+		p.Failure = op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
+	}
+	r.finish(p, op.PaymentFailed)
+}
+
+func (r *Router) prepare(p *payment, rt route) (*Offer, *op.Error) {
+	plan, refusal := rt.plan(p.Flight.Request, r.channels.Height())
+	if refusal != nil {
+		return nil, refusal
+	}
+	packet, secrets, err := onion.Build(r.env.Curve(), onion.PaymentSize, curve.NewSecret(r.env.Rand()), plan.hops, p.Hash[:])
+	if err != nil {
+		return nil, op.Errorf(op.NoRoute, "%v", err)
+	}
+	p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = plan.amount-p.Amount, secrets, plan.finalExpiry
+	return &Offer{
+		Channel: rt.channel, Peer: rt.node(0), Amount: plan.amount, Hash: p.Hash, Expiry: plan.expiry,
+		Onion: packet, Origin: p.attempt().origin(),
+	}, nil
+}
+
+func (p *payment) skip(err *op.Error) {
+	p.Failure = moreUseful(p.Failure, err)
+	p.Flight.Route++
+}
+
+// refused skips a route that our own channel would not take. Unless the amount was at fault, the
+// routes after it that begin the same way would fare no better.
+func (p *payment) refused(routes []route, err *op.Error) {
+	f := p.Flight
+	tried := routes[f.Route]
+	p.skip(err)
+	for err.Code != op.InsufficientFunds && err.Code != op.Invalid && int(f.Route) < len(routes) &&
+		routes[f.Route].channel == tried.channel && routes[f.Route].node(0) == tried.node(0) {
+		f.Route++
+	}
+}
+
+func (r *Router) attemptEnded(a attemptID, o Outcome) {
+	p := load[payment](r.env, hashKey(paymentPrefix, a.Hash))
+	if p != nil && o.Preimage != nil && p.Status != op.PaymentSucceeded {
+		// Whatever else is believed about the payment, a preimage means that the money has gone.
+		p.Preimage, p.Failure = *o.Preimage, nil
+		r.finish(p, op.PaymentSucceeded)
+		return
+	}
+	if p == nil || p.Flight == nil || p.attempt() != a {
+		r.cfg.Log.Error("an HTLC ended that no payment was waiting for", "hash", a.Hash)
+		return
+	}
+	routes := r.routes(p.Flight.Request)
+	if o.Local != nil {
+		p.refused(routes, o.Local)
+	} else if err, stop := p.explain(routes[a.Route], o); stop {
+		p.Failure, routes = err, nil
+	} else {
+		p.skip(err)
+	}
+	r.tryRoutes(p, routes)
+}
+
+func (r *Router) finish(p *payment, status op.PaymentStatus) {
+	p.Status, p.Flight = status, nil
+	if status == op.PaymentFailed {
+		p.Fee = 0
+	}
+	r.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+	view := p.view()
+	for _, c := range r.waiting[p.Hash] {
+		c.Reply(view)
+	}
+	delete(r.waiting, p.Hash)
+	r.announce(view)
+}

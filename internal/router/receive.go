@@ -1,0 +1,204 @@
+package router
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// setTimeout is how long the first part of a payment waits for the rest.
+	setTimeout = 60 * time.Second
+	maxParts   = 128
+)
+
+// part is an HTLC whose last hop we are. It goes to the shard of its hash.
+type part struct {
+	_    struct{} `cbor:",toarray"`
+	From upstream
+	Hash ln.Hash
+	// Amount is what the HTLC carries. Stated is what the payer meant it to, which counts toward Total.
+	Amount, Stated, Total ln.Msat
+	Expiry                uint32
+	Secret                *[32]byte
+	Keysend               *ln.Preimage
+	// Height is ours when the part was judged.
+	Height uint32
+}
+
+// rejection is the same whatever was wrong, so that nobody can probe for our invoices.
+func (p *part) rejection() onion.Failure {
+	return onion.Failure{Code: onion.IncorrectDetails, Amount: uint64(p.Amount), Height: p.Height}
+}
+
+func (*part) timeout() onion.Failure { return onion.Failure{Code: onion.MPPTimeout} }
+
+// set is the parts of one payment that have not been answered. They are all claimed or all given
+// back, in one record. A set that is complete belongs to an invoice that is held.
+type set struct {
+	_        struct{} `cbor:",toarray"`
+	Parts    []*part
+	Deadline time.Time
+}
+
+func (s *set) hash() ln.Hash { return s.Parts[0].Hash }
+
+func (s *set) sum() (stated, received ln.Msat) {
+	for _, p := range s.Parts {
+		stated, received = stated+p.Stated, received+p.Amount
+	}
+	return stated, received
+}
+
+func (s *set) complete() bool {
+	stated, _ := s.sum()
+	return stated >= s.Parts[0].Total
+}
+
+func (r *Router) loadSets() {
+	r.env.Scan([]byte(setPrefix), nil, func(_, value []byte) bool {
+		s := codec.Stored[set](value)
+		r.sets[s.hash()] = s
+		r.incomplete = append(r.incomplete, s)
+		return true
+	})
+	slices.SortStableFunc(r.incomplete, func(a, b *set) int { return a.Deadline.Compare(b.Deadline) })
+}
+
+// arrive runs on the shard of the HTLC's channel.
+func (r *Router) arrive(from upstream, in *Incoming, payload *onion.Payload) *onion.Failure {
+	to := r.shardOf(in.Hash[:])
+	switch {
+	case in.Amount < payload.Amount:
+		return &onion.Failure{Code: onion.FinalIncorrectAmount, Amount: uint64(in.Amount)}
+	case in.Expiry < payload.Expiry:
+		return &onion.Failure{Code: onion.FinalIncorrectExpiry, Height: in.Expiry}
+	case in.Refuse || r.congested(to):
+		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
+	}
+	p := &part{
+		From: from, Hash: in.Hash, Amount: in.Amount, Stated: payload.Amount, Total: payload.Amount,
+		Expiry: in.Expiry, Keysend: payload.Keysend,
+	}
+	if data := payload.Payment; data != nil {
+		p.Secret, p.Total = &data.Secret, data.Total
+	}
+	r.deliver(to, p)
+	return nil
+}
+
+// receive runs on the shard of the part's hash.
+func (r *Router) receive(p *part) {
+	p.Height = uint32(r.channels.Height())
+	inv := r.invoice(p.Hash)
+	if inv == nil {
+		inv = r.keysendInvoice(p)
+	}
+	if inv == nil || !inv.accepts(p, r.blocksLeft(p.Expiry)) {
+		r.fail(p.From, p.rejection())
+		return
+	}
+
+	s, known := r.sets[p.Hash]
+	if !known {
+		s = &set{Deadline: r.env.Now().Add(setTimeout)}
+	}
+	s.Parts = append(s.Parts, p)
+	switch complete := s.complete(); {
+	case p.Total != s.Parts[0].Total || len(s.Parts) > maxParts:
+		r.giveBack(s, (*part).rejection)
+		return
+	case complete && inv.Preimage != nil:
+		r.claim(inv, s)
+		return
+	case complete:
+		_, inv.Received = s.sum()
+		r.setStatus(inv, op.InvoiceHeld)
+	case !known:
+		r.incomplete = append(r.incomplete, s)
+	}
+	r.sets[p.Hash] = s
+	r.env.Put(hashKey(setPrefix, p.Hash), codec.Marshal(s))
+}
+
+// keysendInvoice makes up the invoice for a part that brings its own preimage and is the whole
+// payment. It is stored only once it is paid.
+func (r *Router) keysendInvoice(p *part) *invoice {
+	if p.Keysend == nil || p.Keysend.Hash() != p.Hash || p.Stated < p.Total {
+		return nil
+	}
+	return &invoice{
+		Hash: p.Hash, Preimage: p.Keysend, Amount: p.Total, FinalDelta: MinFinalDelta,
+		Status: op.InvoiceOpen, Keysend: true, Created: r.env.Now(),
+	}
+}
+
+func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
+	authorised := inv.Keysend || p.Secret != nil && subtle.ConstantTimeCompare(p.Secret[:], inv.Secret[:]) == 1
+	// A payer may add to the amount to hide it, but more than double is a mistake.
+	rightAmount := p.Stated > 0 && p.Total > 0 && (inv.Amount == 0 || p.Total >= inv.Amount && p.Total <= 2*inv.Amount)
+	return inv.Status == op.InvoiceOpen && authorised && rightAmount &&
+		blocksLeft >= int64(inv.FinalDelta) && blocksLeft <= MaxExpiry
+}
+
+func (r *Router) claim(inv *invoice, s *set) {
+	for _, p := range s.Parts {
+		r.answer(p.From, Outcome{Preimage: inv.Preimage})
+	}
+	r.forget(s)
+	_, inv.Received = s.sum()
+	r.setStatus(inv, op.InvoicePaid)
+}
+
+func (r *Router) giveBack(s *set, why func(*part) onion.Failure) {
+	for _, p := range s.Parts {
+		r.fail(p.From, why(p))
+	}
+	r.forget(s)
+}
+
+func (r *Router) forget(s *set) {
+	if r.sets[s.hash()] == s {
+		delete(r.sets, s.hash())
+		r.env.Delete(hashKey(setPrefix, s.hash()))
+	}
+}
+
+// timeOutSets returns the next deadline.
+func (r *Router) timeOutSets() time.Time {
+	for ; len(r.incomplete) > 0; r.incomplete = r.incomplete[1:] {
+		s := r.incomplete[0]
+		if r.sets[s.hash()] == s && !s.complete() {
+			if s.Deadline.After(r.env.Now()) {
+				return s.Deadline
+			}
+			r.giveBack(s, (*part).timeout)
+		}
+		r.incomplete[0] = nil
+	}
+	return time.Time{}
+}
+
+// Block gives back the payments that we hold and soon could not claim.
+func (r *Router) Block(height int32) {
+	var due []*set
+	for _, s := range r.sets {
+		if slices.ContainsFunc(s.Parts, func(p *part) bool { return int64(p.Expiry)-int64(height) <= HoldMargin }) {
+			due = append(due, s)
+		}
+	}
+	slices.SortFunc(due, func(a, b *set) int { return bytes.Compare(a.Parts[0].Hash[:], b.Parts[0].Hash[:]) })
+	for _, s := range due {
+		if s.complete() {
+			r.withdraw(r.invoice(s.hash()), op.InvoiceCancelled)
+		} else {
+			r.giveBack(s, (*part).timeout)
+		}
+	}
+}

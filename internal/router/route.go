@@ -1,0 +1,94 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// expirySlack allows for blocks that are found while a payment travels.
+const expirySlack = 6
+
+// DefaultFeeLimit is the most that a payment pays in fees unless it names a limit: 1%, or 10 sat if
+// that is more.
+func DefaultFeeLimit(amount ln.Msat) ln.Msat { return max(amount/100, 10_000) }
+
+func finalDelta(pay *op.Pay) uint32 {
+	return max(cmp.Or(pay.FinalDelta, DefaultFinalDelta), MinFinalDelta)
+}
+
+// route leads from one of our channels through hops, which may be none, to the payee.
+type route struct {
+	// channel is zero if any channel to the first node will do.
+	channel ln.ShortID
+	hops    []ln.Hop
+	payee   ln.NodeID
+}
+
+// node counts from our peer, at 0.
+func (rt route) node(i int) ln.NodeID {
+	if i < len(rt.hops) {
+		return rt.hops[i].Node
+	}
+	return rt.payee
+}
+
+// routes lists what to try, in order. It depends on the request alone, so a stored position in it
+// stays valid. The payee as a direct peer comes last: if it is one, its hints usually say so, and a
+// payment through a hub should not begin by building an onion in vain.
+func (r *Router) routes(pay *op.Pay) []route {
+	var ours, others []route
+	for _, hint := range pay.Hints {
+		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == r.id })
+		if i >= 0 {
+			ours = append(ours, route{cmp.Or(pay.Channel, hint[i].Channel), hint[i+1:], pay.Payee})
+		}
+		if i < 0 && len(hint) > 0 {
+			others = append(others, route{pay.Channel, hint, pay.Payee})
+		}
+	}
+	return append(append(ours, others...), route{pay.Channel, nil, pay.Payee})
+}
+
+// plan is a route with its amounts and expiries worked out.
+type plan struct {
+	hops                []onion.Hop
+	amount              ln.Msat
+	expiry, finalExpiry uint32
+}
+
+// plan works back from the payee, adding each hop's fee and expiry delta.
+func (rt route) plan(pay *op.Pay, height int32) (plan, *op.Error) {
+	blocks := int64(finalDelta(pay)) + expirySlack
+	p := plan{hops: make([]onion.Hop, len(rt.hops)+1), amount: pay.Amount, finalExpiry: uint32(int64(height) + blocks)}
+	last := onion.Payload{Amount: p.amount, Expiry: p.finalExpiry, Metadata: pay.Metadata, Keysend: pay.Keysend}
+	if pay.Keysend == nil {
+		last.Payment = &onion.PaymentData{Secret: pay.Secret, Total: pay.Amount}
+	}
+	p.hops[len(rt.hops)] = onion.Hop{Node: rt.payee, Payload: last.Encode()}
+
+	for i, hop := range slices.Backward(rt.hops) {
+		// These bounds keep the sums below from overflowing.
+		if most := ln.MaxMoney.Msat(); hop.Policy.FeePPM > 1e6 || hop.Policy.BaseFee < 0 || hop.Policy.BaseFee > most || p.amount > most {
+			return p, op.Errorf(op.NoRoute, "the fee of node %v is out of range", hop.Node)
+		}
+		payload := onion.Payload{Amount: p.amount, Expiry: uint32(int64(height) + blocks), Channel: &hop.Channel}
+		p.hops[i] = onion.Hop{Node: hop.Node, Payload: payload.Encode()}
+		p.amount += hop.Policy.Fee(p.amount)
+		blocks += int64(hop.Policy.ExpiryDelta)
+	}
+	p.expiry = uint32(int64(height) + blocks)
+
+	if fee, limit := p.amount-pay.Amount, cmp.Or(pay.FeeLimit, DefaultFeeLimit(pay.Amount)); fee > limit {
+		err := op.Errorf(op.NoRoute, "the route charges %d msat, and the limit is %d", fee, limit)
+		err.Field = "fee_limit_msat"
+		return p, err
+	}
+	if blocks > MaxExpiry {
+		return p, op.Errorf(op.NoRoute, "the route could tie up the money for %d blocks, and the limit is %d", blocks, MaxExpiry)
+	}
+	return p, nil
+}

@@ -1,0 +1,47 @@
+package router
+
+import (
+	"encoding/binary"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// The beginnings of the Router's keys.
+const (
+	paymentPrefix = "p"  // hash: the latest payment. hash, idempotency key: an earlier one that failed
+	invoicePrefix = "i"  // hash
+	bindingPrefix = "k"  // idempotency key
+	setPrefix     = "hs" // hash
+	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
+)
+
+func hashKey(prefix string, hash ln.Hash) []byte {
+	return append(append(make([]byte, 0, len(prefix)+len(hash)), prefix...), hash[:]...)
+}
+
+func earlierPaymentKey(hash ln.Hash, key string) []byte {
+	return append(append(hashKey(paymentPrefix, hash), ':'), key...)
+}
+
+// expiryTime rounds up to what a key can hold.
+func expiryTime(t time.Time) time.Time { return time.UnixMilli(max(t.UnixMilli()+1, 0)) }
+
+func expiryKey(at time.Time, hash ln.Hash) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte(expiryPrefix), uint64(at.UnixMilli())), hash[:]...)
+}
+
+func parseExpiryKey(key []byte) (time.Time, ln.Hash) {
+	key = key[len(expiryPrefix):]
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(key))), ln.Hash(key[8:])
+}
+
+// load returns nil if there is no such record.
+func load[T any](store group.Store, key []byte) *T {
+	if data := store.Get(key); data != nil {
+		return codec.Stored[T](data)
+	}
+	return nil
+}
