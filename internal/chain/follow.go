@@ -1,0 +1,255 @@
+package chain
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+const (
+	// The cache counts blocks by their size on the wire, and none as less than minBlockCost.
+	blockCacheBytes = 32 << 20
+	minBlockCost    = 16 << 10
+	maxBestHashes   = 1 << 14
+)
+
+var errTipMoved = errors.New("the tip moved during the call")
+
+// blockCache drops its oldest download first. Nodes read blocks in order, so that is also the one
+// least likely to be wanted again.
+type blockCache struct {
+	byHash map[chainhash.Hash]*Block
+	queue  []cachedBlock
+	bytes  int
+}
+
+type cachedBlock struct {
+	hash chainhash.Hash
+	cost int
+}
+
+func (c *blockCache) add(b *Block, size int) {
+	cost := max(size, minBlockCost)
+	c.byHash[b.Hash], c.queue, c.bytes = b, append(c.queue, cachedBlock{b.Hash, cost}), c.bytes+cost
+	for c.bytes > blockCacheBytes {
+		delete(c.byHash, c.queue[0].hash)
+		c.queue, c.bytes = c.queue[1:], c.bytes-c.queue[0].cost
+	}
+}
+
+// Next implements Source.
+func (c *Client) Next(after Cursor, deliver func(*Block)) {
+	c.mu.Lock()
+	b := c.blocks.byHash[c.best[after.Height+1]]
+	if b != nil && (b.Prev == after.Hash || after.Hash == chainhash.Hash{}) {
+		c.mu.Unlock()
+		deliver(b)
+		return
+	}
+	c.waiting[after] = append(c.waiting[after], deliver)
+	if after != c.tip {
+		wake(c.asked)
+	}
+	c.mu.Unlock()
+}
+
+// follow is one turn of the following goroutine.
+func (c *Client) follow(ctx context.Context) error {
+	if err := c.moveTip(ctx); err != nil {
+		return err
+	}
+	if err := c.readFees(ctx); err != nil {
+		c.log.Debug("keeping the last fee estimate", "error", err)
+	}
+	// Neither may starve the other: a rescan can fail for good on a pruned server.
+	err := errors.Join(c.serveBlocks(ctx), c.serveOutputs(ctx))
+	if errors.Is(err, errTipMoved) {
+		wake(c.asked)
+		return nil
+	}
+	return err
+}
+
+func (c *Client) moveTip(ctx context.Context) error {
+	var hash chainhash.Hash
+	if err := c.rpc.Call(ctx, &hash, "getbestblockhash"); err != nil || hash == c.tip.Hash {
+		return err
+	}
+	var header struct {
+		Height int32
+		Prev   chainhash.Hash `json:"previousblockhash"`
+	}
+	if err := c.rpc.Call(ctx, &header, "getblockheader", hash, true); err != nil {
+		return err
+	}
+	if header.Height < c.tip.Height {
+		// A server that is rebuilding its index would call spent outputs unspent.
+		return fmt.Errorf("the server has gone back from height %d to %d", c.tip.Height, header.Height)
+	}
+	tip, extends := Cursor{header.Height, hash}, header.Prev == c.tip.Hash
+	if extends && len(c.outputs) > 0 {
+		b, err := c.block(ctx, tip)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(c.outputs, func(o wire.OutPoint, r remembered) bool { return !r.Unspent || b.Spender(o) != nil })
+	} else {
+		clear(c.outputs)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !extends {
+		clear(c.best)
+	}
+	c.tip = tip
+	c.noteBest(tip)
+	return nil
+}
+
+func (c *Client) noteBest(at Cursor) {
+	if len(c.best) >= maxBestHashes {
+		clear(c.best)
+	}
+	c.best[at.Height] = at.Hash
+}
+
+// atTip makes calls whose answers must describe the chain that ends at the Client's tip.
+func (c *Client) atTip(ctx context.Context, calls ...*call) error {
+	var before, after chainhash.Hash
+	calls = slices.Concat([]*call{newCall(&before, "getbestblockhash")}, calls, []*call{newCall(&after, "getbestblockhash")})
+	if err := c.rpc.batch(ctx, calls...); err != nil {
+		return err
+	}
+	if err := errors.Join(calls[0].err, calls[len(calls)-1].err); err != nil {
+		return err
+	}
+	if before != c.tip.Hash || after != c.tip.Hash {
+		return errTipMoved
+	}
+	for _, call := range calls {
+		if call.err != nil {
+			return call.err
+		}
+	}
+	return nil
+}
+
+// serveBlocks gives a block to each waiting reader for whom there is one.
+func (c *Client) serveBlocks(ctx context.Context) (failed error) {
+	c.mu.Lock()
+	cursors := slices.Collect(maps.Keys(c.waiting))
+	c.mu.Unlock()
+	for _, after := range cursors {
+		b, err := c.following(ctx, after)
+		if err != nil && !errors.As(err, new(*RPCError)) {
+			return err
+		}
+		if b == nil {
+			failed = errors.Join(failed, err)
+			continue
+		}
+		c.mu.Lock()
+		readers := c.waiting[after]
+		delete(c.waiting, after)
+		c.mu.Unlock()
+		for _, deliver := range readers {
+			deliver(b)
+		}
+	}
+	return failed
+}
+
+// following returns nil if there is no such block yet.
+func (c *Client) following(ctx context.Context, after Cursor) (*Block, error) {
+	if after.Height > c.tip.Height {
+		return nil, nil
+	}
+	fork, err := c.forkHeight(ctx, after)
+	if err != nil || fork == c.tip.Height {
+		return nil, err
+	}
+	hash, err := c.hashAt(ctx, fork+1)
+	if err != nil {
+		return nil, err
+	}
+	return c.block(ctx, Cursor{fork + 1, hash})
+}
+
+// forkHeight walks back from a block to the best chain.
+func (c *Client) forkHeight(ctx context.Context, from Cursor) (int32, error) {
+	at := from
+	for at.Hash != (chainhash.Hash{}) && at.Height > 0 {
+		hash, err := c.hashAt(ctx, at.Height)
+		if err != nil || hash == at.Hash {
+			return at.Height, err
+		}
+		if b := c.blocks.byHash[at.Hash]; b != nil {
+			at = Cursor{at.Height - 1, b.Prev}
+			continue
+		}
+		var header wire.BlockHeader
+		raw, err := c.fetch(ctx, "getblockheader", at.Hash, false)
+		if HasCode(err, CodeNotFound) {
+			// Another server gave the reader that block. All that was not final may be lost with it.
+			c.log.Warn("chain server never saw a block that we did; reading the last blocks again", "height", at.Height, "hash", at.Hash)
+			return max(0, min(at.Height-1, from.Height-(FinalDepth-1))), nil
+		}
+		if err == nil {
+			err = header.Deserialize(bytes.NewReader(raw))
+		}
+		if err != nil {
+			return 0, err
+		}
+		at = Cursor{at.Height - 1, header.PrevBlock}
+	}
+	return at.Height, nil
+}
+
+func (c *Client) hashAt(ctx context.Context, height int32) (chainhash.Hash, error) {
+	hash, ok := c.best[height]
+	if ok {
+		return hash, nil
+	}
+	if err := c.atTip(ctx, newCall(&hash, "getblockhash", height)); err != nil {
+		return hash, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteBest(Cursor{height, hash})
+	return hash, nil
+}
+
+func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
+	if b := c.blocks.byHash[at.Hash]; b != nil {
+		return b, nil
+	}
+	raw, err := c.fetch(ctx, "getblock", at.Hash, 0)
+	if err != nil {
+		return nil, err
+	}
+	var msg wire.MsgBlock
+	if err := msg.Deserialize(bytes.NewReader(raw)); err != nil {
+		return nil, fmt.Errorf("block %v: %w", at.Hash, err)
+	}
+	b := NewBlock(at.Height, &msg)
+	if b.Hash != at.Hash {
+		return nil, fmt.Errorf("asked for block %v and got %v", at.Hash, b.Hash)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocks.add(b, len(raw))
+	return b, nil
+}
+
+// fetch makes a call that answers in hexadecimal.
+func (c *Client) fetch(ctx context.Context, method string, params ...any) ([]byte, error) {
+	var raw Hex
+	err := c.rpc.Call(ctx, &raw, method, params...)
+	return raw, err
+}

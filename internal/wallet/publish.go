@@ -1,0 +1,183 @@
+package wallet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+)
+
+// giveUpAfter is two weeks of blocks, a mempool's own limit. It ends the wait for a transaction
+// whose fate was decided where the wallet cannot see: by a stranger's input, before it was published.
+const giveUpAfter = 2016
+
+// published is the stored record of a transaction that the wallet keeps broadcasting.
+type published struct {
+	Raw   []byte
+	Order uint64
+	Since int32
+	Fate  chain.Fate
+
+	tx *wire.MsgTx
+	id chainhash.Hash
+}
+
+func (w *Wallet) loadPublished() {
+	w.env.Scan([]byte(publishedPrefix), nil, func(_, value []byte) bool {
+		p := codec.Stored[published](value)
+		tx, err := chain.DecodeTx(p.Raw)
+		if err != nil {
+			panic(fmt.Errorf("stored transaction is unreadable: %w", err))
+		}
+		p.tx, p.id = tx, tx.TxHash()
+		w.published = append(w.published, p)
+		return true
+	})
+	slices.SortFunc(w.published, func(a, b *published) int { return cmp.Compare(a.Order, b.Order) })
+}
+
+func (w *Wallet) savePublished(p *published) {
+	w.env.Put(txKey(publishedPrefix, p.id), codec.Marshal(p))
+}
+
+// Publish stores a signed transaction and broadcasts it through the gate, and again after each
+// block until it or a conflict is final. Until then no coin that it spends is selected, reserved or
+// not. A later Publish that shares an input is broadcast in its place, for as long as that one can
+// still confirm.
+func (w *Wallet) Publish(tx *wire.MsgTx) {
+	p := &published{Raw: chain.EncodeTx(tx), Since: w.state.Height, tx: tx.Copy(), id: tx.TxHash()}
+	p.Fate = w.knownFate(p)
+	if n := len(w.published); n > 0 {
+		p.Order = w.published[n-1].Order + 1
+	}
+	if i := slices.IndexFunc(w.published, func(old *published) bool { return old.id == p.id }); i >= 0 {
+		p.Fate = w.published[i].Fate
+		w.published = slices.Delete(w.published, i, i+1)
+	}
+	w.published = append(w.published, p)
+	w.savePublished(p)
+	if p.Fate == (chain.Fate{}) {
+		w.broadcast(p)
+	}
+}
+
+// Forget stops broadcasting a transaction, and frees the unreserved coins that it spends. It is for
+// one that can never confirm although none of its inputs is spent: the child of a transaction that
+// has lost. If that parent was published here too, the wallet does this by itself.
+func (w *Wallet) Forget(id chainhash.Hash) {
+	var children []chainhash.Hash
+	w.drop(id)
+	for _, p := range w.published {
+		if slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint.Hash == id }) {
+			children = append(children, p.id)
+		}
+	}
+	for _, child := range children {
+		w.Forget(child)
+	}
+}
+
+func (w *Wallet) drop(id chainhash.Hash) {
+	w.published = slices.DeleteFunc(w.published, func(p *published) bool { return p.id == id })
+	w.env.Delete(txKey(publishedPrefix, id))
+}
+
+// knownFate finds what earlier blocks did to a transaction, as far as the wallet's coins tell.
+func (w *Wallet) knownFate(p *published) chain.Fate {
+	for n := range p.tx.TxOut {
+		if c := w.coins[wire.OutPoint{Hash: p.id, Index: uint32(n)}]; c != nil && c.Height != 0 {
+			return chain.Fate{ConfirmedAt: c.Height}
+		}
+	}
+	var fate chain.Fate
+	for _, in := range p.tx.TxIn {
+		switch c := w.coins[in.PreviousOutPoint]; {
+		case c == nil || c.SpentAt == 0:
+		case c.SpentBy == p.id:
+			return chain.Fate{ConfirmedAt: c.SpentAt}
+		case fate.ConflictAt == 0 || c.SpentAt < fate.ConflictAt:
+			fate.ConflictAt = c.SpentAt
+		}
+	}
+	return fate
+}
+
+// follow applies a block to the published transactions, and drops those that are decided.
+func (w *Wallet) follow(b *chain.Block) (changed bool) {
+	var won, lost []chainhash.Hash
+	for _, p := range w.published {
+		if p.Fate.Apply(b, p.id, p.tx) {
+			w.savePublished(p)
+			changed = true
+		}
+		switch final := p.Fate.Final(b.Height); {
+		case final && p.Fate.ConfirmedAt != 0:
+			won = append(won, p.id)
+		case final || p.Since != 0 && b.Height > p.Since+giveUpAfter && p.Fate == (chain.Fate{}) && w.hasForeignInput(p):
+			lost = append(lost, p.id)
+		}
+	}
+	for _, id := range won {
+		w.drop(id)
+	}
+	for _, id := range lost {
+		w.Forget(id)
+	}
+	return changed || len(won)+len(lost) > 0
+}
+
+func (w *Wallet) hasForeignInput(p *published) bool {
+	return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return w.coins[in.PreviousOutPoint] == nil })
+}
+
+// live returns the unconfirmed transactions that nothing has beaten or superseded, oldest first.
+func (w *Wallet) live() []*published {
+	var live []*published
+	claimed := map[wire.OutPoint]bool{}
+	for _, p := range slices.Backward(w.published) {
+		if p.Fate != (chain.Fate{}) || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return claimed[in.PreviousOutPoint] }) {
+			continue
+		}
+		for _, in := range p.tx.TxIn {
+			claimed[in.PreviousOutPoint] = true
+		}
+		live = append(live, p)
+	}
+	slices.Reverse(live)
+	return live
+}
+
+// promised maps each coin that a published transaction could yet spend to the latest such.
+func (w *Wallet) promised() map[wire.OutPoint]*published {
+	promised := map[wire.OutPoint]*published{}
+	for _, p := range w.published {
+		for _, in := range p.tx.TxIn {
+			if w.coins[in.PreviousOutPoint] != nil {
+				promised[in.PreviousOutPoint] = p
+			}
+		}
+	}
+	return promised
+}
+
+func (w *Wallet) rebroadcast() {
+	for _, p := range w.live() {
+		w.broadcast(p)
+	}
+}
+
+func (w *Wallet) broadcast(p *published) {
+	source, log, tx, id := w.source, w.Log, p.tx, p.id
+	w.env.After(func() {
+		source.Broadcast(tx, func(err error) {
+			if err != nil {
+				log.Warn("transaction refused; trying again after the next block", "txid", id, "error", err)
+			}
+		})
+	})
+}

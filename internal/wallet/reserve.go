@@ -1,0 +1,89 @@
+package wallet
+
+import (
+	"cmp"
+	"slices"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// maxCoins is the most inputs whose count takes one byte, and the most that BOLT 2 lets a side add.
+const maxCoins = 252
+
+// Need says what coins must be worth.
+type Need struct {
+	Amount ln.Sat
+	// FeeRate is what the coins must pay for their own weight, on top of Amount.
+	FeeRate ln.FeeRate
+	// MaxCoins is 252 if zero.
+	MaxCoins int
+	// WithPrevTx leaves out coins whose transaction is too large for a tx_add_input message.
+	WithPrevTx bool
+}
+
+// Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what
+// the owner holds, and returns the new coins: at least one, and as few as can meet the need.
+func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
+	if owner == "" {
+		panic("wallet: a reservation needs an owner")
+	}
+	if n.MaxCoins <= 0 || n.MaxCoins > maxCoins {
+		n.MaxCoins = maxCoins
+	}
+	cost, promised := n.FeeRate.Fee(commit.KeyInputWeight), w.promised()
+	free := w.coinsWhere(func(c *coin) bool {
+		return c.unspent() && c.ripe(w.state.Height) && c.Owner == "" && promised[c.OutPoint] == nil &&
+			c.Amount > cost && (!n.WithPrevTx || !c.BigParent)
+	})
+	chosen, worth := choose(free, n.Amount, cost, n.MaxCoins)
+	if chosen == nil {
+		return nil, op.Errorf(op.InsufficientFunds,
+			"need %d sat, and the wallet's %d largest spendable coins give %d sat after their own fees",
+			n.Amount, min(len(free), n.MaxCoins), worth)
+	}
+	for _, c := range chosen {
+		c.Owner = owner
+		w.saveCoin(c)
+	}
+	return plain(chosen), nil
+}
+
+// choose takes the largest coins until one more can finish the sum, and then the smallest that does.
+// So it uses the fewest inputs, and locks up little beyond the amount. Each coin counts for its
+// amount less cost. On failure it returns nil and the most that could be had.
+func choose(free []*coin, amount, cost ln.Sat, limit int) (chosen []*coin, worth ln.Sat) {
+	slices.SortStableFunc(free, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
+	for len(free) > 0 && len(chosen) < limit {
+		i, _ := slices.BinarySearchFunc(free, amount-worth+cost, func(c *coin, rest ln.Sat) int { return cmp.Compare(c.Amount, rest) })
+		if i < len(free) {
+			return append(chosen, free[i]), worth + free[i].Amount - cost
+		}
+		largest := free[len(free)-1]
+		chosen, worth, free = append(chosen, largest), worth+largest.Amount-cost, free[:len(free)-1]
+	}
+	return nil, worth
+}
+
+// Held returns the unspent coins that owner has reserved.
+func (w *Wallet) Held(owner string) []Coin {
+	return plain(w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" && c.unspent() }))
+}
+
+// Release ends all of owner's reservations. A coin that a block or a published transaction spends
+// stays out of reach.
+func (w *Wallet) Release(owner string) {
+	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" }) {
+		c.Owner = ""
+		w.saveCoin(c)
+	}
+}
+
+func plain(coins []*coin) []Coin {
+	out := make([]Coin, len(coins))
+	for i, c := range coins {
+		out[i] = c.Coin
+	}
+	return out
+}

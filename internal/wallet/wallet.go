@@ -1,0 +1,216 @@
+// Package wallet is a node's money on chain: P2WPKH coins at BIP 84 paths, their reservations, and
+// the transactions that the node wants confirmed. It is a state machine inside the control group.
+package wallet
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Path says which of the seed's keys owns a coin.
+type Path struct {
+	Change bool
+	Index  uint32
+}
+
+// Coin is a P2WPKH output of the wallet.
+type Coin struct {
+	OutPoint wire.OutPoint
+	Amount   ln.Sat
+	Path     Path
+	Key      curve.Point
+}
+
+// coin is the stored record of a Coin. It outlives its spend, so that a reorg can bring it back.
+type coin struct {
+	Coin
+	// Height is 0 if the block that made it was undone.
+	Height   int32
+	Coinbase bool
+	// BigParent says that its transaction does not fit a tx_add_input message.
+	BigParent bool
+	SpentAt   int32
+	SpentBy   chainhash.Hash
+	// RestsUntil is the height up to which a reorg may yet settle what happened to it.
+	RestsUntil int32
+	Owner      string
+}
+
+const coinbaseMaturity = 100
+
+func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }
+
+func (c *coin) ripe(tip int32) bool {
+	need := chain.FinalDepth
+	if c.Coinbase {
+		need = coinbaseMaturity
+	}
+	return chain.Depth(c.Height, tip) >= need && tip >= c.RestsUntil
+}
+
+// state is the record of all that is not a coin or a transaction.
+type state struct {
+	Height          int32
+	Receive, Change branch
+}
+
+// Prefixes of the store's keys.
+const (
+	stateKey         = "ws"
+	coinPrefix       = "wc"
+	parentPrefix     = "wt"
+	publishedPrefix  = "wp"
+	withdrawalPrefix = "ww"
+)
+
+func coinKey(o wire.OutPoint) []byte {
+	return binary.BigEndian.AppendUint32(txKey(coinPrefix, o.Hash), o.Index)
+}
+
+func txKey(prefix string, id chainhash.Hash) []byte { return append([]byte(prefix), id[:]...) }
+
+// Wallet belongs to its group's App, and is not safe for concurrent use.
+type Wallet struct {
+	// Log hears of refused broadcasts. It may be replaced after Load.
+	Log *slog.Logger
+
+	env    group.Env
+	ring   *keys.Ring
+	source chain.Source
+	state  state
+
+	coins map[wire.OutPoint]*coin
+	// young holds the coins that are not yet final.
+	young   []*coin
+	scripts map[string]*address
+	// published is in order of publication.
+	published []*published
+}
+
+// Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
+func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
+	w := &Wallet{
+		Log: slog.New(slog.DiscardHandler), env: env, ring: ring, source: source,
+		coins: map[wire.OutPoint]*coin{}, scripts: map[string]*address{},
+	}
+	if data := env.Get([]byte(stateKey)); data != nil {
+		w.state = *codec.Stored[state](data)
+	}
+	env.Scan([]byte(coinPrefix), nil, func(_, value []byte) bool {
+		c := codec.Stored[coin](value)
+		w.coins[c.OutPoint] = c
+		if chain.Depth(c.Height, w.state.Height) < chain.FinalDepth {
+			w.young = append(w.young, c)
+		}
+		return true
+	})
+	w.loadPublished()
+	w.rebroadcast()
+	return w
+}
+
+// Resume tells a loaded wallet the height of its group's stored cursor. The wallet's own record may
+// be older, since blocks that do not concern it write nothing.
+func (w *Wallet) Resume(height int32) { w.state.Height = max(w.state.Height, height) }
+
+// Height is that of the last block connected.
+func (w *Wallet) Height() int32 { return w.state.Height }
+
+func (w *Wallet) saveState() { w.env.Put([]byte(stateKey), codec.Marshal(&w.state)) }
+
+func (w *Wallet) saveCoin(c *coin) { w.env.Put(coinKey(c.OutPoint), codec.Marshal(c)) }
+
+// coinsWhere is the way to walk the coins, since it gives them in a fixed order.
+func (w *Wallet) coinsWhere(keep func(*coin) bool) []*coin {
+	var coins []*coin
+	for _, c := range w.coins {
+		if keep(c) {
+			coins = append(coins, c)
+		}
+	}
+	slices.SortFunc(coins, func(a, b *coin) int { return compareOutPoints(a.OutPoint, b.OutPoint) })
+	return coins
+}
+
+func compareOutPoints(a, b wire.OutPoint) int {
+	return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Index, b.Index))
+}
+
+// PrevTx returns the transaction that made one of the wallet's coins, without witnesses, or nil.
+// The caller must not change it.
+func (w *Wallet) PrevTx(o wire.OutPoint) []byte { return w.env.Get(txKey(parentPrefix, o.Hash)) }
+
+// View lists the wallet as it will be once its published transactions confirm: their inputs are
+// gone, and what they pay back is pending.
+func (w *Wallet) View() *op.Wallet {
+	view := &op.Wallet{Height: w.state.Height}
+	var incoming []op.Coin
+	leaving := map[wire.OutPoint]bool{}
+	for _, p := range w.live() {
+		w.lookAhead()
+		for _, in := range p.tx.TxIn {
+			leaving[in.PreviousOutPoint] = true
+		}
+		for n, out := range p.tx.TxOut {
+			if w.scripts[string(out.PkScript)] != nil {
+				incoming = append(incoming, op.Coin{OutPoint: wire.OutPoint{Hash: p.id, Index: uint32(n)}, Amount: ln.Sat(out.Value)})
+			}
+		}
+	}
+	promised := w.promised()
+	for _, c := range w.coinsWhere(func(c *coin) bool { return c.unspent() && !leaving[c.OutPoint] }) {
+		row := op.Coin{OutPoint: c.OutPoint, Amount: c.Amount, Confirmations: chain.Depth(c.Height, view.Height), ReservedBy: c.Owner}
+		if p := promised[c.OutPoint]; p != nil && c.Owner == "" {
+			row.ReservedBy = "transaction " + p.id.String()
+		}
+		switch {
+		case row.ReservedBy != "":
+			view.Reserved += c.Amount
+		case c.ripe(view.Height):
+			view.Spendable += c.Amount
+		default:
+			view.Pending += c.Amount
+		}
+		view.Coins = append(view.Coins, row)
+	}
+	for _, row := range incoming {
+		if !leaving[row.OutPoint] {
+			view.Pending += row.Amount
+			view.Coins = append(view.Coins, row)
+		}
+	}
+	return view
+}
+
+// Call answers NewAddress, GetWallet and Withdraw. It returns false for any other request.
+func (w *Wallet) Call(call *group.Call) bool {
+	switch request := call.Request.(type) {
+	case *op.NewAddress:
+		call.Reply(&op.Address{Script: w.NewScript(false)})
+	case *op.GetWallet:
+		call.Reply(w.View())
+	case *op.Withdraw:
+		if done, err := w.withdraw(request); err != nil {
+			call.Reply(err)
+		} else {
+			call.Reply(done)
+		}
+	default:
+		return false
+	}
+	return true
+}
