@@ -11,8 +11,8 @@ import (
 const (
 	// ackDelay is how long an acknowledgement waits for a letter to ride on.
 	ackDelay = 100 * time.Millisecond
-	// pollEvery is how long a sender waits for progress before it asks where the receiver is. A poll
-	// carries no letters, so a receiver that is only slow is not given more to do.
+	// pollEvery is how often a sender with letters in flight asks where the receiver is. A poll
+	// repeats no letters, so a receiver that is only slow is not given more to do.
 	pollEvery = 250 * time.Millisecond
 	// A packet is full at packetBytes, and a link at windowBytes unacknowledged. Either can be
 	// passed by one letter.
@@ -88,11 +88,13 @@ func (l *link) acknowledge(p *packet, now time.Time) {
 		l.flying -= size(l.queue[:landed])
 		clear(l.queue[:n])
 		l.queue, l.acked = l.queue[n:], p.Expected
-		l.pollAt = time.Time{}
 		l.pruneAt = Sooner(l.pruneAt, now.Add(pruneDelay))
 	}
 	if p.Missing {
-		l.sent, l.flying, l.pollAt = 0, 0, time.Time{}
+		l.sent, l.flying = 0, 0
+	}
+	if l.sent == 0 {
+		l.pollAt = time.Time{}
 	}
 }
 

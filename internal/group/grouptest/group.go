@@ -54,6 +54,9 @@ func (g *Group) Wake() time.Time { return g.wake }
 // Keys lists the committed keys that begin with prefix, in order.
 func (g *Group) Keys(prefix string) []string { return sortedKeys(g.disk, prefix) }
 
+// Committed returns the committed value of a key, or nil.
+func (g *Group) Committed(key string) []byte { return g.disk[key] }
+
 // Submit queues events for the next Step. A stopped group drops them.
 func (g *Group) Submit(events ...any) {
 	for _, event := range events {

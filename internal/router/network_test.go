@@ -1,0 +1,340 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+var testPolicy = ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}
+
+// network joins real Routers by model channels. Like a real one, a model channel stores what it
+// offers and resolves, and the far end learns of that once, after it is committed.
+type network struct {
+	*grouptest.World
+	t      *testing.T
+	height int32
+	nodes  []*node
+	ends   []*end
+	serial int
+}
+
+type node struct {
+	*grouptest.Node
+	net    *network
+	id     ln.NodeID
+	shards []*grouptest.Group
+	events []any
+}
+
+// end is one node's side of a channel.
+type end struct {
+	node  *node
+	group *grouptest.Group
+	alias ln.ShortID
+	far   *end
+	// refusal, if set, is the answer to every offer.
+	refusal op.Code
+}
+
+// The records of a model channel, each by HTLC id.
+const (
+	offered  = "O" // the Offer
+	ended    = "E" // the Router has been told how the offer ended
+	arrived  = "A" // the Router has been told of the far end's offer
+	resolved = "R" // the Outcome for the far end's offer
+)
+
+func (e *end) prefix(kind string) string { return fmt.Sprintf("%s%v/", kind, e.alias) }
+
+func (e *end) key(kind string, id uint64) string { return fmt.Sprintf("%s%06d", e.prefix(kind), id) }
+
+func (e *end) offers() (offers []*Offer) {
+	for _, key := range e.group.Keys(e.prefix(offered)) {
+		offers = append(offers, codec.Stored[Offer](e.group.Committed(key)))
+	}
+	return offers
+}
+
+// outcome is this end's committed answer to an HTLC of the far end, or nil.
+func (e *end) outcome(id uint64) *Outcome {
+	if data := e.group.Committed(e.key(resolved, id)); data != nil {
+		return codec.Stored[Outcome](data)
+	}
+	return nil
+}
+
+func (e *end) hint() []ln.Hop {
+	return []ln.Hop{{Node: e.node.id, Channel: e.alias, Policy: testPolicy}}
+}
+
+type testShard struct {
+	*Router
+	node *node
+}
+
+func (s *testShard) Height() int32 { return s.node.net.height }
+func (s *testShard) Stop()         {}
+
+func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {
+	for _, e := range s.node.net.ends {
+		if e.group == s.node.Group(s.env.Self()) && (alias == 0 || alias == e.alias) && (peer == ln.NodeID{} || peer == e.far.node.id) {
+			return e
+		}
+	}
+	return nil
+}
+
+func (s *testShard) Offer(o Offer) *op.Error {
+	e := s.end(o.Channel, o.Peer)
+	if e == nil {
+		return op.Errorf(op.NotFound, "no such channel")
+	} else if e.refusal != "" {
+		return op.Errorf(e.refusal, "refused")
+	}
+	for id := uint64(0); ; id++ {
+		if s.once(e.key(offered, id), &o) {
+			return nil
+		}
+	}
+}
+
+func (s *testShard) Resolve(channel ln.ShortID, id uint64, o Outcome) {
+	if o.Local != nil || !s.once(s.end(channel, ln.NodeID{}).key(resolved, id), &o) {
+		s.node.net.t.Fatalf("HTLC %d of %v was resolved twice, or with a local error", id, channel)
+	}
+}
+
+// once stores a record unless it is there.
+func (s *testShard) once(key string, value any) bool {
+	if s.env.Get([]byte(key)) != nil {
+		return false
+	}
+	s.env.Put([]byte(key), codec.Marshal(value))
+	return true
+}
+
+func (s *testShard) Step(events []any) time.Time {
+	var committed []Incoming
+	for _, event := range events {
+		switch event := event.(type) {
+		case *group.Call:
+			s.Call(event)
+		case *group.Message:
+			s.box.Receive(event, func(from group.Index, body any) { s.Letter(from, body) })
+		case Incoming:
+			if s.once(s.end(event.Channel, ln.NodeID{}).key(arrived, event.ID), true) {
+				committed = append(committed, event)
+			}
+		case func(*testShard):
+			event(s)
+		}
+	}
+	s.Committed(committed)
+	wake := s.Tick()
+	return mail.Sooner(wake, s.box.Flush())
+}
+
+func newNetwork(t *testing.T, seed uint64) *network {
+	return &network{World: grouptest.New(seed), t: t, height: 1000}
+}
+
+func (n *network) newNode(shards int) *node {
+	ring := keys.NewRing(keys.Seed{byte(len(n.nodes) + 1)})
+	nd := &node{Node: n.NewNode(), net: n, id: ring.NodeID()}
+	cfg := Config{Ring: ring, Shards: shards, Policy: testPolicy, Observer: func(event any) { nd.events = append(nd.events, event) }}
+	for i := range shards {
+		nd.shards = append(nd.shards, nd.Add(group.Shard(i), func(env group.Env) group.App {
+			s := &testShard{node: nd}
+			s.Router = New(env, mail.Open(env), s, cfg)
+			return s
+		}))
+	}
+	n.nodes = append(n.nodes, nd)
+	return nd
+}
+
+// connect returns a's end of a new channel.
+func (n *network) connect(a, b *node) *end {
+	add := func(self, peer *node) *end {
+		shard := ln.ShardOf(peer.id[:], len(self.shards))
+		e := &end{node: self, group: self.shards[shard], alias: ln.NewAlias(shard, uint64(len(n.ends)))}
+		n.ends = append(n.ends, e)
+		return e
+	}
+	near, far := add(a, b), add(b, a)
+	near.far, far.far = far, near
+	return near
+}
+
+// star is a hub whose first two phones live on different shards. It returns the phones' ends.
+func (n *network) star(phones int) (hub *node, ends []*end) {
+	hub = n.newNode(4)
+	for len(ends) < phones {
+		if phone := n.newNode(1); len(ends) != 1 || hub.shard(phone.id[:]) != ends[0].far.group {
+			ends = append(ends, n.connect(phone, hub))
+		}
+	}
+	return hub, ends
+}
+
+func (nd *node) shard(key []byte) *grouptest.Group { return nd.shards[ln.ShardOf(key, len(nd.shards))] }
+
+// carry tells each end what the other has committed, and reports whether any of it was news.
+func (n *network) carry() (news bool) {
+	for _, e := range n.ends {
+		for id := uint64(0); e.group.Committed(e.key(offered, id)) != nil; id++ {
+			if e.group.Committed(e.key(ended, id)) != nil {
+				continue
+			}
+			o := codec.Stored[Offer](e.group.Committed(e.key(offered, id)))
+			if outcome := e.far.outcome(id); outcome != nil {
+				news = news || e.group.App() != nil
+				e.finish(id, *outcome)
+			} else if e.far.group.Committed(e.far.key(arrived, id)) == nil {
+				news = news || e.far.group.App() != nil
+				e.far.group.Submit(Incoming{Channel: e.far.alias, ID: id, Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion})
+			}
+		}
+	}
+	return news
+}
+
+// finish ends an HTLC that this end offered.
+func (e *end) finish(id uint64, outcome Outcome) {
+	origin := codec.Stored[Offer](e.group.Committed(e.key(offered, id))).Origin
+	e.group.Submit(func(s *testShard) {
+		if s.once(e.key(ended, id), true) {
+			s.Resolved(origin, outcome)
+		}
+	})
+}
+
+// flow runs everything that needs no time to pass.
+func (n *network) flow() {
+	for n.Run(); n.carry(); {
+		n.Run()
+	}
+}
+
+func (n *network) pass(d time.Duration) {
+	n.flow()
+	n.Advance(d)
+	n.flow()
+}
+
+func (n *network) mine(blocks int32) {
+	n.height += blocks
+	for _, nd := range n.nodes {
+		for _, g := range nd.shards {
+			g.Submit(func(s *testShard) { s.Block(n.height) })
+		}
+	}
+	n.flow()
+}
+
+// ask sends a request to the shard of hash, and returns its answer once the network is quiet.
+func (nd *node) ask(hash ln.Hash, request any) any {
+	c := nd.shard(hash[:]).Call(request)
+	nd.net.flow()
+	return c.Answer
+}
+
+func (nd *node) invoiceOf(hash ln.Hash) *op.Invoice {
+	inv, _ := nd.ask(hash, &op.GetInvoice{Hash: hash}).(*op.Invoice)
+	return inv
+}
+
+// pay returns "pending", "succeeded", or the code of the failure or refusal.
+func (nd *node) pay(pay *op.Pay) string { return verdict(nd.ask(pay.Hash, pay)) }
+
+func verdict(answer any) string {
+	switch answer := answer.(type) {
+	case *op.Error:
+		return string(answer.Code)
+	case *op.Invoice:
+		return string(answer.Status)
+	case *op.Payment:
+		if answer.Failure != nil {
+			return string(answer.Failure.Code)
+		}
+		return string(answer.Status)
+	}
+	return "pending"
+}
+
+func (n *network) newPreimage() (preimage ln.Preimage) {
+	n.serial++
+	copy(preimage[:], fmt.Sprint(n.serial))
+	return preimage
+}
+
+// bill adds an invoice for 1,000 sat, and returns the request that pays it and its preimage.
+func (nd *node) bill(edit func(*op.AddInvoice), hints ...[]ln.Hop) (*op.Pay, ln.Preimage) {
+	preimage := nd.net.newPreimage()
+	add := &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Secret: [32]byte{1}, Amount: 1e6, Expires: nd.net.Now().Add(time.Hour)}
+	if edit != nil {
+		edit(add)
+	}
+	expect(nd.net.t, verdict(nd.ask(add.Hash, add)), "open")
+	return &op.Pay{Key: add.Hash.String(), Payee: nd.id, Hash: add.Hash, Amount: 1e6, Secret: add.Secret, Hints: hints}, preimage
+}
+
+func hold(add *op.AddInvoice) { add.Preimage = nil }
+
+// htlc is one that a test made by hand, for what our own payer would never send.
+type htlc struct {
+	to      *end
+	id      uint64
+	secrets []onion.Secret
+}
+
+// inject commits an HTLC to this end, without the far end's Router.
+func (e *end) inject(in Incoming, hops ...onion.Hop) htlc {
+	n := e.node.net
+	n.serial++
+	in.Channel, in.ID = e.alias, uint64(100_000+n.serial)
+	packet, secrets, err := onion.Build(curve.NewBatch(), onion.PaymentSize, curve.Scalar{0: 1, 31: byte(n.serial)}, hops, in.Hash[:])
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	in.Onion = packet
+	e.group.Submit(in)
+	n.flow()
+	return htlc{e, in.ID, secrets}
+}
+
+// String returns "pending", "claimed", or the name of the failure.
+func (h htlc) String() string {
+	switch o := h.to.outcome(h.id); {
+	case o == nil:
+		return "pending"
+	case o.Preimage != nil:
+		return "claimed"
+	case o.Malformed != 0:
+		return "malformed " + onion.Code(o.Malformed).String()
+	default:
+		_, f, err := onion.Unwrap(h.secrets, o.Reason)
+		if err != nil {
+			return err.Error()
+		}
+		return f.Code.String()
+	}
+}
+
+func expect(t *testing.T, got any, want string) {
+	t.Helper()
+	if text := fmt.Sprint(got); text != want {
+		t.Fatalf("got %s, want %s", text, want)
+	}
+}

@@ -1,0 +1,178 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+const rejected = "incorrect_or_unknown_payment_details"
+
+// sendPart hands an end's node a part of a payment, which is in order unless edited.
+func sendPart(to *end, pay *op.Pay, amount ln.Msat, edits ...func(*Incoming, *onion.Payload)) htlc {
+	in := Incoming{Amount: amount, Hash: pay.Hash, Expiry: uint32(to.node.net.height) + DefaultFinalDelta}
+	p := onion.Payload{Amount: amount, Expiry: in.Expiry, Payment: &onion.PaymentData{Secret: pay.Secret, Total: pay.Amount}}
+	for _, edit := range edits {
+		edit(&in, &p)
+	}
+	return to.inject(in, onion.Hop{Node: to.node.id, Payload: p.Encode()})
+}
+
+func TestHazard49PreimageGoesOnlyToAProperPayment(t *testing.T) {
+	_, hub, a, b := twoPhones(t)
+	pay, preimage := hub.bill(nil)
+	for _, test := range []struct {
+		want string
+		edit func(*Incoming, *onion.Payload)
+	}{
+		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment.Secret[31]++ }},
+		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment = nil }},
+		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment, p.Keysend = nil, &preimage }},
+		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment.Total-- }},
+		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment.Total = 2e6 + 1 }},
+		{rejected, func(in *Incoming, p *onion.Payload) { in.Expiry--; p.Expiry-- }},
+		{rejected, func(in *Incoming, _ *onion.Payload) { in.Expiry += MaxExpiry }},
+		{rejected, func(in *Incoming, _ *onion.Payload) { in.Hash[0]++ }},
+		{rejected, func(in *Incoming, p *onion.Payload) { in.Hash[0]++; p.Keysend = &preimage }},
+		{"final_incorrect_htlc_amount", func(in *Incoming, _ *onion.Payload) { in.Amount-- }},
+		{"final_incorrect_cltv_expiry", func(_ *Incoming, p *onion.Payload) { p.Expiry++ }},
+		{"temporary_node_failure", func(in *Incoming, _ *onion.Payload) { in.Refuse = true }},
+	} {
+		expect(t, sendPart(a.far, pay, 1e6, test.edit), test.want)
+	}
+	expect(t, forward(a, b, func(in *Incoming, p *onion.Payload) {
+		in.Hash, p.Payment = pay.Hash, &onion.PaymentData{Secret: pay.Secret, Total: pay.Amount}
+	}), rejected)
+	expect(t, []any{len(b.far.offers()), hub.invoiceOf(pay.Hash).Status}, "[1 open]")
+
+	expect(t, sendPart(a.far, pay, 1e6), "claimed")
+	expect(t, sendPart(b.far, pay, 1e6), rejected)
+}
+
+func restart(nd *node) {
+	for _, g := range nd.shards {
+		g.Crash()
+	}
+}
+
+func TestHazard32PartsAreClaimedTogetherOverTwoRestarts(t *testing.T) {
+	for seed := range uint64(10) {
+		n := newNetwork(t, seed)
+		hub, ends := n.star(2)
+		pay, preimage := hub.bill(hold)
+		first := sendPart(ends[0].far, pay, 400_000)
+		restart(hub)
+		second := sendPart(ends[1].far, pay, 600_001)
+		hub.shard(pay.Hash[:]).Call(&op.SettleInvoice{Preimage: preimage})
+		for range 2 {
+			for range n.Rand.IntN(8) {
+				n.Turn()
+			}
+			restart(hub)
+		}
+		n.pass(time.Second)
+		expect(t, []any{first, second, hub.invoiceOf(pay.Hash).Received}, "[claimed claimed 1000001]")
+	}
+}
+
+func TestIncompleteSetIsGivenBack(t *testing.T) {
+	n, hub, a, b := twoPhones(t)
+	pay, _ := hub.bill(nil)
+	first := sendPart(a.far, pay, 400_000)
+	n.pass(30 * time.Second)
+	restart(hub)
+	second := sendPart(b.far, pay, 599_999)
+	n.pass(29 * time.Second)
+	expect(t, []htlc{first, second}, "[pending pending]")
+	n.pass(time.Second)
+	expect(t, []htlc{first, second}, "[mpp_timeout mpp_timeout]")
+
+	first = sendPart(a.far, pay, 400_000)
+	n.mine(DefaultFinalDelta - HoldMargin)
+	expect(t, first, "mpp_timeout")
+
+	first = sendPart(a.far, pay, 400_000)
+	second = sendPart(b.far, pay, 700_000, func(_ *Incoming, p *onion.Payload) { p.Payment.Total++ })
+	expect(t, []htlc{first, second}, "["+rejected+" "+rejected+"]")
+
+	first, second = sendPart(a.far, pay, 400_000), sendPart(b.far, pay, 600_000)
+	expect(t, []htlc{first, second}, "[claimed claimed]")
+	expect(t, hub.shard(pay.Hash[:]).Keys("h"), "[]")
+}
+
+func TestHoldInvoice(t *testing.T) {
+	n, _, a, b := twoPhones(t)
+	pay, preimage := b.node.bill(hold, b.far.hint())
+	settle, cancel := &op.SettleInvoice{Preimage: preimage}, &op.CancelInvoice{Hash: pay.Hash}
+	answers := func(requests ...any) (verdicts []string) {
+		for _, request := range requests {
+			verdicts = append(verdicts, verdict(b.node.ask(pay.Hash, request)))
+		}
+		return verdicts
+	}
+	expect(t, answers(settle, &op.SettleInvoice{}), "[conflict not_found]")
+	call := a.group.Call(pay)
+	n.pass(2 * time.Hour)
+	restart(b.node)
+	expect(t, answers(&op.GetInvoice{Hash: pay.Hash}, settle, settle, cancel), "[held paid paid conflict]")
+	expect(t, verdict(call.Answer), "succeeded")
+
+	pay, settle.Preimage = b.node.bill(hold, b.far.hint())
+	cancel.Hash, call = pay.Hash, a.group.Call(pay)
+	n.flow()
+	n.mine(20)
+	expect(t, answers(cancel, cancel, settle), "[cancelled cancelled conflict]")
+	expect(t, verdict(call.Answer), "rejected")
+}
+
+func TestHazard50HeldPaymentIsGivenBackInTime(t *testing.T) {
+	n, hub, a, _ := twoPhones(t)
+	pay, _ := hub.bill(hold)
+	h := sendPart(a.far, pay, 1e6)
+	restart(hub)
+	n.mine(DefaultFinalDelta - HoldMargin - 1)
+	expect(t, h, "pending")
+	n.mine(1)
+	expect(t, []any{h, hub.invoiceOf(pay.Hash).Status}, "["+rejected+" cancelled]")
+}
+
+func TestInvoicesExpire(t *testing.T) {
+	n := newNetwork(t, 1)
+	a := n.connect(n.newNode(1), n.newNode(1))
+	var pay *op.Pay
+	for range expiriesPerStep + 10 {
+		pay, _ = a.node.bill(nil)
+	}
+	lasting, _ := a.node.bill(func(add *op.AddInvoice) { add.Expires = time.Time{} })
+	n.pass(time.Hour - time.Second)
+	early := sendPart(a, pay, 1)
+	restart(a.node)
+	a.node.events = nil
+	n.pass(2 * time.Second)
+	if len(a.node.events) != expiriesPerStep+10 || verdict(a.node.events[0]) != "expired" || !a.group.Wake().IsZero() {
+		t.Fatalf("%d events, and a wake time of %v", len(a.node.events), a.group.Wake())
+	}
+	expect(t, []htlc{early, sendPart(a, pay, 1e6), sendPart(a, lasting, 1e6)}, "["+rejected+" "+rejected+" claimed]")
+}
+
+func TestAddInvoice(t *testing.T) {
+	nd := newNetwork(t, 1).newNode(1)
+	for _, test := range []struct {
+		add  op.AddInvoice
+		want string
+	}{
+		{op.AddInvoice{Preimage: &ln.Preimage{}}, "invalid"},
+		{op.AddInvoice{Amount: -1}, "invalid"},
+		{op.AddInvoice{FinalDelta: MinFinalDelta - 1}, "invalid"},
+		{op.AddInvoice{Expires: time.Unix(1<<40, 0)}, "invalid"},
+		{op.AddInvoice{Amount: 1}, "open"},
+		{op.AddInvoice{Amount: 1}, "open"},
+		{op.AddInvoice{Amount: 2}, "conflict"},
+	} {
+		expect(t, verdict(nd.ask(ln.Hash{}, &test.add)), test.want)
+	}
+	expect(t, len(nd.events), "1")
+}
