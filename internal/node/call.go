@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,11 +27,12 @@ const maxFanOut = 64
 // call asks one group, which answers with an A or an error.
 func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
 	answer, err := n.host.Call(ctx, n.groupID(to), request)
+	if hasCode(err, op.Unavailable) {
+		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
+		return nil, fmt.Errorf("%s: %w", err.Error(), context.Canceled)
+	}
 	if err != nil {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		return nil, op.Errorf(op.Unavailable, "no answer: %v", err)
+		return nil, err
 	}
 	switch answer := answer.(type) {
 	case *op.Error:

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/router"
 )
 
 // Limits on invoices.
@@ -52,7 +53,7 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	inv := invoice.Invoice{
 		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
 		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
-		FinalDelta: finalDelta, Hints: hints,
+		FinalDelta: router.DefaultFinalDelta, Hints: hints,
 	}
 	rand.Read(inv.Secret[:])
 	var preimage *ln.Preimage

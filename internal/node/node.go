@@ -47,7 +47,7 @@ type Config struct {
 	SettleEvery time.Duration
 	// MaxMembers is the most channels in one settlement. Zero means the default.
 	MaxMembers int
-	// Policy is what the node charges to forward.
+	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
 	Policy ln.Policy
 	// Birth is the height to scan the chain from. Zero means the tip at the first start.
 	Birth int32
@@ -63,6 +63,9 @@ type Config struct {
 	Observer op.Observer
 	Log      *slog.Logger
 }
+
+// DefaultExpiryDelta is the blocks that a node keeps for itself to claim a forwarded payment.
+const DefaultExpiryDelta = 80
 
 // Node is a running node, as seen from one of its machines.
 type Node struct {
@@ -84,12 +87,10 @@ func Start(cfg Config) (*Node, error) {
 	case cfg.Shards < 1 || cfg.Shards > ln.MaxShards:
 		return nil, fmt.Errorf("a node has 1 to %d shards, not %d", ln.MaxShards, cfg.Shards)
 	}
+	cfg.Policy.ExpiryDelta = cmp.Or(cfg.Policy.ExpiryDelta, DefaultExpiryDelta)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.Observer == nil {
 		cfg.Observer = func(any) {}
-	}
-	if cfg.Dial == nil {
-		cfg.Dial = dialTCP
 	}
 
 	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: cfg.Host}
@@ -116,22 +117,22 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
-}
-
 func (n *Node) serve() {
 	if err := n.peers.Serve(n.cfg.Listener); err != nil && !errors.Is(err, net.ErrClosed) {
 		n.cfg.Log.Error("no longer accepting peers", "err", err)
 	}
 }
 
-// Close ends the node's connections. Its groups stop when the Host closes.
+// Close ends the node's connections and stops its groups on this machine. Their records stay.
 func (n *Node) Close() {
 	if n.cfg.Listener != nil {
 		n.cfg.Listener.Close()
 	}
 	n.peers.Close()
+	n.cfg.Host.Remove(n.groupID(group.Control))
+	for i := range n.cfg.Shards {
+		n.cfg.Host.Remove(n.groupID(group.Shard(i)))
+	}
 }
 
 // ID returns the node's public key.

@@ -8,10 +8,6 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// finalDelta is the number of blocks that our invoices ask to be left on a payment, and that a
-// keysend leaves its payee.
-const finalDelta = 40
-
 // Pay sends a payment and waits until it has succeeded or failed. A payment that was tried and
 // failed is not an error: its Status and Failure say so.
 func (n *Node) Pay(ctx context.Context, request *op.Pay) (*op.Payment, error) {
@@ -74,7 +70,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	preimage := n.keysendPreimage(key)
 	return n.Pay(ctx, &op.Pay{
 		Key: key, Payee: r.Payee, Hash: preimage.Hash(), Amount: r.Amount, Keysend: &preimage,
-		FinalDelta: finalDelta, Hints: r.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+		Hints: r.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
 	})
 }
 

@@ -447,7 +447,7 @@ func (x *Error) GetRetryable() bool {
 type Machine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index int32                  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Where the other machines reach it.
+	// Where peers reach it.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Whether the machine that answered has a link to it.
 	Reachable bool `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
@@ -520,10 +520,13 @@ type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Absent while no leader is known.
-	Leader   *int32  `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
-	Replicas []int32 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	// Why this machine's replica is not taking part, if it is not.
-	Waiting       string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Leader *int32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
+	// The rest describes the replica on the machine that answered.
+	Role         string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Term         uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// What it is waiting for, or empty if all is well.
+	Waiting       string `protobuf:"bytes,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,11 +575,25 @@ func (x *Group) GetLeader() int32 {
 	return 0
 }
 
-func (x *Group) GetReplicas() []int32 {
+func (x *Group) GetRole() string {
 	if x != nil {
-		return x.Replicas
+		return x.Role
 	}
-	return nil
+	return ""
+}
+
+func (x *Group) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Group) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 func (x *Group) GetWaiting() string {
@@ -1996,12 +2013,14 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\x05R\x05leads\"y\n" +
+	"\x05leads\x18\x04 \x01(\x05R\x05leads\"\xaa\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\x05R\breplicas\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\tR\awaitingB\t\n" +
+	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12#\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x18\n" +
+	"\awaiting\x18\x06 \x01(\tR\awaitingB\t\n" +
 	"\a_leader\"\xb9\x02\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +

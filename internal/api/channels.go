@@ -1,0 +1,102 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (s *service) ConnectPeer(ctx context.Context, r *pb.ConnectPeerRequest) (*pb.ConnectPeerResponse, error) {
+	p := s.parser()
+	addrs := each(r.Addresses, func(addr *string) string { return strings.TrimSpace(*addr) })
+	request := &op.Connect{Peer: p.nodeID("node_id", r.NodeId), Addrs: addrs, Wait: r.Wait}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return &pb.ConnectPeerResponse{}, s.node.Connect(ctx, request)
+}
+
+func (s *service) DisconnectPeer(ctx context.Context, r *pb.DisconnectPeerRequest) (*pb.DisconnectPeerResponse, error) {
+	p := s.parser()
+	request := &op.Disconnect{Peer: p.nodeID("node_id", r.NodeId)}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return &pb.DisconnectPeerResponse{}, s.node.Disconnect(ctx, request)
+}
+
+func (s *service) ListPeers(ctx context.Context, _ *pb.ListPeersRequest) (*pb.ListPeersResponse, error) {
+	peers, err := s.node.ListPeers(ctx, &op.ListPeers{})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListPeersResponse{Peers: each(peers, peerView)}, nil
+}
+
+func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
+	p := s.parser()
+	request := &op.Open{Key: r.IdempotencyKey, FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	for i, c := range r.Channels {
+		request.Channels = append(request.Channels, op.NewChannel{
+			Peer:     p.nodeID(fmt.Sprintf("channels[%d].node_id", i), c.NodeId),
+			Capacity: ln.Sat(c.CapacitySat), Push: ln.Msat(c.PushMsat),
+		})
+	}
+	return ask(ctx, p, s.node.Open, request, func(o *op.Opened) *pb.OpenChannelsResponse {
+		return &pb.OpenChannelsResponse{Txid: o.TxID.String(), FeeSat: int64(o.Fee), Channels: each(o.Channels, (*ln.ShortID).String)}
+	})
+}
+
+func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
+	p := s.parser()
+	size := int(cmp.Or(r.PageSize, MaxPageSize))
+	if size < 1 || size > MaxPageSize {
+		p.fail("page_size", "must be from 1 to %d", MaxPageSize)
+	}
+	// One more than the page shows whether another follows.
+	request := &op.ListChannels{Limit: size + 1}
+	if r.NodeId != "" {
+		request.Peer = p.nodeID("node_id", r.NodeId)
+	}
+	if r.PageToken != "" {
+		request.After = p.alias("page_token", r.PageToken)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	channels, err := s.node.ListChannels(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListChannelsResponse{}
+	if len(channels) > size {
+		channels = channels[:size]
+		response.NextPageToken = channels[size-1].Alias.String()
+	}
+	response.Channels = each(channels, channelView)
+	return response, nil
+}
+
+func (s *service) GetChannel(ctx context.Context, r *pb.GetChannelRequest) (*pb.GetChannelResponse, error) {
+	p := s.parser()
+	alias := p.channel(ctx, r.Channel)
+	if p.err != nil {
+		return nil, p.err
+	}
+	channel, err := s.node.Channel(ctx, alias)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetChannelResponse{Channel: channelView(channel)}, nil
+}
+
+func (s *service) CloseChannel(ctx context.Context, r *pb.CloseChannelRequest) (*pb.CloseChannelResponse, error) {
+	p := s.parser()
+	channel, err := ask(ctx, p, s.node.CloseChannel, &op.Close{Channel: p.channel(ctx, r.Channel), Force: r.Force}, channelView)
+	return &pb.CloseChannelResponse{Channel: channel}, err
+}

@@ -1,0 +1,34 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
+)
+
+// Client calls a node.
+type Client = splicedv1connect.NodeServiceClient
+
+// NewClient returns a client for the node at url. For https it trusts roots, or the system's if nil.
+// It uses no proxy and follows no redirect, so the token goes only where it was sent.
+func NewClient(url, token string, roots *x509.CertPool, options ...connect.ClientOption) Client {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	client := &http.Client{
+		Transport:     &http.Transport{Protocols: protocols, TLSClientConfig: &tls.Config{RootCAs: roots}},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	sign := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			request.Header().Set("Authorization", "Bearer "+token)
+			return next(ctx, request)
+		}
+	})
+	return splicedv1connect.NewNodeServiceClient(client, url, connect.WithInterceptors(sign), connect.WithClientOptions(options...))
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// Failures that only a remote caller can meet.
+const (
+	// Unauthenticated means that the token is missing or wrong.
+	Unauthenticated op.Code = "unauthenticated"
+	// NoAnswer means that the outcome is unknown. Repeating the call under its key finds it out.
+	NoAnswer op.Code = "no_answer"
+	// Internal is a bug.
+	Internal op.Code = "internal"
+)
+
+var statusOf = map[op.Code]connect.Code{
+	op.Invalid:           connect.CodeInvalidArgument,
+	op.NotFound:          connect.CodeNotFound,
+	op.Conflict:          connect.CodeAlreadyExists,
+	op.Unsupported:       connect.CodeUnimplemented,
+	op.InsufficientFunds: connect.CodeFailedPrecondition,
+	op.NoRoute:           connect.CodeFailedPrecondition,
+	op.Rejected:          connect.CodeFailedPrecondition,
+	op.Paused:            connect.CodeUnavailable,
+	op.PeerOffline:       connect.CodeUnavailable,
+	op.Unavailable:       connect.CodeUnavailable,
+	op.Busy:              connect.CodeResourceExhausted,
+	Unauthenticated:      connect.CodeUnauthenticated,
+	NoAnswer:             connect.CodeDeadlineExceeded,
+}
+
+func errorMessage(e *op.Error) *pb.Error {
+	if e == nil {
+		return nil
+	}
+	return &pb.Error{
+		Code: string(e.Code), Field: e.Field, Message: text(e.Message),
+		Retryable: e.Code.Retryable() || e.Code == NoAnswer,
+	}
+}
+
+// wireError carries e as a typed detail, and in headers for callers that have no protobuf.
+func wireError(e *op.Error) *connect.Error {
+	status, ok := statusOf[e.Code]
+	if !ok {
+		status = connect.CodeInternal
+	}
+	message := errorMessage(e)
+	err := connect.NewError(status, errors.New(text(e.Error())))
+	if detail, detailErr := connect.NewErrorDetail(message); detailErr == nil {
+		err.AddDetail(detail)
+	}
+	err.Meta().Set("Spliced-Code", message.Code)
+	err.Meta().Set("Spliced-Retryable", strconv.FormatBool(message.Retryable))
+	return err
+}
+
+// Detail describes the failure of a call, or returns nil if err is not one. If the node did not
+// answer, it says what the caller can know.
+func Detail(err error) *pb.Error {
+	failed, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil
+	}
+	for _, detail := range failed.Details() {
+		value, _ := detail.Value()
+		if message, ok := value.(*pb.Error); ok {
+			return message
+		}
+	}
+	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
+		return errorMessage(op.Errorf(op.Unavailable, "cannot reach the node; is it running? %v", dial))
+	}
+	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return errorMessage(op.Errorf(Unauthenticated, "%v", untrusted))
+	}
+	switch failed.Code() {
+	case connect.CodeInvalidArgument, connect.CodeResourceExhausted:
+		return errorMessage(op.Errorf(op.Invalid, "%s", failed.Message()))
+	case connect.CodeUnimplemented:
+		return errorMessage(op.Errorf(op.Unsupported, "%s", failed.Message()))
+	}
+	return errorMessage(op.Errorf(NoAnswer, "no answer (%s); the request may still take effect", failed.Message()))
+}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest) (*pb.CreateInvoiceResponse, error) {
+	p := s.parser()
+	request := &node.NewInvoice{
+		Amount: ln.Msat(r.AmountMsat), Description: r.Description, Expiry: time.Duration(r.ExpirySeconds) * time.Second,
+	}
+	if r.PaymentHash != "" {
+		request.Hold = new(p.hash(r.PaymentHash))
+	}
+	invoice, err := ask(ctx, p, s.node.CreateInvoice, request, invoiceView)
+	return &pb.CreateInvoiceResponse{Invoice: invoice}, err
+}
+
+func (s *service) SettleInvoice(ctx context.Context, r *pb.SettleInvoiceRequest) (*pb.SettleInvoiceResponse, error) {
+	p := s.parser()
+	request := &op.SettleInvoice{}
+	p.hex("preimage", r.Preimage, request.Preimage[:])
+	invoice, err := ask(ctx, p, s.node.SettleInvoice, request, invoiceView)
+	return &pb.SettleInvoiceResponse{Invoice: invoice}, err
+}
+
+func (s *service) CancelInvoice(ctx context.Context, r *pb.CancelInvoiceRequest) (*pb.CancelInvoiceResponse, error) {
+	p := s.parser()
+	invoice, err := ask(ctx, p, s.node.CancelInvoice, &op.CancelInvoice{Hash: p.hash(r.PaymentHash)}, invoiceView)
+	return &pb.CancelInvoiceResponse{Invoice: invoice}, err
+}
+
+func (s *service) GetInvoice(ctx context.Context, r *pb.GetInvoiceRequest) (*pb.GetInvoiceResponse, error) {
+	p := s.parser()
+	invoice, err := ask(ctx, p, s.node.GetInvoice, &op.GetInvoice{Hash: p.hash(r.PaymentHash)}, invoiceView)
+	return &pb.GetInvoiceResponse{Invoice: invoice}, err
+}
+
+func (s *service) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (*pb.PayInvoiceResponse, error) {
+	p := s.parser()
+	payment, err := ask(ctx, p, mustSucceed(s.node.PayInvoice), &node.PayInvoice{
+		Key: r.IdempotencyKey, Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat),
+		FeeLimit: ln.Msat(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
+	}, paymentView)
+	return &pb.PayInvoiceResponse{Payment: payment}, err
+}
+
+func (s *service) Keysend(ctx context.Context, r *pb.KeysendRequest) (*pb.KeysendResponse, error) {
+	p := s.parser()
+	payment, err := ask(ctx, p, mustSucceed(s.node.Keysend), &node.Keysend{
+		Key: r.IdempotencyKey, Payee: p.nodeID("node_id", r.NodeId), Amount: ln.Msat(r.AmountMsat), Hints: p.hints(r.Hints),
+		FeeLimit: ln.Msat(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
+	}, paymentView)
+	return &pb.KeysendResponse{Payment: payment}, err
+}
+
+// mustSucceed turns a failed payment into a failed call, so that a caller who checks only the
+// call's status never takes one for paid.
+func mustSucceed[R any](pay method[R, op.Payment]) method[R, op.Payment] {
+	return func(ctx context.Context, request *R) (*op.Payment, error) {
+		payment, err := pay(ctx, request)
+		switch {
+		case err != nil || payment.Status == op.PaymentSucceeded:
+			return payment, err
+		case payment.Failure != nil:
+			return nil, payment.Failure
+		}
+		return nil, op.Errorf(NoAnswer, "payment %s is %s", payment.Hash, payment.Status)
+	}
+}
+
+func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.GetPaymentResponse, error) {
+	p := s.parser()
+	request := &op.GetPayment{}
+	switch {
+	case r.IdempotencyKey == "":
+		request.Hash = p.hash(r.PaymentHash)
+	case r.PaymentHash == "":
+		request.Hash = s.node.KeysendHash(r.IdempotencyKey)
+	default:
+		p.fail("idempotency_key", "cannot be given together with payment_hash")
+	}
+	payment, err := ask(ctx, p, s.node.GetPayment, request, paymentView)
+	return &pb.GetPaymentResponse{Payment: payment}, err
+}

@@ -1,0 +1,125 @@
+// Package api serves a node over Connect, gRPC and gRPC-Web, and reaches one that is served.
+//
+// It only translates: text to types on the way in, and back on the way out. Package node holds the
+// rules for what a request may say.
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
+)
+
+// Limits on calls.
+const (
+	// MaxRequestBytes is the largest request, after decompression.
+	MaxRequestBytes = 1 << 20
+	// MaxCalls is how many calls a machine works on at once.
+	MaxCalls = 10_000
+	// DefaultTimeout applies to a call that brings no deadline of its own.
+	DefaultTimeout = time.Minute
+	// MaxPageSize is the most channels in one page.
+	MaxPageSize = 1000
+)
+
+// service implements splicedv1connect.NodeServiceHandler.
+type service struct{ node *node.Node }
+
+// NewServer returns a server for n that answers only the holder of token. Cancelling ctx ends the
+// calls that are waiting, so that Shutdown need not wait for a held payment.
+func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger) *http.Server {
+	g := &guard{stop: ctx, token: sha256.Sum256([]byte(token)), slots: make(chan struct{}, MaxCalls), log: log}
+	mux := http.NewServeMux()
+	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n},
+		connect.WithRequestGate(g.authenticate),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept)),
+		connect.WithReadMaxBytes(MaxRequestBytes),
+		connect.WithCompressMinBytes(4096),
+		connect.WithCodec(jsonCodec{"json"}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+	))
+	// gRPC needs HTTP/2, and on loopback there is no TLS to negotiate it.
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:           mux,
+		Protocols:         protocols,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+}
+
+// guard is what every call passes through.
+type guard struct {
+	stop  context.Context
+	token [32]byte
+	slots chan struct{}
+	log   *slog.Logger
+}
+
+// authenticate runs before the body is read. Comparing hashes hides the token's length too.
+func (g *guard) authenticate(ctx context.Context, _ connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
+	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
+	given := sha256.Sum256([]byte(strings.TrimSpace(token)))
+	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(given[:], g.token[:]) != 1 {
+		return nil, wireError(op.Errorf(Unauthenticated, "send the node's token as \"Authorization: Bearer TOKEN\""))
+	}
+	return ctx, nil
+}
+
+func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := decodingError(request.Any().(proto.Message)); err != nil {
+			return nil, wireError(err)
+		}
+		select {
+		case g.slots <- struct{}{}:
+			defer func() { <-g.slots }()
+		default:
+			return nil, wireError(op.Errorf(op.Busy, "this machine is working on %d calls already", cap(g.slots)))
+		}
+		deadline, ok := ctx.Deadline()
+		if !ok {
+			deadline = time.Now().Add(DefaultTimeout)
+		}
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		defer context.AfterFunc(g.stop, cancel)()
+
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, wireError(g.explain(request.Spec().Procedure, err))
+		}
+		return response, nil
+	}
+}
+
+func (g *guard) explain(procedure string, err error) *op.Error {
+	if failure, ok := errors.AsType[*op.Error](err); ok {
+		return failure
+	}
+	switch {
+	case errors.Is(err, context.Canceled):
+		return op.Errorf(NoAnswer, "this machine is stopping; the request may still take effect")
+	case errors.Is(err, context.DeadlineExceeded):
+		return op.Errorf(NoAnswer, "no answer before the deadline; the request may still take effect")
+	}
+	g.log.Error("API call failed", "procedure", procedure, "err", err)
+	return op.Errorf(Internal, "%v", err)
+}

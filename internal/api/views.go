@@ -1,0 +1,167 @@
+package api
+
+import (
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// text makes a peer's bytes fit a protobuf string. One bad byte would fail a whole listing.
+func text(s string) string { return strings.ToValidUTF8(s, "\ufffd") }
+
+func txid(id chainhash.Hash) string {
+	if id == (chainhash.Hash{}) {
+		return ""
+	}
+	return id.String()
+}
+
+func timestamp(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
+// enumPrefix is what the names of all of an enum's values begin with.
+func enumPrefix(e protoreflect.Enum) string {
+	return strings.TrimSuffix(string(e.Descriptor().Values().ByNumber(0).Name()), "UNSPECIFIED")
+}
+
+// status finds the enum value that is named after a status of package op.
+func status[E interface {
+	~int32
+	protoreflect.Enum
+}, S ~string](name S) (value E) {
+	full := protoreflect.Name(enumPrefix(value) + strings.ToUpper(string(name)))
+	if found := value.Descriptor().Values().ByName(full); found != nil {
+		return E(found.Number())
+	}
+	return value
+}
+
+// StatusName is the short form of an enum value: "force_closing" for CHANNEL_STATUS_FORCE_CLOSING.
+func StatusName(e protoreflect.Enum) string {
+	value := e.Descriptor().Values().ByNumber(e.Number())
+	if value == nil {
+		return "unknown"
+	}
+	return strings.ToLower(strings.TrimPrefix(string(value.Name()), enumPrefix(e)))
+}
+
+func each[A, B any](items []A, view func(*A) B) []B {
+	views := make([]B, len(items))
+	for i := range items {
+		views[i] = view(&items[i])
+	}
+	return views
+}
+
+func policyView(p ln.Policy) *pb.Policy {
+	return &pb.Policy{BaseFeeMsat: int64(p.BaseFee), FeePpm: p.FeePPM, ExpiryDeltaBlocks: uint32(p.ExpiryDelta)}
+}
+
+func walletView(w *op.Wallet) *pb.WalletBalance {
+	return &pb.WalletBalance{SpendableSat: int64(w.Spendable), PendingSat: int64(w.Pending), ReservedSat: int64(w.Reserved)}
+}
+
+func coinView(c *op.Coin) *pb.Coin {
+	return &pb.Coin{
+		Outpoint: c.OutPoint.String(), AmountSat: int64(c.Amount),
+		Confirmations: int32(c.Confirmations), ReservedBy: text(c.ReservedBy),
+	}
+}
+
+func peerView(p *op.Peer) *pb.Peer {
+	return &pb.Peer{
+		NodeId: p.ID.String(), Addresses: each(p.Addrs, func(a *string) string { return text(*a) }),
+		Connected: p.Connected, Channels: int32(p.Channels),
+	}
+}
+
+func channelView(c *op.Channel) *pb.Channel {
+	view := &pb.Channel{
+		Alias: c.Alias.String(), ChannelId: c.ID.String(), NodeId: c.Peer.String(),
+		Status: status[pb.ChannelStatus](c.Status), Opener: c.Opener, Online: c.Online, Paused: c.Paused,
+		FundingOutpoint: c.Funding.String(), CapacitySat: int64(c.Capacity),
+		LocalMsat: int64(c.Local), RemoteMsat: int64(c.Remote), InFlightMsat: int64(c.InFlight),
+		SpendableMsat: int64(c.Spendable), ReceivableMsat: int64(c.Receivable), PendingSat: int64(c.Pending),
+		Htlcs: int32(c.HTLCs), LocalCommitmentNumber: c.LocalNumber, RemoteCommitmentNumber: c.RemoteNumber,
+		CommitmentFeeRateSatPerVbyte: c.CommitFeeRate.SatPerVByte(), Candidates: each(c.Candidates, candidateView),
+		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason),
+	}
+	if c.Hint.Channel != 0 {
+		view.Hint = &pb.Hint{NodeId: c.Hint.Node.String(), Alias: c.Hint.Channel.String(), Policy: policyView(c.Hint.Policy)}
+	}
+	return view
+}
+
+func candidateView(c *op.Candidate) *pb.Candidate {
+	return &pb.Candidate{
+		FundingOutpoint: c.Funding.String(), CapacitySat: int64(c.Capacity),
+		LocalChangeSat: int64(c.LocalDelta), RemoteChangeSat: int64(c.RemoteDelta), SettlementId: c.Settlement,
+		Signed: c.Signed, Confirmations: int32(c.Confirmations),
+		LockSent: c.LockSent, LockReceived: c.LockReceived, Dead: c.Dead,
+	}
+}
+
+func invoiceView(i *op.Invoice) *pb.Invoice {
+	return &pb.Invoice{
+		Text: i.Text, PaymentHash: i.Hash.String(), Status: status[pb.InvoiceStatus](i.Status),
+		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), Description: text(i.Description),
+		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires),
+	}
+}
+
+func paymentView(p *op.Payment) *pb.Payment {
+	view := &pb.Payment{
+		IdempotencyKey: text(p.Key), PaymentHash: p.Hash.String(), NodeId: p.Payee.String(),
+		Status: status[pb.PaymentStatus](p.Status), AmountMsat: int64(p.Amount), FeeMsat: int64(p.Fee),
+		Failure: errorMessage(p.Failure), Attempts: int32(p.Attempts), CreatedAt: timestamp(p.Created),
+	}
+	if p.Status == op.PaymentSucceeded {
+		view.Preimage = hex.EncodeToString(p.Preimage[:])
+	}
+	return view
+}
+
+func spliceView(s *op.Splice) *pb.Splice {
+	return &pb.Splice{
+		IdempotencyKey: text(s.Key), Channel: s.Channel.String(), Status: status[pb.SpliceStatus](s.Status),
+		AmountSat: int64(s.Amount), FeeLimitSat: int64(s.FeeLimit), FeeSat: int64(s.Fee), Txid: txid(s.TxID),
+		Reason: text(s.Reason), CreatedAt: timestamp(s.Created),
+	}
+}
+
+// settlementSummary leaves out the members, of which a listing would have hundreds per row.
+func settlementSummary(s *op.Settlement) *pb.Settlement {
+	return &pb.Settlement{
+		SettlementId: s.ID, Status: status[pb.SettlementStatus](s.Status), FeeRateSatPerVbyte: s.FeeRate.SatPerVByte(),
+		Called: int32(len(s.Members)), Transactions: each(s.Released, settlementTxView),
+		ConfirmedTxid: txid(s.Confirmed), Confirmations: int32(s.Confirmations),
+		Reason: text(s.Reason), CreatedAt: timestamp(s.Created),
+	}
+}
+
+func settlementView(s *op.Settlement) *pb.Settlement {
+	view := settlementSummary(s)
+	view.Members = each(s.Members, func(m *op.Member) *pb.Member {
+		return &pb.Member{Channel: m.Channel.String(), NodeId: m.Peer.String(), LeftOut: text(m.LeftOut)}
+	})
+	return view
+}
+
+func settlementTxView(t *op.SettlementTx) *pb.SettlementTransaction {
+	return &pb.SettlementTransaction{
+		Txid: t.TxID.String(), Members: int32(t.Members), FeeRateSatPerVbyte: t.FeeRate.SatPerVByte(),
+		FeeSat: int64(t.Fee), WeightWu: int64(t.Weight), ReleasedAt: timestamp(t.At),
+	}
+}

@@ -1,0 +1,181 @@
+// Package cli is the spliced command: it sets a node up, runs it, and drives it through its API.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// Exit statuses.
+const (
+	exitFailed = 1
+	// exitRetry is EX_TEMPFAIL of sysexits.h.
+	exitRetry = 75
+)
+
+// localFailure is the code of an error that has none of its own, such as a file that cannot be read.
+const localFailure op.Code = "local"
+
+// app is the state of one invocation.
+type app struct {
+	stdout, stderr io.Writer
+
+	dirFlag string
+	url     string
+	json    bool
+	timeout time.Duration
+	// key is the command's idempotency key, if it has one.
+	key string
+}
+
+// Main runs one command line and returns its exit status.
+func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	a := &app{stdout: stdout, stderr: stderr}
+	root := a.root()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if err := root.ExecuteContext(ctx); err != nil {
+		return a.report(err)
+	}
+	return 0
+}
+
+func (a *app) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "spliced",
+		Short: "A Lightning node that resizes live channels, hundreds in one transaction",
+		Long: "A Lightning node that resizes live channels, hundreds in one transaction.\n\n" +
+			"Amounts carry their unit: 25000sat, 1500msat or 0.01btc.\n" +
+			"A CHANNEL is an alias or a channel id, as `spliced channels` shows them.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVarP(&a.dirFlag, "dir", "d", "", "the node's directory (default $SPLICED_DIR, or else ~/.spliced)")
+	flags.StringVar(&a.url, "url", "", "the API to call (default: the one in the directory's settings)")
+	flags.BoolVar(&a.json, "json", false, "print JSON")
+	flags.DurationVar(&a.timeout, "timeout", api.DefaultTimeout, "how long to wait for an answer")
+
+	cobra.EnableCommandSorting = false
+	for _, section := range []struct {
+		title    string
+		commands []*cobra.Command
+	}{
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.infoCommand(), a.clusterCommand(), a.balanceCommand()}},
+		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.withdrawCommand()}},
+		{"Channels:", []*cobra.Command{
+			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
+			a.channelCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
+		}},
+		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand()}},
+	} {
+		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
+		for _, c := range section.commands {
+			c.GroupID = section.title
+			root.AddCommand(c)
+		}
+	}
+	return root
+}
+
+// command takes its arguments from use, in which each word after the first is one: [X] may be left
+// out, and X... may be repeated.
+func command(use, short string) *cobra.Command {
+	least, most := 0, 0
+	for _, word := range strings.Fields(use)[1:] {
+		most++
+		if !strings.HasPrefix(word, "[") {
+			least++
+		}
+	}
+	return &cobra.Command{Use: use, Short: short, Args: func(c *cobra.Command, args []string) error {
+		if len(args) < least || (len(args) > most && !strings.HasSuffix(use, "...")) {
+			return fmt.Errorf("usage: %s", c.UseLine())
+		}
+		// An unset shell variable must not pass for an argument that was left out.
+		if i := slices.Index(args, ""); i >= 0 {
+			return fmt.Errorf("argument %d is empty; usage: %s", i+1, c.UseLine())
+		}
+		return nil
+	}}
+}
+
+// parent groups commands. Left to itself, cobra answers a mistyped one with help and success.
+func parent(name, short string, children ...*cobra.Command) *cobra.Command {
+	c := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(c *cobra.Command, _ []string) error { return c.Help() }}
+	c.AddCommand(children...)
+	return c
+}
+
+func (a *app) dir() (config.Dir, error) {
+	if dir := cmp.Or(a.dirFlag, os.Getenv("SPLICED_DIR")); dir != "" {
+		return config.Dir(dir), nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("name a directory with --dir: %w", err)
+	}
+	return config.Dir(filepath.Join(home, ".spliced")), nil
+}
+
+// report prints a failure and returns the exit status.
+func (a *app) report(err error) int {
+	failure := api.Detail(err)
+	isRemote := failure != nil
+	if !isRemote {
+		local, ok := errors.AsType[*op.Error](err)
+		if !ok {
+			local = op.Errorf(localFailure, "%v", err)
+		}
+		failure = &pb.Error{Code: string(local.Code), Field: local.Field, Message: strings.ToValidUTF8(local.Message, "?")}
+	}
+	if failure.Code == string(api.NoAnswer) && a.key != "" {
+		failure.Message += fmt.Sprintf(". To find out, and never do it twice, repeat the command with --key %q", a.key)
+	}
+
+	switch {
+	case a.json:
+		_ = writeJSON(a.stderr, failure) // There is nowhere left to report this.
+	case !isRemote:
+		// Only cobra's suggestions span lines.
+		for line := range strings.Lines("spliced: " + strings.TrimSpace(err.Error())) {
+			fmt.Fprintln(a.stderr, printable(strings.TrimSpace(line)))
+		}
+	default:
+		fmt.Fprintln(a.stderr, "spliced:", printable(describe(failure)))
+	}
+	if failure.Retryable {
+		return exitRetry
+	}
+	return exitFailed
+}
+
+func describe(failure *pb.Error) string {
+	if failure == nil {
+		return ""
+	}
+	message, advice := failure.Message, ""
+	if failure.Field != "" {
+		message = failure.Field + ": " + message
+	}
+	if failure.Retryable {
+		advice = ", retryable"
+	}
+	return fmt.Sprintf("%s (%s%s)", message, failure.Code, advice)
+}

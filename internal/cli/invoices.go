@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (a *app) invoiceCommand() *cobra.Command {
+	return parent("invoice", "Ask to be paid",
+		a.newInvoiceCommand(command("create [AMOUNT]", "Make an invoice; with no amount, the payer chooses"), false),
+		a.newInvoiceCommand(command("hold PAYMENT_HASH [AMOUNT]", "Make an invoice whose payment waits to be settled or cancelled"), true),
+		remote(a, command("settle PREIMAGE", "Accept a held payment"),
+			func(ctx context.Context, node api.Client, args []string) (*pb.SettleInvoiceResponse, error) {
+				return node.SettleInvoice(ctx, &pb.SettleInvoiceRequest{Preimage: args[0]})
+			}, showInvoice),
+		remote(a, command("cancel PAYMENT_HASH", "Turn down held and future payments of an invoice"),
+			func(ctx context.Context, node api.Client, args []string) (*pb.CancelInvoiceResponse, error) {
+				return node.CancelInvoice(ctx, &pb.CancelInvoiceRequest{PaymentHash: args[0]})
+			}, showInvoice),
+		remote(a, command("show PAYMENT_HASH", "Look up an invoice, or a keysend that was received"),
+			func(ctx context.Context, node api.Client, args []string) (*pb.GetInvoiceResponse, error) {
+				return node.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: args[0]})
+			}, showInvoice),
+	)
+}
+
+func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
+	description := c.Flags().StringP("description", "m", "", "what the payment is for")
+	expiry := c.Flags().Duration("expiry", node.DefaultExpiry, "how long the invoice can be paid")
+	return remote(a, c,
+		func(ctx context.Context, client api.Client, args []string) (*pb.CreateInvoiceResponse, error) {
+			if *expiry < time.Second || *expiry > node.MaxExpiry {
+				return nil, op.BadField("--expiry", "must be from 1s to %.0fh", node.MaxExpiry.Hours())
+			}
+			request := &pb.CreateInvoiceRequest{Description: *description, ExpirySeconds: uint32(expiry.Seconds())}
+			if hold {
+				request.PaymentHash, args = args[0], args[1:]
+			}
+			var parse amounts
+			request.AmountMsat = parse.msat("AMOUNT", optional(args))
+			return send(ctx, parse, client.CreateInvoice, request)
+		}, showInvoice)
+}
+
+func optional(args []string) string {
+	if len(args) == 0 {
+		return ""
+	}
+	return args[0]
+}
+
+func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
+	i := answer.GetInvoice()
+	amount := "any"
+	if i.AmountMsat != 0 {
+		amount = msat(i.AmountMsat)
+	}
+	p.field("Invoice", i.Text)
+	p.field("Payment hash", i.PaymentHash)
+	p.field("Status", i.Status)
+	p.field("Amount", amount)
+	p.field("Received", msat(i.ReceivedMsat))
+	p.field("Description", i.Description)
+	p.field("Created", i.CreatedAt)
+	p.field("Expires", i.ExpiresAt)
+}

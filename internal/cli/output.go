@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+	"unicode/utf16"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"harborlane.example/spliced/internal/api"
+)
+
+// writeJSON reindents, because protojson varies its spacing on purpose, and escapes what JSON
+// allows raw but a terminal would obey.
+func writeJSON(w io.Writer, message proto.Message) error {
+	compact, err := api.JSON.Marshal(message)
+	if err != nil {
+		return err
+	}
+	var indented, safe bytes.Buffer
+	if err := json.Indent(&indented, compact, "", "  "); err != nil {
+		return err
+	}
+	for _, r := range indented.String() + "\n" {
+		if r == '\n' || unicode.IsGraphic(r) {
+			safe.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&safe, `\u%04x`, unit)
+		}
+	}
+	_, err = safe.WriteTo(w)
+	return err
+}
+
+// printable escapes what a terminal would obey, or what would break a table, in a peer's text.
+func printable(s string) string {
+	var out strings.Builder
+	for _, r := range s {
+		if unicode.IsGraphic(r) {
+			out.WriteRune(r)
+		} else {
+			out.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return out.String()
+}
+
+// page is output for people, in aligned columns.
+type page struct {
+	w     *tabwriter.Writer
+	begun bool
+}
+
+func newPage(w io.Writer) *page { return &page{w: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
+
+func (p *page) flush() error { return p.w.Flush() }
+
+func (p *page) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, c := range cells {
+		texts[i] = printable(cell(c))
+	}
+	fmt.Fprintln(p.w, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+	p.begun = true
+}
+
+// field is a row of a name and a value, left out if the value is empty.
+func (p *page) field(name string, value any) {
+	if cell(value) != "" {
+		p.row(name, value)
+	}
+}
+
+// gap ends one table, so that the next is aligned by itself.
+func (p *page) gap() {
+	if p.begun {
+		p.row()
+	}
+}
+
+// table prints a row for each item under a heading, or else the given sentence, if there is one.
+func table[T any](p *page, items []T, none string, heading []any, row func(T) []any) {
+	if len(items) == 0 {
+		if none != "" {
+			p.gap()
+			p.row(none)
+		}
+		return
+	}
+	p.gap()
+	p.row(heading...)
+	for _, item := range items {
+		p.row(row(item)...)
+	}
+}
+
+func cell(value any) string {
+	switch v := value.(type) {
+	case bool:
+		if v {
+			return "yes"
+		}
+		return "no"
+	case protoreflect.Enum:
+		return api.StatusName(v)
+	case *timestamppb.Timestamp:
+		if v == nil {
+			return ""
+		}
+		return v.AsTime().UTC().Format(time.RFC3339)
+	case []string:
+		return strings.Join(v, " ")
+	}
+	return fmt.Sprint(value)
+}
+
+// sat and msat print as they are typed, so that they can be pasted into a command.
+func sat(amount int64) string { return strconv.FormatInt(amount, 10) + "sat" }
+
+func msat(amount int64) string {
+	if amount%1000 == 0 {
+		return sat(amount / 1000)
+	}
+	return fmt.Sprintf("%dmsat", amount)
+}
+
+func change(amount int64) string {
+	if amount > 0 {
+		return "+" + sat(amount)
+	}
+	return sat(amount)
+}
+
+func feeRate(rate float64) string { return fmt.Sprintf("%g sat/vB", rate) }
+
+// short abbreviates a node id in a wide table.
+func short(id string) string { return id[:min(len(id), 12)] + "..." }

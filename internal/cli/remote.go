@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"os"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+)
+
+// remote makes c a command that calls the node, and prints the answer as JSON or through show.
+func remote[A proto.Message](a *app, c *cobra.Command,
+	call func(ctx context.Context, node api.Client, args []string) (A, error), show func(*page, A),
+) *cobra.Command {
+	c.RunE = func(c *cobra.Command, args []string) error {
+		if a.timeout <= 0 {
+			return op.BadField("--timeout", "must be more than zero")
+		}
+		client, err := a.client()
+		if err != nil {
+			return err
+		}
+		// A key made here, unlike one made by the node, can be shown if no answer comes.
+		if c.Flags().Lookup("key") != nil && a.key == "" {
+			a.key = node.NewKey()
+		}
+		ctx, cancel := context.WithTimeout(c.Context(), a.timeout)
+		defer cancel()
+		answer, err := call(ctx, client, args)
+		if err != nil {
+			return err
+		}
+		if a.json {
+			return writeJSON(a.stdout, answer)
+		}
+		p := newPage(a.stdout)
+		show(p, answer)
+		return p.flush()
+	}
+	return c
+}
+
+// keyed gives c an idempotency key.
+func (a *app) keyed(c *cobra.Command) *cobra.Command {
+	c.Flags().StringVar(&a.key, "key", "", "an idempotency key: repeating the command with it never does it twice (default: a new one)")
+	return c
+}
+
+func (a *app) client() (api.Client, error) {
+	dir, err := a.dir()
+	if err != nil {
+		return nil, err
+	}
+	cfg, err := dir.Config()
+	if err != nil {
+		return nil, err
+	}
+	token, err := dir.Token()
+	if err != nil {
+		return nil, err
+	}
+	target, err := apiURL(a.url, cfg.API)
+	if err != nil {
+		return nil, err
+	}
+	var roots *x509.CertPool
+	if cfg.API.TLSCert != "" {
+		if roots, err = trusting(dir.Path(cfg.API.TLSCert)); err != nil {
+			return nil, err
+		}
+	}
+	return api.NewClient(target, token, roots), nil
+}
+
+func apiURL(given string, settings config.API) (string, error) {
+	if given != "" {
+		u, err := url.Parse(given)
+		if err != nil || u.Host == "" || (u.Scheme != "https" && u.Scheme != "http") {
+			return "", op.BadField("--url", "must look like https://HOST:PORT")
+		}
+		if u.Scheme == "http" && !config.IsLoopback(u.Hostname()) {
+			return "", op.BadField("--url", "must be https, or the token would cross the network in the clear")
+		}
+		return given, nil
+	}
+	if settings.TLSCert == "" {
+		return "http://" + settings.Listen, nil
+	}
+	host, port, err := net.SplitHostPort(settings.Listen)
+	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
+		host = "localhost"
+	}
+	return "https://" + net.JoinHostPort(host, port), err
+}
+
+// trusting returns the system's roots and the node's own certificate, which may be self-signed.
+func trusting(certFile string) (*x509.CertPool, error) {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	pem, err := os.ReadFile(certFile)
+	if err != nil {
+		return nil, fmt.Errorf("api.tls_cert: %w", err)
+	}
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("api.tls_cert: %s holds no PEM certificate", certFile)
+	}
+	return roots, nil
+}
+
+// send makes a call, unless an amount in its request did not parse.
+func send[R, A any](ctx context.Context, parsed amounts, call func(context.Context, *R) (*A, error), request *R) (*A, error) {
+	if parsed.err != nil {
+		return nil, parsed.err
+	}
+	return call(ctx, request)
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (a *app) settlementCommand() *cobra.Command {
+	run := a.keyed(command("run", "Settle every waiting request now"))
+	runRate := addFeeRate(run)
+	bump := command("bump ID", "Order a replacement at a higher fee rate, which the hub pays for")
+	bumpRate := requireFeeRate(bump)
+	list := command("list", "List settlements")
+	openOnly := list.Flags().Bool("open", false, "only those that are neither locked nor abandoned")
+
+	return parent("settlement", "Run a hub's shared splice transactions",
+		remote(a, run, func(ctx context.Context, node api.Client, _ []string) (*pb.RunSettlementResponse, error) {
+			return node.RunSettlement(ctx, &pb.RunSettlementRequest{IdempotencyKey: a.key, FeeRateSatPerVbyte: *runRate})
+		}, showSettlements),
+		remote(a, bump, func(ctx context.Context, node api.Client, args []string) (*pb.BumpSettlementResponse, error) {
+			id, err := settlementID(args[0])
+			if err != nil {
+				return nil, err
+			}
+			return node.BumpSettlement(ctx, &pb.BumpSettlementRequest{SettlementId: id, FeeRateSatPerVbyte: *bumpRate})
+		}, showSettlement),
+		remote(a, list, func(ctx context.Context, node api.Client, _ []string) (*pb.ListSettlementsResponse, error) {
+			return node.ListSettlements(ctx, &pb.ListSettlementsRequest{OpenOnly: *openOnly})
+		}, showSettlements),
+		remote(a, command("show ID", "Show a settlement's transactions and members"),
+			func(ctx context.Context, node api.Client, args []string) (*pb.GetSettlementResponse, error) {
+				id, err := settlementID(args[0])
+				if err != nil {
+					return nil, err
+				}
+				return node.GetSettlement(ctx, &pb.GetSettlementRequest{SettlementId: id})
+			}, showSettlement),
+	)
+}
+
+func settlementID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
+	if err != nil {
+		return 0, op.BadField("ID", "%q is not a settlement's number", text)
+	}
+	return id, nil
+}
+
+// settlementList is an answer that holds several settlements.
+type settlementList interface {
+	GetSettlements() []*pb.Settlement
+	GetWaiting() int32
+}
+
+func showSettlements[A settlementList](p *page, answer A) {
+	heading := []any{"ID", "CREATED", "STATUS", "CALLED", "FEE RATE", "TRANSACTIONS", "CONFIRMATIONS", "REASON"}
+	table(p, answer.GetSettlements(), "No settlements.", heading, func(s *pb.Settlement) []any {
+		return []any{s.SettlementId, s.CreatedAt, s.Status, s.Called, feeRate(s.FeeRateSatPerVbyte), len(s.Transactions), s.Confirmations, s.Reason}
+	})
+	p.gap()
+	p.row(fmt.Sprintf("Channels waiting for the next: %d", answer.GetWaiting()))
+}
+
+func showSettlement[A interface{ GetSettlement() *pb.Settlement }](p *page, answer A) {
+	s := answer.GetSettlement()
+	p.field("Settlement", s.SettlementId)
+	p.field("Status", s.Status)
+	p.field("Reason", s.Reason)
+	p.field("Created", s.CreatedAt)
+	p.field("Fee rate", feeRate(s.FeeRateSatPerVbyte))
+	p.field("Confirmed", s.ConfirmedTxid)
+	p.field("Confirmations", s.Confirmations)
+	heading := []any{"TRANSACTION", "RELEASED", "MEMBERS", "FEE RATE", "FEE", "WEIGHT"}
+	table(p, s.Transactions, "", heading, func(t *pb.SettlementTransaction) []any {
+		return []any{t.Txid, t.ReleasedAt, t.Members, feeRate(t.FeeRateSatPerVbyte), sat(t.FeeSat), t.WeightWu}
+	})
+	table(p, s.Members, "", []any{"MEMBER", "PEER", "LEFT OUT"}, func(m *pb.Member) []any {
+		return []any{m.Channel, m.NodeId, m.LeftOut}
+	})
+}

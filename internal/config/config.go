@@ -1,0 +1,194 @@
+// Package config reads and writes a node's directory: its settings, its secrets, and the record
+// of whose data it holds.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Role is what a node is for.
+type Role string
+
+// The roles. Both run the same code, but only a hub coordinates settlements.
+const (
+	Hub   Role = "hub"
+	Phone Role = "phone"
+)
+
+// Config is the settings of one machine of a node.
+type Config struct {
+	Network    string     `toml:"network"`
+	Role       Role       `toml:"role"`
+	Shards     int        `toml:"shards"`
+	LogLevel   string     `toml:"log_level"`
+	API        API        `toml:"api"`
+	Peer       Peer       `toml:"peer"`
+	Chain      Chain      `toml:"chain"`
+	Forwarding Forwarding `toml:"forwarding"`
+	Settlement Settlement `toml:"settlement"`
+	Cluster    Cluster    `toml:"cluster"`
+}
+
+// API says how the API is served.
+type API struct {
+	Listen  string `toml:"listen"`
+	TLSCert string `toml:"tls_cert"`
+	TLSKey  string `toml:"tls_key"`
+}
+
+// Peer says where Lightning peers connect. An empty Listen means that the node only dials.
+type Peer struct {
+	Listen string `toml:"listen"`
+}
+
+// Chain says how to reach a Bitcoin node.
+type Chain struct {
+	URL      string `toml:"url"`
+	User     string `toml:"user"`
+	Password string `toml:"password"`
+	Fees     string `toml:"fees"`
+	Poll     Period `toml:"poll"`
+}
+
+// Forwarding is what the node charges to forward a payment.
+type Forwarding struct {
+	BaseFeeMsat       int64 `toml:"base_fee_msat"`
+	FeePPM            int64 `toml:"fee_ppm"`
+	ExpiryDeltaBlocks int64 `toml:"expiry_delta_blocks"`
+}
+
+// Settlement says when a hub settles, and how much at once.
+type Settlement struct {
+	Every      Period `toml:"every"`
+	MaxMembers int    `toml:"max_members"`
+}
+
+// Cluster lists a node's machines. It is empty for a node of one.
+type Cluster struct {
+	Self     int       `toml:"self"`
+	Machines []Machine `toml:"machines"`
+}
+
+// Machine is where one machine is reached: by the others, and by Lightning peers.
+type Machine struct {
+	Mesh string `toml:"mesh"`
+	Peer string `toml:"peer"`
+}
+
+// Period is a length of time with its unit, such as "90s". It is kept as text so that a bare
+// number is refused by name, not read as nanoseconds.
+type Period string
+
+// Never turns a timer off.
+const Never Period = "never"
+
+// Duration is zero for Never, and for a Period that Check would refuse.
+func (p Period) Duration() time.Duration {
+	d, _ := time.ParseDuration(string(p))
+	return d
+}
+
+// Default returns the settings that a file for the given role leaves out.
+func Default(role Role) *Config {
+	c := &Config{
+		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, LogLevel: "info",
+		API:        API{Listen: "127.0.0.1:9835"},
+		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms"},
+		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80},
+		Settlement: Settlement{Every: "1h", MaxMembers: maxMembers},
+	}
+	if role == Hub {
+		c.Shards, c.Peer.Listen = 48, "127.0.0.1:9735"
+	}
+	return c
+}
+
+// Parse reads the text of a config file, and checks it.
+func Parse(data []byte) (*Config, error) {
+	// The other defaults depend on the role, so it is read first.
+	first := Default(Phone)
+	if err := decodeTOML(data, first); err != nil {
+		return nil, err
+	}
+	c := Default(first.Role)
+	if err := decodeTOML(data, c); err != nil {
+		return nil, err
+	}
+	return c, c.Check()
+}
+
+// plainText undoes what Windows editors add: a byte order mark, and the UTF-16 that it announces.
+func plainText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+// decodeTOML is strict, and its errors name the line and the key but quote no value, since one is
+// a password.
+func decodeTOML(data []byte, into any) error {
+	data, err := plainText(data)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := &unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		cause := strings.TrimPrefix(bad.Error(), "toml: ")
+		if key := bad.Key(); len(key) > 0 {
+			cause = strings.Join(key, ".") + ": " + cause
+		}
+		return fmt.Errorf("line %d: %s", line, cause)
+	}
+	return err
+}
+
+// Params returns the network. Check allows only one so far.
+func (c *Config) Params() *chaincfg.Params { return &chaincfg.RegressionNetParams }
+
+// Policy returns the forwarding terms.
+func (c *Config) Policy() ln.Policy {
+	f := c.Forwarding
+	return ln.Policy{BaseFee: ln.Msat(f.BaseFeeMsat), FeePPM: uint32(f.FeePPM), ExpiryDelta: uint16(f.ExpiryDeltaBlocks)}
+}
+
+var logLevels = map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
+
+// Level returns the least level that is logged.
+func (c *Config) Level() slog.Level { return logLevels[c.LogLevel] }
+
+// PeerAddrs returns where peers reach each machine.
+func (c *Config) PeerAddrs() []string {
+	if len(c.Cluster.Machines) == 0 && c.Peer.Listen != "" {
+		return []string{c.Peer.Listen}
+	}
+	var addrs []string
+	for _, m := range c.Cluster.Machines {
+		addrs = append(addrs, m.Peer)
+	}
+	return addrs
+}
+
+func (c *Config) meshAddrs() []string {
+	var addrs []string
+	for _, m := range c.Cluster.Machines {
+		addrs = append(addrs, m.Mesh)
+	}
+	return addrs
+}

@@ -1,0 +1,196 @@
+package config
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/replica"
+)
+
+// Dir is the directory of one machine of a node.
+type Dir string
+
+const (
+	configFile = "spliced.toml"
+	seedFile   = "seed"
+	tokenFile  = "token"
+	dataDir    = "data"
+
+	minTokenBytes = 16
+)
+
+// Secrets are what all the machines of a node share.
+type Secrets struct {
+	Seed  keys.Seed
+	Token string
+}
+
+// NewSecrets makes the secrets of a new node.
+func NewSecrets() Secrets {
+	s := Secrets{Token: rand.Text()}
+	rand.Read(s.Seed[:])
+	return s
+}
+
+// Path resolves a name that may be relative to the directory.
+func (d Dir) Path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(string(d), name)
+}
+
+// Data returns the directory that holds all that the node writes while it runs.
+func (d Dir) Data() string { return d.Path(dataDir) }
+
+// Replica returns the settings of the Host that keeps this machine's records.
+func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
+	// The key depends on the fixed settings, so that a machine which disagrees about them cannot join.
+	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
+	return replica.Config{Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Secret: secret}
+}
+
+func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
+
+// CheckUnused refuses a directory that holds anything, so that no seed is ever overwritten.
+func (d Dir) CheckUnused() error {
+	entries, err := os.ReadDir(string(d))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; a new node needs a new directory", d)
+	}
+	return nil
+}
+
+// Create writes a new machine's files and formats its data directory. Only the owner can read them.
+func (d Dir) Create(c *Config, secrets Secrets) error {
+	text, err := c.Text()
+	if err != nil {
+		return err
+	}
+	if err := d.CheckUnused(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(d.Data(), 0o700); err != nil {
+		return err
+	}
+	for _, f := range []struct{ name, content string }{
+		{seedFile, hex.EncodeToString(secrets.Seed[:]) + "\n"},
+		{tokenFile, secrets.Token + "\n"},
+		{configFile, string(text)},
+	} {
+		if err := writeFile(d.Path(f.name), []byte(f.content)); err != nil {
+			return err
+		}
+	}
+	if err := replica.Format(d.Replica(c, secrets.Seed)); err != nil {
+		return err
+	}
+	if err := d.writeIdentity(identityOf(c, secrets.Seed)); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(filepath.Clean(string(d))))
+}
+
+// writeFile makes a new file, whole or not at all, and flushes it: money may follow a seed at once.
+func writeFile(path string, content []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	// Unlike a rename, a link fails if another process got there first.
+	if err := os.Link(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Config reads and checks the settings.
+func (d Dir) Config() (*Config, error) {
+	path := d.Path(configFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not exist; name a node's directory with --dir, or make one with `spliced init`", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// SeedPath names the file that holds the seed.
+func (d Dir) SeedPath() string { return d.Path(seedFile) }
+
+// Seed reads the seed.
+func (d Dir) Seed() (keys.Seed, error) {
+	text, err := d.readSecret(seedFile)
+	if err != nil {
+		return keys.Seed{}, err
+	}
+	seed, err := hex.DecodeString(text)
+	if err != nil || len(seed) != len(keys.Seed{}) {
+		return keys.Seed{}, fmt.Errorf("%s must hold 64 hex digits", d.SeedPath())
+	}
+	return keys.Seed(seed), nil
+}
+
+// Token reads the API's token.
+func (d Dir) Token() (string, error) {
+	token, err := d.readSecret(tokenFile)
+	if err != nil {
+		return "", err
+	}
+	if len(token) < minTokenBytes || bytes.ContainsFunc([]byte(token), func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", fmt.Errorf("%s must hold one word of at least %d ASCII characters", d.Path(tokenFile), minTokenBytes)
+	}
+	return token, nil
+}
+
+func (d Dir) readSecret(name string) (string, error) {
+	path := d.Path(name)
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return "", fmt.Errorf("%s is open to other users; run: chmod 600 %s", path, path)
+	}
+	return ReadWord(path)
+}
+
+// ReadWord reads a file that holds one value, without what an editor puts around it.
+func ReadWord(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	data, err = plainText(data)
+	return string(bytes.TrimSpace(data)), err
+}

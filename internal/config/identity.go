@@ -1,0 +1,103 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"harborlane.example/spliced/internal/keys"
+)
+
+const identityVersion = 1
+
+// identity is what a data directory's records depend on. With another seed they would be signed
+// wrongly, and with another count of shards looked for in the wrong place.
+type identity struct {
+	Version  int    `toml:"version" comment:"Whose data this is. Editing it can lose money."`
+	NodeID   string `toml:"node_id"`
+	Network  string `toml:"network"`
+	Role     Role   `toml:"role"`
+	Shards   int    `toml:"shards"`
+	Machine  int    `toml:"machine"`
+	Machines int    `toml:"machines"`
+}
+
+func identityOf(c *Config, seed keys.Seed) identity {
+	return identity{
+		Version: identityVersion, NodeID: keys.NewRing(seed).NodeID().String(), Network: c.Network, Role: c.Role,
+		Shards: c.Shards, Machine: c.Cluster.Self, Machines: max(len(c.Cluster.Machines), 1),
+	}
+}
+
+func (d Dir) identityPath() string { return filepath.Join(d.Data(), "identity.toml") }
+
+func (d Dir) writeIdentity(id identity) error {
+	text, err := toml.Marshal(id)
+	if err != nil {
+		return err
+	}
+	return writeFile(d.identityPath(), text)
+}
+
+// Claim refuses a data directory that was made for another seed or other fixed settings. It takes
+// over an empty one only in a cluster, where the other machines can refill it.
+func (d Dir) Claim(c *Config, seed keys.Seed) error {
+	want := identityOf(c, seed)
+	if records, err := os.ReadDir(d.records()); want.Machines == 1 && len(records) == 0 {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return fmt.Errorf("%s holds no records: this node's data is gone or its disk is not mounted, and it will not start afresh", d.Data())
+	}
+	text, err := os.ReadFile(d.identityPath())
+	if errors.Is(err, fs.ErrNotExist) && want.Machines > 1 {
+		return d.claimEmpty(want)
+	}
+	if err != nil {
+		return err
+	}
+	var have identity
+	if err := decodeTOML(text, &have); err != nil {
+		return fmt.Errorf("%s: %w", d.identityPath(), err)
+	}
+	if have.Version != identityVersion {
+		return fmt.Errorf("%s has version %d, but this program reads version %d", d.identityPath(), have.Version, identityVersion)
+	}
+	for _, f := range []struct {
+		name       string
+		have, want any
+	}{
+		{"seed", "node " + have.NodeID, "node " + want.NodeID},
+		{"network", have.Network, want.Network},
+		{"role", have.Role, want.Role},
+		{"shards", have.Shards, want.Shards},
+		{"cluster.machines", have.Machines, want.Machines},
+		{"cluster.self", have.Machine, want.Machine},
+	} {
+		if f.have != f.want {
+			return fmt.Errorf("wrong %s: %s was made for %v, not %v", f.name, d.Data(), f.have, f.want)
+		}
+	}
+	return nil
+}
+
+func (d Dir) claimEmpty(id identity) error {
+	if err := os.MkdirAll(d.Data(), 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(d.Data())
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		// A fresh file system comes with lost+found, and a crash just here leaves a dot file.
+		if e.Name() != "lost+found" && e.Name()[0] != '.' {
+			return fmt.Errorf("%s is missing, so nothing says whose data this is; empty %s to refill it from the other machines", d.identityPath(), d.Data())
+		}
+	}
+	return d.writeIdentity(id)
+}

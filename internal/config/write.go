@@ -1,0 +1,28 @@
+package config
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"text/template"
+)
+
+//go:embed spliced.toml.tmpl
+var fileTemplate string
+
+// Text returns the settings as a commented file.
+func (c *Config) Text() ([]byte, error) {
+	t, err := template.New("").Funcs(template.FuncMap{"quote": quote}).Parse(fileTemplate)
+	if err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	err = t.Execute(&text, c)
+	return text.Bytes(), err
+}
+
+// quote relies on the escapes that encoding/json writes being TOML's too.
+func quote(value any) (string, error) {
+	quoted, err := json.Marshal(value)
+	return string(quoted), err
+}
