@@ -85,10 +85,14 @@ type Chain struct {
 	feeRate ln.FeeRate
 	faucet  wire.OutPoint
 	waiting []waiter
+	// firstSubsidy is what block 1 pays.
+	firstSubsidy ln.Sat
 }
 
 // New returns a chain of StartHeight blocks, stamped now, with a market feerate of 5 sat/vB.
-func New(now time.Time) *Chain {
+func New(now time.Time) *Chain { return newChain(now, faucetSubsidy) }
+
+func newChain(now time.Time, firstSubsidy ln.Sat) *Chain {
 	genesis := &block{Block: chain.NewBlock(0, params.GenesisBlock), msg: params.GenesisBlock}
 	c := &Chain{
 		best:    []*block{genesis},
@@ -99,6 +103,8 @@ func New(now time.Time) *Chain {
 		history: map[wire.OutPoint][]*entry{},
 		held:    map[wire.OutPoint]bool{},
 		feeRate: ln.SatPerVByte(5),
+
+		firstSubsidy: firstSubsidy,
 	}
 	for range StartHeight {
 		c.connect(c.assemble(now, nil))

@@ -116,7 +116,7 @@ func (c *Chain) assemble(now time.Time, entries []*entry) *block {
 	reward, _, _ := totals(entries)
 	reward += ln.Sat(blockchain.CalcBlockSubsidy(height, params))
 	if height == 1 {
-		reward = faucetSubsidy
+		reward = c.firstSubsidy
 	}
 	// The count of blocks ever made keeps a new branch from repeating the old one.
 	tag := binary.BigEndian.AppendUint64(nil, uint64(len(c.blocks)))
