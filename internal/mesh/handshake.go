@@ -1,0 +1,68 @@
+package mesh
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// protocol is negotiated by TLS, so machines that speak different versions never exchange a message.
+const protocol = "spliced-mesh/1"
+
+var errStranger = errors.New("the other machine does not hold this cluster's secret")
+
+// newTLS derives one key from the secret. Both ends of a link must prove that they hold it.
+func newTLS(secret [32]byte) (*tls.Config, error) {
+	seed, err := hkdf.Key(sha256.New, secret[:], nil, "spliced mesh key", ed25519.SeedSize)
+	if err != nil {
+		return nil, err
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	public := key.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{NotAfter: time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, key)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocol},
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // There is no authority to ask: the key itself is checked below.
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || !public.Equal(s.PeerCertificates[0].PublicKey) {
+				return errStranger
+			}
+			return nil
+		},
+	}, nil
+}
+
+// hello opens a link, and catches machines whose lists of addresses differ.
+type hello struct{ From, To, Machines uint16 }
+
+func (m *Mesh) greet(conn *tls.Conn, to int) error {
+	return binary.Write(conn, binary.BigEndian, hello{uint16(m.Self), uint16(to), uint16(len(m.Machines))})
+}
+
+func (m *Mesh) greeted(conn *tls.Conn) (from int, err error) {
+	var h hello
+	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
+		return 0, err
+	}
+	if int(h.To) != m.Self || int(h.Machines) != len(m.Machines) || h.From >= h.Machines || h.From == h.To {
+		return 0, fmt.Errorf("machine %d took this for machine %d of %d, but it is machine %d of %d",
+			h.From, h.To, h.Machines, m.Self, len(m.Machines))
+	}
+	return int(h.From), nil
+}

@@ -1,0 +1,122 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"sync"
+	"time"
+)
+
+// keptBuffer is the largest buffer that is kept after a burst.
+const keptBuffer = 1 << 20
+
+// link is the connection to one other machine. All that queues during a write leaves in the next.
+type link struct {
+	mesh    *Mesh
+	machine int
+	ready   chan struct{}
+
+	mu         sync.Mutex
+	up         bool
+	queued     []byte
+	endInbound context.CancelFunc
+}
+
+func (l *link) queue(messages [][]byte) {
+	l.mu.Lock()
+	for _, message := range messages {
+		if len(message) > MaxMessage {
+			l.mesh.Log.Error("dropped a message that is too large for a cluster link", "bytes", len(message))
+		} else if l.up && len(l.queued) < maxQueued {
+			l.queued = append(binary.AppendUvarint(l.queued, uint64(len(message))), message...)
+		}
+	}
+	l.mu.Unlock()
+	select {
+	case l.ready <- struct{}{}:
+	default:
+	}
+}
+
+// replaceInbound ends the machine's previous connection to us, which it has given up.
+func (l *link) replaceInbound(end context.CancelFunc) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.endInbound != nil {
+		l.endInbound()
+	}
+	l.endInbound = end
+}
+
+func (l *link) setUp(up bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.up, l.queued = up, nil
+}
+
+func (l *link) keep() {
+	m := l.mesh
+	var warned time.Time
+	for {
+		err := l.connect()
+		if !sleep(m.ctx, redialEvery) {
+			return
+		}
+		if time.Since(warned) > 30*time.Second {
+			warned = time.Now()
+			m.Log.Warn("no link to a machine", "machine", l.machine, "address", m.Machines[l.machine], "error", err)
+		}
+	}
+}
+
+// connect dials, and then writes until the connection fails.
+func (l *link) connect() error {
+	m := l.mesh
+	ctx, cancel := context.WithCancelCause(m.ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+
+	raw, err := m.Dial(ctx, m.Machines[l.machine])
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { raw.Close() })
+	conn := tls.Client(raw, m.tls)
+	if err := m.greet(conn, l.machine); err != nil {
+		return err
+	}
+	var pulse [16]byte
+	if _, err := conn.Read(pulse[:]); err != nil {
+		return err
+	}
+	m.running.Go(func() {
+		for ctx.Err() == nil {
+			silence.Reset(patience)
+			if _, err := conn.Read(pulse[:]); err != nil {
+				cancel(err)
+			}
+		}
+	})
+	l.setUp(true)
+	defer l.setUp(false)
+	m.Log.Info("linked to a machine", "machine", l.machine)
+
+	for buffer := []byte(nil); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-l.ready:
+		}
+		l.mu.Lock()
+		buffer, l.queued = l.queued, buffer[:0]
+		l.mu.Unlock()
+		if _, err := conn.Write(buffer); err != nil {
+			return err
+		}
+		if cap(buffer) > keptBuffer {
+			buffer = nil
+		}
+	}
+}

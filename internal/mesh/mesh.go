@@ -1,0 +1,171 @@
+// Package mesh carries messages between a node's machines, over mutually authenticated TLS 1.3.
+//
+// Each machine dials each other one, and sends only on the links that it dialled. Messages may be
+// lost, and nothing waits for a machine that is away.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// MaxMessage is the size of the largest message.
+	MaxMessage = 128 << 20
+	// maxQueued is how much may wait for one machine before messages to it are dropped.
+	maxQueued = 64 << 20
+	// maxHandshakes bounds the connections that have not yet proved who they are.
+	maxHandshakes = 64
+
+	redialEvery = 100 * time.Millisecond
+	// The receiver sends a byte back this often. Without it, a link that was cut would come back
+	// only when TCP's own back-off next tried it, which can take minutes.
+	pulseEvery = 500 * time.Millisecond
+	patience   = 3 * time.Second
+)
+
+// Config describes one machine's place in the mesh.
+type Config struct {
+	Self     int
+	Machines []string
+	Secret   [32]byte
+	// Listener is closed with the Mesh.
+	Listener net.Listener
+	Dial     func(ctx context.Context, addr string) (net.Conn, error)
+	// Receive may keep the message, and must not block.
+	Receive func(from int, message []byte)
+	Log     *slog.Logger
+}
+
+// Mesh is one machine's links.
+type Mesh struct {
+	Config
+	tls      *tls.Config
+	links    []*link
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	refusals rate.Sometimes
+}
+
+// Start begins to accept and to dial.
+func Start(cfg Config) (*Mesh, error) {
+	config, err := newTLS(cfg.Secret)
+	if err != nil {
+		return nil, fmt.Errorf("deriving the cluster's key: %w", err)
+	}
+	m := &Mesh{Config: cfg, tls: config, refusals: rate.Sometimes{Interval: 10 * time.Second}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	for machine := range cfg.Machines {
+		l := &link{mesh: m, machine: machine, ready: make(chan struct{}, 1)}
+		m.links = append(m.links, l)
+		if machine != cfg.Self {
+			m.running.Go(l.keep)
+		}
+	}
+	m.running.Go(m.accept)
+	return m, nil
+}
+
+// Send queues messages for a machine, or drops them. It never blocks.
+func (m *Mesh) Send(to int, messages [][]byte) { m.links[to].queue(messages) }
+
+// Connected reports whether the link to a machine is up.
+func (m *Mesh) Connected(to int) bool {
+	l := m.links[to]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up
+}
+
+// Close ends all links. Receive is not called after it returns.
+func (m *Mesh) Close() {
+	m.cancel()
+	m.Listener.Close()
+	m.running.Wait()
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (m *Mesh) accept() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		raw, err := m.Listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !sleep(m.ctx, redialEvery) {
+				return
+			}
+			continue
+		}
+		select {
+		case handshakes <- struct{}{}:
+			m.running.Go(func() { m.serve(raw, handshakes) })
+		default:
+			raw.Close()
+		}
+	}
+}
+
+func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { raw.Close() })
+
+	conn := tls.Server(raw, m.tls)
+	slow := time.AfterFunc(patience, cancel)
+	from, err := m.greeted(conn)
+	slow.Stop()
+	<-handshakes
+	if err != nil {
+		if m.ctx.Err() == nil {
+			m.refusals.Do(func() { m.Log.Warn("refused a cluster link", "from", raw.RemoteAddr(), "error", err) })
+		}
+		return
+	}
+	m.links[from].replaceInbound(cancel)
+	m.running.Go(func() {
+		for {
+			if _, err := conn.Write([]byte{0}); err != nil || !sleep(ctx, pulseEvery) {
+				return
+			}
+		}
+	})
+	for in := bufio.NewReaderSize(conn, 64<<10); ; {
+		message, err := readMessage(in)
+		if err != nil {
+			return
+		}
+		m.Receive(from, message)
+	}
+}
+
+func readMessage(in *bufio.Reader) ([]byte, error) {
+	size, err := binary.ReadUvarint(in)
+	if err != nil {
+		return nil, err
+	}
+	if size > MaxMessage {
+		return nil, fmt.Errorf("a message of %d bytes is too large", size)
+	}
+	message := make([]byte, size)
+	_, err = io.ReadFull(in, message)
+	return message, err
+}

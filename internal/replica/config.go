@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/store"
+)
+
+// Config describes one machine.
+type Config struct {
+	Dir string
+	// FS defaults to the operating system's.
+	FS vfs.FS
+	// Machines lists the mesh addresses of three or more machines, in the same order on each of them,
+	// and Self is this one's place in it. A node that has one machine leaves both out.
+	Self     int
+	Machines []string
+	// Secret is shared by the machines, and by nobody else.
+	Secret [32]byte
+	// Listener, which the Host closes, defaults to listening on this machine's address.
+	Listener net.Listener
+	// Dial defaults to TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Workers is how many goroutines run groups. The default is one for each core, up to 16.
+	Workers int
+	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
+	// The default is 64 MiB in a cluster, and 16 MiB on one machine.
+	SegmentBytes int64
+	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
+	// that machine needs a copy of the group's state. The default is 16 MiB.
+	RetainBytes int
+	Log         *slog.Logger
+}
+
+const maxMachines = 1024
+
+func (c *Config) machines() int { return max(1, len(c.Machines)) }
+
+func (c *Config) clustered() bool { return c.machines() > 1 }
+
+// bySize picks a default for a cluster's machine or for a single one, which may be a phone.
+func (c *Config) bySize(clustered, single int64) int64 {
+	if c.clustered() {
+		return clustered
+	}
+	return single
+}
+
+func (c *Config) complete() error {
+	switch n := c.machines(); {
+	case c.Dir == "":
+		return errors.New("no data directory is set")
+	case n == 2 || n > maxMachines:
+		return fmt.Errorf("machines: %d are listed, and a node has one, or from 3 to %d", n, maxMachines)
+	case c.Self < 0 || c.Self >= n:
+		return fmt.Errorf("machine %d is not among the %d listed, which count from 0", c.Self, n)
+	case c.Workers < 0 || c.SegmentBytes < 0 || c.RetainBytes < 0:
+		return errors.New("workers, segment bytes and retain bytes cannot be negative")
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Dial == nil {
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	c.Workers = cmp.Or(c.Workers, min(runtime.GOMAXPROCS(0), 16))
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(64<<20, 16<<20))
+	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	return nil
+}
+
+func (c *Config) claim(founder bool) (*store.Directory, error) {
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	return store.Claim(c.FS, c.Dir, store.Label{Machine: c.Self, Machines: c.machines(), Founder: founder})
+}
+
+// ErrFormatted is Format's refusal of a directory that is already in use.
+var ErrFormatted = errors.New("the data directory already belongs to a node")
+
+// Format marks an empty directory as one of those that a new node starts from. A machine that has
+// lost its disk is not formatted again: it is opened empty, and copies from the others.
+func Format(cfg Config) error {
+	dir, err := cfg.claim(true)
+	if err != nil {
+		return err
+	}
+	if !dir.Fresh {
+		err = fmt.Errorf("%w: %s", ErrFormatted, cfg.Dir)
+	}
+	return errors.Join(err, dir.Close())
+}

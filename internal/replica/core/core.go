@@ -1,0 +1,258 @@
+// Package core replicates groups and runs their Apps, without goroutines, clocks or sockets.
+//
+// Time, messages and finished disk writes are its inputs, and all that it wants done goes through
+// Outside. Given the same seed and inputs it does the same things, so the code that a Host drives
+// with threads can be driven by a simulator from one seed.
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/store"
+)
+
+// GroupID names a group on a Host.
+type GroupID struct {
+	// Node tells apart nodes that share a Host.
+	Node  uint32
+	Index group.Index
+}
+
+func (id GroupID) String() string { return fmt.Sprintf("%d/%d", id.Node, id.Index) }
+
+// Compare orders groups by node, and then by index.
+func (id GroupID) Compare(other GroupID) int { return cmp.Compare(id.number(), other.number()) }
+
+func (id GroupID) number() uint64 { return uint64(id.Node)<<16 | uint64(id.Index) }
+
+// Nobody stands for the leader of a group that has none.
+const Nobody = -1
+
+// Input is something that has happened to a Core. One that never enters is passed to Drop.
+type Input interface {
+	// Enter is called between calls of Run.
+	Enter(*Core)
+}
+
+// Do is an Input that is only a function.
+type Do func(*Core)
+
+// Enter calls the function.
+func (do Do) Enter(c *Core) { do(c) }
+
+// Outside is all that a Core can reach. No method may block, and any may be called from the
+// goroutines that run flushed and job.
+type Outside interface {
+	// Append adds records to the log, and calls flushed once they and all earlier ones are durable.
+	Append(records [][]byte, flushed func())
+	// Background runs jobs one at a time, in order. An error must stop the machine.
+	Background(job func() error)
+	// Send passes packets to Receive on another machine. They may be lost, late or repeated.
+	Send(machine int, packets [][]byte)
+	// Resume queues an input for this Core.
+	Resume(Input)
+	// Submit passes an event to Submit on the Core of this machine that has the group.
+	Submit(id GroupID, event any)
+	// SetLeader publishes which machine leads a group, or Nobody, for Leader on all local Cores.
+	SetLeader(id GroupID, machine int)
+	Leader(id GroupID) (machine int, ok bool)
+}
+
+// Config is what a Core is made from.
+type Config struct {
+	Self, Machines int
+	// Founder says that the disk was formatted on purpose: a group that it lacks is new, not lost.
+	Founder bool
+	// Seed must be secret, and new at every start.
+	Seed [32]byte
+	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind.
+	RetainBytes int
+	DB          *store.DB
+	Outside     Outside
+	Log         *slog.Logger
+}
+
+// maxUnflushed is how much a Core may have waiting for the disk before it takes on no more.
+const maxUnflushed = 32 << 20
+
+// Core runs some of a machine's groups. It is not safe for concurrent use.
+type Core struct {
+	Config
+	rand  *rand.ChaCha8
+	curve *curve.Batch
+	now   time.Time
+	err   error
+
+	groups   map[GroupID]*replica
+	ticking  []*replica // all groups, if there are other machines
+	nextTick time.Time
+	changed  []*replica // since the last checkpoint
+	stirred  []*seat    // Raft may have work for these
+	runnable []*replica
+	stalled  []*replica // would be runnable, but for maxUnflushed
+	alarms   alarms
+	lastCall uint64
+
+	unflushed int
+	write     write
+	outbox    outbox
+}
+
+// write is what goes to the log at the end of this turn, and what may happen once it is there.
+type write struct {
+	records [][]byte
+	bytes   int
+	packets outbox
+	then    []func()
+}
+
+// New makes a Core. Replay must see the whole log before anything else is called.
+func New(cfg Config) *Core {
+	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), curve: curve.NewBatch(), groups: map[GroupID]*replica{}}
+	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
+	return c
+}
+
+func (c *Core) alone() bool { return c.Machines == 1 }
+
+func (c *Core) fail(id GroupID, err error) {
+	if c.err == nil {
+		c.err = fmt.Errorf("group %v: %w", id, err)
+	}
+}
+
+// Err returns what has stopped the Core. From then on nothing leaves it.
+func (c *Core) Err() error { return cmp.Or(c.DB.Err(), c.err) }
+
+// Add starts this machine's part in a group.
+func (c *Core) Add(id GroupID, start group.Start) {
+	r := c.group(id)
+	if r.start != nil {
+		return
+	}
+	r.start = start
+	switch {
+	case c.alone():
+		r.lead()
+	case r.seat != nil:
+		r.seat.poll()
+	}
+}
+
+// Remove stops this machine's part in a group, and keeps its records.
+func (c *Core) Remove(id GroupID) {
+	r := c.groups[id]
+	if r == nil {
+		return
+	}
+	r.start = nil
+	if r.seat != nil {
+		r.seat.vacate()
+	}
+	r.depose()
+	r.follow(Nobody, 0)
+}
+
+// Close stops every App, and lets go of the DB.
+func (c *Core) Close() {
+	for _, id := range c.sortedIDs() {
+		c.Remove(id)
+	}
+}
+
+// Run does all that the inputs so far have made possible. It returns when it wants to run again
+// even without any, or the zero time.
+func (c *Core) Run(now time.Time) (wake time.Time) {
+	c.now = now
+	// After a stall there is one tick, not all that were missed: our silence is not the leader's.
+	if len(c.ticking) > 0 && (!now.Before(c.nextTick) || c.nextTick.Sub(now) > tickEvery) {
+		c.nextTick = now.Add(tickEvery)
+		for _, r := range c.ticking {
+			r.tick()
+		}
+	}
+	c.settle() // Other machines wait for this, so it goes before the Apps' long work.
+	c.stepApps()
+	c.settle()
+
+	if len(c.runnable) > 0 {
+		return now
+	}
+	wake = c.nextTick
+	if len(c.alarms) > 0 && (wake.IsZero() || c.alarms[0].wake.Before(wake)) {
+		wake = c.alarms[0].wake
+	}
+	return wake
+}
+
+// settle lets Raft finish, and hands over what has gathered for the network and the disk.
+func (c *Core) settle() {
+	for i := 0; i < len(c.stirred) && c.Err() == nil; i++ {
+		c.stirred[i].advance()
+	}
+	c.stirred = c.stirred[:0]
+	if c.Err() != nil {
+		return
+	}
+	c.outbox.send(c.Outside)
+	c.outbox = nil
+	if len(c.write.then) == 0 && c.write.packets == nil {
+		return
+	}
+	w, outside := c.write, c.Outside
+	c.write = write{}
+	outside.Append(w.records, func() {
+		w.packets.send(outside) // Acknowledgements do not wait for this Core's next turn.
+		outside.Resume(Do(func(c *Core) { c.flushed(w) }))
+	})
+}
+
+func (c *Core) flushed(w write) {
+	c.unflushed -= w.bytes
+	for _, then := range w.then {
+		then()
+	}
+	stalled := c.stalled
+	c.stalled = nil
+	for _, r := range stalled {
+		r.queued = false
+		r.schedule()
+	}
+}
+
+// background runs job off this goroutine, and then done on it.
+func (c *Core) background(job func() error, done func()) {
+	outside := c.Outside
+	outside.Background(func() error {
+		err := job()
+		if err == nil {
+			outside.Resume(Do(func(*Core) { done() }))
+		}
+		return err
+	})
+}
+
+// Checkpoint saves every group that has changed, and then calls saved. Once the DB has synced, the
+// records that were appended before this call are not needed. Checkpoints must not overlap.
+func (c *Core) Checkpoint(saved func()) {
+	if c.Err() != nil {
+		return
+	}
+	checkpoints := make([]*store.Checkpoint, len(c.changed))
+	for i, r := range c.changed {
+		checkpoints[i], r.changed = r.data.Freeze(r.mark()), false
+	}
+	c.changed = nil
+	c.background(func() error { return c.DB.Save(checkpoints) }, func() {
+		for _, checkpoint := range checkpoints {
+			checkpoint.Release()
+		}
+		saved()
+	})
+}

@@ -1,0 +1,166 @@
+package core
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+)
+
+// A packet is its kind, its group, and a body: protobuf for Raft's messages, CBOR for ours.
+type packetKind byte
+
+const packetHead = 7
+
+const (
+	raftPacket    packetKind = iota + 1
+	messagePacket            // letter
+	callPacket               // exchange
+	answerPacket             // exchange
+	noticePacket             // notice
+	behindPacket             // behind
+	pollPacket               // question
+	reportPacket             // report
+	fetchPacket              // fetch
+	piecePacket              // piece
+)
+
+type letter struct {
+	_    struct{} `cbor:",toarray"`
+	From group.Index
+	Body []byte
+}
+
+type exchange struct {
+	_    struct{} `cbor:",toarray"`
+	ID   uint64
+	Body []byte
+}
+
+func head(kind packetKind, id GroupID, bodySize int) []byte {
+	packet := append(make([]byte, 0, packetHead+bodySize), byte(kind))
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(packet, id.Node), uint16(id.Index))
+}
+
+func pack(kind packetKind, id GroupID, body any) []byte {
+	encoded := codec.Marshal(body)
+	return append(head(kind, id, len(encoded)), encoded...)
+}
+
+func packRaft(id GroupID, m *raftpb.Message) []byte {
+	packet, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(head(raftPacket, id, proto.Size(m)), m)
+	if err != nil {
+		panic(err) // Raft's messages have no field that can fail to encode.
+	}
+	return packet
+}
+
+// PacketGroup returns the group that a packet is for.
+func PacketGroup(packet []byte) (id GroupID, ok bool) {
+	if len(packet) < packetHead {
+		return id, false
+	}
+	return GroupID{binary.BigEndian.Uint32(packet[1:]), group.Index(binary.BigEndian.Uint16(packet[5:]))}, true
+}
+
+// outbox holds packets by machine.
+type outbox [][][]byte
+
+func (o *outbox) add(machine int, packet []byte) {
+	for len(*o) <= machine {
+		*o = append(*o, nil)
+	}
+	(*o)[machine] = append((*o)[machine], packet)
+}
+
+func (o outbox) send(outside Outside) {
+	for machine, packets := range o {
+		if len(packets) > 0 {
+			outside.Send(machine, packets)
+		}
+	}
+}
+
+func (r *replica) send(machine int, kind packetKind, body any) {
+	r.core.outbox.add(machine, pack(kind, r.id, body))
+}
+
+// Receive takes a packet from another machine.
+func (c *Core) Receive(from int, packet []byte) {
+	id, ok := PacketGroup(packet)
+	r := c.groups[id]
+	if !ok || r == nil || r.start == nil {
+		return
+	}
+	if err := r.receive(from, packetKind(packet[0]), packet[packetHead:]); err != nil {
+		c.Log.Error("dropped a bad packet", "machine", from, "group", id, "error", err)
+	}
+}
+
+func handle[T any](from int, body []byte, handler func(from int, body *T) error) error {
+	decoded := new(T)
+	if err := codec.Unmarshal(body, decoded); err != nil {
+		return err
+	}
+	return handler(from, decoded)
+}
+
+func (r *replica) receive(from int, kind packetKind, body []byte) error {
+	switch kind {
+	case messagePacket:
+		return handle(from, body, r.onLetter)
+	case callPacket:
+		return handle(from, body, r.onCall)
+	case answerPacket:
+		return handle(from, body, r.onAnswer)
+	case noticePacket:
+		return handle(from, body, r.onNotice)
+	}
+	s := r.seat
+	if s == nil || Rank(r.id, from, r.core.Machines) >= replicas {
+		return fmt.Errorf("kind %d is only for the group's replicas", kind)
+	}
+	switch kind {
+	case raftPacket:
+		return s.onRaft(from, body)
+	case behindPacket:
+		return handle(from, body, s.onBehind)
+	case pollPacket:
+		return handle(from, body, s.onQuestion)
+	case reportPacket:
+		return handle(from, body, s.onReport)
+	case fetchPacket:
+		return handle(from, body, s.onFetch)
+	case piecePacket:
+		return handle(from, body, s.onPiece)
+	}
+	return fmt.Errorf("unknown kind %d", kind)
+}
+
+func (r *replica) onLetter(_ int, l *letter) error {
+	body, err := codec.Unpack(l.Body)
+	if err == nil && r.reign != nil {
+		r.deliver(&group.Message{From: l.From, Body: body})
+	}
+	return err
+}
+
+func (r *replica) onCall(from int, e *exchange) error {
+	request, err := codec.Unpack(e.Body)
+	if err == nil && r.reign != nil {
+		r.reign.serveRemote(remoteCall{from, e.ID}, request)
+	}
+	return err
+}
+
+func (r *replica) onAnswer(_ int, e *exchange) error {
+	answer, err := codec.Unpack(e.Body)
+	if err == nil {
+		r.answered(e.ID, answer)
+	}
+	return err
+}

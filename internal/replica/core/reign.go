@@ -1,0 +1,145 @@
+package core
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/store"
+)
+
+// reign is one App's life: all that a replica holds because it leads, and loses when it stops.
+// It is the App's group.Env.
+type reign struct {
+	*store.Draft
+	replica *replica
+	term    uint64
+	// ready says that all earlier leaders' entries are applied, so the App may start.
+	ready bool
+	app   group.App
+
+	inbox   []any
+	due     bool      // wants a Step even without events
+	wake    time.Time // zero unless it is in Core.alarms
+	alarm   int       // its place there
+	serving map[remoteCall]struct{}
+
+	// What the running Step has done.
+	effects []func()
+	fenced  bool
+	next    time.Time
+
+	proposed     uint64 // the last entry
+	backlogBytes int
+	gate         gate
+}
+
+func (r *replica) lead() {
+	r.reign = &reign{Draft: store.NewDraft(r.data), replica: r, term: r.term}
+	if r.core.alone() {
+		r.reign.begin()
+	}
+	r.follow(r.core.Self, r.term)
+}
+
+func (r *replica) depose() {
+	g := r.reign
+	if g == nil {
+		return
+	}
+	r.reign = nil
+	r.follow(Nobody, 0)
+	r.core.alarms.set(g, time.Time{})
+	if g.app != nil {
+		g.app.Stop()
+	}
+	for _, event := range g.inbox {
+		Drop(event)
+	}
+	g.inbox, g.gate = nil, gate{}
+}
+
+// Drop tells an event, if it needs to know, that no App will see it.
+func Drop(event any) {
+	if d, ok := event.(group.Droppable); ok {
+		d.Dropped()
+	}
+}
+
+func (g *reign) begin() {
+	g.ready, g.due, g.proposed = true, true, g.replica.applied
+	g.replica.schedule()
+}
+
+// applied is told of each entry as the replica applies it.
+func (g *reign) applied(e *raftpb.Entry) {
+	if g.ready {
+		g.Retire()
+		g.backlogBytes -= len(e.Data)
+	} else if e.GetTerm() == g.term {
+		g.begin()
+	}
+}
+
+// finishStep proposes what the Step wrote, and puts its effects behind that.
+func (g *reign) finishStep() {
+	r := g.replica
+	// A single replica cannot have been deposed, so a fence would prove nothing.
+	if g.Written() || g.fenced && !r.core.alone() {
+		record := g.Seal()
+		g.proposed++
+		g.backlogBytes += len(record)
+		r.propose(record)
+	}
+	g.gate.hold(g.proposed, g.effects)
+	g.effects, g.fenced = nil, false
+	r.core.alarms.set(g, g.next)
+	g.release()
+}
+
+func (g *reign) release() {
+	if g.replica.core.Err() == nil {
+		g.gate.open(g.replica.committed())
+		g.replica.schedule()
+	}
+}
+
+func (g *reign) Self() group.Index   { return g.replica.id.Index }
+func (g *reign) Now() time.Time      { return g.replica.core.now }
+func (g *reign) Rand() *rand.ChaCha8 { return g.replica.core.rand }
+func (g *reign) Curve() *curve.Batch { return g.replica.core.curve }
+func (g *reign) After(effect func()) { g.effects = append(g.effects, effect) }
+func (g *reign) Fence()              { g.fenced = true }
+
+func (g *reign) Send(to group.Index, message any) {
+	g.After(func() {
+		c, id := g.replica.core, GroupID{g.replica.id.Node, to}
+		if machine, ok := c.Outside.Leader(id); ok && machine != c.Self {
+			c.outbox.add(machine, pack(messagePacket, id, &letter{From: g.Self(), Body: codec.Pack(message)}))
+		} else {
+			c.Outside.Submit(id, &group.Message{From: g.Self(), Body: message})
+		}
+	})
+}
+
+func (g *reign) Post(event any) { g.replica.core.Outside.Resume(&posted{g, event}) }
+
+// posted is an event for one App and no later one.
+type posted struct {
+	reign *reign
+	event any
+}
+
+func (p *posted) Enter(*Core) {
+	if r := p.reign.replica; r.reign == p.reign {
+		r.deliver(p.event)
+	} else {
+		p.Dropped()
+	}
+}
+
+func (p *posted) Dropped() { Drop(p.event) }

@@ -1,0 +1,235 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/store"
+	"harborlane.example/spliced/internal/wal"
+)
+
+// replica is what one machine has of one group.
+type replica struct {
+	core  *Core
+	id    GroupID
+	start group.Start // nil until Add
+
+	data     *store.Group
+	log      memoryLog
+	term     uint64
+	applied  uint64
+	sequence uint64 // of the last Change
+	writing  int    // Changes that are not flushed
+	changed  bool   // listed in Core.changed
+
+	seat   *seat  // nil on a single machine, and on a machine that does not hold the group
+	reign  *reign // nil unless this replica leads
+	queued bool   // listed in Core.runnable or Core.stalled
+	// soloFlushed is the last durable entry of a group that has one replica.
+	soloFlushed uint64
+
+	leader     int
+	leaderTerm uint64
+	silence    int // ticks since the leader was heard
+	calls      map[uint64]*Call
+}
+
+// Change is a record of the write-ahead log. With the whole unapplied log in it, it is also the
+// mark of a checkpoint.
+//
+// It holds no vote, because a replica that starts always counts its vote as spent.
+type Change struct {
+	_     struct{} `cbor:",toarray"`
+	Node  uint32
+	Index group.Index
+	// Sequence counts the group's Changes. It tells replay which ones a checkpoint has covered.
+	Sequence uint64
+	Term     uint64
+	Commit   uint64
+	// Entries replace all that follow After.
+	After   position
+	Entries []entry
+}
+
+// DecodeChange reads a record that a Core appended.
+func DecodeChange(record []byte) (*Change, error) {
+	change := new(Change)
+	return change, codec.Unmarshal(record, change)
+}
+
+// Group returns the group that changed.
+func (c *Change) Group() GroupID { return GroupID{c.Node, c.Index} }
+
+// group finds a group, loading its last checkpoint the first time.
+func (c *Core) group(id GroupID) *replica {
+	if r := c.groups[id]; r != nil {
+		return r
+	}
+	r := &replica{core: c, id: id, leader: Nobody}
+	c.groups[id] = r
+	var mark []byte
+	if r.data, mark = c.DB.Group(id.number()); mark != nil {
+		m := codec.Stored[Change](mark)
+		r.sequence, r.term = m.Sequence, m.Term
+		r.reset(m.After, m.Entries)
+	}
+	if !c.alone() {
+		c.ticking = append(c.ticking, r)
+		if Rank(id, c.Self, c.Machines) < replicas {
+			r.seat = &seat{replica: r}
+		}
+	}
+	return r
+}
+
+// reset gives the replica a new log, which follows what its data has applied.
+func (r *replica) reset(applied position, entries []entry) {
+	r.log, r.applied, r.soloFlushed = memoryLog{base: applied}, applied.Index, applied.Index
+	r.log.replace(applied.Index, numbered(applied.Index, entries))
+}
+
+// Replay takes a Change from the log, at start-up.
+func (c *Core) Replay(change *Change) error {
+	r := c.group(change.Group())
+	if change.Sequence <= r.sequence {
+		return c.Err()
+	}
+	after := change.After.Index
+	if change.Sequence != r.sequence+1 || after < r.applied || !r.log.covers(after) || r.log.at(after) != change.After ||
+		change.Commit > after+uint64(len(change.Entries)) {
+		return fmt.Errorf("%w: record %d of group %v does not follow its stored state, which ends at record %d",
+			wal.ErrCorrupt, change.Sequence, r.id, r.sequence)
+	}
+	r.touch()
+	r.term = change.Term
+	r.log.replace(after, numbered(after, change.Entries))
+	r.applyTo(change.Commit)
+	r.soloFlushed = r.applied
+	return c.Err()
+}
+
+func (r *replica) touch() {
+	r.sequence++
+	r.markChanged()
+}
+
+func (r *replica) markChanged() {
+	if !r.changed {
+		r.changed = true
+		r.core.changed = append(r.core.changed, r)
+	}
+}
+
+func (r *replica) encode(after position, entries []*raftpb.Entry, commit uint64) []byte {
+	return codec.Marshal(&Change{
+		Node: r.id.Node, Index: r.id.Index, Sequence: r.sequence,
+		Term: r.term, Commit: commit, After: after, Entries: plain(entries),
+	})
+}
+
+func (r *replica) mark() []byte {
+	return r.encode(r.log.at(r.applied), r.log.after(r.applied), r.applied)
+}
+
+// append puts entries after an index, in memory at once and on disk with the term at the next flush.
+func (r *replica) append(after uint64, entries []*raftpb.Entry, commit uint64) {
+	c := r.core
+	r.touch()
+	record := r.encode(r.log.at(after), entries, commit)
+	r.log.replace(after, entries)
+	r.writing++
+	c.unflushed += len(record)
+	c.write.bytes += len(record)
+	c.write.records = append(c.write.records, record)
+	c.write.then = append(c.write.then, func() { r.writing-- })
+}
+
+// whenFlushed runs then once all that this replica has appended is durable.
+func (r *replica) whenFlushed(then func()) {
+	if r.writing == 0 {
+		then()
+		return
+	}
+	r.core.write.then = append(r.core.write.then, then)
+}
+
+// applyTo carries out the entries up to a committed index.
+func (r *replica) applyTo(index uint64) {
+	for r.applied < index {
+		e := r.log.after(r.applied)[0]
+		if err := r.data.Apply(e.Data); err != nil {
+			r.core.fail(r.id, fmt.Errorf("entry %d: %w", e.GetIndex(), err))
+			return
+		}
+		r.applied++
+		r.markChanged()
+		if r.reign != nil {
+			r.reign.applied(e)
+		}
+	}
+	keep := 0
+	if r.seat != nil {
+		keep = r.seat.retention()
+	}
+	r.log.trim(r.applied, keep)
+}
+
+// committed is the last entry that is flushed on a majority of disks, as far as this replica knows.
+func (r *replica) committed() uint64 {
+	if r.core.alone() {
+		return r.soloFlushed
+	}
+	return r.applied
+}
+
+// propose adds the leader's next entry.
+//
+// A single replica needs no Raft. Nobody can overrule it, so it applies the entry at once, and only
+// the gate waits for the flush.
+func (r *replica) propose(data []byte) {
+	if r.seat != nil {
+		r.seat.propose(data)
+		return
+	}
+	index := r.applied + 1
+	r.append(r.applied, numbered(r.applied, []entry{{Data: data}}), index)
+	r.applyTo(index)
+	r.whenFlushed(func() {
+		r.soloFlushed = index
+		if r.reign != nil {
+			r.reign.release()
+		}
+	})
+}
+
+// follow notes who leads in which term, and turns this machine's calls that way.
+func (r *replica) follow(leader int, term uint64) {
+	if leader == r.leader && term == r.leaderTerm {
+		return
+	}
+	r.leader, r.leaderTerm = leader, term
+	if leader == r.core.Self {
+		r.core.Outside.SetLeader(r.id, Nobody) // until the App runs
+	} else {
+		r.core.Outside.SetLeader(r.id, leader)
+	}
+	r.repeatCalls(0)
+}
+
+func (r *replica) tick() {
+	if r.start == nil {
+		return
+	}
+	r.silence++
+	if r.seat != nil {
+		r.seat.tick()
+	} else if r.silence > 2*electionTicks {
+		r.follow(Nobody, 0)
+	}
+	if r.leader != r.core.Self {
+		r.repeatCalls(callPatience)
+	}
+}

@@ -1,0 +1,151 @@
+package core
+
+import (
+	"fmt"
+)
+
+// The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
+// whether its own has. But whatever it once acknowledged or voted for, it did to one of the other
+// two, who still know. So it stays out of Raft until both have reported, takes the best log and the
+// highest term, and counts that term's vote as spent.
+
+const (
+	pollTicks = 2
+	// overrideTicks is how long an overridden replica still listens for reports.
+	overrideTicks = 10
+	// A wait is logged when it has lasted this long, and again at every multiple.
+	complainTicks = 200
+)
+
+type question struct {
+	// Nonce keeps out answers from before the restart.
+	Nonce uint64
+}
+
+type report struct {
+	Nonce, Term uint64
+	// Last counts unflushed entries too, since a leader sends entries before it has flushed them.
+	Last position
+	// Blank says that the disk was found empty, so that its ignorance proves nothing.
+	Blank bool
+	Led   bool
+}
+
+type polling struct {
+	nonce      uint64
+	reports    [replicas]*report
+	overridden bool
+	ticks      int
+}
+
+func (s *seat) poll() {
+	s.leave()
+	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64()}
+	s.ask()
+}
+
+func (s *seat) ask() {
+	for _, machine := range s.members() {
+		if machine != s.core.Self {
+			s.send(machine, pollPacket, &question{s.polling.nonce})
+		}
+	}
+}
+
+func (s *seat) report(nonce uint64) *report {
+	s.advance()
+	return &report{nonce, s.term, s.log.last(), s.term == 0 && !s.core.Founder, s.leader != Nobody}
+}
+
+func (s *seat) onQuestion(from int, q *question) error {
+	s.send(from, reportPacket, s.report(q.Nonce))
+	return nil
+}
+
+func (s *seat) onReport(from int, r *report) error {
+	if p := s.polling; p != nil && p.nonce == r.Nonce {
+		p.reports[s.rank(from)] = r
+		s.decide()
+	}
+	return nil
+}
+
+// obstacle says why the rule cannot be met yet, if it cannot.
+func (s *seat) obstacle() string {
+	p := s.polling
+	p.reports[s.rank(s.core.Self)] = s.report(p.nonce)
+	var silent, blank []int
+	for rank, machine := range s.members() {
+		if r := p.reports[rank]; r == nil {
+			silent = append(silent, machine)
+		} else if r.Blank {
+			blank = append(blank, machine)
+		}
+	}
+	switch {
+	case len(silent) > 0:
+		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until machines %v answer", silent)
+	case len(blank) > 1:
+		return fmt.Sprintf("machines %v started with empty disks, so records may have been lost", blank)
+	}
+	return ""
+}
+
+func (s *seat) decide() {
+	p := s.polling
+	if s.adopting || s.obstacle() != "" && (!p.overridden || p.ticks < overrideTicks) {
+		return
+	}
+	// A term above zero is what marks a disk as no longer blank.
+	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
+	for rank, machine := range s.members() {
+		if r := p.reports[rank]; r != nil {
+			term, led = max(term, r.Term), led || r.Led
+			if r.Last.compare(best) > 0 {
+				best, source = r.Last, machine
+			}
+		}
+	}
+	if source != s.core.Self {
+		s.copyFrom(source, best)
+		s.copying.term, s.copying.eager = term, s.eager(led)
+		return
+	}
+	s.leave()
+	s.term = term
+	s.append(s.log.lastIndex(), nil, s.applied)
+	s.whenFlushed(s.still(func() { s.join(s.eager(led)) }))
+}
+
+// eager spreads the leaders when a cluster starts, and leaves a running group alone.
+func (s *seat) eager(led bool) bool { return !led && s.rank(s.core.Self) == 0 }
+
+func (s *seat) tickOutside() {
+	if s.waited++; s.waited%complainTicks == 0 {
+		s.core.Log.Warn("a group is waiting", "group", s.id, "reason", s.waiting())
+	}
+	if s.silence > 2*electionTicks {
+		s.follow(Nobody, 0)
+	}
+	if p := s.polling; p != nil {
+		if p.ticks++; p.ticks%pollTicks == 0 {
+			s.ask()
+		}
+		s.decide()
+	} else if s.copying != nil {
+		s.tickCopy()
+	}
+}
+
+// Override lets a group that waits on the restart rule go on with the replicas that answer. It
+// reports whether the group was waiting. If this disk is old, confirmed records can be lost.
+func (c *Core) Override(id GroupID) bool {
+	r := c.groups[id]
+	if r == nil || r.seat == nil || r.seat.polling == nil {
+		return false
+	}
+	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.seat.obstacle())
+	r.seat.poll()
+	r.seat.polling.overridden = true
+	return true
+}

@@ -1,0 +1,324 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	replicas = 3
+
+	tickEvery      = 50 * time.Millisecond
+	heartbeatTicks = 2
+	noticeTicks    = 4
+	// A follower stands by a silent leader for leaseTicks. It campaigns after electionTicks and up to
+	// jitterTicks more. A leader that hears from nobody for electionTicks steps down.
+	leaseTicks    = 16
+	electionTicks = 18
+	jitterTicks   = 8
+	// A pre-vote disturbs nobody, so one that found no majority is repeated soon.
+	preVoteTicks = 3
+)
+
+// Rank is a machine's place in line for a group. The first three hold it, and the first leads it
+// when the cluster starts.
+func Rank(id GroupID, machine, machines int) int {
+	first := int((uint64(id.Node) + uint64(id.Index)) % uint64(machines))
+	return (machine - first + machines) % machines
+}
+
+func raftID(machine int) uint64 { return uint64(machine + 1) }
+
+func machineOf(id uint64) int { return int(id) - 1 }
+
+// seat is a replica's part in its Raft group. At most one of node, polling and copying is set.
+type seat struct {
+	*replica
+	node    *raft.RawNode
+	polling *polling
+	copying *copying
+	// trusted says that the restart rule has been met since this process started.
+	trusted bool
+	// adopting says that a snapshot is not durable yet, so that no Change may build on it.
+	adopting bool
+	// turn changes whenever the seat leaves what it was doing, and voids the callbacks from before.
+	turn    int
+	ticks   int
+	waited  int // ticks outside Raft
+	stirred bool
+
+	soft    raft.SoftState
+	timeout int // the silence at which it campaigns
+	probe   [replicas]bool
+	sources [replicas]*source
+}
+
+func (s *seat) rank(machine int) int { return Rank(s.id, machine, s.core.Machines) }
+
+// members returns the machines that hold the group, by rank.
+func (s *seat) members() (machines [replicas]int) {
+	c := s.core
+	for i := range machines {
+		machines[i] = (c.Self - s.rank(c.Self) + i + c.Machines) % c.Machines
+	}
+	return machines
+}
+
+// join enters Raft, once the log and the term are durable. An eager replica campaigns at once.
+func (s *seat) join(eager bool) {
+	s.leave()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        raftID(s.core.Self),
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   storage{s},
+		Applied:                   s.applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             1 << 20,
+		MaxCommittedSizePerReady:  maxBacklogBytes,
+		MaxInflightMsgs:           2 * maxBacklogSteps,
+		MaxInflightBytes:          maxBacklogBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    quiet,
+	})
+	if err != nil {
+		s.core.fail(s.id, err)
+		return
+	}
+	s.node, s.trusted, s.soft, s.waited = node, true, raft.SoftState{}, 0
+	s.rewind(electionTicks)
+	if eager {
+		s.campaign()
+	}
+}
+
+// leave stops taking part in Raft, polling or copying.
+func (s *seat) leave() {
+	s.turn++
+	s.node, s.polling, s.copying = nil, nil, nil
+	s.depose()
+	s.follow(Nobody, 0)
+}
+
+func (s *seat) vacate() {
+	s.leave()
+	for rank := range s.sources {
+		s.closeSource(rank)
+	}
+}
+
+// still wraps a callback, so that it runs only if the seat has not moved on.
+func (s *seat) still(then func()) func() {
+	turn := s.turn
+	return func() {
+		if s.turn == turn {
+			then()
+		}
+	}
+}
+
+// rewind restarts the election timer.
+func (s *seat) rewind(ticks int) {
+	s.silence, s.timeout = 0, ticks+int(s.core.rand.Uint64()%jitterTicks)
+}
+
+func (s *seat) campaign() {
+	s.check(s.node.Campaign())
+	s.rewind(preVoteTicks)
+}
+
+// check takes the result of a call into Raft that cannot fail unless this code is wrong.
+func (s *seat) check(err error) {
+	if err != nil {
+		s.core.fail(s.id, err)
+	}
+	s.stir()
+}
+
+func (s *seat) stir() {
+	if !s.stirred {
+		s.stirred = true
+		s.core.stirred = append(s.core.stirred, s)
+	}
+}
+
+// tick never passes time to a follower's Raft, whose election jitter no seed controls. The timer
+// here stands in for it.
+func (s *seat) tick() {
+	s.ticks++
+	s.expireSources()
+	switch {
+	case s.node == nil:
+		s.tickOutside()
+	case s.soft.RaftState == raft.StateLeader:
+		s.silence = 0
+		s.node.Tick()
+		s.stir()
+		if s.ticks%noticeTicks == 0 {
+			s.announce()
+		}
+	case s.silence >= s.timeout:
+		s.campaign()
+	case s.silence >= leaseTicks:
+		s.check(s.node.ForgetLeader())
+	}
+}
+
+func (s *seat) propose(data []byte) { s.check(s.node.Propose(data)) }
+
+func (s *seat) onRaft(from int, body []byte) error {
+	if s.node == nil {
+		return nil
+	}
+	m := new(raftpb.Message)
+	if err := proto.Unmarshal(body, m); err != nil {
+		return err
+	}
+	kind := m.GetType()
+	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= s.term {
+		s.silence, s.timeout = 0, max(s.timeout, electionTicks)
+	}
+	switch {
+	case kind == raftpb.MsgApp && s.core.unflushed >= maxUnflushed:
+		return nil // The leader will send it again.
+	case kind == raftpb.MsgHeartbeat && m.GetTerm() >= s.term && m.GetCommit() > s.log.lastIndex():
+		// The leader remembers an acknowledgement that this disk does not. Only an override lets such
+		// a replica in.
+		s.advance()
+		s.copyFrom(from, position{})
+		return nil
+	case kind == raftpb.MsgHeartbeatResp || m.GetReject():
+		s.probe[s.rank(from)] = true
+	}
+	s.stir()
+	return s.node.Step(m)
+}
+
+// advance carries out all that Raft has ready.
+func (s *seat) advance() {
+	for s.node != nil && s.core.err == nil && s.node.HasReady() {
+		ready := s.node.Ready()
+		before := s.term
+		if ready.HardState != nil {
+			s.term = ready.GetTerm()
+		}
+		// First of all, or another leader's entries could open this one's gate.
+		if ready.SoftState != nil || s.term != before {
+			s.changeRole(ready.SoftState)
+		}
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				s.store(m, s.term != before)
+			case raftpb.MsgStorageApply:
+				s.applyTo(m.Entries[len(m.Entries)-1].GetIndex())
+				s.check(s.node.Step(m.Responses[0]))
+			default:
+				s.transmit(m)
+			}
+		}
+		if s.reign != nil {
+			s.reign.release()
+		}
+	}
+	s.stirred = false
+}
+
+func (s *seat) changeRole(soft *raft.SoftState) {
+	if soft != nil {
+		s.soft = *soft
+	}
+	if s.soft.Lead != raft.None || s.term != s.leaderTerm && s.soft.RaftState != raft.StatePreCandidate {
+		s.rewind(electionTicks)
+	}
+	leading := s.soft.RaftState == raft.StateLeader
+	if s.reign != nil && (!leading || s.reign.term != s.term) {
+		s.core.Log.Info("no longer leading", "group", s.id, "term", s.term)
+		s.depose()
+	}
+	if !leading {
+		s.follow(machineOf(s.soft.Lead), s.term)
+	} else if s.reign == nil {
+		s.core.Log.Info("leading", "group", s.id, "term", s.term)
+		s.lead()
+		s.announce()
+	}
+}
+
+// store writes what Raft wants stored, and holds every vote and acknowledgement until the flush.
+//
+// Raft itself is told at once that the entries are in storage. That lets a leader apply what both
+// followers have flushed while its own disk is still busy.
+func (s *seat) store(m *raftpb.Message, newTerm bool) {
+	if len(m.Entries) > 0 {
+		s.append(m.Entries[0].GetIndex()-1, m.Entries, s.applied)
+	} else if newTerm {
+		s.append(s.log.lastIndex(), nil, s.applied)
+	}
+	for _, response := range m.Responses {
+		to := machineOf(response.GetTo())
+		switch {
+		case response.GetType() == raftpb.MsgStorageAppendResp:
+			s.check(s.node.Step(response))
+		case to == s.core.Self:
+			s.whenFlushed(s.still(func() { s.check(s.node.Step(response)) }))
+		case s.writing > 0:
+			s.core.write.packets.add(to, packRaft(s.id, response))
+		default:
+			s.core.outbox.add(to, packRaft(s.id, response))
+		}
+	}
+}
+
+func (s *seat) transmit(m *raftpb.Message) {
+	to := machineOf(m.GetTo())
+	switch m.GetType() {
+	case raftpb.MsgSnap:
+		// The follower pulls the state at its own pace. Until it has, Raft just keeps probing.
+		s.send(to, behindPacket, &behind{Term: m.GetTerm(), Base: s.log.base})
+		s.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		return
+	case raftpb.MsgApp:
+		// Raft announces every commit with an empty append, which doubles the traffic. No follower
+		// is in a hurry to know, so only those that probe for a lost message are sent.
+		probe := &s.probe[s.rank(to)]
+		if len(m.Entries) == 0 && !*probe {
+			return
+		}
+		*probe = false
+	}
+	s.core.outbox.add(to, packRaft(s.id, m))
+}
+
+// notice tells replicas how much log they may forget, and other machines who leads.
+type notice struct {
+	Term, Floor uint64
+}
+
+func (s *seat) announce() {
+	floor := s.applied
+	s.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { floor = min(floor, p.Match) })
+	s.log.trim(floor, 0)
+	for machine := range s.core.Machines {
+		if machine != s.core.Self {
+			s.send(machine, noticePacket, &notice{s.term, floor})
+		}
+	}
+}
+
+func (r *replica) onNotice(from int, n *notice) error {
+	if r.seat != nil && r.seat.node != nil {
+		r.seat.advance()
+		r.log.trim(min(n.Floor, r.applied), 0)
+	} else if n.Term >= r.leaderTerm {
+		r.silence = 0
+		r.follow(from, n.Term)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package core
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Role is what a machine is doing for a group.
+type Role string
+
+// The roles.
+const (
+	Leader   Role = "leader"
+	Follower Role = "follower"
+	// Waiting is a replica that the restart rule keeps out, and Copying one that is catching up.
+	Waiting Role = "waiting"
+	Copying Role = "copying"
+	// Elsewhere is a machine that holds no replica of the group.
+	Elsewhere Role = "elsewhere"
+)
+
+// Status is one machine's view of a group.
+type Status struct {
+	ID   GroupID
+	Role Role
+	// Leader is a machine, or Nobody.
+	Leader              int
+	Term, Applied, Last uint64
+	// Reason says what the group waits for on this machine. It is empty if all is well.
+	Reason string
+}
+
+func (c *Core) sortedIDs() []GroupID { return slices.SortedFunc(maps.Keys(c.groups), GroupID.Compare) }
+
+// Status describes the groups that have been added, in order.
+func (c *Core) Status() []Status {
+	var all []Status
+	for _, id := range c.sortedIDs() {
+		if r := c.groups[id]; r.start != nil {
+			all = append(all, r.status())
+		}
+	}
+	return all
+}
+
+func (r *replica) status() Status {
+	status := Status{ID: r.id, Role: Follower, Leader: r.leader, Term: r.term, Applied: r.applied, Last: r.log.lastIndex()}
+	if r.leader == Nobody {
+		status.Reason = "no leader: two of the group's three machines must be running and reach each other"
+	}
+	switch s := r.seat; {
+	case r.reign != nil:
+		status.Role = Leader
+	case s == nil:
+		status.Role = Elsewhere
+	case s.polling != nil:
+		status.Role, status.Reason = Waiting, s.waiting()
+	case s.node == nil:
+		status.Role, status.Reason = Copying, s.waiting()
+	}
+	return status
+}
+
+// waiting says why a seat is not in Raft.
+func (s *seat) waiting() string {
+	switch {
+	case s.polling != nil:
+		return s.obstacle()
+	case s.copying != nil:
+		return fmt.Sprintf("catching up from machine %d, %d pieces so far", s.copying.from, s.copying.fetch.Piece)
+	}
+	return "flushing its log"
+}

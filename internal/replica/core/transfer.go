@@ -1,0 +1,258 @@
+package core
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"harborlane.example/spliced/internal/store"
+)
+
+// A replica that is behind copies another's log outside Raft, with a snapshot in front if that log
+// no longer reaches back far enough. It asks for one piece at a time, and for the next only when
+// the last is stored, so a copy takes what the network, the disk and both Cores have to spare.
+// Nothing of its own changes until it has the whole copy.
+
+const (
+	pieceBytes   = 256 << 10
+	refetchTicks = 6
+	// Either end gives up after this much silence.
+	transferTicks = 60
+)
+
+var errDiverged = errors.New("this replica has applied entries that the others do not have; empty its data directory and start it again")
+
+// behind tells a follower that the leader's log begins after Base.
+type behind struct {
+	Term uint64
+	Base position
+}
+
+type fetch struct {
+	Nonce   uint64
+	Piece   int
+	Last    position
+	Applied uint64
+}
+
+type piece struct {
+	// Nonce is the asker's name for the copy, and Origin the source's.
+	Nonce, Origin uint64
+	Number        int
+	// After is where the entries begin, and what the snapshot has applied if there is one.
+	After    position
+	Snapshot bool
+	Commit   uint64
+	State    []byte
+	Entries  []entry
+	Final    bool
+}
+
+// source is the sending end of a copy.
+type source struct {
+	piece    piece // the last one sent, in case it was lost
+	snapshot *store.Snapshot
+	entries  []*raftpb.Entry
+	idle     int
+}
+
+// copying is the receiving end.
+type copying struct {
+	from   int
+	fetch  fetch
+	origin uint64
+	// The restart rule's findings: the copy must reach atLeast, and the replica then starts at term.
+	atLeast position
+	term    uint64
+	eager   bool
+
+	state   *store.Replacement
+	entries []entry
+	bytes   int
+	storing bool
+	idle    int
+}
+
+// retention is how much applied log to keep. A copy is of use only if the log still reaches back to
+// its end when it has arrived.
+func (s *seat) retention() int {
+	if s.sources != [replicas]*source{} {
+		return 4 * s.core.RetainBytes
+	}
+	return s.core.RetainBytes
+}
+
+func (s *seat) closeSource(rank int) {
+	if src := s.sources[rank]; src != nil && src.snapshot != nil {
+		src.snapshot.Close()
+	}
+	s.sources[rank] = nil
+}
+
+func (s *seat) expireSources() {
+	for rank, src := range s.sources {
+		if src != nil {
+			if src.idle++; src.idle > transferTicks {
+				s.closeSource(rank)
+			}
+		}
+	}
+}
+
+// common finds an entry that this log shares with the asker's, at or above what that has applied.
+func (s *seat) common(f *fetch) (index uint64, ok bool) {
+	// An entry of the asker's last term, at or below its last index, came from the same leader.
+	for i := min(f.Last.Index, s.log.lastIndex()); i > f.Applied && s.log.covers(i); i-- {
+		if s.log.at(i).Term == f.Last.Term {
+			return i, true
+		}
+	}
+	return f.Applied, s.log.covers(f.Applied)
+}
+
+func (s *seat) openSource(f *fetch) *source {
+	s.advance()
+	src := &source{piece: piece{Nonce: f.Nonce, Origin: s.core.rand.Uint64(), Number: -1, Commit: s.applied}}
+	after, ok := s.common(f)
+	if !ok {
+		after, src.snapshot, src.piece.Snapshot = s.applied, s.data.Snapshot(), true
+	}
+	src.piece.After, src.entries = s.log.at(after), slices.Clone(s.log.after(after))
+	return src
+}
+
+func (s *seat) onFetch(from int, f *fetch) error {
+	rank := s.rank(from)
+	src := s.sources[rank]
+	if src == nil || src.piece.Nonce != f.Nonce {
+		if f.Piece != 0 {
+			return nil
+		}
+		s.closeSource(rank)
+		src = s.openSource(f)
+		s.sources[rank] = src
+	}
+	p := &src.piece
+	if f.Piece == p.Number+1 {
+		p.Number, p.State, p.Entries = f.Piece, nil, nil
+		if src.snapshot != nil {
+			p.State = src.snapshot.Read(pieceBytes)
+		}
+		if p.State == nil {
+			n := leading(src.entries, pieceBytes)
+			p.Entries, src.entries, src.snapshot = plain(src.entries[:n]), src.entries[n:], nil
+			p.Final = len(src.entries) == 0
+		}
+	}
+	if f.Piece == p.Number {
+		src.idle = 0
+		s.send(from, piecePacket, p)
+	}
+	return nil
+}
+
+func (s *seat) onBehind(from int, b *behind) error {
+	if s.advance(); s.node == nil || b.Term < s.term {
+		return nil
+	}
+	if s.applied < b.Base.Index && (!s.log.covers(b.Base.Index) || s.log.at(b.Base.Index) != b.Base) {
+		s.copyFrom(from, position{})
+	}
+	return nil
+}
+
+func (s *seat) copyFrom(machine int, atLeast position) {
+	s.leave()
+	s.copying = &copying{
+		from: machine, atLeast: atLeast,
+		fetch: fetch{Nonce: s.core.rand.Uint64(), Last: s.log.last(), Applied: s.applied},
+	}
+	s.send(machine, fetchPacket, &s.copying.fetch)
+}
+
+func (s *seat) tickCopy() {
+	c := s.copying
+	if c.storing {
+		return
+	}
+	if c.idle++; c.idle > transferTicks {
+		s.abandonCopy()
+	} else if c.idle%refetchTicks == 0 {
+		s.send(c.from, fetchPacket, &c.fetch)
+	}
+}
+
+func (s *seat) abandonCopy() {
+	if s.trusted {
+		s.join(false)
+	} else {
+		s.poll()
+	}
+}
+
+func (s *seat) onPiece(_ int, p *piece) error {
+	c := s.copying
+	if c == nil || c.storing || p.Nonce != c.fetch.Nonce || p.Number != c.fetch.Piece {
+		return nil
+	}
+	if p.Number == 0 {
+		c.origin = p.Origin
+	} else if p.Origin != c.origin {
+		s.abandonCopy() // A repeated first request has made the source start again, from a later state.
+		return nil
+	}
+	c.idle, c.entries, c.bytes = 0, append(c.entries, p.Entries...), c.bytes+len(p.State)
+	c.fetch.Piece++
+	proceed := func() {
+		if c.storing = false; p.Final {
+			s.install(p)
+		} else {
+			s.send(c.from, fetchPacket, &c.fetch)
+		}
+	}
+	if !p.Snapshot || p.Number > 0 && p.State == nil {
+		proceed()
+		return nil
+	}
+	if c.state == nil {
+		c.state = s.data.Replace()
+	}
+	c.storing = true
+	s.core.background(func() error { return c.state.Write(p.State) }, s.still(proceed))
+	return nil
+}
+
+// install takes the copy in place of the replica's own log, if it is ahead of that. A log that is
+// ahead, by Raft's order, holds every committed entry that the other does.
+func (s *seat) install(final *piece) {
+	c, after := s.copying, final.After
+	last := after
+	if n := len(c.entries); n > 0 {
+		last = position{Term: c.entries[n-1].Term, Index: after.Index + uint64(n)}
+	}
+	if last.compare(s.log.last()) <= 0 || last.compare(c.atLeast) < 0 {
+		s.abandonCopy()
+		return
+	}
+	if !final.Snapshot && (after.Index < s.applied || !s.log.covers(after.Index) || s.log.at(after.Index) != after) {
+		s.core.fail(s.id, errDiverged)
+		return
+	}
+	s.leave()
+	s.term = max(s.term, c.term, last.Term)
+	join := s.still(func() { s.join(c.eager) })
+	if final.Snapshot {
+		s.core.Log.Info("copied a group's state", "group", s.id, "from", c.from, "bytes", c.bytes)
+		s.reset(after, c.entries)
+		s.adopting = true
+		s.core.background(s.data.Adopt(c.state, s.mark()), func() {
+			s.adopting = false
+			join()
+		})
+		return
+	}
+	s.append(after.Index, numbered(after.Index, c.entries), final.Commit)
+	s.applyTo(final.Commit)
+	s.whenFlushed(join)
+}

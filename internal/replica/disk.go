@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// until calls work at each signal, until it fails or the Host stops.
+func (h *Host) until(s signal, work func() error) {
+	for {
+		select {
+		case <-s:
+		case <-h.stopping:
+			return
+		}
+		if err := work(); err != nil {
+			h.stop(err)
+			return
+		}
+	}
+}
+
+// flushLog is the group commit: whatever is appended during one flush goes out in the next.
+func (h *Host) flushLog() {
+	h.until(h.appended, func() error {
+		segment := h.log.Segment()
+		err := h.log.Flush()
+		if h.log.Segment() != segment {
+			h.rotated.raise()
+		}
+		return err
+	})
+}
+
+func (h *Host) runJobs() {
+	h.until(h.jobs.ready, func() error {
+		for _, job := range h.jobs.take(nil) {
+			if err := job(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// checkpoint moves what the closed segments hold into the DB, and then deletes them.
+func (h *Host) checkpoint() error {
+	segment := h.log.Segment()
+	for _, w := range h.workers {
+		saved := newSignal()
+		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.raise) }))
+		select {
+		case <-saved:
+		case <-h.stopping:
+			return nil
+		}
+	}
+	if err := h.db.Sync(); err != nil {
+		return err
+	}
+	return h.log.DropBefore(segment)
+}

@@ -1,0 +1,280 @@
+// Package replica runs a machine's groups: it stores and replicates their records, elects their
+// leaders, and runs each leader's App behind the gate.
+//
+// The logic is in package core. This one gives it goroutines, a clock, a disk and a network.
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/mesh"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/store"
+	"harborlane.example/spliced/internal/wal"
+)
+
+type (
+	// GroupID names a group. Its Node tells apart nodes that share a Host, and is otherwise 0.
+	GroupID = core.GroupID
+	// GroupStatus is this machine's view of a group.
+	GroupStatus = core.Status
+)
+
+// Host is one machine. Its methods may be called from any goroutine, but those that wait must not
+// be called from an App.
+type Host struct {
+	cfg     Config
+	dir     *store.Directory
+	db      *store.DB
+	log     *wal.Log
+	mesh    *mesh.Mesh
+	workers []*worker
+	leaders sync.Map // GroupID to machine
+
+	appended signal
+	rotated  signal
+	jobs     mailbox[func() error]
+
+	running  sync.WaitGroup
+	once     sync.Once
+	err      error
+	closeErr error
+	stopping chan struct{}
+	done     chan struct{}
+}
+
+// Open recovers what the directory holds, and links up with the other machines. An empty directory
+// starts a node that has one machine. In a cluster it only ever copies from the others: see Format.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{
+		cfg: cfg, appended: newSignal(), rotated: newSignal(), jobs: mailbox[func() error]{ready: newSignal()},
+		stopping: make(chan struct{}), done: make(chan struct{}),
+	}
+	if err := h.open(); err != nil {
+		if h.cfg.Listener != nil {
+			h.cfg.Listener.Close()
+		}
+		return nil, errors.Join(err, h.closeFiles())
+	}
+	for _, w := range h.workers {
+		h.running.Go(w.run)
+	}
+	h.running.Go(h.flushLog)
+	h.running.Go(h.runJobs)
+	h.running.Go(func() { h.until(h.rotated, h.checkpoint) })
+	if !h.dir.Fresh {
+		h.rotated.raise()
+	}
+	go h.supervise()
+	return h, nil
+}
+
+func (h *Host) open() (err error) {
+	cfg := &h.cfg
+	if len(cfg.Machines) > 1 && cfg.Secret == [32]byte{} {
+		return errors.New("a cluster needs a secret")
+	}
+	if h.dir, err = cfg.claim(false); err != nil {
+		return err
+	}
+	db, err := store.Open(cfg.FS, h.dir.State, cfg.bySize(128<<20, 8<<20))
+	if err != nil {
+		return err
+	}
+	h.db = db
+	for range cfg.Workers {
+		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: newSignal()}}
+		c := core.Config{
+			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder,
+			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log,
+		}
+		rand.Read(c.Seed[:])
+		w.core = core.New(c)
+		h.workers = append(h.workers, w)
+	}
+	if h.log, err = wal.Open(cfg.FS, h.dir.Log, cfg.SegmentBytes, h.replay); err != nil || !cfg.clustered() {
+		return err
+	}
+	if cfg.Listener == nil {
+		if cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self]); err != nil {
+			return fmt.Errorf("listening for the other machines: %w", err)
+		}
+	}
+	h.mesh, err = mesh.Start(mesh.Config{
+		Self: cfg.Self, Machines: cfg.Machines, Secret: cfg.Secret,
+		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Log: cfg.Log,
+	})
+	return err
+}
+
+func (h *Host) replay(record []byte) error {
+	change, err := core.DecodeChange(record)
+	if err != nil {
+		return err
+	}
+	return h.worker(change.Group()).core.Replay(change)
+}
+
+func (h *Host) receive(from int, packet []byte) {
+	if id, ok := core.PacketGroup(packet); ok {
+		h.worker(id).receive(from, packet)
+	}
+}
+
+// worker spreads the groups that this machine is meant to lead over all workers. While there are
+// workers to spare it keeps followers off theirs, so that no acknowledgement waits for a Step.
+func (h *Host) worker(id GroupID) *worker {
+	machines, workers := h.cfg.machines(), len(h.workers)
+	round := (int(id.Node) + int(id.Index)) / machines
+	return h.workers[(round+core.Rank(id, h.cfg.Self, machines)*workers/machines)%workers]
+}
+
+func (h *Host) stop(err error) {
+	h.once.Do(func() {
+		if h.err = err; err != nil {
+			h.cfg.Log.Error("this machine is stopping", "error", err)
+		}
+		close(h.stopping)
+	})
+}
+
+// brokenPatience is how long a Host whose DB has failed waits for goroutines that may be stuck in it.
+const brokenPatience = 2 * time.Second
+
+func (h *Host) supervise() {
+	defer close(h.done)
+	select {
+	case <-h.stopping:
+	case <-h.db.Broken():
+		h.stop(h.db.Err())
+	}
+	if h.mesh != nil {
+		h.mesh.Close()
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		h.running.Wait()
+		h.closeErr = h.closeFiles()
+	}()
+	select {
+	case <-ended:
+	case <-h.db.Broken():
+		select {
+		case <-ended:
+		case <-time.After(brokenPatience):
+		}
+	}
+}
+
+func (h *Host) closeFiles() (err error) {
+	if h.log != nil {
+		err = h.log.Close()
+	}
+	if h.db != nil {
+		err = errors.Join(err, h.db.Close())
+	}
+	if h.dir != nil {
+		err = errors.Join(err, h.dir.Close())
+	}
+	return err
+}
+
+// Close stops every App and releases the directory. Nothing that is still at a gate leaves.
+func (h *Host) Close() error {
+	h.stop(nil)
+	<-h.done
+	if h.err != nil {
+		return h.err
+	}
+	if err := h.db.Err(); err != nil {
+		return err
+	}
+	return h.closeErr
+}
+
+// Done is closed when the Host has stopped, whether by Close or because its disk failed.
+func (h *Host) Done() <-chan struct{} { return h.done }
+
+// Err returns the failure that stopped the Host, if one has.
+func (h *Host) Err() error {
+	select {
+	case <-h.stopping:
+		return h.err
+	default:
+		return nil
+	}
+}
+
+// Add starts a group, creating it if it is new. Every machine must add every group.
+func (h *Host) Add(id GroupID, start group.Start) {
+	h.worker(id).Resume(core.Do(func(c *core.Core) { c.Add(id, start) }))
+}
+
+// Remove stops a group on this machine, and waits for its App to stop. Its records stay.
+func (h *Host) Remove(id GroupID) { h.worker(id).ask(func(c *core.Core) { c.Remove(id) }) }
+
+// Submit queues an event for the group's App if it leads here, and drops it otherwise.
+func (h *Host) Submit(id GroupID, event any) { h.worker(id).Resume(&submission{id, event}) }
+
+// Call passes a request to the group's leader, on whichever machine, and repeats it to each new
+// leader until one answers. An App's refusal, like an overloaded group's, is an answer of type
+// *op.Error. The error is the context's, or an *op.Error that says that the Host has stopped.
+func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
+	answers := make(chan any, 1)
+	call := &core.Call{Group: id, Request: request, Answer: func(answer any) { answers <- answer }}
+	w := h.worker(id)
+	w.Resume(call)
+	select {
+	case answer := <-answers:
+		return answer, nil
+	case <-ctx.Done():
+		w.Resume(core.Do(func(c *core.Core) { c.Cancel(call) }))
+		return nil, ctx.Err()
+	case <-h.stopping:
+		return nil, op.Errorf(op.Unavailable, "this machine has stopped")
+	}
+}
+
+// Leader returns the machine that leads a group. It names this one only once the App runs.
+func (h *Host) Leader(id GroupID) (machine int, ok bool) {
+	if known, found := h.leaders.Load(id); found && known != core.Nobody {
+		return known.(int), true
+	}
+	return 0, false
+}
+
+// Self returns this machine's number.
+func (h *Host) Self() int { return h.cfg.Self }
+
+// Linked reports whether this machine can reach another one, or is that one.
+func (h *Host) Linked(machine int) bool { return machine == h.cfg.Self || h.mesh.Connected(machine) }
+
+// Status describes every group, in order, and says why any of them waits.
+func (h *Host) Status() []GroupStatus {
+	var all []GroupStatus
+	for _, w := range h.workers {
+		var some []GroupStatus
+		if w.ask(func(c *core.Core) { some = c.Status() }) {
+			all = append(all, some...)
+		}
+	}
+	slices.SortFunc(all, func(a, b GroupStatus) int { return a.ID.Compare(b.ID) })
+	return all
+}
+
+// Override lets a group that waits on the restart rule go on with the machines that answer, and
+// reports whether it was waiting. If this machine's disk is old, confirmed records can be lost.
+func (h *Host) Override(id GroupID) bool {
+	var waiting bool
+	return h.worker(id).ask(func(c *core.Core) { waiting = c.Override(id) }) && waiting
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// maxQueuedPackets is how many bytes from other machines may wait for a worker before more are dropped.
+const maxQueuedPackets = 64 << 20
+
+// signal wakes one goroutine. Signals that it has not yet seen count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// mailbox is a queue that never blocks its senders, who bound what they have outstanding.
+type mailbox[T any] struct {
+	ready  signal
+	mu     sync.Mutex
+	items  []T
+	closed bool
+}
+
+func (m *mailbox[T]) put(item T) bool {
+	m.mu.Lock()
+	open := !m.closed
+	if open {
+		m.items = append(m.items, item)
+	}
+	m.mu.Unlock()
+	m.ready.raise()
+	return open
+}
+
+// take returns all that waits, in exchange for the slice that it returned last time.
+func (m *mailbox[T]) take(used []T) []T {
+	clear(used)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	items := m.items
+	m.items = used[:0]
+	return items
+}
+
+func (m *mailbox[T]) close() []T {
+	m.mu.Lock()
+	m.closed = true
+	m.mu.Unlock()
+	return m.take(nil)
+}
+
+// worker is the goroutine that drives one Core, and that Core's Outside.
+type worker struct {
+	*Host
+	core        *core.Core
+	inputs      mailbox[core.Input]
+	packetBytes atomic.Int64
+}
+
+func (w *worker) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var inputs []core.Input
+	var alarm time.Time
+	for {
+		select {
+		case <-w.inputs.ready:
+		case <-timer.C:
+			alarm = time.Time{}
+		case <-w.stopping:
+			w.core.Close()
+			for _, input := range w.inputs.close() {
+				core.Drop(input)
+			}
+			return
+		}
+		inputs = w.inputs.take(inputs)
+		for _, input := range inputs {
+			input.Enter(w.core)
+		}
+		now := time.Now()
+		switch wake := w.core.Run(now); {
+		case w.core.Err() != nil:
+			w.stop(w.core.Err())
+		case wake.IsZero():
+		case !wake.After(now):
+			w.inputs.ready.raise()
+		case alarm.IsZero() || wake.Before(alarm):
+			alarm = wake
+			timer.Reset(time.Until(wake))
+		}
+	}
+}
+
+func (w *worker) Resume(input core.Input) {
+	if !w.inputs.put(input) {
+		core.Drop(input)
+	}
+}
+
+func (w *worker) Append(records [][]byte, flushed func()) {
+	w.log.Append(records, flushed)
+	w.appended.raise()
+}
+
+func (w *worker) Background(job func() error) { w.jobs.put(job) }
+
+func (w *worker) Send(machine int, packets [][]byte) { w.mesh.Send(machine, packets) }
+
+func (w *worker) SetLeader(id GroupID, machine int) { w.leaders.Store(id, machine) }
+
+// ask runs a function on the worker, and reports whether it did before the Host stopped.
+func (w *worker) ask(f func(*core.Core)) bool {
+	done := make(chan struct{})
+	w.Resume(core.Do(func(c *core.Core) {
+		f(c)
+		close(done)
+	}))
+	select {
+	case <-done:
+		return true
+	case <-w.done:
+		return false
+	}
+}
+
+func (w *worker) receive(from int, packet []byte) {
+	size := int64(len(packet))
+	if w.packetBytes.Load() > maxQueuedPackets {
+		return
+	}
+	w.packetBytes.Add(size)
+	w.Resume(core.Do(func(c *core.Core) {
+		w.packetBytes.Add(-size)
+		c.Receive(from, packet)
+	}))
+}
+
+// submission is an event on its way to a group.
+type submission struct {
+	id    GroupID
+	event any
+}
+
+func (s *submission) Enter(c *core.Core) { c.Submit(s.id, s.event) }
+func (s *submission) Dropped()           { core.Drop(s.event) }

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Snapshot reads what a group had applied at one moment, while the group moves on.
+type Snapshot struct{ cursor *cursor }
+
+// Snapshot must be closed before the DB is.
+func (g *Group) Snapshot() *Snapshot {
+	c := g.open(nil, nil, nil)
+	for i, layer := range c.layers {
+		cells := make([]cell, len(layer))
+		c.layers[i] = make([]*cell, len(layer))
+		for j := range layer {
+			cells[j] = *layer[j]
+			c.layers[i][j] = &cells[j]
+		}
+	}
+	return &Snapshot{c}
+}
+
+// Read returns the next record of about size bytes, or nil at the end.
+func (s *Snapshot) Read(size int) (record []byte) {
+	for len(record) < size {
+		key, value := s.cursor.next()
+		if value == nil {
+			s.Close()
+			break
+		}
+		record = appendField(appendField(record, key), value)
+	}
+	return record
+}
+
+// Close may be called more than once.
+func (s *Snapshot) Close() { s.cursor.close() }
+
+// Replacement is another machine's Snapshot, arriving beside a group's own state. Its writes may
+// run on any goroutine, in the same queue as the group's checkpoints.
+type Replacement struct {
+	db      *DB
+	old     space
+	started bool
+}
+
+// Replace begins a Replacement, and makes any earlier one void.
+func (g *Group) Replace() *Replacement { return &Replacement{db: g.db, old: g.space} }
+
+// Write stores one of the Snapshot's records.
+func (r *Replacement) Write(record []byte) error {
+	return r.db.write(func(b *pebble.Batch) (err error) {
+		if !r.started {
+			r.started, err = true, r.old.next().erase(b) // An earlier copy may have broken off.
+		}
+		var stored []byte
+		malformed := eachWrite(record, func(key, value []byte) {
+			stored = r.old.next().key(stored[:0], key)
+			err = errors.Join(err, b.Set(stored, value, nil))
+		})
+		return errors.Join(err, malformed)
+	})
+}
+
+// Adopt switches the group to a Replacement, after at least one Write and with none under way.
+// The switch is durable once commit has run.
+func (g *Group) Adopt(r *Replacement, mark []byte) (commit func() error) {
+	*g = Group{db: g.db, space: r.old.next(), inPebble: true}
+	return func() error {
+		err := r.db.write(func(b *pebble.Batch) error {
+			return errors.Join(r.old.erase(b), r.old.next().setMark(b, mark))
+		})
+		if err != nil {
+			return err
+		}
+		return r.db.Sync()
+	}
+}

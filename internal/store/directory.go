@@ -1,0 +1,107 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/wal"
+)
+
+// formatVersion covers the layout of the directory and every record in it.
+const formatVersion = 1
+
+const (
+	labelName = "FORMAT"
+	lockName  = "LOCK"
+	logName   = "log"
+	stateName = "state"
+)
+
+// Label says whose directory this is.
+type Label struct {
+	Version  int `json:"version"`
+	Machine  int `json:"machine"`
+	Machines int `json:"machines"`
+	// Founder is set if the directory was formatted on purpose, and not just found empty.
+	Founder bool `json:"founder"`
+}
+
+// Directory is a data directory that this process has to itself.
+type Directory struct {
+	Label
+	// Fresh says that the directory held nothing until now.
+	Fresh bool
+	// Log and State are the folders of the write-ahead log and of the DB.
+	Log, State string
+	lock       io.Closer
+}
+
+// Claim locks a directory. It gives an empty one the label, and checks any other against it.
+func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
+	label.Version = formatVersion
+	if err := files.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("creating the data directory: %w", err)
+	}
+	lock, err := files.Lock(files.PathJoin(path, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
+	}
+	d := &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock}
+	if err := d.prepare(files, path, label); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+	}
+	return d, nil
+}
+
+func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
+	err := d.readLabel(files, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if held, _ := files.List(d.Log); len(held) > 0 {
+			return fmt.Errorf("it holds a log, but its %s file is missing", labelName)
+		}
+		d.Label, d.Fresh = want, true
+		err = d.writeLabel(files, path)
+	}
+	switch {
+	case err != nil:
+		return err
+	case d.Version != formatVersion:
+		return fmt.Errorf("it has format version %d, and this program reads version %d", d.Version, formatVersion)
+	case d.Machine != want.Machine || d.Machines != want.Machines:
+		return fmt.Errorf("it belongs to machine %d of %d, and this is machine %d of %d",
+			d.Machine, d.Machines, want.Machine, want.Machines)
+	}
+	return errors.Join(files.MkdirAll(d.Log, 0o700), files.MkdirAll(d.State, 0o700), wal.SyncDir(files, path))
+}
+
+func (d *Directory) readLabel(files vfs.FS, path string) error {
+	f, err := files.Open(files.PathJoin(path, labelName))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := json.NewDecoder(io.LimitReader(f, 4096)).Decode(&d.Label); err != nil {
+		return fmt.Errorf("its %s file is unreadable: %w", labelName, err)
+	}
+	return nil
+}
+
+func (d *Directory) writeLabel(files vfs.FS, path string) error {
+	name := files.PathJoin(path, labelName)
+	f, err := files.Create(name+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(f).Encode(d.Label), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(files.Rename(name+".new", name), wal.SyncDir(files, files.PathDir(path)))
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
