@@ -1,0 +1,132 @@
+package mesh
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type machine struct {
+	*Mesh
+	received chan []byte
+	// Raising outages silences every connection that has been dialled so far.
+	outages atomic.Int32
+}
+
+type silenced struct {
+	net.Conn
+	m    *machine
+	born int32
+}
+
+func (s silenced) Read(b []byte) (int, error) {
+	for {
+		if n, err := s.Conn.Read(b); err != nil || s.born == s.m.outages.Load() {
+			return n, err
+		}
+	}
+}
+
+func pair(t *testing.T) (machines [2]*machine) {
+	var listeners [2]net.Listener
+	var addrs []string
+	for i := range listeners {
+		var err error
+		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		addrs = append(addrs, listeners[i].Addr().String())
+	}
+	for i := range machines {
+		m := &machine{received: make(chan []byte, 1000)}
+		var err error
+		m.Mesh, err = Start(Config{
+			Self: i, Machines: addrs, Secret: [32]byte{1}, Listener: listeners[i], Log: slog.New(slog.DiscardHandler),
+			Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				return silenced{conn, m, m.outages.Load()}, err
+			},
+			Receive: func(from int, message []byte) { m.received <- append(message, byte(from)) },
+		})
+		require.NoError(t, err)
+		t.Cleanup(m.Close)
+		machines[i] = m
+	}
+	linked := func() bool { return machines[0].Connected(1) && machines[1].Connected(0) }
+	require.Eventually(t, linked, time.Minute, time.Millisecond)
+	return machines
+}
+
+func TestMessagesArriveWholeAndInOrder(t *testing.T) {
+	m := pair(t)
+	sent := [][]byte{{}, []byte("short"), bytes.Repeat([]byte{7}, 3<<20), []byte("last")}
+	m[1].Send(0, sent[:2])
+	m[1].Send(0, sent[2:])
+	for _, message := range sent {
+		require.True(t, bytes.Equal(append(message, 1), <-m[0].received))
+	}
+}
+
+func TestOnlyTheRightMachineIsHeard(t *testing.T) {
+	m := pair(t)
+	for name, c := range map[string]struct {
+		secret [32]byte
+		hello  hello
+		heard  bool
+	}{
+		"wrong secret":       {[32]byte{2}, hello{1, 0, 2}, false},
+		"wrong machine":      {[32]byte{1}, hello{0, 1, 2}, false},
+		"wrong cluster size": {[32]byte{1}, hello{1, 0, 3}, false},
+		"no such machine":    {[32]byte{1}, hello{2, 0, 2}, false},
+		"all correct":        {[32]byte{1}, hello{1, 0, 2}, true},
+	} {
+		config, err := newTLS(c.secret)
+		require.NoError(t, err)
+		config.VerifyConnection = nil
+		conn, err := tls.Dial("tcp", m[0].Machines[0], config)
+		require.NoError(t, err)
+		_ = binary.Write(conn, binary.BigEndian, c.hello) // A refusal may come before or after this.
+		_, err = conn.Read(make([]byte, 1))
+		require.Equal(t, c.heard, err == nil, name)
+		conn.Close()
+	}
+
+	stranger, err := newTLS([32]byte{2})
+	require.NoError(t, err)
+	_, err = tls.Dial("tcp", m[0].Machines[0], stranger)
+	require.ErrorIs(t, err, errStranger, "the dialler checks too")
+}
+
+func TestSilentLinkIsDialledAgain(t *testing.T) {
+	t.Parallel()
+	m := pair(t)[0]
+	m.outages.Add(1)
+	require.Eventually(t, func() bool { return !m.Connected(1) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return m.Connected(1) }, time.Minute, time.Millisecond)
+}
+
+func TestQueueIsBounded(t *testing.T) {
+	l := &link{up: true}
+	message := [][]byte{make([]byte, maxQueued/2)}
+	for range 4 {
+		l.queue(message)
+	}
+	require.Less(t, len(l.queued), maxQueued+100)
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add([]byte("\x02hi\xff"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if message, err := readMessage(bufio.NewReader(bytes.NewReader(data))); err == nil {
+			require.True(t, bytes.Contains(data, message))
+		}
+	})
+}

@@ -1,0 +1,184 @@
+package core_test
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/store"
+	"harborlane.example/spliced/internal/wal"
+)
+
+// machine is what outlasts a crash.
+type machine struct {
+	*world
+	number int
+	disk   *vfs.MemFS
+	backup *vfs.MemFS
+	flush  time.Duration // the longest that a flush takes
+	frozen time.Time     // until when
+	life   *life
+}
+
+// life is one run of a machine's process: a Core over the real log and store, in simulated time.
+type life struct {
+	*machine
+	core          *core.Core
+	dir           *store.Directory
+	db            *store.DB
+	log           *wal.Log
+	leaders       map[core.GroupID]int
+	inputs        []core.Input
+	wake          time.Time
+	jobs          []func() error
+	flushing      bool
+	checkpointing bool
+}
+
+func (m *machine) claim(founder bool) *store.Directory {
+	dir, err := store.Claim(m.disk, "/data", store.Label{Machine: m.number, Machines: len(m.machines), Founder: founder})
+	require.NoError(m.t, err)
+	return dir
+}
+
+func (m *machine) start() {
+	if m.life != nil {
+		return
+	}
+	l := &life{machine: m, dir: m.claim(false), leaders: map[core.GroupID]int{}}
+	m.life = l
+	var err error
+	l.db, err = store.Open(m.disk, l.dir.State, 8<<20)
+	require.NoError(m.t, err)
+	cfg := core.Config{
+		Self: m.number, Machines: len(m.machines), Founder: l.dir.Founder,
+		RetainBytes: m.retain, DB: l.db, Outside: l, Log: slog.New(m.world),
+	}
+	for i := range cfg.Seed {
+		cfg.Seed[i] = byte(m.rand.Uint32())
+	}
+	l.core = core.New(cfg)
+	l.log, err = wal.Open(m.disk, l.dir.Log, 16<<10, func(record []byte) error {
+		change, err := core.DecodeChange(record)
+		require.NoError(m.t, err)
+		return l.core.Replay(change)
+	})
+	require.NoError(m.t, err)
+	for _, truth := range m.groups {
+		l.core.Add(truth.id, truth.start)
+	}
+	l.wakeAt(m.now)
+}
+
+// crash cuts the power.
+func (m *machine) crash() {
+	if l := m.life; l != nil {
+		m.disk, m.life = m.disk.CrashClone(vfs.CrashCloneCfg{}), nil
+		l.core.Close()
+		require.NoError(m.t, l.db.Close())
+	}
+}
+
+// after runs f later, if the process is alive by then, and not before it thaws.
+func (l *life) after(d time.Duration, f func()) {
+	l.world.after(d, func() {
+		switch {
+		case l.machine.life != l:
+		case l.now.Before(l.frozen):
+			l.after(l.frozen.Sub(l.now), f)
+		default:
+			f()
+		}
+	})
+}
+
+func (l *life) wakeAt(at time.Time) {
+	if !l.wake.IsZero() && !at.Before(l.wake) {
+		return
+	}
+	l.wake = at
+	l.after(at.Sub(l.now), func() {
+		if l.wake.Equal(at) {
+			l.wake = time.Time{}
+			l.turn()
+		}
+	})
+}
+
+func (l *life) turn() {
+	inputs := l.inputs
+	l.inputs = nil
+	for _, input := range inputs {
+		input.Enter(l.core)
+	}
+	if wake := l.core.Run(l.now); !wake.IsZero() {
+		l.wakeAt(wake)
+	}
+	if err := l.core.Err(); err != nil {
+		l.t.Fatal(err)
+	}
+	l.observe(l.number, l.core.Status())
+}
+
+func (l *life) Resume(input core.Input) {
+	l.inputs = append(l.inputs, input)
+	l.wakeAt(l.now.Add(l.upTo(time.Millisecond)))
+}
+
+func (l *life) Submit(id core.GroupID, event any) {
+	l.Resume(core.Do(func(c *core.Core) { c.Submit(id, event) }))
+}
+
+func (l *life) Append(records [][]byte, flushed func()) {
+	l.log.Append(records, flushed)
+	if l.flushing {
+		return
+	}
+	l.flushing = true
+	l.after(l.flush/2+l.upTo(l.flush/2), func() {
+		l.flushing = false
+		segment := l.log.Segment()
+		require.NoError(l.t, l.log.Flush())
+		if l.log.Segment() != segment && !l.checkpointing {
+			l.checkpoint()
+		}
+	})
+}
+
+func (l *life) checkpoint() {
+	l.checkpointing = true
+	segment := l.log.Segment()
+	sync := func() {
+		require.NoError(l.t, l.db.Sync())
+		l.after(l.upTo(100*time.Millisecond), func() {
+			require.NoError(l.t, l.log.DropBefore(segment))
+			l.checkpointing = false
+			l.seen["checkpoints"]++
+		})
+	}
+	l.Resume(core.Do(func(c *core.Core) { c.Checkpoint(func() { l.after(l.upTo(100*time.Millisecond), sync) }) }))
+}
+
+func (l *life) Background(job func() error) {
+	l.jobs = append(l.jobs, job)
+	l.after(l.upTo(50*time.Millisecond), func() {
+		require.NoError(l.t, l.jobs[0]())
+		l.jobs = l.jobs[1:]
+	})
+}
+
+func (l *life) Send(to int, packets [][]byte) {
+	for _, packet := range packets {
+		l.transmit(l.number, to, packet)
+	}
+}
+
+func (l *life) SetLeader(id core.GroupID, machine int) { l.leaders[id] = machine }
+
+func (l *life) Leader(id core.GroupID) (int, bool) {
+	machine, ok := l.leaders[id]
+	return machine, ok && machine != core.Nobody
+}
