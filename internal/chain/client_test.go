@@ -246,6 +246,23 @@ func TestIgnoresAServerThatWentBack(t *testing.T) {
 	require.False(t, await(t, answers)[0].Unspent)
 }
 
+func TestAnswerFromAnotherTipIsNotTaken(t *testing.T) {
+	r := newRig(t, 1)
+	c, honest := dial(t, chain.Config{URL: r.url}), *r.handler.Load()
+	var once sync.Once
+	var hasty http.Handler = http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if r.calls("gettxout") > 0 {
+			once.Do(func() { r.Mine(epoch) })
+		}
+		honest.ServeHTTP(w, req)
+	})
+	r.handler.Store(&hasty)
+	old := c.Tip()
+	outputs(t, c, r.coins...)
+	next(t, c, old)
+	require.Equal(t, 2, outputs(t, c, r.coins...)[0].Confirmations, "the new block counts once")
+}
+
 // Block i spends coin i. Blocks and answers go into one queue, as they do in a state machine, while
 // the chain moves under the client.
 func TestAnswersAreNeverStalerThanBlocks(t *testing.T) {

@@ -17,7 +17,8 @@ type Output struct {
 }
 
 // Source is how state machines reach the chain. Nothing blocks. A callback may run on any
-// goroutine, even before the call returns, and must not block: it should only Post.
+// goroutine, even before the call returns, and must not block: it should only Post. Next and
+// Outputs never refuse, so each caller bounds how many of them it has open.
 type Source interface {
 	// Tip is the best block known.
 	Tip() Cursor

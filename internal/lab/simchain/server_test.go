@@ -164,6 +164,8 @@ func FuzzServer(f *testing.F) {
 	for _, test := range badRequests {
 		f.Add(test.body)
 	}
-	h := NewServer(New(epoch), ServerConfig{})
-	f.Fuzz(func(t *testing.T, body string) { require.True(t, json.Valid(post(h, body).Body.Bytes())) })
+	f.Fuzz(func(t *testing.T, body string) {
+		// A chain of its own, so that a failing input fails again by itself.
+		require.True(t, json.Valid(post(NewServer(New(epoch), ServerConfig{}), body).Body.Bytes()))
+	})
 }

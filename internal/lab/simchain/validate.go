@@ -1,8 +1,11 @@
 package simchain
 
 import (
+	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcutil/v2"
@@ -89,11 +92,35 @@ func (c *Chain) check(msg *wire.MsgTx, by rules) (e *entry, evicted []*entry, er
 			return nil, nil, err
 		}
 	}
-	// btcd spreads the inputs over all cores.
-	if err := blockchain.ValidateTransactionScripts(tx, view, flags, nil, txscript.NewHashCache(1)); err != nil {
+	if err := checkScripts(tx.MsgTx(), view, flags); err != nil {
 		return nil, nil, reject("mandatory-script-verify-flag-failed (%v)", err)
 	}
 	return e, evicted, nil
+}
+
+// checkScripts gives each core a run of inputs, and reports the first input that fails, so the
+// verdict's text is the same on every run.
+func checkScripts(tx *wire.MsgTx, view *blockchain.UtxoViewpoint, flags txscript.ScriptFlags) error {
+	hashes := txscript.NewTxSigHashes(tx, view)
+	failures := make([]error, min(runtime.GOMAXPROCS(0), len(tx.TxIn)))
+	var workers sync.WaitGroup
+	for w := range failures {
+		workers.Go(func() {
+			for i := w * len(tx.TxIn) / len(failures); i < (w+1)*len(tx.TxIn)/len(failures); i++ {
+				spent := view.FetchPrevOutput(tx.TxIn[i].PreviousOutPoint)
+				engine, err := txscript.NewEngine(spent.PkScript, tx, i, flags, nil, hashes, spent.Value, view)
+				if err == nil {
+					err = engine.Execute()
+				}
+				if err != nil {
+					failures[w] = fmt.Errorf("input %d: %w", i, err)
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return cmp.Or(failures...)
 }
 
 // spendable finds an output in the chain or among the mempool's, whether or not the mempool spends
