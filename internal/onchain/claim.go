@@ -1,0 +1,135 @@
+package onchain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// spend is an output that we can claim now.
+type spend struct {
+	*output
+	*path
+}
+
+// claim offers a transaction for every output that the next block could give us.
+func (t *turn) claim() {
+	var presigned []spend
+	for i := range t.state.Outputs {
+		o := &t.state.Outputs[i]
+		if o.SpentAt != 0 {
+			continue
+		}
+		switch p := t.path(o); {
+		case p == nil || t.Height < p.from(o):
+		case !p.presigned:
+			t.sweep(spend{o, p})
+		case t.worth(o.Amount, p.weight()):
+			presigned = append(presigned, spend{o, p})
+		}
+	}
+
+	// The most urgent get the first choice of coins.
+	slices.SortStableFunc(presigned, func(a, b spend) int { return cmp.Compare(a.deadline, b.deadline) })
+	var purses []purse
+	batches := map[purse][]spend{}
+	for _, s := range presigned {
+		p := t.purseFor(s.Terms)
+		if batches[p] == nil {
+			purses = append(purses, p)
+		}
+		batches[p] = append(batches[p], s)
+	}
+	t.keepPurses(purses...)
+	for _, p := range purses {
+		t.claimHTLCs(p, batches[p])
+	}
+}
+
+// sweep claims one output straight into the wallet. Each has a transaction of its own, so that the
+// peer cannot hold up one claim by contesting another.
+func (t *turn) sweep(s spend) {
+	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
+	q.add(s.Amount, s.deadline, t.Height)
+	if s.deadline == noDeadline && t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) {
+		return // it can wait for a cheaper day
+	}
+	if !t.firstOffer(q.id) {
+		return
+	}
+	next := t.nextBid(q, q.weight, s.Amount-commit.DustLimit(t.snap.Sweep))
+	if next.Fee == 0 {
+		return
+	}
+	t.state.Bids[q.id] = next
+	tx := &wire.MsgTx{
+		Version:  txVersion,
+		TxIn:     []*wire.TxIn{{PreviousOutPoint: s.OutPoint, Sequence: s.sequence}},
+		TxOut:    []*wire.TxOut{wire.NewTxOut(int64(s.Amount-next.Fee), t.snap.Sweep)},
+		LockTime: s.lockTime,
+	}
+	sig := t.sign(s.secret, commit.NewHasher(tx), 0, s.script(), s.Amount)
+	tx.TxIn[0].Witness = append(wire.TxWitness{commit.WitnessSignature(sig, txscript.SigHashAll)}, s.witness...)
+	t.broadcast(tx)
+}
+
+// purseFor sorts our HTLC transactions into as few batches as is safe, since each batch takes a coin.
+// Timeouts can share only with the same lock time. Successes all share, until they expire and the
+// peer can contest them.
+func (t *turn) purseFor(h *commit.HTLC) purse {
+	switch {
+	case h.Offered:
+		return purse{Use: forTimeouts, Expiry: h.Expiry}
+	case t.Height >= int32(h.Expiry):
+		return purse{Use: forSuccesses, Expiry: h.Expiry}
+	}
+	return purse{Use: forSuccesses}
+}
+
+// claimHTLCs merges HTLC transactions into one and pays its fee. BOLT 2's limit of 483 HTLCs each
+// way keeps it under the standard size.
+func (t *turn) claimHTLCs(p purse, spends []spend) {
+	closed := &t.state.Close
+	q := quote{id: claimID{Output: wire.OutPoint{Hash: closed.TxID}, Purse: p}}
+	q.weight = commit.TxBaseWeight + longCountsWeight + commit.OutputWeight(t.snap.Sweep)
+	tx := &wire.MsgTx{Version: txVersion, LockTime: spends[0].lockTime}
+	for _, s := range spends {
+		alone := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
+		tx.AddTxIn(alone.TxIn[0])
+		tx.AddTxOut(alone.TxOut[0])
+		q.weight += s.weight()
+		q.add(s.Amount, s.deadline, t.Height)
+	}
+	if _, started := t.state.Bids[q.id]; !started && p.Use == forSuccesses {
+		// What leaves the shared batch at its expiry carries on from the rate that it had there.
+		shared := t.state.Bids[claimID{Output: q.id.Output, Purse: purse{Use: forSuccesses}}]
+		t.state.Bids[q.id] = bid{Rate: shared.Rate, Height: shared.Height}
+	}
+	// A replacement pays again for its whole size, so late preimages wait for the next block if they can.
+	if spends[0].deadline-t.Height <= lastBlocks && t.state.Bids[q.id].Claims != len(spends) {
+		delete(t.offered, q.id)
+	}
+	q.claims = len(spends)
+	h := t.fund(tx, q, 0)
+	if h == nil {
+		return
+	}
+	theirs := t.snap.Fundings[closed.Funding].Sigs.HTLCs
+	for i, s := range spends {
+		ours := t.sign(s.secret, h, i, s.script(), s.Amount)
+		tx.TxIn[i].Witness = commit.HTLCWitness(s.script(), theirs[s.Sig], ours, s.witness[0])
+	}
+	t.broadcast(tx)
+}
+
+const (
+	// longCountsWeight allows for more than 252 inputs and outputs.
+	longCountsWeight ln.Weight = 2 * 2 * 4
+	// lastBlocks is how close to its deadline a claim cannot wait for another block.
+	lastBlocks = 3
+)

@@ -1,0 +1,169 @@
+package onchain
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// Times, in blocks.
+const (
+	// TimeoutWindow is how long after an offered HTLC expires we aim to have taken it back. A
+	// forwarding node's expiry delta must exceed it by chain.FinalDepth and a margin.
+	TimeoutWindow = 12
+	// ForgetDepth is the depth at which BOLT 5 lets a node stop watching.
+	ForgetDepth = 100
+	// commitmentLead is how long before an HTLC's deadline we aim to have the commitment confirmed.
+	commitmentLead = 6
+	// patience is how long we wait for fees to fall far enough to make a small output worth claiming.
+	patience = 1008
+)
+
+// Config is what a Closer needs besides the channel.
+type Config struct {
+	Ring  *keys.Ring
+	Curve *curve.Batch
+	// Past lists the HTLCs that may have been in the peer's revoked commitment with that number.
+	// Extra ones do no harm, and those in the snapshot may be left out. It may be nil.
+	Past func(number uint64) iter.Seq[PastHTLC]
+}
+
+// Closer resolves one channel on the chain. Its methods may wait on Config.Curve.
+type Closer struct {
+	cfg      Config
+	snap     *Snapshot
+	secrets  commit.Secrets
+	toRemote []byte // the witness script of our balance in the peer's commitments
+	state    state
+	saved    []byte
+
+	drafts map[draftID]*draft
+	// offered holds the claims that have gone out since the last block.
+	offered map[claimID]bool
+}
+
+// New starts a Closer, or resumes one from its last Result.State. It must then be given every block
+// from the first that could spend one of the fundings, or from where that State left off. Blocks
+// may be repeated. The Closer keeps snapshot and does not change it.
+func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
+	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}}
+	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt)
+	payment := snapshot.Us.Payment
+	if len(snapshot.Fundings) == 0 {
+		payment = curve.Public(c.secrets.Payment)
+	}
+	c.toRemote = commit.RemoteScript(payment)
+	if saved != nil {
+		c.state = *codec.Stored[state](saved)
+		return c
+	}
+	c.state = state{Behind: snapshot.Behind, Bids: map[claimID]bid{}}
+	for _, f := range snapshot.Fundings {
+		c.state.ConfirmedAt = append(c.state.ConfirmedAt, f.ConfirmedAt)
+	}
+	for _, h := range snapshot.HTLCs {
+		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
+	}
+	if len(snapshot.Fundings) == 0 {
+		c.state.Close.Kind = Lost
+	}
+	return c
+}
+
+// ForceClose stops waiting for Snapshot.Mutual, and publishes our commitment.
+func (c *Closer) ForceClose() { c.state.Forced = true }
+
+// MarkBehind stops us from ever publishing our commitment.
+func (c *Closer) MarkBehind() { c.state.Behind = true }
+
+// Fulfil lets us claim the received HTLC with that id, and reports whether the preimage fits one.
+// No other is claimed, whatever its hash: revealing a preimage is the caller's decision.
+func (c *Closer) Fulfil(id uint64, preimage ln.Preimage) bool {
+	for i, h := range c.snap.HTLCs {
+		if !h.Offered && h.ID == id && h.Hash == preimage.Hash() {
+			c.state.HTLCs[i].Preimage = &preimage
+			return true
+		}
+	}
+	return false
+}
+
+// Learn settles the offered HTLCs that a preimage fits, wherever it came from.
+func (c *Closer) Learn(preimage ln.Preimage) {
+	hash := preimage.Hash()
+	for i := range c.snap.HTLCs {
+		if h := &c.snap.HTLCs[i]; h.Offered && h.Hash == hash {
+			c.state.HTLCs[i].Preimage = &preimage
+		}
+	}
+}
+
+// View is the chain at the time of an Act.
+type View struct {
+	// Height is that of the last block connected.
+	Height int32
+	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.
+	Tip     int32
+	FeeRate ln.FeeRate
+}
+
+// Result is what the caller must do after an Act.
+type Result struct {
+	// State replaces the stored one. It is nil if nothing changed.
+	State []byte
+	// Broadcast goes out in this order. Refusals are normal: we cannot see the mempool, so we offer a
+	// transaction for each thing that may be in it.
+	Broadcast []*wire.MsgTx
+	// Outcomes has exactly one entry, over the Closer's life, for each offered HTLC not yet Reported.
+	Outcomes []Outcome
+	// Needs are for wallet.Reserve, under one owner. Each must get exactly one Grant.
+	Needs []wallet.Need
+	// Release says that the wallet can have back all of that owner's coins.
+	Release bool
+	Status  Status
+}
+
+// turn is one Act.
+type turn struct {
+	*Closer
+	View
+	result    Result
+	shortages []shortage
+}
+
+// Act decides what to do about everything that the Closer has been told.
+func (c *Closer) Act(view View) Result {
+	t := &turn{Closer: c, View: view}
+	t.report()
+	if view.Height >= view.Tip {
+		if c.state.Close.Kind == Unspent {
+			t.publish()
+		} else {
+			t.claim()
+		}
+		t.ask()
+	}
+	t.result.Status = t.status()
+	if encoded := codec.Marshal(&c.state); !bytes.Equal(encoded, c.saved) {
+		c.saved, t.result.State = encoded, encoded
+	}
+	return t.result
+}
+
+func (t *turn) broadcast(tx *wire.MsgTx) { t.result.Broadcast = append(t.result.Broadcast, tx) }
+
+// sign returns our signature over all of a transaction, for one input.
+func (c *Closer) sign(secret curve.Scalar, h *commit.Hasher, input int, script []byte, amount ln.Sat) curve.Signature {
+	var sig curve.Signature
+	c.cfg.Curve.Sign(secret, h.SigHash(input, script, amount), &sig)
+	c.cfg.Curve.Wait()
+	return sig
+}

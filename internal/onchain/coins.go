@@ -1,0 +1,163 @@
+package onchain
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+const (
+	// maxNeeds bounds the requests that one Closer has with the wallet at a time.
+	maxNeeds = 16
+	// maxCoinsPerNeed keeps a claim from swelling with small coins.
+	maxCoinsPerNeed = 8
+)
+
+// use says what a purse pays for. The numbers are stored.
+type use uint8
+
+const (
+	unused    use = iota
+	forAnchor     // all the anchor transactions, of which only one can confirm
+	forTimeouts
+	forSuccesses
+)
+
+// purse names the coins of one transaction. They stay with it through its replacements, so that our
+// transactions do not evict each other.
+type purse struct {
+	_      struct{} `cbor:",toarray"`
+	Use    use
+	Expiry uint32
+}
+
+type heldCoin struct {
+	Coin    wallet.Coin
+	Purse   purse
+	SpentAt int32
+}
+
+// shortage is what a purse lacks.
+type shortage struct {
+	purse purse
+	need  wallet.Need
+}
+
+// Grant answers one Need, with no coins if the wallet refused. Height is as in View.
+func (c *Closer) Grant(coins []wallet.Coin, height int32) {
+	c.state.Asking--
+	if len(coins) == 0 {
+		c.state.RefusedAt = height
+	}
+	for _, coin := range coins {
+		c.state.Coins = append(c.state.Coins, heldCoin{Coin: coin})
+	}
+}
+
+// keepPurses frees the coins of all other purses. With no purse left, it gives them back to the wallet.
+func (t *turn) keepPurses(keep ...purse) {
+	s := &t.state
+	// Until the close and our own spends are final, a reorg could call for the same coins again.
+	settled := s.Behind || t.final(s.Close.Height)
+	for i := range s.Coins {
+		coin := &s.Coins[i]
+		if !slices.Contains(keep, coin.Purse) && coin.SpentAt == 0 {
+			coin.Purse = purse{}
+		}
+		settled = settled && (coin.SpentAt == 0 || t.final(coin.SpentAt))
+	}
+	// A Grant still on its way would bring coins that the release had already taken back.
+	if len(keep) == 0 && len(s.Coins) > 0 && settled && s.Asking == 0 {
+		s.Coins, t.result.Release = nil, true
+	}
+}
+
+func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.FinalDepth }
+
+// fund adds wallet coins and change to tx, whose own inputs exceed its outputs by surplus, and signs
+// the coins. It returns nil if there is nothing to publish now.
+func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *commit.Hasher {
+	if t.offered[q.id] {
+		return nil
+	}
+	if b := t.raise(q, q.weight+commit.KeyInputWeight); b.Rate == q.parentRate() && b.Fee == 0 && q.arrears == 0 {
+		t.state.Bids[q.id] = b // the parent's own fee is the bid
+		return nil
+	}
+	coins, total, enough := t.gather(q, surplus)
+	if len(coins) == 0 {
+		return nil
+	}
+	next := t.nextBid(q, q.weightWith(len(coins)), total-commit.DustLimit(t.snap.Sweep))
+	if next.Fee == 0 {
+		return nil
+	}
+	// When short, we offer what we have, and improve on it as soon as more coins come.
+	t.state.Bids[q.id], t.offered[q.id] = next, enough
+
+	first := len(tx.TxIn)
+	for _, coin := range coins {
+		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: replaceable})
+	}
+	tx.AddTxOut(wire.NewTxOut(int64(total-next.Fee), t.snap.Sweep))
+	h := commit.NewHasher(tx)
+	for i, coin := range coins {
+		tx.TxIn[first+i].Witness = wallet.Sign(t.cfg.Curve, t.cfg.Ring, h, first+i, coin)
+	}
+	return h
+}
+
+func (q *quote) weightWith(coins int) ln.Weight {
+	return q.weight + ln.Weight(coins)*commit.KeyInputWeight
+}
+
+// gather returns the purse's coins, after topping it up from the free ones, and their total with surplus.
+func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sat, enough bool) {
+	total = surplus
+	for _, held := range t.state.Coins {
+		if held.Purse == q.id.Purse && held.SpentAt == 0 {
+			coins, total = append(coins, held.Coin), total+held.Coin.Amount
+		}
+	}
+	for {
+		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
+		lacks := next.Fee + commit.DustLimit(t.snap.Sweep) - total
+		if next.Fee == 0 || lacks <= 0 {
+			return coins, total, true
+		}
+		free := slices.IndexFunc(t.state.Coins, func(h heldCoin) bool { return h.Purse.Use == unused && h.SpentAt == 0 })
+		if free < 0 {
+			t.lack(q.id.Purse, wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: maxCoinsPerNeed})
+			return coins, total, false
+		}
+		held := &t.state.Coins[free]
+		held.Purse = q.id.Purse
+		coins, total = append(coins, held.Coin), total+held.Coin.Amount
+	}
+}
+
+// lack notes a shortage. Transactions that share a purse are alternatives, so the smallest comes first.
+func (t *turn) lack(p purse, need wallet.Need) {
+	i := slices.IndexFunc(t.shortages, func(s shortage) bool { return s.purse == p })
+	if i < 0 {
+		t.shortages = append(t.shortages, shortage{p, need})
+	} else if need.Amount < t.shortages[i].need.Amount {
+		t.shortages[i].need = need
+	}
+}
+
+// ask turns shortages into Needs, unless some are unanswered or the wallet refused in this block.
+func (t *turn) ask() {
+	if t.state.Asking > 0 || t.state.RefusedAt == t.Height {
+		return
+	}
+	for _, s := range t.shortages[:min(len(t.shortages), maxNeeds)] {
+		t.result.Needs = append(t.result.Needs, s.need)
+	}
+	t.state.Asking = len(t.result.Needs)
+}

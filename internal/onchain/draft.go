@@ -1,0 +1,80 @@
+package onchain
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// draftID names one of the snapshot's commitments on one funding.
+type draftID struct {
+	funding int
+	of      *Commitment
+}
+
+// draft is an unrevoked commitment transaction. It is signed if it is ours and the peer has signed.
+type draft struct {
+	tx         *wire.MsgTx
+	id         chainhash.Hash
+	htlcs      []commit.HTLCOutput // with indexes into Snapshot.HTLCs
+	fundingKey curve.Scalar
+	anchor     []byte // the witness script of our anchor
+	fee        ln.Sat
+	weight     ln.Weight
+	balance    ln.Sat // ours, after any fee that we pay
+}
+
+func (c *Closer) draft(funding int, of *Commitment) *draft {
+	if d := c.drafts[draftID{funding, of}]; d != nil {
+		return d
+	}
+	s, f, b := c.snap, &c.snap.Fundings[funding], c.cfg.Curve
+	d := &draft{fundingKey: c.cfg.Ring.Funding(s.Salt, f.OurKey)}
+	ourKey, toUs, toThem := curve.Public(d.fundingKey), of.ToUs+f.OurDelta, of.ToThem+f.TheirDelta
+
+	ours := of == &s.Ours
+	spec := commit.Spec{Owner: &s.Them, Other: &s.Us, OwnerOpened: s.WeOpened == ours, Number: of.Number, Point: of.Point, FeeRate: of.FeeRate}
+	on := commit.Funding{OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.TheirKey, OtherKey: ourKey, ToOwner: toThem, ToOther: toUs}
+	if ours {
+		spec.Owner, spec.Other, spec.Point = &s.Us, &s.Them, c.ourPoint(of.Number)
+		on.OwnerKey, on.OtherKey, on.ToOwner, on.ToOther = ourKey, f.TheirKey, toUs, toThem
+	}
+	for _, i := range of.HTLCs {
+		spec.HTLCs = append(spec.HTLCs, s.HTLCs[i].terms(ours))
+	}
+	template := commit.NewTemplate(b, spec)
+	d.tx, d.htlcs = template.Unsigned(on)
+	for i := range d.htlcs {
+		d.htlcs[i].HTLC = of.HTLCs[d.htlcs[i].HTLC]
+	}
+	if ours && f.Sigs != nil {
+		d.tx, _ = template.Signed(b, on, d.fundingKey, f.Sigs.Commit)
+	}
+
+	d.id, d.anchor = d.tx.TxHash(), commit.AnchorScript(ourKey)
+	d.fee, d.weight = f.Capacity, commit.TxBaseWeight+commit.FundingInputWeight
+	for _, out := range d.tx.TxOut {
+		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+commit.OutputWeight(out.PkScript)
+	}
+	if d.balance = toUs.Sat(); s.WeOpened {
+		d.balance = max(0, d.balance-commit.Cost(of.FeeRate, len(d.htlcs)))
+	}
+	c.drafts[draftID{funding, of}] = d
+	return d
+}
+
+func (c *Closer) ourPoint(number uint64) curve.Point {
+	return curve.Public(commit.CommitmentSecret(c.secrets.Seed, number))
+}
+
+// paying returns the index of tx's first output to a witness script, or -1.
+func paying(tx *wire.MsgTx, witnessScript []byte) int {
+	script := commit.ScriptOutput(witnessScript)
+	return slices.IndexFunc(tx.TxOut, func(out *wire.TxOut) bool { return bytes.Equal(out.PkScript, script) })
+}

@@ -1,0 +1,106 @@
+package onchain
+
+import (
+	"math"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// claimID names a series of transactions, each replacing the last.
+type claimID struct {
+	_      struct{} `cbor:",toarray"`
+	Output wire.OutPoint
+	Purse  purse
+}
+
+// bid is the last offer made for a claim.
+type bid struct {
+	_ struct{} `cbor:",toarray"`
+	// Rate is what we aimed for, parent included, and Height is when it last rose.
+	Rate   ln.FeeRate
+	Height int32
+	// These describe the transaction. Fee is 0 if there was none.
+	Fee    ln.Sat
+	Weight ln.Weight
+	Claims int
+}
+
+const noDeadline = math.MaxInt32
+
+// budget is the most that we pay in one transaction to recover an amount. An HTLC may need two, the
+// commitment's child and its own, and must still not cost more than it brings.
+func budget(amount ln.Sat) ln.Sat { return amount / 2 }
+
+func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
+	return t.FeeRate.Fee(weight) <= budget(amount)
+}
+
+func rateOf(fee ln.Sat, weight ln.Weight) ln.FeeRate {
+	return ln.FeeRate(int64(fee) * 1000 / int64(weight))
+}
+
+// quote describes a transaction whose fee is to be chosen.
+type quote struct {
+	id     claimID
+	weight ln.Weight // without wallet coins
+	claims int
+	// limit is the budget of all that it recovers. due is how much of that the deadlines call for.
+	limit, due ln.Sat
+
+	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
+	parentWeight       ln.Weight
+	parentFee, arrears ln.Sat
+}
+
+// add counts an amount at stake. Its whole budget is due for the deadline's block, and half as much
+// for each block before.
+func (q *quote) add(amount ln.Sat, deadline, height int32) {
+	q.limit += budget(amount)
+	q.due += budget(amount) >> max(0, int64(deadline)-int64(height)-1)
+}
+
+// raise returns the last bid with its rate brought up to date. A claim starts at the market's rate,
+// however late it is. After each block that passes it over, the rate may double toward what is due.
+func (t *turn) raise(q quote, weight ln.Weight) bid {
+	b := t.state.Bids[q.id]
+	rate := max(b.Rate, t.FeeRate, q.parentRate())
+	if b.Rate > 0 && t.Height > b.Height && q.due > 0 {
+		rate = max(rate, min(2*b.Rate, rateOf(q.due+q.parentFee, weight+q.parentWeight)))
+	}
+	if rate > b.Rate {
+		b.Rate, b.Height = rate, t.Height
+	}
+	return b
+}
+
+func (q *quote) parentRate() ln.FeeRate {
+	if q.parentWeight == 0 {
+		return 0
+	}
+	return rateOf(q.parentFee, q.parentWeight)
+}
+
+// nextBid prices the transaction at the given weight, paying at most available. Its Fee is 0 if
+// that is too little to relay.
+func (t *turn) nextBid(q quote, weight ln.Weight, available ln.Sat) bid {
+	b := t.raise(q, weight)
+	relay := ln.MinFeeRate.Fee(weight)
+	fee := max(b.Rate.Fee(weight+q.parentWeight)-q.parentFee+q.arrears, relay)
+	most := min(q.limit, available)
+	if b.Fee > 0 {
+		// A replacement must beat the old fee and feerate, and pay for its own relay on top.
+		replacing := max(b.Fee, rateOf(b.Fee, b.Weight).Fee(weight)) + relay
+		if weight == b.Weight && (fee <= b.Fee || replacing > most) {
+			fee = b.Fee // the same transaction again
+		} else {
+			fee = max(fee, replacing)
+		}
+	}
+	b.Fee, b.Weight, b.Claims = min(fee, most), weight, q.claims
+	if b.Fee < relay {
+		b.Fee = 0
+	}
+	return b
+}

@@ -1,0 +1,90 @@
+package onchain
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Connect takes in the next block from a chain.Source, first undoing any that it displaces.
+func (c *Closer) Connect(b *chain.Block) {
+	s := &c.state
+	s.undo(b.Height)
+	clear(c.offered)
+	for i, f := range c.snap.Fundings {
+		if b.Tx(f.OutPoint.Hash) != nil {
+			s.ConfirmedAt[i] = b.Height
+		}
+		if tx := b.Spender(f.OutPoint); tx != nil && !c.isFunding(tx) {
+			c.recognise(i, tx, b.Height)
+		}
+	}
+	if s.Close.Kind == Lost {
+		for _, at := range b.Paying(commit.ScriptOutput(c.toRemote)) {
+			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, roleToRemote)
+		}
+	}
+	for i := 0; i < len(s.Outputs); i++ { // the list grows as HTLC transactions are found
+		if tx := b.Spender(s.Outputs[i].OutPoint); tx != nil {
+			c.spent(&s.Outputs[i], tx, b.Height)
+		}
+	}
+	for i := range s.Coins {
+		if b.Spender(s.Coins[i].Coin.OutPoint) != nil {
+			s.Coins[i].SpentAt = b.Height
+		}
+	}
+}
+
+func (c *Closer) isFunding(tx *chain.Tx) bool {
+	return slices.ContainsFunc(c.snap.Fundings, func(f Funding) bool { return f.OutPoint.Hash == tx.ID })
+}
+
+// watch adds an output to the state. The result is valid until the next call.
+func (c *Closer) watch(tx *chain.Tx, index int, height int32, r role) *output {
+	c.state.Outputs = append(c.state.Outputs, output{
+		OutPoint: wire.OutPoint{Hash: tx.ID, Index: uint32(index)},
+		Amount:   ln.Sat(tx.TxOut[index].Value),
+		Role:     r,
+		At:       height,
+		HTLC:     noHTLC,
+	})
+	return &c.state.Outputs[len(c.state.Outputs)-1]
+}
+
+// spent records the spend of a watched output, and learns what it can from it.
+func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
+	o.SpentAt, o.Swept = height, 0
+	if len(tx.TxIn) == 1 && bytes.Equal(tx.TxOut[0].PkScript, c.snap.Sweep) {
+		o.Swept = ln.Sat(tx.TxOut[0].Value)
+	}
+	if o.Role != roleHTLC && o.Role != roleOther {
+		return
+	}
+	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
+	for _, item := range tx.TxIn[input].Witness {
+		if len(item) == len(ln.Preimage{}) {
+			c.Learn(ln.Preimage(item))
+		}
+	}
+
+	// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
+	var next role
+	var delay uint16
+	switch c.state.Close.Kind {
+	case Ours:
+		next, delay = roleOurDelayed, c.snap.Us.Delay
+	case Revoked:
+		next, delay = roleTheirDelayed, c.snap.Them.Delay
+	default:
+		return
+	}
+	if input < len(tx.TxOut) && bytes.Equal(tx.TxOut[input].PkScript, commit.ScriptOutput(c.state.Close.Keys.DelayedScript(delay))) {
+		c.watch(tx, input, height, next)
+	}
+}

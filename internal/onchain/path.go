@@ -1,0 +1,93 @@
+package onchain
+
+import (
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// path is how we spend one output.
+type path struct {
+	secret curve.Scalar
+	// witness is what follows the signatures. It ends with the script.
+	witness            [][]byte
+	sequence, lockTime uint32
+	// presigned means through an HTLC transaction, which needs a wallet coin for its fee.
+	presigned bool
+	deadline  int32
+}
+
+// path returns how to spend an output, now or later, or nil if we cannot.
+func (c *Closer) path(o *output) *path {
+	s, closed := c.snap, &c.state.Close
+	p := &path{sequence: commit.HTLCSequence, deadline: noDeadline}
+	switch o.Role {
+	case roleToRemote:
+		p.secret, p.witness = c.secrets.Payment, [][]byte{c.toRemote}
+	case roleOurDelayed:
+		p.secret = commit.DeriveSecret(c.secrets.Delayed, s.Us.Delayed, closed.Point)
+		p.witness = [][]byte{nil, closed.Keys.DelayedScript(s.Us.Delay)}
+		p.sequence = uint32(s.Us.Delay)
+	case roleTheirDelayed:
+		p.secret = c.revocationSecret()
+		p.witness = [][]byte{{1}, closed.Keys.DelayedScript(s.Them.Delay)}
+		p.deadline = o.At + int32(s.Them.Delay) - 1
+	case roleHTLC:
+		return c.htlcPath(o, p)
+	default:
+		return nil
+	}
+	return p
+}
+
+func (c *Closer) htlcPath(o *output, p *path) *path {
+	closed := &c.state.Close
+	script := closed.Keys.HTLCScript(*o.Terms)
+	if closed.Kind == Revoked {
+		p.secret, p.witness = c.revocationSecret(), [][]byte{closed.Keys.Revocation[:], script}
+		// The peer can only move it to an output that we also punish. The one hurry is upstream's.
+		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered {
+			p.deadline = c.snap.HTLCs[o.HTLC].deadline()
+		}
+		return p
+	}
+	h := &c.snap.HTLCs[o.HTLC]
+	switch preimage := c.state.HTLCs[o.HTLC].Preimage; {
+	case h.Offered:
+		p.witness, p.lockTime = [][]byte{nil, script}, h.Expiry
+	case preimage != nil:
+		p.witness = [][]byte{preimage[:], script}
+	default:
+		return nil
+	}
+	p.secret = commit.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
+	p.presigned, p.deadline = closed.Kind == Ours, h.deadline()
+	return p
+}
+
+func (c *Closer) revocationSecret() curve.Scalar {
+	revealed, _ := c.snap.Revocations.Secret(c.state.Close.Number)
+	return commit.RevocationSecret(c.secrets.Revocation, c.snap.Us.Revocation, revealed, c.state.Close.Point)
+}
+
+func (p *path) script() []byte { return p.witness[len(p.witness)-1] }
+
+// from is the first height of the tip at which the next block may hold the spend.
+func (p *path) from(o *output) int32 { return max(o.At+int32(p.sequence)-1, int32(p.lockTime)) }
+
+// weight is what the spend adds to a transaction.
+func (p *path) weight() ln.Weight {
+	if p.presigned {
+		return inputWeight(2, p.witness...) + 1 + commit.FundingOutputWeight // 1 for CHECKMULTISIG's spare item
+	}
+	return inputWeight(1, p.witness...)
+}
+
+// weightAlone is the weight of a transaction that claims nothing else.
+func (p *path) weightAlone(sweep []byte) ln.Weight {
+	weight := commit.TxBaseWeight + p.weight() + commit.OutputWeight(sweep)
+	if p.presigned {
+		weight += commit.KeyInputWeight
+	}
+	return weight
+}

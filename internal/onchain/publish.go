@@ -1,0 +1,122 @@
+package onchain
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// publish works to get a close confirmed, while none is.
+func (t *turn) publish() {
+	if t.publishMutual() || t.state.Behind {
+		t.keepPurses()
+		return
+	}
+	t.keepPurses(purse{Use: forAnchor})
+	// These exclude each other. The newest goes first, as the likeliest to be in the mempool.
+	for i, f := range slices.Backward(t.snap.Fundings) {
+		if f.Sigs == nil || !t.possible(i) {
+			continue
+		}
+		ours := t.draft(i, &t.snap.Ours)
+		if t.firstOffer(claimID{Output: f.OutPoint}) {
+			t.broadcast(ours.tx)
+		}
+		t.bump(i, ours, true)
+		// If the peer's commitment got to the mempool first, ours cannot replace it.
+		for n := range t.snap.Theirs {
+			if theirs := &t.snap.Theirs[n]; len(theirs.HTLCs) > 0 {
+				t.bump(i, t.draft(i, theirs), false)
+			}
+		}
+	}
+}
+
+func (t *turn) firstOffer(id claimID) bool {
+	first := !t.offered[id]
+	t.offered[id] = true
+	return first
+}
+
+// publishMutual reports whether there is a cooperative close to wait for.
+func (t *turn) publishMutual() bool {
+	if t.snap.Mutual == nil || t.state.Forced {
+		return false
+	}
+	tx, err := chain.DecodeTx(t.snap.Mutual)
+	if err != nil {
+		panic(err) // we encoded it
+	}
+	for i, f := range t.snap.Fundings {
+		if f.OutPoint == tx.TxIn[0].PreviousOutPoint && t.possible(i) {
+			if t.firstOffer(claimID{}) {
+				t.broadcast(tx)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// possible reports whether no confirmed funding has replaced this one, or taken its place.
+func (t *turn) possible(funding int) bool {
+	f := &t.snap.Fundings[funding]
+	for i, other := range t.snap.Fundings {
+		if i != funding && t.state.ConfirmedAt[i] != 0 && (other.Spends == f.OutPoint || other.Spends == f.Spends) {
+			return false
+		}
+	}
+	return true
+}
+
+// bump pays for a commitment through our anchor, if its own fee is not enough.
+func (t *turn) bump(funding int, d *draft, ours bool) {
+	index := paying(d.tx, d.anchor)
+	if index < 0 {
+		return
+	}
+	q := quote{
+		id:           claimID{Output: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Purse: purse{Use: forAnchor}},
+		weight:       commit.TxBaseWeight + inputWeight(1, d.anchor) + commit.OutputWeight(t.snap.Sweep),
+		parentWeight: d.weight,
+		parentFee:    d.fee,
+	}
+	for _, out := range d.htlcs {
+		if h := &t.snap.HTLCs[out.HTLC]; h.Offered || t.state.HTLCs[out.HTLC].Preimage != nil {
+			q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
+		}
+	}
+	unconfirmed := t.state.ConfirmedAt[funding] == 0
+	if q.limit == 0 && (unconfirmed || !ours) {
+		return // with no HTLC at stake, these can wait for whoever published them
+	}
+	if f := &t.snap.Fundings[funding]; unconfirmed {
+		// A settlement can be 100 times our size. Paying part of what it lacks would buy nothing.
+		if lacks := t.FeeRate.Fee(f.Weight) - f.Fee; lacks > 0 && lacks <= q.limit {
+			q.arrears = lacks
+		}
+	}
+	q.add(d.balance, noDeadline, t.Height)
+
+	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}
+	if h := t.fund(tx, q, commit.AnchorAmount); h != nil {
+		sig := t.sign(d.fundingKey, h, 0, d.anchor, commit.AnchorAmount)
+		tx.TxIn[0].Witness = wire.TxWitness{commit.WitnessSignature(sig, txscript.SigHashAll), d.anchor}
+		t.broadcast(tx)
+	}
+}
+
+const (
+	txVersion   = 2
+	replaceable = wire.MaxTxInSequenceNum - 2
+)
+
+// inputWeight is the weight of an input whose witness holds some signatures and the given items.
+func inputWeight(signatures int, items ...[]byte) ln.Weight {
+	return commit.InputWeight + ln.Weight(signatures)*commit.SignatureWeight + ln.Weight(wire.TxWitness(items).SerializeSize())
+}

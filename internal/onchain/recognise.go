@@ -1,0 +1,159 @@
+package onchain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// recognise works out what spent a funding, and which of its outputs to watch.
+//
+// The peer's commitments are read by their scripts and not rebuilt. Scripts do not depend on the
+// funding or the balances, so one list of HTLCs serves every candidate, past or present.
+func (c *Closer) recognise(funding int, tx *chain.Tx, height int32) {
+	s, closed := c.snap, &c.state.Close
+	*closed = closing{TxID: tx.ID, Height: height, Funding: funding}
+	number, isCommitment := commit.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
+	switch {
+	case isCommitment:
+		closed.Number = number
+		r := &reading{Closer: c, tx: tx, taken: make([]bool, len(tx.TxOut))}
+		closed.Kind = r.commitment()
+	case len(tx.TxIn) == 1 && tx.TxIn[0].Sequence == wire.MaxTxInSequenceNum: // no splice has this sequence
+		closed.Kind = Mutual
+	default:
+		closed.Kind = Lost
+	}
+	if closed.Kind == Unknown || closed.Kind == Lost {
+		// Our signature is on something that we do not remember. That stays true after a reorg.
+		c.MarkBehind()
+	}
+}
+
+// reading goes through the outputs of a confirmed commitment.
+type reading struct {
+	*Closer
+	tx    *chain.Tx
+	taken []bool // by output
+}
+
+func (r *reading) commitment() Kind {
+	s, closed := r.snap, &r.state.Close
+	r.derive(&s.Us, &s.Them, r.ourPoint(closed.Number))
+	paysUsLater := r.takeScript(closed.Keys.DelayedScript(s.Us.Delay), roleOurDelayed)
+	if d := r.draft(closed.Funding, &s.Ours); d.id == r.tx.ID && s.Fundings[closed.Funding].Sigs != nil {
+		for sig, h := range d.htlcs {
+			o := r.takeHTLC(int(h.Output), s.HTLCs[h.HTLC].terms(true))
+			o.HTLC, o.Sig = h.HTLC, sig
+		}
+		return Ours
+	}
+	if paysUsLater || paying(r.tx.MsgTx, commit.RemoteScript(s.Them.Payment)) >= 0 {
+		r.takeRest() // ours, but from a state that this disk never had
+		return Unknown
+	}
+
+	r.takeScript(r.toRemote, roleToRemote)
+	if secret, revoked := s.Revocations.Secret(closed.Number); revoked {
+		r.derive(&s.Them, &s.Us, curve.Public(secret))
+		r.takeScript(closed.Keys.DelayedScript(s.Them.Delay), roleTheirDelayed)
+		all := make([]int, len(s.HTLCs))
+		for i := range all {
+			all[i] = i
+		}
+		r.takeLive(all)
+		r.takePast()
+		r.takeRest()
+		return Revoked
+	}
+	for _, theirs := range s.Theirs {
+		if theirs.Number == closed.Number {
+			r.derive(&s.Them, &s.Us, theirs.Point)
+			r.takeLive(slices.Clone(theirs.HTLCs))
+			return Theirs
+		}
+	}
+	r.takeRest()
+	return Unknown
+}
+
+func (r *reading) derive(owner, other *commit.Party, point curve.Point) {
+	r.state.Close.Point = point
+	r.state.Close.Keys = commit.DeriveKeys(r.cfg.Curve, &owner.Basepoints, &other.Basepoints, point)
+}
+
+func (r *reading) take(index int, as role) *output {
+	r.taken[index] = true
+	return r.watch(r.tx, index, r.state.Close.Height, as)
+}
+
+func (r *reading) takeScript(witnessScript []byte, as role) (found bool) {
+	index := paying(r.tx.MsgTx, witnessScript)
+	if index >= 0 {
+		r.take(index, as)
+	}
+	return index >= 0
+}
+
+func (r *reading) takeHTLC(index int, terms commit.HTLC) *output {
+	o := r.take(index, roleHTLC)
+	o.Terms = &terms
+	return o
+}
+
+// htlcFinder returns a function that lists the outputs, not yet taken, with an HTLC's script.
+func (r *reading) htlcFinder() func(commit.HTLC) []int {
+	byScript := map[string][]int{}
+	for i, out := range r.tx.TxOut {
+		byScript[string(out.PkScript)] = append(byScript[string(out.PkScript)], i)
+	}
+	return func(h commit.HTLC) []int {
+		found := byScript[string(commit.ScriptOutput(r.state.Close.Keys.HTLCScript(h)))]
+		return slices.DeleteFunc(slices.Clone(found), func(i int) bool { return r.taken[i] })
+	}
+}
+
+// takeLive finds the outputs of the snapshot's HTLCs with the given indexes, which it reorders.
+func (r *reading) takeLive(htlcs []int) {
+	// Outputs that look alike are in order of expiry.
+	slices.SortStableFunc(htlcs, func(a, b int) int { return cmp.Compare(r.snap.HTLCs[a].Expiry, r.snap.HTLCs[b].Expiry) })
+	find := r.htlcFinder()
+	for _, i := range htlcs {
+		terms := r.snap.HTLCs[i].terms(false)
+		for _, index := range find(terms) {
+			if ln.Sat(r.tx.TxOut[index].Value) == terms.Amount.Sat() {
+				r.takeHTLC(index, terms).HTLC = i
+				break
+			}
+		}
+	}
+}
+
+func (r *reading) takePast() {
+	if r.cfg.Past == nil {
+		return
+	}
+	find := r.htlcFinder()
+	for h := range r.cfg.Past(r.state.Close.Number) {
+		terms := commit.HTLC{Offered: !h.Offered, Hash: h.Hash, Expiry: h.Expiry}
+		for _, index := range find(terms) {
+			r.takeHTLC(index, terms)
+		}
+	}
+}
+
+// takeRest watches the outputs that we cannot spend. Their spends may still reveal a preimage or,
+// on a revoked commitment, make an output that we can punish.
+func (r *reading) takeRest() {
+	for i, out := range r.tx.TxOut {
+		if !r.taken[i] && ln.Sat(out.Value) > commit.AnchorAmount {
+			r.take(i, roleOther)
+		}
+	}
+}

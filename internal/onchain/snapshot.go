@@ -1,0 +1,108 @@
+package onchain
+
+import (
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Snapshot is a channel that will sign and revoke nothing more. It holds none of our own secrets,
+// never changes, and can be stored with package codec.
+//
+// One with only Peer and Sweep is a recovery from the seed: it sweeps whatever that peer's
+// commitments pay us, and never finishes.
+type Snapshot struct {
+	// Peer and Salt select the channel's secrets in the key ring.
+	Peer ln.NodeID
+	Salt [32]byte
+
+	Us, Them commit.Party
+	WeOpened bool
+	// Fundings are all that may yet be spent by a commitment: the current one, every candidate that
+	// we signed an input for, and those replaced in the last 100 blocks. Oldest first.
+	Fundings []Funding
+	// HTLCs are those in any unrevoked commitment, and any other offered one that lacks an outcome.
+	HTLCs []HTLC
+	// Ours is our latest commitment. Theirs are the peer's unrevoked ones: one or two.
+	Ours        Commitment
+	Theirs      []Commitment
+	Revocations commit.Revocations
+
+	// Behind says that our state may be old, so that publishing Ours could forfeit everything.
+	Behind bool
+	// Mutual is the signed closing transaction, if there is one. It is published instead of Ours.
+	Mutual []byte
+	// Sweep is the wallet's output script for all that is recovered.
+	Sweep []byte
+}
+
+// Funding is one funding output.
+type Funding struct {
+	OutPoint wire.OutPoint
+	// Spends is the funding that this one replaces. It is zero for the first.
+	Spends   wire.OutPoint
+	Capacity ln.Sat
+	// OurKey is the number of our funding key in the key ring.
+	OurKey   uint64
+	TheirKey curve.Point
+	// The deltas are added to each Commitment's balances on this funding.
+	OurDelta, TheirDelta ln.Msat
+	// Sigs are the peer's, for Snapshot.Ours on this funding. Without them it is only watched.
+	Sigs *commit.Sigs
+	// ConfirmedAt is 0 if the transaction was not in a block when the snapshot was taken.
+	ConfirmedAt int32
+	// Weight and Fee describe an unconfirmed transaction, so that our anchor can pay for it too.
+	// They may be zero.
+	Weight ln.Weight
+	Fee    ln.Sat
+}
+
+// Commitment is one side's commitment, on any funding.
+type Commitment struct {
+	Number uint64
+	// Point is the per-commitment point. It is not needed for ours.
+	Point   curve.Point
+	FeeRate ln.FeeRate
+	// The balances leave out HTLCs, and come before the fee and anchors.
+	ToUs, ToThem ln.Msat
+	// HTLCs are indexes into Snapshot.HTLCs, trimmed ones included.
+	HTLCs []int
+}
+
+// HTLC is a payment that was in flight when the channel froze.
+type HTLC struct {
+	Offered bool // by us
+	ID      uint64
+	Amount  ln.Msat
+	Hash    ln.Hash
+	Expiry  uint32
+	// Origin comes back in the Outcome of an offered HTLC.
+	Origin []byte
+	// Preimage, on a received HTLC, is permission to claim it.
+	Preimage *ln.Preimage
+	// Reported says that an offered HTLC has had its outcome already.
+	Reported bool
+}
+
+// PastHTLC is what it takes to punish an HTLC output of a revoked commitment.
+type PastHTLC struct {
+	Offered bool // by us
+	Hash    ln.Hash
+	Expiry  uint32
+}
+
+// terms returns the HTLC as it appears in our commitment or in theirs.
+func (h *HTLC) terms(ours bool) commit.HTLC {
+	return commit.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
+}
+
+// deadline is the last block in which our claim is on time. From the one after its expiry, the peer
+// can take back an HTLC that it offered.
+func (h *HTLC) deadline() int32 {
+	if h.Offered {
+		return int32(h.Expiry) + TimeoutWindow
+	}
+	return int32(h.Expiry)
+}

@@ -1,0 +1,120 @@
+package onchain
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Kind says what spent the channel's funding. The numbers are stored.
+type Kind uint8
+
+const (
+	// Unspent means that no close is in a block yet.
+	Unspent Kind = iota
+	// Mutual is a cooperative close.
+	Mutual
+	// Ours is our latest commitment.
+	Ours
+	// Theirs is an unrevoked commitment of the peer's.
+	Theirs
+	// Revoked is a commitment that the peer had promised not to publish.
+	Revoked
+	// Unknown is a commitment that the snapshot lacks. Our balance is recovered, but no HTLC.
+	Unknown
+	// Lost is a splice that the snapshot lacks. The channel lives on where we cannot follow it, so
+	// we sweep whatever any commitment of this peer's pays us, and never finish.
+	Lost
+)
+
+func (k Kind) String() string {
+	return [...]string{"unspent", "mutual close", "our commitment", "their commitment", "revoked commitment", "unknown commitment", "unknown splice"}[k]
+}
+
+// state is all that a Closer stores. A height of 0 means "has not happened".
+type state struct {
+	// What the chain shows. A reorg takes these back.
+	ConfirmedAt []int32 // by funding
+	Close       closing
+	Outputs     []output
+
+	// What we have learned or done. A reorg leaves these alone.
+	Behind, Forced bool
+	HTLCs          []progress // as in the snapshot
+	Bids           map[claimID]bid
+	Coins          []heldCoin
+	Asking         int   // Needs without a Grant
+	RefusedAt      int32 // when the wallet last had no coins for us
+}
+
+// closing is the transaction that spent the funding.
+type closing struct {
+	Kind    Kind
+	TxID    chainhash.Hash
+	Height  int32
+	Funding int
+	// These describe a commitment. Of an Unknown one, Point and Keys are as if it were ours.
+	Number uint64
+	Point  curve.Point
+	Keys   commit.Keys
+}
+
+type progress struct {
+	_        struct{} `cbor:",toarray"`
+	Preimage *ln.Preimage
+	Reported bool
+}
+
+// role says what an output is to us. The numbers are stored.
+type role uint8
+
+const (
+	roleOther        role = iota // not recognised; watched for preimages and HTLC transactions
+	roleToRemote                 // our balance in their commitment
+	roleOurDelayed               // to_local or an HTLC transaction's output, on our commitment
+	roleTheirDelayed             // the same on a revoked commitment
+	roleHTLC
+)
+
+// noHTLC is output.HTLC for an output that is not one of the snapshot's HTLCs.
+const noHTLC = -1
+
+// output is a confirmed output that we watch.
+type output struct {
+	_           struct{} `cbor:",toarray"`
+	OutPoint    wire.OutPoint
+	Amount      ln.Sat
+	Role        role
+	At, SpentAt int32
+	Swept       ln.Sat       // what its spend paid to our wallet
+	Terms       *commit.HTLC // for roleHTLC
+	HTLC        int          // index in the snapshot
+	Sig         int          // on our commitment, the index of the peer's HTLC signature
+}
+
+// undo forgets the blocks from height up.
+func (s *state) undo(height int32) {
+	erase := func(at *int32) {
+		if *at >= height {
+			*at = 0
+		}
+	}
+	for i := range s.ConfirmedAt {
+		erase(&s.ConfirmedAt[i])
+	}
+	if s.Close.Height >= height {
+		s.Close = closing{}
+	}
+	s.Outputs = slices.DeleteFunc(s.Outputs, func(o output) bool { return o.At >= height })
+	for i := range s.Outputs {
+		erase(&s.Outputs[i].SpentAt)
+	}
+	for i := range s.Coins {
+		erase(&s.Coins[i].SpentAt)
+	}
+}
