@@ -43,7 +43,7 @@ func errorMessage(e *op.Error) *pb.Error {
 		return nil
 	}
 	return &pb.Error{
-		Code: string(e.Code), Field: e.Field, Message: text(e.Message),
+		Code: string(e.Code), Field: text(e.Field), Message: text(e.Message),
 		Retryable: e.Code.Retryable() || e.Code == NoAnswer,
 	}
 }

@@ -28,10 +28,10 @@ const (
 func (c *Config) Check() error {
 	_, knownLevel := logLevels[c.LogLevel]
 	return cmp.Or(
-		require(c.Network == c.Params().Name, "network", "is %q, but only %q is supported", c.Network, c.Params().Name),
-		require(c.Role == Hub || c.Role == Phone, "role", "is %q, but must be %q or %q", c.Role, Hub, Phone),
+		expect(c.Network == c.Params().Name, "network", "is %q, but only %q is supported", c.Network, c.Params().Name),
+		expect(c.Role == Hub || c.Role == Phone, "role", "is %q, but must be %q or %q", c.Role, Hub, Phone),
 		within("shards", c.Shards, 1, ln.MaxShards),
-		require(knownLevel, "log_level", "is %q, but must be debug, info, warn or error", c.LogLevel),
+		expect(knownLevel, "log_level", "is %q, but must be debug, info, warn or error", c.LogLevel),
 		c.API.check(),
 		c.Peer.check(),
 		c.Chain.check(),
@@ -43,7 +43,7 @@ func (c *Config) Check() error {
 	)
 }
 
-func require(ok bool, key, format string, args ...any) error {
+func expect(ok bool, key, format string, args ...any) error {
 	if ok {
 		return nil
 	}
@@ -51,24 +51,24 @@ func require(ok bool, key, format string, args ...any) error {
 }
 
 func within[N int | int64](key string, value, least, most N) error {
-	return require(value >= least && value <= most, key, "is %d, but must be from %d to %d", value, least, most)
+	return expect(value >= least && value <= most, key, "is %d, but must be from %d to %d", value, least, most)
 }
 
 func (p Period) check(key string, least time.Duration) error {
-	return require(p.Duration() >= least, key, "is %q, but must be a time of at least %v with its unit, such as \"90s\" or \"1h\"", p, least)
+	return expect(p.Duration() >= least, key, "is %q, but must be a time of at least %v with its unit, such as \"90s\" or \"1h\"", p, least)
 }
 
 func checkAddr(key, addr string) error {
 	_, port, err := net.SplitHostPort(addr)
 	number, portErr := strconv.ParseUint(port, 10, 16)
-	return require(cmp.Or(err, portErr) == nil && number != 0, key, "is %q, but must be HOST:PORT", addr)
+	return expect(cmp.Or(err, portErr) == nil && number != 0, key, "is %q, but must be HOST:PORT", addr)
 }
 
 // checkReachable is for an address that others dial, where a wildcard means nothing.
 func checkReachable(key, addr string) error {
 	host, _, _ := net.SplitHostPort(addr)
 	ip, _ := netip.ParseAddr(host)
-	return cmp.Or(checkAddr(key, addr), require(host != "" && !ip.IsUnspecified(), key, "is %q, but must name a host that others can dial", addr))
+	return cmp.Or(checkAddr(key, addr), expect(host != "" && !ip.IsUnspecified(), key, "is %q, but must name a host that others can dial", addr))
 }
 
 // IsLoopback reports whether traffic to host stays on this machine. It looks up no names.
@@ -81,9 +81,9 @@ func (a API) check() error {
 	host, _, _ := net.SplitHostPort(a.Listen)
 	return cmp.Or(
 		checkAddr("api.listen", a.Listen),
-		require(a.TLSCert == "" || a.TLSKey != "", "api.tls_key", "is required with api.tls_cert"),
-		require(a.TLSKey == "" || a.TLSCert != "", "api.tls_cert", "is required with api.tls_key"),
-		require(IsLoopback(host) || a.TLSCert != "", "api.listen",
+		expect(a.TLSCert == "" || a.TLSKey != "", "api.tls_key", "is required with api.tls_cert"),
+		expect(a.TLSKey == "" || a.TLSCert != "", "api.tls_cert", "is required with api.tls_key"),
+		expect(IsLoopback(host) || a.TLSCert != "", "api.listen",
 			"%q is not a loopback address, so it needs api.tls_cert and api.tls_key", a.Listen),
 	)
 }
@@ -98,12 +98,12 @@ func (p Peer) check() error {
 func (c Chain) check() error {
 	u, err := url.Parse(c.URL)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-		return require(false, "chain.url", "must look like http://HOST:PORT")
+		return expect(false, "chain.url", "must look like http://HOST:PORT")
 	}
 	rate, _ := strconv.ParseFloat(c.Fees, 64)
 	return cmp.Or(
-		require(u.User == nil, "chain.url", "must hold no credentials; use chain.user and chain.password"),
-		require(c.Fees == "estimatesmartfee" || c.Fees == "estimatefee" || (rate >= 1 && rate <= 10_000), "chain.fees",
+		expect(u.User == nil, "chain.url", "must hold no credentials; use chain.user and chain.password"),
+		expect(c.Fees == "estimatesmartfee" || c.Fees == "estimatefee" || (rate >= 1 && rate <= 10_000), "chain.fees",
 			`is %q, but must be "estimatesmartfee", "estimatefee" or a rate from "1" to "10000" sat/vB`, c.Fees),
 		c.Poll.check("chain.poll", 10*time.Millisecond),
 	)
@@ -119,19 +119,19 @@ func (s Settlement) check() error {
 func (c *Config) checkCluster() error {
 	machines := c.Cluster.Machines
 	if len(machines) == 0 {
-		return require(c.Cluster.Self == 0, "cluster.self", "is set, but cluster.machines is empty")
+		return expect(c.Cluster.Self == 0, "cluster.self", "is set, but cluster.machines is empty")
 	}
 	err := cmp.Or(
-		require(len(machines) >= MinMachines && len(machines) <= MaxMachines, "cluster.machines",
+		expect(len(machines) >= MinMachines && len(machines) <= MaxMachines, "cluster.machines",
 			"lists %d, but a cluster has %d to %d", len(machines), MinMachines, MaxMachines),
 		within("cluster.self", c.Cluster.Self, 0, len(machines)-1),
-		require(c.Peer.Listen != "", "peer.listen", "is required in a cluster"),
+		expect(c.Peer.Listen != "", "peer.listen", "is required in a cluster"),
 	)
 	keyOf := map[string]string{}
 	unique := func(key, addr string) error {
 		earlier := keyOf[addr]
 		keyOf[addr] = key
-		return cmp.Or(checkReachable(key, addr), require(earlier == "", key, "is the same as %s", earlier))
+		return cmp.Or(checkReachable(key, addr), expect(earlier == "", key, "is the same as %s", earlier))
 	}
 	for i, m := range machines {
 		at := fmt.Sprintf("cluster.machines[%d].", i)

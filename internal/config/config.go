@@ -118,9 +118,13 @@ func Default(role Role) *Config {
 // Parse reads the text of a config file, and checks it.
 func Parse(data []byte) (*Config, error) {
 	// The other defaults depend on the role, so it is read first.
-	first := Default(Phone)
+	first := &Config{Role: Phone}
 	if err := decodeTOML(data, first); err != nil {
 		return nil, err
+	}
+	// One key is required, so that a file which was emptied by accident does not pass for a phone's.
+	if first.Network == "" {
+		return nil, errors.New("network: is required")
 	}
 	c := Default(first.Role)
 	if err := decodeTOML(data, c); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	_ "embed"
 	"encoding/json"
+	"strings"
 	"text/template"
 )
 
@@ -21,8 +22,8 @@ func (c *Config) Text() ([]byte, error) {
 	return text.Bytes(), err
 }
 
-// quote relies on the escapes that encoding/json writes being TOML's too.
+// quote relies on the escapes that encoding/json writes being TOML's too. Only TOML forbids a raw DEL.
 func quote(value any) (string, error) {
 	quoted, err := json.Marshal(value)
-	return string(quoted), err
+	return strings.ReplaceAll(string(quoted), "\x7f", `\u007f`), err
 }

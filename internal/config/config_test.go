@@ -1,0 +1,146 @@
+package config
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"harborlane.example/spliced/internal/keys"
+)
+
+const network = "network = \"regtest\"\n"
+
+func clustered() *Config {
+	c := Default(Hub)
+	c.Chain.Password = "\"\\\x01<é>\u2028\x7f"
+	c.Cluster = Cluster{Self: 1, Machines: []Machine{{"a:1", "a:2"}, {"b:1", "b:2"}, {"[::1]:1", "[::1]:2"}}}
+	return c
+}
+
+func TestWrittenFileReadsBackHoweverItIsSaved(t *testing.T) {
+	for _, want := range []*Config{Default(Phone), Default(Hub), clustered()} {
+		text, err := want.Text()
+		require.NoError(t, err)
+		windows := strings.ReplaceAll(string(text), "\n", "\r\n")
+		wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
+		require.NoError(t, err)
+		for _, saved := range []string{string(text), "\ufeff" + windows, wide} {
+			got, err := Parse([]byte(saved))
+			require.NoError(t, err)
+			require.Equal(t, want, got)
+		}
+	}
+}
+
+func TestDefaultsFollowTheRole(t *testing.T) {
+	hub, err := Parse([]byte(network + `role = "hub"`))
+	require.NoError(t, err)
+	require.Equal(t, 48, hub.Shards)
+	require.Equal(t, time.Hour, hub.Settlement.Every.Duration())
+	phone, err := Parse([]byte(network))
+	require.NoError(t, err)
+	require.Equal(t, 1, phone.Shards)
+	require.Empty(t, phone.PeerAddrs())
+	_, err = Parse(nil)
+	require.ErrorContains(t, err, "network: is required")
+	_, err = Parse([]byte(`network = "mainnet"`))
+	require.ErrorContains(t, err, `only "regtest"`)
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	const three = `{mesh="a:1",peer="a:2"},{mesh="b:1",peer="b:2"},`
+	for text, cause := range map[string]string{
+		"shard = 3":                              `line 2: unknown key "shard"`,
+		"\n[settlement]\nevry = \"1h\"":          `line 4: unknown key "settlement.evry"`,
+		"[apis]":                                 `unknown key "apis"`,
+		`shards = "many"`:                        "line 2: shards",
+		"shards = 0":                             "shards: is 0",
+		`role = "Hub"`:                           "role: ",
+		`log_level = "loud"`:                     "log_level: ",
+		"settlement.every = 3600":                "settlement.every",
+		`settlement.every = "3600"`:              "settlement.every: ",
+		`settlement.every = "0s"`:                "settlement.every: ",
+		"settlement.max_members = 301":           "settlement.max_members: ",
+		`api.listen = "0.0.0.0:1"`:               "needs api.tls_cert",
+		`api.listen = ":1"`:                      "needs api.tls_cert",
+		`api.listen = "localhost.example:1"`:     "needs api.tls_cert",
+		`api.tls_cert = "c"`:                     "api.tls_key: ",
+		`peer.listen = "9735"`:                   "peer.listen: ",
+		`chain.url = "http://u:hunter2@h:1"`:     "chain.url: ",
+		"chain.password = hunter2":               "line 2",
+		`chain.fees = "NaN"`:                     "chain.fees: ",
+		"forwarding.expiry_delta_blocks = 6":     "forwarding.expiry_delta_blocks: ",
+		"cluster.machines = [" + three + "]":     "cluster.machines: lists 2",
+		"cluster.machines = [{msh = \"a:1\"}]":   "msh",
+		"cluster.self = 1":                       "cluster.self: ",
+		hubOf(three + `{mesh="a:1",peer="c:2"}`): "cluster.machines[2].mesh: is the same as cluster.machines[0].mesh",
+		hubOf(three + `{mesh="c:1",peer=":2"}`):  "cluster.machines[2].peer: ",
+	} {
+		_, err := Parse([]byte(network + text))
+		require.ErrorContains(t, err, cause, text)
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+}
+
+func hubOf(machines string) string { return "role = \"hub\"\ncluster.machines = [" + machines + "]" }
+
+func TestSecretsSurviveEditorsButNotOpenPermissions(t *testing.T) {
+	d, secrets := Dir(t.TempDir()), NewSecrets()
+	require.NoError(t, d.Create(Default(Phone), secrets))
+	require.ErrorContains(t, d.Create(Default(Phone), NewSecrets()), "not empty")
+	seed, err := d.Seed()
+	require.NoError(t, err)
+	require.Equal(t, secrets.Seed, seed)
+
+	require.NoError(t, os.WriteFile(d.Path(tokenFile), []byte("\ufeff"+secrets.Token+"\r\n"), 0o600))
+	token, err := d.Token()
+	require.NoError(t, err)
+	require.Equal(t, secrets.Token, token)
+
+	require.NoError(t, os.WriteFile(d.Path(tokenFile), nil, 0o600))
+	_, err = d.Token()
+	require.ErrorContains(t, err, "at least 16")
+	require.NoError(t, os.Chmod(d.SeedPath(), 0o644))
+	_, err = d.Seed()
+	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestOnlyAClusterMachineClaimsAnEmptyDisk(t *testing.T) {
+	d, c, secrets := Dir(t.TempDir()), clustered(), NewSecrets()
+	require.NoError(t, d.Create(c, secrets))
+	require.NoError(t, os.Remove(d.identityPath()))
+	require.ErrorContains(t, d.Claim(c, secrets.Seed), "nothing says whose data this is")
+
+	require.NoError(t, os.RemoveAll(d.Data()))
+	require.ErrorContains(t, d.Claim(Default(Hub), secrets.Seed), "will not start afresh")
+	require.NoError(t, d.Claim(c, secrets.Seed))
+	require.ErrorContains(t, d.Claim(c, keys.Seed{1}), "wrong seed")
+	moved := *c
+	moved.Cluster.Self = 2
+	require.ErrorContains(t, d.Claim(&moved, secrets.Seed), "wrong cluster.self")
+
+	resharded := *c
+	resharded.Shards++
+	require.NotEqual(t, d.Replica(c, secrets.Seed).Secret, d.Replica(&resharded, secrets.Seed).Secret)
+}
+
+func FuzzParse(f *testing.F) {
+	text, err := clustered().Text()
+	require.NoError(f, err)
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c, err := Parse(data)
+		if err != nil {
+			return
+		}
+		text, err := c.Text()
+		require.NoError(t, err)
+		again, err := Parse(text)
+		require.NoError(t, err)
+		require.Equal(t, c.Chain, again.Chain)
+	})
+}

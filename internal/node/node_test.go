@@ -1,0 +1,187 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica"
+)
+
+var other = keys.NewRing(keys.Seed{2})
+
+// groups stands in for a Host: it records each request, and answers as its script says.
+type groups struct {
+	mu     sync.Mutex
+	to     []group.Index
+	asked  []any
+	script func(to group.Index, request any) any
+}
+
+func (g *groups) Call(_ context.Context, id replica.GroupID, request any) (any, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.to, g.asked = append(g.to, id.Index), append(g.asked, request)
+	switch request.(type) {
+	case *op.BindKey:
+		return &op.Done{}, nil
+	case *op.Pay:
+		return &op.Payment{}, nil
+	case *op.Withdraw:
+		return &op.Withdrawn{}, nil
+	}
+	return g.script(id.Index, request), nil
+}
+
+func scripted(seed byte, shards int, script func(group.Index, any) any) (*Node, *groups) {
+	g := &groups{script: script}
+	return &Node{cfg: Config{Shards: shards, Params: &chaincfg.RegressionNetParams}, ring: keys.NewRing(keys.Seed{seed}), host: g}, g
+}
+
+func TestAMissingKeyIsMadeUpAndAGivenOneIsBound(t *testing.T) {
+	n, g := scripted(1, 8, nil)
+	withdraw := func(key string, amount ln.Sat) {
+		request := &op.Withdraw{Key: key, Script: commit.KeyOutput(other.NodeID()), Amount: amount, FeeRate: ln.SatPerVByte(1)}
+		before := *request
+		_, err := n.Withdraw(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, before, *request)
+	}
+	withdraw("", 1000)
+	withdraw("", 1000)
+	first, second := g.asked[0].(*op.Withdraw), g.asked[1].(*op.Withdraw)
+	require.NotEmpty(t, first.Key)
+	require.NotEqual(t, first.Key, second.Key)
+	require.Equal(t, ln.MinFeeRate, first.FeeRate)
+
+	withdraw("k", 1000)
+	withdraw("k", 1000)
+	withdraw("k", 1001)
+	require.Equal(t, []group.Index{n.shardOf([]byte("k")), group.Control}, g.to[2:4])
+	require.Equal(t, g.asked[2], g.asked[4])
+	require.NotEqual(t, g.asked[2].(*op.BindKey).Digest, g.asked[6].(*op.BindKey).Digest)
+}
+
+func TestKeysendHashDependsOnSeedAndKeyAlone(t *testing.T) {
+	hashOf := func(seed byte, shards int, key string) ln.Hash {
+		n, g := scripted(seed, shards, nil)
+		_, err := n.Keysend(t.Context(), &Keysend{Key: key, Payee: other.NodeID(), Amount: 1000})
+		require.NoError(t, err)
+		last := len(g.asked) - 1
+		pay := g.asked[last].(*op.Pay)
+		require.Equal(t, n.shardOf(pay.Hash[:]), g.to[last])
+		require.Equal(t, n.KeysendHash(pay.Key), pay.Hash)
+		// The binding rides along if the key is on the same shard, and goes first otherwise.
+		require.Equal(t, n.shardOf([]byte(pay.Key)) == g.to[last], pay.Bind != nil)
+		require.Equal(t, last == 0, pay.Bind != nil)
+		return pay.Hash
+	}
+	require.Equal(t, hashOf(1, 1, "k"), hashOf(1, 48, "k"))
+	require.NotEqual(t, hashOf(1, 1, "k"), hashOf(3, 1, "k"))
+	require.NotEqual(t, hashOf(1, 1, "k"), hashOf(1, 1, "l"))
+	require.NotEqual(t, hashOf(1, 1, ""), hashOf(1, 1, ""))
+}
+
+// threeEach gives every even shard three channels.
+func threeEach(to group.Index, request any) any {
+	r, answer, shard := request.(*op.ListChannels), &op.Channels{}, int(to-group.Shard(0))
+	for i := range 3 * (1 - shard%2) {
+		c := op.Channel{Alias: ln.NewAlias(shard, uint64(i)), ID: ln.ChannelID{1, byte(shard), byte(i)}}
+		if c.Alias > r.After && (r.ID == ln.ChannelID{} || r.ID == c.ID) && (r.Limit == 0 || len(answer.Channels) < r.Limit) {
+			answer.Channels = append(answer.Channels, c)
+		}
+	}
+	return answer
+}
+
+func TestPagesAddUpToTheWholeListing(t *testing.T) {
+	n, g := scripted(1, 7, threeEach)
+	all, err := n.ListChannels(t.Context(), &op.ListChannels{})
+	require.NoError(t, err)
+	require.Len(t, all, 12)
+	for limit := 1; limit <= 13; limit++ {
+		var paged []op.Channel
+		for r := (op.ListChannels{Limit: limit}); len(paged) < len(all); r.After = paged[len(paged)-1].Alias {
+			page, err := n.ListChannels(t.Context(), &r)
+			require.NoError(t, err)
+			require.Len(t, page, min(limit, len(all)-len(paged)))
+			paged = append(paged, page...)
+		}
+		require.Equal(t, all, paged)
+	}
+
+	g.to = nil
+	_, err = n.ListChannels(t.Context(), &op.ListChannels{After: all[6].Alias, Limit: 2})
+	require.NoError(t, err)
+	require.Equal(t, []group.Index{group.Shard(4)}, g.to)
+
+	found, err := n.ChannelByID(t.Context(), all[7].ID)
+	require.NoError(t, err)
+	require.Equal(t, all[7].Alias, found.Alias)
+	_, err = n.ChannelByID(t.Context(), ln.ChannelID{})
+	require.True(t, hasCode(err, op.NotFound), "a zero id must not match every channel")
+}
+
+func TestOneFailedShardFailsAListing(t *testing.T) {
+	n, _ := scripted(1, 7, func(to group.Index, request any) any {
+		if to == group.Shard(5) {
+			return op.Errorf(op.Busy, "overloaded")
+		}
+		return threeEach(to, request)
+	})
+	_, err := n.Balance(t.Context())
+	require.True(t, hasCode(err, op.Busy))
+}
+
+func TestBalanceKeepsPendingApart(t *testing.T) {
+	var b Balance
+	for _, c := range []op.Channel{
+		{Status: op.ChannelOpen, Local: 10, Spendable: 7, Pending: 100, InFlight: 1},
+		{Status: op.ChannelOpen, Local: 20, Spendable: 5, Pending: -30, Receivable: 4},
+		{Status: op.ChannelOpening, Local: 40, Spendable: 40},
+		{Status: op.ChannelForceClosing, Local: 80, Spendable: 80, InFlight: 2},
+		{Status: op.ChannelClosed, Local: 160, InFlight: 4},
+	} {
+		b.add(&c)
+	}
+	require.Equal(t, Balance{Local: 30, Spendable: 12, Receivable: 4, InFlight: 3, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 80}, b)
+}
+
+func TestExpiredInvoiceIsRefusedUnlessItWasSentInTime(t *testing.T) {
+	encode := func(params *chaincfg.Params) string {
+		text, err := (&invoice.Invoice{
+			Network: invoice.Network(params), Payee: other.NodeID(), Amount: 1000, Hash: ln.Hash{1}, Secret: [32]byte{1},
+			Created: time.Now().Add(-2 * time.Hour), Expiry: time.Hour, FinalDelta: 40,
+		}).Encode(other.NodeKey())
+		require.NoError(t, err)
+		return text
+	}
+	pay := func(text string, earlier any) error {
+		n, _ := scripted(1, 1, func(group.Index, any) any { return earlier })
+		_, err := n.PayInvoice(t.Context(), &PayInvoice{Key: "k", Invoice: text})
+		return err
+	}
+	text := encode(&chaincfg.RegressionNetParams)
+	require.ErrorContains(t, pay(text, op.Errorf(op.NotFound, "none")), "invoice: expired")
+	require.ErrorContains(t, pay(text, &op.Payment{Status: op.PaymentFailed}), "invoice: expired")
+	require.NoError(t, pay(text, &op.Payment{Status: op.PaymentSucceeded}))
+	require.True(t, hasCode(pay(text, op.Errorf(op.Busy, "overloaded")), op.Busy), "not knowing is not the same as not sent")
+	require.ErrorContains(t, pay(encode(&chaincfg.MainNetParams), nil), "invoice: is for another network")
+}
+
+func TestAddressesMustBeHostAndPort(t *testing.T) {
+	require.NoError(t, checkAddrs([]string{"hub.invalid:9735", "[::1]:1"}))
+	for _, addr := range []string{"", "hub.invalid", ":9735", "hub.invalid:0", "hub.invalid:65536", "a\nb:1"} {
+		require.ErrorContains(t, checkAddrs([]string{addr}), "addresses: ", addr)
+	}
+}

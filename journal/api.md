@@ -1,0 +1,58 @@
+# The API: what a caller may conclude from an answer
+
+## The problem
+
+A request crosses three things that can repeat it or lose its answer: the caller's connection, the Host (which repeats a
+Call to each new leader), and the caller's own retry, perhaps at another machine. Each must be unable to move money twice,
+and a caller must be able to tell "no" from "not known". None of the choices below was measured; they follow from going
+through those cases.
+
+## Keys
+
+The Host's repeats made a key necessary even when the caller sends none, so package node makes one up. Nobody else knows
+that key, so it is not bound to its request, which saves a flush.
+
+A caller's key is bound to a digest of the request on the key's own shard. The alternative was to let each owning group
+remember the keys that it had seen. That misses a key reused for another channel or hash, which lands on another shard and
+would quietly succeed. The price is a second flush when key and request live on different shards. A phone has one shard,
+and its payments carry the binding in the same record.
+
+A payment's digest covers payee, hash and amount only. With the whole request in it, retrying with a fresh hint would be a
+conflict, and the caller would reach for a new key: for a keysend, a second payment.
+
+## A keysend's preimage
+
+| Option | Why not, or why |
+| --- | --- |
+| Random | A retry makes a new hash and pays again |
+| Random, stored under the key | Works, but needs a stored record and a read before each payment |
+| A hash of the key | The hub could guess a key such as "order-17", and keep the money without forwarding |
+| Derived from seed and key (chosen) | Any machine gets the same hash with no look-up, and a hash is never paid twice |
+
+What remains: a node rebuilt from its seed alone has forgotten its keys. If it reused one, the old route would already know
+the preimage.
+
+## No, or not known
+
+A failed payment is a failed call. Returning a payment with a failed status under HTTP 200 is the other common design, and
+it makes the shortest client, which checks only the call, wrong in the expensive direction.
+
+A deadline is not one of op's retryable codes, because those promise that nothing moved. It has its own, `no_answer`. The
+first version reported a Host that stopped in mid-call as `unavailable`, which broke that promise; it is `no_answer` now.
+For the same reason an expired invoice is looked up before it is refused: a late retry of a payment that succeeded must not
+hear "expired". The command line makes its own key, so that it has one to print when no answer comes.
+
+## Strict input
+
+Connect's JSON codec discards unknown fields, so a mistyped `fee_limit_msat` would have meant the default limit. We replace
+the codec. Connect turns a codec's error into one with no detail before any interceptor runs, so ours leaves its complaint in
+the message as an unknown field, and the interceptor, which refuses unknown fields anyway, reports it. Parsing protojson's
+error text for the field was ruled out because that text is unstable on purpose; we try each top-level field alone instead.
+
+The settings file was run through 28 variants of how people save and type one. 19 read the same and 8 were refused with the
+line or key. One was misread: an empty file passed as a phone with default addresses. `network` is required since.
+
+## The end-to-end test's chain
+
+The chain in `cmd/spliced` mines only when the test says so. With a block every 200 ms, a 40-block expiry is 8 seconds, and
+"still pending at two confirmations" lasts 200 ms: both would make the test depend on the speed of its host.
