@@ -8,6 +8,9 @@ import (
 // FinalDepth is the number of confirmations past which no reorg is expected.
 const FinalDepth = 3
 
+// CoinbaseMaturity is how deep a coinbase must be before it can be spent.
+const CoinbaseMaturity = 100
+
 // Depth returns the confirmations, at height tip, of something mined at height at. An at of 0
 // means not mined.
 func Depth(at, tip int32) int {

@@ -50,14 +50,12 @@ type coin struct {
 	Owner      string
 }
 
-const coinbaseMaturity = 100
-
 func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }
 
 func (c *coin) ripe(tip int32) bool {
 	need := chain.FinalDepth
 	if c.Coinbase {
-		need = coinbaseMaturity
+		need = chain.CoinbaseMaturity
 	}
 	return chain.Depth(c.Height, tip) >= need && tip >= c.RestsUntil
 }
@@ -213,4 +211,12 @@ func (w *Wallet) Call(call *group.Call) bool {
 		return false
 	}
 	return true
+}
+
+// Sum is what the coins are worth.
+func Sum(coins []Coin) (total ln.Sat) {
+	for _, c := range coins {
+		total += c.Amount
+	}
+	return total
 }

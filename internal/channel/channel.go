@@ -1,0 +1,273 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/mail"
+)
+
+// stage is where a channel is in its life.
+type stage uint8
+
+const (
+	proposed   stage = iota // open_channel is sent; nothing is stored yet
+	accepted                // the funding output is known
+	created                 // funding_created is sent
+	confirming              // both commitments are signed, and the channel is stored
+	active                  // both have sent channel_ready
+	onChain                 // it is being closed by a commitment or a closing transaction
+	closed
+	forgotten // it never held money, and leaves no record
+)
+
+// side is what one end fixed when the channel opened. The limits apply to HTLCs offered to it.
+type side struct {
+	commit.Party
+	MaxInFlight uint64
+	MaxHTLCs    uint16
+	MinHTLC     ln.Msat
+	// Reserve is what this side was asked to keep.
+	Reserve ln.Sat
+}
+
+// book is the stored state that payments do not change.
+type book struct {
+	Alias  ln.ShortID
+	ID     ln.ChannelID
+	Peer   ln.NodeID
+	Opener bool
+	Salt   [32]byte
+	Stage  stage
+
+	Local, Remote side
+	Opening       opening
+	// Hint is the peer's alias and policy for this channel.
+	Hint ln.Hop
+	// Splices and Settles say what the peer could do when it last connected.
+	Splices, Settles bool
+
+	Funding    *funding
+	Candidates []*candidate
+	Retired    []*retired
+	// LockSent and LockGot name a candidate that one side has announced and the other has not.
+	LockSent, LockGot chainhash.Hash
+	// Serial numbers funding keys, requests and wallet tickets.
+	Serial uint64
+
+	Request *request
+	Purse   purse
+	Part    *part
+	Closing closing
+}
+
+// session is what a channel forgets when its connection ends.
+type session struct {
+	conn *Conn
+	// live is set once the peer's channel_reestablish is handled.
+	live bool
+	// owed is the number of the last commitment that we signed before this connection.
+	owed   uint64
+	synced bool
+	batch  *batch
+	// announced is the funding that we last told the peer is locked.
+	announced chainhash.Hash
+
+	pause       pause
+	negotiation *negotiation
+	// abortSent means that splice messages are stale until the peer echoes tx_abort.
+	abortSent bool
+	// abortEchoed stops two nodes from echoing a stray tx_abort for ever.
+	abortEchoed bool
+
+	attempt     *attempt
+	lastAttempt uint32
+	// request is the member's waiting request, as the hub has been told of it.
+	request uint64
+
+	shutdownSent, shutdownGot bool
+	closeOffer                ln.Sat
+}
+
+// Channel is one channel. It is not safe for concurrent use.
+type Channel struct {
+	book
+	round
+	// sigs are the peer's for our current commitment.
+	sigs        []fundingSigs
+	revocations commit.Revocations
+	htlcs       []*htlc
+
+	env     *Env
+	keys    *commit.Secrets
+	session *session
+	// bump is an operator's order to replace the standard splice.
+	bump *bump
+	// resumed is when the last pause ended.
+	resumed time.Time
+	unsaved unsaved
+	events  []any
+}
+
+// secrets derives the channel's keys on first use, so that loading many channels costs little.
+func (c *Channel) secrets() *commit.Secrets {
+	if c.keys == nil {
+		secrets := c.env.Ring.Channel(c.Peer, c.Salt)
+		c.keys = &secrets
+	}
+	return c.keys
+}
+
+func (c *Channel) serial() uint64 {
+	c.Serial++
+	c.changed()
+	return c.Serial
+}
+
+func (c *Channel) public(secret curve.Scalar) (p curve.Point) {
+	c.env.Curve.Public(secret, &p)
+	c.env.Curve.Wait()
+	return p
+}
+
+func (c *Channel) sign(secret curve.Scalar, hash [32]byte) (sig curve.Signature) {
+	c.env.Curve.Sign(secret, hash, &sig)
+	c.env.Curve.Wait()
+	return sig
+}
+
+func (c *Channel) verify(key curve.Point, hash [32]byte, sig curve.Signature) (ok bool) {
+	c.env.Curve.Verify(key, hash, sig, &ok)
+	c.env.Curve.Wait()
+	return ok
+}
+
+func (c *Channel) on() lnwire.On { return lnwire.On{ID: c.ID} }
+
+// send queues messages if there is a connection. What matters is repeated after the next one.
+func (c *Channel) send(messages ...lnwire.Message) {
+	if c.session != nil {
+		c.session.conn.Out = append(c.session.conn.Out, messages...)
+	}
+}
+
+func (c *Channel) raise(event any) { c.events = append(c.events, event) }
+
+// Events returns what the channel has raised since the last call.
+func (c *Channel) Events() []any {
+	events := c.events
+	c.events = nil
+	return events
+}
+
+func (c *Channel) live() bool { return c.session != nil && c.session.live }
+
+// Gone reports whether the channel needs no more input.
+func (c *Channel) Gone() bool { return c.Stage >= closed }
+
+// Receive handles one message. After an error, the caller must warn the peer and disconnect.
+func (c *Channel) Receive(m lnwire.Message) error {
+	s := c.session
+	switch _, signature := m.(*lnwire.CommitmentSigned); {
+	case s == nil || c.Stage >= onChain:
+		return nil
+	case s.batch != nil && !signature:
+		return fmt.Errorf("%v inside a batch", m.Type())
+	case c.Stage < confirming:
+		return c.receiveOpening(m)
+	}
+	switch m := m.(type) {
+	case *lnwire.ChannelReestablish:
+		return c.receiveReestablish(m)
+	case *lnwire.ChannelReady: // some nodes send it before their channel_reestablish
+		return c.receiveReady(m)
+	}
+	if !s.live {
+		return fmt.Errorf("%v before channel_reestablish", m.Type())
+	}
+	switch m := m.(type) {
+	case *lnwire.Shutdown:
+		return c.receiveShutdown(m)
+	case *lnwire.ClosingSigned:
+		return c.receiveClosingSigned(m)
+	}
+	if c.Stage != active {
+		return fmt.Errorf("%v before channel_ready", m.Type())
+	}
+	return c.receiveActive(m)
+}
+
+func (c *Channel) receiveActive(m lnwire.Message) error {
+	switch m := m.(type) {
+	case *lnwire.UpdateAddHTLC:
+		return c.receiveAdd(m)
+	case *lnwire.UpdateFulfillHTLC:
+		return c.receiveRemoval(m.HTLC, Outcome{Preimage: &m.Preimage})
+	case *lnwire.UpdateFailHTLC:
+		return c.receiveRemoval(m.HTLC, Outcome{Reason: append([]byte{}, m.Reason...)})
+	case *lnwire.UpdateFailMalformedHTLC:
+		if m.Code&badOnion == 0 {
+			return errors.New("update_fail_malformed_htlc without the BADONION bit")
+		}
+		return c.receiveRemoval(m.HTLC, Outcome{Malformed: m.Code, OnionHash: m.OnionHash})
+	case *lnwire.UpdateFee:
+		return c.receiveFee(m)
+	case *lnwire.StartBatch:
+		return c.receiveStartBatch(m)
+	case *lnwire.CommitmentSigned:
+		return c.receiveCommitmentSigned(m)
+	case *lnwire.RevokeAndAck:
+		return c.receiveRevocation(m)
+	case *lnwire.SpliceLocked:
+		c.receiveLock(m.TxID)
+		return nil
+	case *lnwire.TxSignatures:
+		if k := c.candidate(m.TxID); c.isHub() && (k == nil || k.Standard == nil) && c.unfinished() == nil {
+			return c.receiveMemberSignatures(k, m)
+		}
+		return c.receiveTxSignatures(m)
+	}
+	switch {
+	case m.Type() < lnwire.TypeRedirect:
+		return c.receiveStandard(m)
+	case c.isHub() || c.isMember():
+		return c.receiveSettlement(m)
+	}
+	return fmt.Errorf("%v on a channel that has no settlements", m.Type())
+}
+
+// Advance does all that the channel's inputs so far have made possible. It returns the time at
+// which it must be called again even without input, or the zero time.
+func (c *Channel) Advance() (wake time.Time) {
+	if c.Stage == confirming {
+		c.advanceOpening()
+	}
+	if c.Stage == active {
+		c.announceFates()
+		c.endOverduePause()
+		wake = c.expireSettlement()
+	}
+	if c.Stage == active && c.live() {
+		c.announceRequest()
+		c.answerRoll()
+		c.sendUpdates()
+		wake = mail.Sooner(wake, mail.Sooner(c.advanceAttempt(), c.advanceStandard()))
+		// Ending a pause releases the removals that it held.
+		c.sendUpdates()
+		c.noteSynced()
+		wake = mail.Sooner(wake, c.session.pause.deadline())
+	}
+	if c.Stage == confirming || c.Stage == active {
+		c.advanceClosing()
+	}
+	c.returnCoins()
+	c.noteRequest()
+	return wake
+}

@@ -1,0 +1,79 @@
+package channel
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// Env is what a shard's channels share. The shard keeps its last three fields current.
+type Env struct {
+	Store  group.Store
+	Curve  *curve.Batch
+	Rand   *rand.ChaCha8
+	Ring   *keys.Ring
+	Ledger *Ledger
+	Chain  chainhash.Hash
+	// Coordinator says that this node runs settlements.
+	Coordinator bool
+
+	Now time.Time
+	// Height is the last block that the channels were given.
+	Height  int32
+	FeeRate ln.FeeRate
+}
+
+// Conn is one connection to a peer, shared by all its channels.
+type Conn struct {
+	Init *lnwire.Init
+	// Out holds the messages to send, in order.
+	Out []lnwire.Message
+	// HangUp, once set, says why the connection must end after Out is sent.
+	HangUp string
+}
+
+// The events that a channel raises. Besides these it raises *router.Incoming when an HTLC is
+// irrevocably ours, *settlement.Report for the coordinator, and *op.Splice and *op.Pause for observers.
+type (
+	// Ended says what became of an HTLC that we offered, once.
+	Ended struct {
+		Origin  []byte
+		Outcome Outcome
+	}
+	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
+	NeedCoins struct {
+		Ticket uint64
+		Need   wallet.Need
+		// Script is false if the channel has one already.
+		Script bool
+	}
+	// ReleaseCoins gives back all that the wallet holds for the channel.
+	ReleaseCoins struct{}
+	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.
+	CheckInputs struct {
+		TxID   chainhash.Hash
+		Inputs []wire.OutPoint
+	}
+	// Publish hands over a complete transaction, to be broadcast until it or a conflict confirms.
+	Publish struct{ Tx *wire.MsgTx }
+	// Accepted says that the peer agreed to our proposal, and gives the output to fund.
+	Accepted struct{ Output wire.TxOut }
+	// OpenFailed says that our proposal came to nothing.
+	OpenFailed struct{ Err *op.Error }
+	// FundingSigned says that we hold our first commitment, so the funding may be broadcast.
+	FundingSigned struct{}
+	// Ready says that the peer should be told our forwarding policy.
+	Ready struct{}
+	// Bumped ends a BumpSplice. Err is nil if the replacement is signed.
+	Bumped struct{ Err *op.Error }
+)

@@ -1,0 +1,242 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// stake is how a funding differs from the current one in who owns what.
+type stake struct {
+	LocalDelta, RemoteDelta ln.Sat
+	// What each side must keep.
+	LocalReserve, RemoteReserve ln.Sat
+}
+
+// funding is an output that commitments spend.
+type funding struct {
+	OutPoint            wire.OutPoint
+	Capacity            ln.Sat
+	Stake               stake
+	KeyIndex            uint64
+	LocalKey, RemoteKey curve.Point
+	// Since is the first of the peer's commitments that we may have signed on it.
+	Since uint64
+	// Signatures are ours for the standard splice that made it, in case the peer asks again.
+	Signatures *lnwire.TxSignatures
+
+	secret *curve.Scalar
+}
+
+// candidate is a funding that may replace the current one.
+type candidate struct {
+	funding
+	// Sent and Got say that a first commitment signature has gone each way.
+	Sent, Got bool
+	// Signed says that input signatures exist: ours, or on the hub the member's. From then on only
+	// a lock or death removes the candidate.
+	Signed bool
+	// Request is the one of ours that it carries out, at a cost to us of Fee.
+	Request uint64
+	Fee     ln.Sat
+
+	// Standard is nil for a candidate of a settlement, which uses the rest.
+	Standard          *standard
+	Roll              uint64
+	Asked             bool
+	DeadSent, DeadGot bool
+	// attempt is the one that made it, if that was on this connection.
+	attempt uint32
+	made    time.Time
+}
+
+// retired is a funding that a lock replaced at Height.
+type retired struct {
+	funding
+	Height int32
+}
+
+func (f *funding) output() wire.TxOut {
+	return wire.TxOut{Value: int64(f.Capacity), PkScript: commit.FundingOutput(f.LocalKey, f.RemoteKey)}
+}
+
+// spendHash is what both sides sign to spend f in a splice or a close.
+func (f *funding) spendHash(h *commit.Hasher, input int) [32]byte {
+	return h.SigHash(input, commit.FundingScript(f.LocalKey, f.RemoteKey), f.Capacity)
+}
+
+func (c *Channel) fundingKey(f *funding) curve.Scalar {
+	if f.secret == nil {
+		f.secret = new(c.env.Ring.Funding(c.Salt, f.KeyIndex))
+	}
+	return *f.secret
+}
+
+// newFunding starts a funding with a fresh key of ours.
+func (c *Channel) newFunding() funding {
+	f := funding{KeyIndex: c.serial(), Since: c.Acked.Number}
+	f.LocalKey = c.public(c.fundingKey(&f))
+	return f
+}
+
+// fundings returns the current funding, then the candidates that match.
+func (c *Channel) fundings(match func(*candidate) bool) []*funding {
+	list := append(make([]*funding, 0, 1+len(c.Candidates)), c.Funding)
+	for _, k := range c.Candidates {
+		if match(k) {
+			list = append(list, &k.funding)
+		}
+	}
+	return list
+}
+
+func (c *Channel) candidate(id chainhash.Hash) *candidate {
+	for _, k := range c.Candidates {
+		if k.OutPoint.Hash == id {
+			return k
+		}
+	}
+	return nil
+}
+
+func (c *Channel) addCandidate(k *candidate) {
+	k.made = c.env.Now
+	c.Candidates = append(c.Candidates, k)
+	c.changed()
+}
+
+// drop forgets the candidates that match, and the peer's signatures on them.
+func (c *Channel) drop(match func(*candidate) bool) {
+	c.Candidates = slices.DeleteFunc(c.Candidates, func(k *candidate) bool {
+		if !match(k) {
+			return false
+		}
+		id := k.OutPoint.Hash
+		c.sigs = slices.DeleteFunc(c.sigs, func(s fundingSigs) bool { return s.TxID == id })
+		if c.LockGot == id {
+			c.LockGot = chainhash.Hash{}
+		}
+		c.unsaved.sigs = true
+		c.changed()
+		return true
+	})
+}
+
+// final reports whether something mined at that height is past any reorg that we allow for.
+func (c *Channel) final(height int32) bool {
+	return chain.Depth(height, c.env.Height) >= chain.FinalDepth
+}
+
+// announceFates acts on what our own chain says of the candidates. Offline it only records that,
+// for channel_reestablish to list; between the two channel_reestablish messages it waits.
+func (c *Channel) announceFates() {
+	if c.session != nil && !c.session.live {
+		return
+	}
+	for _, k := range c.Candidates {
+		fate := c.env.Ledger.Fate(k.OutPoint.Hash)
+		if fate.ConfirmedAt != 0 && k.Standard != nil && k.Signed && !k.Standard.Complete {
+			c.completeSplice(k) // the chain has the signatures that the peer never sent
+		}
+		if c.final(fate.ConfirmedAt) && c.LockSent != k.OutPoint.Hash {
+			c.LockSent = k.OutPoint.Hash
+			c.changed()
+		}
+	}
+	if c.LockSent != (chainhash.Hash{}) {
+		if c.live() && c.session.announced != c.LockSent {
+			c.session.announced = c.LockSent
+			c.send(&lnwire.SpliceLocked{On: c.on(), TxID: c.LockSent})
+		}
+		c.promote()
+		return
+	}
+	for _, k := range c.Candidates {
+		if k.Standard == nil && !k.DeadSent && c.final(c.env.Ledger.Fate(k.OutPoint.Hash).ConflictAt) {
+			k.DeadSent = true
+			c.changed()
+			c.send(&lnwire.CandidateDead{On: c.on(), TxID: k.OutPoint.Hash})
+		}
+	}
+	c.bury()
+}
+
+// bury drops the candidates that both sides have announced dead.
+func (c *Channel) bury() {
+	dead := func(k *candidate) bool { return k.DeadSent && k.DeadGot }
+	if a := c.running(); a != nil && a.candidate != nil && dead(a.candidate) {
+		c.abortAttempt("the transaction can no longer confirm")
+	}
+	if slices.ContainsFunc(c.Candidates, dead) {
+		c.drop(dead)
+		c.requeue("its transaction can no longer confirm")
+	}
+}
+
+// receiveLock ignores a txid that is no candidate: it is a late repeat, or from another branch.
+func (c *Channel) receiveLock(id chainhash.Hash) {
+	if c.candidate(id) != nil && c.LockGot != id {
+		c.LockGot = id
+		c.changed()
+		c.promote()
+	}
+}
+
+// promote makes a candidate the funding, once both sides have announced it.
+func (c *Channel) promote() {
+	k := c.candidate(c.LockSent)
+	if k == nil || c.LockGot != c.LockSent {
+		return
+	}
+	const overtaken = "an earlier transaction of the splice has confirmed"
+	c.abortAttempt(overtaken)
+	c.abortNegotiation(overtaken)
+	c.endBump(op.Errorf(op.Conflict, overtaken))
+	if c.unfinished() != nil {
+		c.resume()
+	}
+	c.drop(func(other *candidate) bool { return other != k })
+
+	moved := k.Stake
+	c.Retired = append(c.Retired, &retired{funding: *c.Funding, Height: c.env.Height})
+	for _, old := range c.Retired {
+		old.Stake.LocalDelta -= moved.LocalDelta
+		old.Stake.RemoteDelta -= moved.RemoteDelta
+	}
+	c.Ours += moved.LocalDelta.Msat()
+	c.Theirs += moved.RemoteDelta.Msat()
+	k.Stake.LocalDelta, k.Stake.RemoteDelta = 0, 0
+	c.Funding, c.Candidates = &k.funding, nil
+	c.sigs = slices.DeleteFunc(c.sigs, func(s fundingSigs) bool { return s.TxID != k.OutPoint.Hash })
+	c.LockSent, c.LockGot = chainhash.Hash{}, chainhash.Hash{}
+	c.unsaved.round, c.unsaved.sigs = true, true
+	c.changed()
+
+	if c.Part != nil && c.session != nil && c.Part.PeerRequest == c.session.request {
+		c.session.request = 0
+	}
+	c.Part = nil
+	if r := c.Request; r != nil && r.ID == k.Request {
+		r.Fee, r.TxID = k.Fee, k.OutPoint.Hash
+		c.finishRequest(op.SpliceLocked, "")
+	}
+}
+
+// Watching lists the transactions that the Ledger must keep for this channel.
+func (c *Channel) Watching(keep func(chainhash.Hash)) {
+	for _, k := range c.Candidates {
+		keep(k.OutPoint.Hash)
+	}
+	if c.Part != nil {
+		keep(c.Part.Draft)
+	}
+}

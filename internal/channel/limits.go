@@ -1,0 +1,58 @@
+package channel
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// What we ask of a peer when a channel opens, and what we accept from it.
+const (
+	// MinCapacity leaves room for reserves and the commitment fee.
+	MinCapacity ln.Sat = 50_000
+
+	dustLimit    ln.Sat = 354
+	maxDustLimit        = splice.MinOutput
+	// The reserve is 1% of the capacity, up to maxReserve. Past that, a cheat already has enough to
+	// lose, and 1% of a lopsided channel could be more than the smaller side owns.
+	maxReserve   ln.Sat = 100_000
+	maxHTLCs            = 483
+	selfDelay           = 720
+	maxSelfDelay        = 2016
+	maxDepth            = 144
+	// forgetAfter blocks without its funding, a channel that the peer opened is dropped.
+	forgetAfter = 2016
+)
+
+// Fees and dust.
+const (
+	// An anchor commitment needs only to get into mempools, since its child pays for the rest.
+	maxCommitRate ln.FeeRate = 2500
+	// maxDustExposure caps what HTLCs without an output could burn as fees.
+	maxDustExposure ln.Msat = 100_000_000
+	// maxFeeUpdates bounds those that are not yet irrevocable.
+	maxFeeUpdates = 32
+	// DefaultFeeLimit is the most that a splice pays unless its request says otherwise.
+	DefaultFeeLimit ln.Sat = 25_000
+)
+
+// Splices.
+const (
+	// maxCandidates keeps a batch of signatures within BOLT 2's 20.
+	maxCandidates = 16
+	// maxPause leaves time, within the promised 2 s, for the abort to be stored.
+	maxPause = 1750 * time.Millisecond
+	// pauseGap is the least time for payments between two pauses that we start.
+	pauseGap = 700 * time.Millisecond
+	// askTimeout is how long a member signs for a candidate that it has not been asked to complete.
+	askTimeout = 30 * time.Second
+	// partTimeout is how long coins stay promised to a settlement that has gone quiet.
+	partTimeout = 60 * time.Second
+	// maxTries bounds the pauses that one standard splice or bump may cause by timing out.
+	maxTries = 3
+	// maxLockAhead allows for a peer that has seen a few more blocks than we have.
+	maxLockAhead = 6
+	// keepRetired is how many blocks a replaced funding is remembered for, in case of a deep reorg.
+	keepRetired = 100
+)

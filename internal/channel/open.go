@@ -1,0 +1,327 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// smallChannel is the limit for a peer without option_support_large_channel.
+const smallChannel ln.Sat = 1 << 24
+
+// opening is what is kept of how the channel began.
+type opening struct {
+	// Ticket is the opener's name for the request that made it.
+	Ticket Ticket
+	TempID ln.ChannelID
+	// Since is the height at which it began, and Height that at which its funding was mined.
+	Since, Height       int32
+	Depth               uint32
+	ShortID             ln.ShortID
+	ReadySent, ReadyGot bool
+}
+
+// Ticket names one channel of a funding transaction that the control group is building.
+type Ticket struct {
+	Open  uint64
+	Index int
+}
+
+func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat) *Channel {
+	c := &Channel{env: env, session: &session{conn: conn, live: true}}
+	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
+	c.Opening = opening{Since: env.Height, Depth: chain.FinalDepth}
+	c.noteFeatures(conn.Init)
+	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
+	c.Funding = new(c.newFunding())
+	c.Funding.Capacity = capacity
+	env.Curve.Public(commit.CommitmentSecret(c.secrets().Seed, 0), &c.Held.Point)
+	env.Curve.Public(commit.CommitmentSecret(c.secrets().Seed, 1), &c.NextLocalPoint)
+	c.Local = side{
+		Party:       commit.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
+		MaxInFlight: math.MaxUint64, MaxHTLCs: maxHTLCs, MinHTLC: 1,
+	}
+	c.Remote.Delay, c.Remote.Reserve = selfDelay, max(min(capacity/100, maxReserve), maxDustLimit)
+	return c
+}
+
+func (c *Channel) terms(kind lnwire.Features) (lnwire.ChannelTerms, lnwire.ChannelKeys) {
+	l := &c.Local
+	return lnwire.ChannelTerms{
+			DustLimit: l.DustLimit, MaxInFlight: l.MaxInFlight, Reserve: c.Remote.Reserve, HTLCMinimum: l.MinHTLC,
+			ToSelfDelay: c.Remote.Delay, MaxAcceptedHTLCs: l.MaxHTLCs, UpfrontShutdown: &[]byte{}, ChannelType: &kind,
+		}, lnwire.ChannelKeys{
+			FundingKey: c.Funding.LocalKey, RevocationBasepoint: l.Revocation, PaymentBasepoint: l.Payment,
+			DelayedBasepoint: l.Delayed, HTLCBasepoint: l.HTLC, FirstPoint: c.Held.Point,
+		}
+}
+
+// channelType is the one kind of channel that we make, named by alias only if the peer can do that.
+func channelType(peer *lnwire.Init) lnwire.Features {
+	if peer.Has(lnwire.ScidAlias) {
+		return lnwire.AnchorChannel().Require(lnwire.ScidAlias)
+	}
+	return lnwire.AnchorChannel()
+}
+
+// takeTerms checks and adopts what the peer announced.
+func (c *Channel) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
+	switch {
+	case t.ChannelType == nil || !t.ChannelType.Equal(lnwire.AnchorChannel()) && !t.ChannelType.Equal(channelType(c.session.conn.Init)):
+		return errors.New("channel_type must be anchors with zero-fee HTLC transactions")
+	case t.DustLimit < dustLimit || t.DustLimit > maxDustLimit:
+		return fmt.Errorf("dust_limit_satoshis must be from %d to %d", dustLimit, maxDustLimit)
+	case t.Reserve < dustLimit || t.Reserve > max(c.Funding.Capacity/10, maxDustLimit):
+		return errors.New("channel_reserve_satoshis must be above the dust limit, and at most 10% of the channel")
+	case t.ToSelfDelay > maxSelfDelay:
+		return fmt.Errorf("to_self_delay must be at most %d", maxSelfDelay)
+	case t.MaxAcceptedHTLCs == 0 || t.MaxAcceptedHTLCs > maxHTLCs:
+		return fmt.Errorf("max_accepted_htlcs must be from 1 to %d", maxHTLCs)
+	}
+	for _, p := range []curve.Point{k.FundingKey, k.RevocationBasepoint, k.PaymentBasepoint, k.DelayedBasepoint, k.HTLCBasepoint, k.FirstPoint} {
+		if !curve.Valid(p) {
+			return errors.New("a key is not on the curve")
+		}
+	}
+	r := &c.Remote
+	r.Basepoints = commit.Basepoints{Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint}
+	r.DustLimit, r.MaxInFlight, r.MaxHTLCs, r.MinHTLC = t.DustLimit, t.MaxInFlight, t.MaxAcceptedHTLCs, t.HTLCMinimum
+	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
+	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
+	c.Acked.Point = k.FirstPoint
+	return nil
+}
+
+// checkFunds is BOLT 2's check that the opener can pay for the first commitment, and that one side
+// starts above its reserve.
+func checkFunds(capacity ln.Sat, push ln.Msat, rate ln.FeeRate) error {
+	left := capacity.Msat() - push - commit.Cost(rate, 0).Msat()
+	switch {
+	case capacity < MinCapacity:
+		return fmt.Errorf("a channel must hold at least %d sat", MinCapacity)
+	case left < 0:
+		return errors.New("the opener keeps too little to pay the commitment fee")
+	case max(left, push).Sat() <= capacity/10:
+		return errors.New("the commitment fee would take most of the channel")
+	}
+	return nil
+}
+
+// Propose starts to open a channel. It raises Accepted and then FundingSigned, or OpenFailed.
+func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket Ticket, n op.NewChannel) (*Channel, error) {
+	rate := env.commitRate()
+	switch err := checkFunds(n.Capacity, n.Push, rate); {
+	case err != nil:
+		return nil, err
+	case !conn.Init.Has(lnwire.Anchors):
+		return nil, errors.New("the peer does not support anchor channels")
+	case n.Capacity >= smallChannel && !conn.Init.Has(lnwire.LargeChannels):
+		return nil, fmt.Errorf("the peer takes no channel of %d sat or more", smallChannel)
+	}
+	c := newChannel(env, conn, n.Peer, alias, n.Capacity)
+	_, _ = env.Rand.Read(c.ID[:])
+	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
+	c.Ours, c.Theirs, c.Rate = n.Capacity.Msat()-n.Push, n.Push, rate
+	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate}
+	m.ChannelTerms, m.ChannelKeys = c.terms(channelType(conn.Init))
+	c.send(m)
+	return c, nil
+}
+
+// Accept answers a peer's proposal, or says why not.
+func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.OpenChannel) (*Channel, error) {
+	switch err := checkFunds(m.Funding, m.Push, m.FeeRate); {
+	case m.Chain != env.Chain:
+		return nil, errors.New("that is not our chain")
+	case m.Flags&1 != 0:
+		return nil, errors.New("we take only private channels")
+	case m.FeeRate < ln.MinFeeRate || m.FeeRate > env.maxPeerRate():
+		return nil, fmt.Errorf("feerate_per_kw must be from %d to %d", ln.MinFeeRate, env.maxPeerRate())
+	case m.DustLimit > m.Reserve:
+		return nil, errors.New("dust_limit_satoshis is above channel_reserve_satoshis")
+	case err != nil:
+		return nil, err
+	}
+	c := newChannel(env, conn, peer, alias, m.Funding)
+	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
+		return nil, err
+	}
+	c.ID, c.Opening.TempID, c.Stage = m.ID, m.ID, accepted
+	c.Ours, c.Theirs, c.Rate = m.Push, m.Funding.Msat()-m.Push, m.FeeRate
+	answer := &lnwire.AcceptChannel{On: c.on(), MinimumDepth: c.Opening.Depth}
+	answer.ChannelTerms, answer.ChannelKeys = c.terms(*m.ChannelType)
+	c.send(answer)
+	return c, nil
+}
+
+// Named reports whether a message with that id is for this channel.
+func (c *Channel) Named(id ln.ChannelID) bool {
+	return c.ID == id || c.Stage < confirming && c.Opening.TempID == id
+}
+
+// Stored reports whether the channel has got far enough to be listed.
+func (c *Channel) Stored() bool { return c.Stage >= confirming }
+
+// Unfunded reports whether the channel's funding has yet to be mined.
+func (c *Channel) Unfunded() bool { return c.Opening.Height == 0 }
+
+// receiveOpening refuses the channel, not the connection, when the peer's terms or signature are bad.
+func (c *Channel) receiveOpening(m lnwire.Message) error {
+	err := fmt.Errorf("unexpected %v", m.Type())
+	switch m := m.(type) {
+	case *lnwire.AcceptChannel:
+		if c.Stage == proposed {
+			err = c.receiveAccept(m)
+		}
+	case *lnwire.FundingCreated:
+		if c.Stage == accepted && !c.Opener {
+			err = c.receiveFundingCreated(m)
+		}
+	case *lnwire.FundingSigned:
+		if c.Stage == created {
+			if err = c.begin(m.Signature); err == nil {
+				c.raise(&FundingSigned{})
+			}
+		}
+	}
+	if err != nil {
+		c.Abandon(err.Error())
+	}
+	return nil
+}
+
+func (c *Channel) receiveAccept(m *lnwire.AcceptChannel) error {
+	if m.MinimumDepth > maxDepth {
+		return fmt.Errorf("minimum_depth must be at most %d", maxDepth)
+	}
+	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
+		return err
+	}
+	c.Opening.Depth, c.Stage = max(c.Opening.Depth, m.MinimumDepth), accepted
+	c.raise(&Accepted{Output: c.Funding.output()})
+	return nil
+}
+
+// Fund tells an accepted proposal its funding output.
+func (c *Channel) Fund(at wire.OutPoint) {
+	if c.Stage != accepted {
+		return
+	}
+	c.Funding.OutPoint = at
+	c.send(&lnwire.FundingCreated{On: c.on(), TxID: at.Hash, Index: uint16(at.Index), Signature: c.signRemote(c.Acked, c.Funding)[0].Commit})
+	c.ID, c.Stage = ln.NewChannelID(at), created
+}
+
+func (c *Channel) receiveFundingCreated(m *lnwire.FundingCreated) error {
+	c.Funding.OutPoint = wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)}
+	if err := c.begin(m.Signature); err != nil {
+		return err
+	}
+	c.ID = ln.NewChannelID(c.Funding.OutPoint)
+	c.send(&lnwire.FundingSigned{On: c.on(), Signature: c.signRemote(c.Acked, c.Funding)[0].Commit})
+	return nil
+}
+
+// begin takes the signature on our first commitment. From then on the channel is stored.
+func (c *Channel) begin(sig curve.Signature) error {
+	if err := c.verifyFirst(c.Funding, sig, nil); err != nil {
+		return err
+	}
+	c.Stage, c.unsaved.round = confirming, true
+	c.changed()
+	return nil
+}
+
+// Abandon drops a channel whose funding transaction will never be broadcast, and tells the peer.
+func (c *Channel) Abandon(reason string) {
+	c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
+	c.forget(op.Errorf(op.Rejected, "%s", reason))
+}
+
+func (c *Channel) forget(why *op.Error) {
+	if c.Opener {
+		c.raise(&OpenFailed{Err: why})
+	}
+	c.Stage, c.Closing.Reason, c.session = forgotten, why.Message, nil
+}
+
+// findFunding looks in a block for the first funding. One with the wrong script or amount, or in a
+// coinbase, counts as never mined.
+func (c *Channel) findFunding(b *chain.Block) {
+	o, at := &c.Opening, c.Funding.OutPoint
+	if o.Height >= b.Height {
+		o.Height = 0
+		c.changed()
+	}
+	if tx := b.Tx(at.Hash); tx != nil && tx.Index > 0 && int(at.Index) < len(tx.TxOut) {
+		if got, want := tx.TxOut[at.Index], c.Funding.output(); got.Value == want.Value && string(got.PkScript) == string(want.PkScript) {
+			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
+			c.changed()
+		}
+	}
+	if o.Height == 0 && !c.Opener && b.Height > o.Since+forgetAfter {
+		c.Abandon("the funding transaction did not confirm")
+	}
+}
+
+func (c *Channel) advanceOpening() {
+	o := &c.Opening
+	if c.live() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
+		o.ReadySent = true
+		c.changed()
+		c.sendReady()
+		c.activate()
+	}
+}
+
+func (c *Channel) sendReady() {
+	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: c.NextLocalPoint, Alias: new(c.Alias)})
+}
+
+func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
+	if c.Opening.ReadyGot {
+		return nil
+	}
+	if !curve.Valid(m.NextPoint) {
+		return errors.New("the second per-commitment point is not on the curve")
+	}
+	if m.Alias != nil {
+		c.Hint.Channel = *m.Alias
+	}
+	c.Opening.ReadyGot, c.NextRemotePoint, c.unsaved.round = true, m.NextPoint, true
+	c.changed()
+	c.activate()
+	return nil
+}
+
+func (c *Channel) activate() {
+	if !c.Opening.ReadySent || !c.Opening.ReadyGot {
+		return
+	}
+	if c.Hint.Channel == 0 {
+		c.Hint.Channel = c.Opening.ShortID
+	}
+	c.Stage = active
+	c.raise(&Ready{})
+}
+
+// ReceivePolicy takes the peer's channel_update if it is about this channel. The connection vouches
+// for it, so its signature needs no check.
+func (c *Channel) ReceivePolicy(m *lnwire.ChannelUpdate) {
+	self := c.env.Ring.NodeID()
+	peerIsSecond := string(c.Peer[:]) > string(self[:])
+	named := m.ShortID == c.Alias || m.ShortID == c.Hint.Channel || m.ShortID == c.Opening.ShortID
+	if named && (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond && c.Hint.Policy != m.Policy {
+		c.Hint.Policy = m.Policy
+		c.changed()
+	}
+}

@@ -1,0 +1,105 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// purse is what the wallet, which lives in another group, has given the channel.
+type purse struct {
+	// Ticket names the answer that we are waiting for, if any.
+	Ticket uint64
+	Coins  []wallet.Coin
+	// Parents holds the transaction behind each coin, if the splice is a standard one.
+	Parents [][]byte
+	// Script takes change, a splice-out or our side of a close.
+	Script  []byte
+	Refusal string
+}
+
+// Grant is the wallet's answer to NeedCoins.
+type Grant struct {
+	Ticket  uint64
+	Coins   []wallet.Coin
+	Parents [][]byte
+	Script  []byte
+	Refusal string
+}
+
+// Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
+func (c *Channel) Granted(g *Grant) {
+	p := &c.Purse
+	if g.Ticket != p.Ticket {
+		return
+	}
+	p.Ticket, p.Refusal = 0, g.Refusal
+	p.Coins, p.Parents = append(p.Coins, g.Coins...), append(p.Parents, g.Parents...)
+	if g.Script != nil {
+		p.Script = g.Script
+	}
+	c.changed()
+}
+
+func (c *Channel) ask(need wallet.Need) {
+	if c.Purse.Ticket == 0 {
+		c.Purse.Ticket = c.serial()
+		c.raise(&NeedCoins{Ticket: c.Purse.Ticket, Need: need, Script: c.Purse.Script == nil})
+	}
+}
+
+var (
+	errWaiting = errors.New("waiting for the wallet")
+	errNoCoins = errors.New("the wallet cannot fund the splice")
+)
+
+// share works out what our request, which may be nil, brings to a splice at that rate. It returns
+// errWaiting while it asks the wallet for what is missing.
+func (c *Channel) share(r *request, rate ln.FeeRate, common ln.Weight) (splice.Share, error) {
+	if r == nil {
+		s, _ := splice.Plan(0, nil, nil, rate, common)
+		return s, nil
+	}
+	p, script := &c.Purse, r.Script
+	if r.Amount > 0 || len(script) == 0 {
+		script = p.Script
+	}
+	s, short := splice.Plan(r.Amount, script, p.Coins, rate, common)
+	switch refusal := p.Refusal; {
+	case short > 0 && refusal != "":
+		p.Refusal = ""
+		c.changed()
+		return s, fmt.Errorf("%w: %s", errNoCoins, refusal)
+	case short > 0 || script == nil:
+		need := wallet.Need{Amount: short, FeeRate: rate, WithPrevTx: r.Mode != op.SpliceAuto}
+		if r.Mode == op.SpliceAuto {
+			need.MaxCoins = settlement.MaxCoins
+		}
+		c.ask(need)
+		return s, errWaiting
+	case s.Fee > r.FeeLimit:
+		return s, fmt.Errorf("its fee of %d sat is above the limit of %d", s.Fee, r.FeeLimit)
+	}
+	return s, nil
+}
+
+// returnCoins gives the coins back as soon as no negotiation and no candidate can use them.
+func (c *Channel) returnCoins() {
+	p, r := &c.Purse, c.Request
+	if p.Ticket == 0 && len(p.Coins) == 0 && p.Refusal == "" {
+		return
+	}
+	inSettlement := r != nil && c.Part != nil && c.Part.Request == r.ID
+	standard := r != nil && r.Mode != op.SpliceAuto && c.live()
+	closing := c.Closing.Wanted && p.Ticket != 0 && !c.Gone()
+	if !inSettlement && !standard && !closing && !c.carries(anyCandidate) {
+		*p = purse{Script: p.Script}
+		c.changed()
+		c.raise(&ReleaseCoins{})
+	}
+}

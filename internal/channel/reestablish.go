@@ -1,0 +1,174 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func (c *Channel) noteFeatures(peer *lnwire.Init) {
+	splices := peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
+	settles := splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
+	if splices != c.Splices || settles != c.Settles {
+		c.Splices, c.Settles = splices, settles
+		c.changed()
+	}
+}
+
+// Connect gives an offline channel a connection, and sends channel_reestablish.
+func (c *Channel) Connect(conn *Conn) {
+	if c.Stage >= onChain {
+		if c.Closing.Forced {
+			conn.Out = append(conn.Out, &lnwire.Error{On: c.on(), Data: []byte(c.Closing.Reason)})
+		}
+		return
+	}
+	c.session = &session{conn: conn, owed: c.latest().Number}
+	c.noteFeatures(conn.Init)
+	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.Held.Number + 1, NextRevocation: c.Acked.Number, MyCurrentPoint: c.Held.Point}
+	if c.Acked.Number > 0 {
+		m.YourLastSecret, _ = c.revocations.Secret(c.Acked.Number - 1)
+	}
+	if c.Splices && c.Opening.ReadySent {
+		c.session.announced = cmp.Or(c.LockSent, c.Funding.OutPoint.Hash)
+		m.FundingLocked = &lnwire.FundingRef{TxID: c.session.announced}
+	}
+	if k := c.unfinished(); k != nil {
+		m.NextFunding = &lnwire.FundingRef{TxID: k.OutPoint.Hash}
+		if !k.Got {
+			m.NextFunding.Retransmit = lnwire.RetransmitCommitment
+		}
+	}
+	for _, k := range c.Candidates {
+		if k.Standard == nil {
+			m.Candidates = append(m.Candidates, lnwire.HeldCandidate{TxID: k.OutPoint.Hash, Dead: k.DeadSent})
+		}
+	}
+	c.send(m)
+}
+
+// Disconnect ends the channel's connection, if it has one.
+func (c *Channel) Disconnect() {
+	if c.Stage < confirming {
+		c.forget(op.Errorf(op.PeerOffline, "the peer disconnected"))
+	} else if c.session != nil {
+		c.resume()
+		c.endBump(op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias))
+		c.session, c.unsaved.view = nil, true
+		c.forgetSession()
+	}
+}
+
+// forgetSession drops what does not outlive a connection. A restart does the same, so the two need
+// no separate thought.
+func (c *Channel) forgetSession() {
+	c.rewind()
+	c.drop(func(k *candidate) bool { return k.Standard == nil && !k.Signed && !k.Asked })
+	for _, k := range c.Candidates {
+		k.attempt = 0
+	}
+	if p := c.Part; p != nil {
+		c.refuse("its peer is offline", true)
+		p.checked, p.expires = false, time.Time{}
+	}
+}
+
+// errBehind is returned when the peer proves that we have lost state.
+var errBehind = errors.New("our state is older than the peer's: waiting for the peer to close")
+
+// checkNumbers compares histories. After an error the two sides can never agree again.
+func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
+	var secret curve.Scalar
+	if n := m.NextRevocation; n > 0 && n <= commit.MaxNumber {
+		secret = commit.CommitmentSecret(c.secrets().Seed, n-1)
+	}
+	least := c.Acked.Number + 1
+	if m.NextFunding != nil && c.Acked.Number > 0 {
+		least-- // how early drafts of splicing asked for the splice's commitment_signed
+	}
+	switch {
+	case m.YourLastSecret != secret || m.NextRevocation > commit.MaxNumber:
+		return errors.New("channel_reestablish has the wrong per-commitment secret")
+	case m.NextRevocation > c.Held.Number:
+		return errBehind
+	case m.NextRevocation+1 < c.Held.Number || m.NextCommitment < least:
+		return errors.New("the peer's state is older than ours")
+	case m.NextCommitment > c.latest().Number+1:
+		return fmt.Errorf("the peer claims commitment %d, which we have no record of signing", m.NextCommitment-1)
+	}
+	return nil
+}
+
+func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
+	s := c.session
+	if s.live {
+		return errors.New("a second channel_reestablish")
+	}
+	if err := c.checkNumbers(m); err != nil {
+		c.Closing.Behind = errors.Is(err, errBehind)
+		c.fail(err.Error())
+		return nil
+	}
+	s.live, c.unsaved.view = true, true
+	if c.Opening.ReadySent && c.Held.Number == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
+		c.sendReady()
+	}
+	if c.Stage == active && c.Acked.Number == 0 {
+		c.raise(&Ready{})
+	}
+
+	// Fundings come first, so that what is sent again is signed for those that are open now.
+	c.resumeSplice(m)
+	c.reconcile(m)
+	if m.FundingLocked != nil {
+		c.receiveLock(m.FundingLocked.TxID)
+	}
+	c.bury()
+
+	revoke := m.NextRevocation < c.Held.Number
+	if revoke && !c.RevokedLast {
+		c.sendRevocation()
+	}
+	if c.Signed != nil && m.NextCommitment <= c.Signed.Number {
+		c.send(c.ownUpdates(c.Acked.Cut.Own, c.Signed.Cut.Own)...)
+		c.sendSigned()
+	}
+	if revoke && c.RevokedLast {
+		c.sendRevocation()
+	}
+	return nil
+}
+
+// reconcile compares the settlement candidates that each side holds. The hub drops one that the
+// member never signed. Any other omission can only mean that the peer has buried it.
+func (c *Channel) reconcile(m *lnwire.ChannelReestablish) {
+	c.drop(func(k *candidate) bool {
+		id := k.OutPoint.Hash
+		if k.Standard != nil || m.FundingLocked != nil && m.FundingLocked.TxID == id {
+			return false
+		}
+		i := slices.IndexFunc(m.Candidates, func(held lnwire.HeldCandidate) bool { return held.TxID == id })
+		if !k.DeadGot && (i < 0 || m.Candidates[i].Dead) {
+			k.DeadGot = true
+			c.changed()
+		}
+		if i >= 0 && !k.Signed && !k.DeadSent {
+			c.send(&lnwire.AskSignatures{On: c.on(), TxID: id})
+		}
+		return i < 0 && !k.Signed
+	})
+}
+
+// noteSynced notices when the last connection's unfinished business is done.
+func (c *Channel) noteSynced() {
+	if s := c.session; s != nil && !s.synced && c.Acked.Number >= s.owed && c.unfinished() == nil {
+		s.synced, c.unsaved.view = true, true
+	}
+}

@@ -1,0 +1,179 @@
+package channel
+
+import (
+	"cmp"
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+// request is our unfinished wish to resize the channel. Every candidate that carries it out spends
+// the same funding, so it happens at most once.
+type request struct {
+	op.Splice
+	ID      uint64
+	Script  []byte
+	FeeRate ln.FeeRate
+	// Mode is SpliceAuto only if it waits for a settlement.
+	Mode op.SpliceMode
+	// Tries counts the pauses that it has begun for a standard splice.
+	Tries int
+}
+
+// RequestSplice queues a request. Repeating a key returns that request as it is now.
+func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
+	if c.Request != nil && c.Request.Key == r.Key {
+		return c.Splice(), nil
+	}
+	if data := c.env.Store.Get(c.requestKey(r.Key)); data != nil {
+		return codec.Stored[op.Splice](data), nil
+	}
+	if err := c.checkRequest(r); err != nil {
+		return nil, err
+	}
+	c.Request = &request{
+		Splice: op.Splice{
+			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit), Created: c.env.Now,
+		},
+		ID: c.serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode,
+	}
+	if r.Mode == op.SpliceAuto && !c.Settles {
+		c.Request.Mode = op.SpliceNow
+	}
+	return c.Splice(), nil
+}
+
+func (c *Channel) checkRequest(r *op.RequestSplice) *op.Error {
+	switch {
+	case c.status() != op.ChannelOpen:
+		return op.Errorf(op.Conflict, "channel %v is %s", c.Alias, c.status())
+	case !c.Splices:
+		return op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", c.Alias)
+	case c.Request != nil:
+		return op.Errorf(op.Conflict, "channel %v has an unfinished splice", c.Alias)
+	case max(r.Amount, -r.Amount) < splice.MinOutput:
+		return op.BadField("amount_sat", "a splice moves at least %d sat", splice.MinOutput)
+	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):
+		return op.BadField("address", "a splice cannot pay this kind of address")
+	}
+	// HTLCs in flight may yet come back, so they count as ours here and are checked again later.
+	most := c.Ours.Sat() - c.Funding.Stake.LocalReserve
+	if c.Opener {
+		most -= commit.Cost(c.Rate, 0)
+	}
+	if r.Amount < 0 && -r.Amount > most {
+		return &op.Error{Code: op.InsufficientFunds, Field: "amount_sat", Message: "that is more than the channel's spendable balance"}
+	}
+	return nil
+}
+
+// carries reports whether a candidate that matches carries out our request.
+func (c *Channel) carries(match func(*candidate) bool) bool {
+	return c.Request != nil && slices.ContainsFunc(c.Candidates, func(k *candidate) bool { return k.Request == c.Request.ID && match(k) })
+}
+
+func anyCandidate(*candidate) bool { return true }
+
+// Splice describes the unfinished request, or returns nil.
+func (c *Channel) Splice() *op.Splice {
+	r := c.Request
+	if r == nil {
+		return nil
+	}
+	v := r.Splice
+	v.Status = op.SpliceQueued
+	if c.Part != nil && c.Part.Request == r.ID || c.session != nil && c.session.negotiation != nil && c.session.negotiation.request == r.ID {
+		v.Status = op.SpliceNegotiating
+	}
+	for _, k := range c.Candidates {
+		if k.Request == r.ID {
+			v.Fee, v.TxID = k.Fee, k.OutPoint.Hash
+			if k.Signed {
+				v.Status = op.SplicePending
+			} else if v.Status == op.SpliceQueued {
+				v.Status = op.SpliceNegotiating
+			}
+		}
+	}
+	return &v
+}
+
+// noteRequest tells observers when the request's status has changed.
+func (c *Channel) noteRequest() {
+	if v := c.Splice(); v != nil && v.Status != c.Request.Status {
+		c.Request.Status = v.Status
+		c.changed()
+		c.raise(v)
+	}
+}
+
+// CancelSplice withdraws the request, unless a transaction that carries it out could still confirm.
+func (c *Channel) CancelSplice() (*op.Splice, *op.Error) {
+	if c.Request == nil {
+		if done := FinishedSplices(c.env.Store, c.Alias); len(done) > 0 && done[len(done)-1].Status == op.SpliceCancelled {
+			return done[len(done)-1], nil
+		}
+		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice", c.Alias)
+	}
+	if c.carries(func(k *candidate) bool { return k.Signed || k.Asked || k.Standard != nil }) {
+		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", c.Alias)
+	}
+	const why = "the request was cancelled"
+	if s := c.session; s != nil && s.negotiation != nil && s.negotiation.request == c.Request.ID {
+		c.abortNegotiation(why)
+	}
+	if c.Part != nil && c.Part.Request == c.Request.ID {
+		c.leave(why, true)
+	}
+	return c.finishRequest(op.SpliceCancelled, ""), nil
+}
+
+func (c *Channel) finishRequest(status op.SpliceStatus, reason string) *op.Splice {
+	v := c.Request.Splice
+	v.Status, v.Reason = status, reason
+	c.env.Store.Put(c.requestKey(v.Key), codec.Marshal(&v))
+	if c.Request = nil; status == op.SpliceLocked {
+		c.Purse.Script = nil
+	}
+	c.changed()
+	c.raise(&v)
+	return &v
+}
+
+// requeue records why the request is waiting again.
+func (c *Channel) requeue(reason string) {
+	if r := c.Request; r != nil && r.Reason != reason && !c.carries(anyCandidate) {
+		r.Reason = reason
+		c.changed()
+	}
+}
+
+// settling returns our request if it is one for a settlement.
+func (c *Channel) settling() *request {
+	if c.Request != nil && c.Request.Mode == op.SpliceAuto {
+		return c.Request
+	}
+	return nil
+}
+
+// announceRequest keeps the hub's idea of our request current. The hub does not store it, because
+// only a connected member can take part.
+func (c *Channel) announceRequest() {
+	s, r := c.session, c.settling()
+	switch {
+	case !c.isMember():
+	case r != nil && s.request != r.ID:
+		s.request = r.ID
+		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit})
+	case r == nil && s.request != 0:
+		c.send(&lnwire.SpliceCancel{On: c.on(), Request: s.request})
+		s.request = 0
+	}
+}

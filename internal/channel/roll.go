@@ -1,0 +1,301 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// part is the channel's place in one settlement, from the roll call until none of its candidates is
+// left. It reserves our coins and the balance that we take out.
+type part struct {
+	// funding is what every candidate of the settlement will be, but for its outpoint.
+	funding
+	Roll uint64
+	Rate ln.FeeRate
+	// The requests that it carries out: ours, and on the hub the member's.
+	Request, PeerRequest uint64
+	Member, Hub          splice.Share
+	// Planned says that our share is fixed and sent, and Agreed that both are.
+	Planned, Agreed bool
+	Draft           chainhash.Hash
+	// Step is the coordinator's last order, while it counts on this channel. Hub only.
+	Step settlement.Step
+
+	// checked says that the member has accepted Draft.
+	checked bool
+	tries   int
+	// expires is when the part goes, if it has no candidate by then.
+	expires time.Time
+}
+
+func (c *Channel) isHub() bool    { return c.Settles && c.env.Coordinator }
+func (c *Channel) isMember() bool { return c.Settles && !c.env.Coordinator }
+
+func (c *Channel) ownShare() *splice.Share {
+	if c.env.Coordinator {
+		return &c.Part.Hub
+	}
+	return &c.Part.Member
+}
+
+// layout is the part as it appears in a transaction.
+func (c *Channel) layout() *settlement.Part {
+	p := c.Part
+	return &settlement.Part{Spends: c.Funding.OutPoint, Capacity: c.Funding.Capacity, Funding: p.output(), Member: p.Member, Hub: p.Hub}
+}
+
+// free says why the channel cannot enter a settlement, or returns "".
+func (c *Channel) free() string {
+	switch {
+	case c.status() != op.ChannelOpen:
+		return "it is closing"
+	case len(c.Candidates) > 0 || c.session.pause.on():
+		return "it has another splice open"
+	}
+	return ""
+}
+
+// Waiting reports whether the hub should call this channel to its next settlement.
+func (c *Channel) Waiting() bool {
+	return c.isHub() && c.live() && c.Part == nil && (c.session.request != 0 || c.settling() != nil) && c.free() == ""
+}
+
+func (c *Channel) join(roll uint64, rate ln.FeeRate) *part {
+	c.Part = &part{Roll: roll, Rate: rate, expires: c.env.Now.Add(partTimeout)}
+	c.changed()
+	return c.Part
+}
+
+// answerRoll sends the hub's roll call, or the member's answer, once the wallet has given us coins.
+func (c *Channel) answerRoll() {
+	p := c.Part
+	if p == nil || p.Planned {
+		return
+	}
+	r := c.settling()
+	if r != nil && r.ID != p.Request {
+		r = nil
+	}
+	// The member pays for moving the channel, unless only the hub wants it moved.
+	common := ln.Weight(0)
+	if r != nil && p.PeerRequest == 0 {
+		common = splice.ChannelWeight
+	}
+	share, err := c.share(r, p.Rate, common)
+	if errors.Is(err, errWaiting) {
+		return
+	}
+	if err == nil {
+		p.Stake.LocalDelta, p.Stake.LocalReserve, p.Stake.RemoteReserve = share.Delta, c.Funding.Stake.LocalReserve, c.Funding.Stake.RemoteReserve
+		err = c.checkStake(p.Stake, c.view(c.Next))
+	}
+	if err != nil {
+		c.cannotPlan(r, err)
+		return
+	}
+	fresh := c.newFunding()
+	fresh.Stake, fresh.RemoteKey = p.Stake, p.RemoteKey
+	p.funding, *c.ownShare(), p.Planned = fresh, share, true
+	if c.isHub() {
+		c.send(&lnwire.RollCall{On: c.on(), Settlement: p.Roll, FeeRate: p.Rate, Request: p.PeerRequest, HubDelta: share.Delta, FundingKey: p.LocalKey})
+		return
+	}
+	c.agree()
+	m := &lnwire.RollAnswer{On: c.on(), Settlement: p.Roll, Delta: share.Delta, FundingKey: p.LocalKey, Outputs: share.Outputs}
+	for _, coin := range share.Coins {
+		proof := c.sign(c.env.Ring.Wallet(coin.Path.Change, coin.Path.Index), settlement.ProofHash(c.ID, p.Roll, coin.OutPoint))
+		m.Inputs = append(m.Inputs, lnwire.ProvenInput{OutPoint: coin.OutPoint, Amount: coin.Amount, Key: coin.Key, Proof: proof})
+	}
+	c.send(m)
+}
+
+// cannotPlan leaves our request out of this settlement. One that the wallet cannot fund fails.
+func (c *Channel) cannotPlan(r *request, err error) {
+	p := c.Part
+	if r != nil && errors.Is(err, errNoCoins) {
+		c.finishRequest(op.SpliceFailed, err.Error())
+	}
+	if r == nil || p.PeerRequest == 0 {
+		c.leave(err.Error(), true)
+		return
+	}
+	// The hub's own wish must not cost the member its place.
+	c.requeue(err.Error())
+	p.Request, p.Stake = 0, stake{}
+	c.answerRoll()
+}
+
+func (c *Channel) agree() {
+	p := c.Part
+	p.Capacity, p.Agreed = c.Funding.Capacity+p.Stake.LocalDelta+p.Stake.RemoteDelta, true
+	c.changed()
+}
+
+func (c *Channel) receiveRollCall(m *lnwire.RollCall) {
+	refusal := c.free()
+	if r := c.settling(); m.Request != 0 && (r == nil || r.ID != m.Request) {
+		refusal = "the request was cancelled"
+	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
+		refusal = "the roll call has a bad key or fee rate"
+	}
+	if refusal != "" {
+		c.send(&lnwire.RollEnd{On: c.on(), Settlement: m.Settlement, Reason: refusal})
+		return
+	}
+	p := c.join(m.Settlement, m.FeeRate)
+	p.Request, p.RemoteKey, p.Stake.RemoteDelta = m.Request, m.FundingKey, m.HubDelta
+}
+
+func (c *Channel) receiveRollAnswer(m *lnwire.RollAnswer) {
+	p := c.partOf(m.Settlement)
+	if p == nil || !p.Planned || p.Agreed {
+		return
+	}
+	if err := c.takeAnswer(m); err != nil {
+		c.leave("its answer was refused: "+err.Error(), true)
+		return
+	}
+	c.agree()
+	c.report(&settlement.Report{Part: c.layout()})
+}
+
+func (c *Channel) takeAnswer(m *lnwire.RollAnswer) (err error) {
+	p, share, common := c.Part, splice.Share{Delta: m.Delta, Outputs: m.Outputs}, splice.ChannelWeight
+	for _, in := range m.Inputs {
+		share.Coins = append(share.Coins, wallet.Coin{OutPoint: in.OutPoint, Amount: in.Amount, Key: in.Key})
+	}
+	if p.PeerRequest == 0 {
+		common = 0
+	}
+	if share.Fee, err = settlement.CheckShare(share, p.Rate, common); err != nil {
+		return err
+	}
+	for _, in := range m.Inputs {
+		if !c.verify(in.Key, settlement.ProofHash(c.ID, p.Roll, in.OutPoint), in.Proof) {
+			return errors.New("a coin has no proof of ownership")
+		}
+	}
+	if !curve.Valid(m.FundingKey) {
+		return errors.New("the funding key is not on the curve")
+	}
+	p.Member, p.RemoteKey, p.Stake.RemoteDelta = share, m.FundingKey, m.Delta
+	// The member's reserve is checked once the channel has drained, when both see the same balance.
+	if c.Theirs+m.Delta.Msat()+c.room(c.Rate).inFlight < 0 || m.Delta > ln.MaxMoney-c.Funding.Capacity {
+		return errors.New("it takes out more than it has")
+	}
+	return nil
+}
+
+// partOf returns the part if it belongs to that roll call, and notes that the settlement is alive.
+func (c *Channel) partOf(roll uint64) *part {
+	if c.Part == nil || c.Part.Roll != roll {
+		return nil
+	}
+	c.Part.expires = c.env.Now.Add(partTimeout)
+	return c.Part
+}
+
+// receiveDraft checks that the transaction holds our part, then asks our own chain about its inputs.
+func (c *Channel) receiveDraft(m *lnwire.Draft) error {
+	tx, err := chain.DecodeTx(m.Tx)
+	if err != nil {
+		return fmt.Errorf("draft: %w", err)
+	}
+	p := c.partOf(m.Settlement)
+	if p == nil || !p.Agreed {
+		c.send(&lnwire.RollEnd{On: c.on(), Settlement: m.Settlement, Reason: "it has left the settlement"})
+		return nil
+	}
+	if _, err := c.layout().Locate(tx); err != nil {
+		return err
+	}
+	check := &CheckInputs{}
+	for _, in := range tx.TxIn {
+		if in.Sequence > splice.Sequence || in.Sequence < 1<<31 || len(in.SignatureScript)+len(in.Witness) > 0 {
+			return errors.New("a draft's inputs must be bare, replaceable and free of time locks")
+		}
+		check.Inputs = append(check.Inputs, in.PreviousOutPoint)
+	}
+	if tx.Version != 2 || int64(tx.LockTime) > int64(c.env.Height) {
+		return errors.New("a draft must be of version 2, and final")
+	}
+	c.abortAttempt("a new draft has come")
+	// Watching starts before the look-up, so that no spend of an input can fall between the two.
+	check.TxID = c.env.Ledger.Watch(tx)
+	p.Draft, p.checked = check.TxID, false
+	c.changed()
+	c.raise(check)
+	return nil
+}
+
+// InputsChecked answers CheckInputs. Every input must be segwit, or its owner could change the txid
+// after we have signed, and leave us with no commitment on the output that confirms.
+func (c *Channel) InputsChecked(id chainhash.Hash, outputs []chain.Output) {
+	p := c.Part
+	if p == nil || p.Draft != id || !c.live() {
+		return
+	}
+	ack := &lnwire.DraftAck{On: c.on(), TxID: id}
+	bad := slices.IndexFunc(outputs, func(o chain.Output) bool { return !o.Unspent || !txscript.IsWitnessProgram(o.Script) })
+	if p.checked = bad < 0; !p.checked {
+		ack.Refusal = fmt.Sprintf("input %d is spent, unconfirmed or not native segwit", bad)
+	}
+	c.send(ack)
+}
+
+// leave takes the channel out of the settlement's remaining rounds. What is signed stays.
+func (c *Channel) leave(reason string, tellPeer bool) {
+	p := c.Part
+	c.refuse(reason, false)
+	c.abortAttempt(reason)
+	c.abortUnasked(anyCandidate, reason)
+	if tellPeer && c.live() {
+		c.send(&lnwire.RollEnd{On: c.on(), Settlement: p.Roll, Reason: reason})
+	}
+	if p.expires = (time.Time{}); len(c.Candidates) == 0 {
+		c.Part = nil
+		c.changed()
+		if p.Request != 0 {
+			c.requeue(reason)
+		}
+	}
+}
+
+// expireSettlement frees what a settlement that has gone quiet still holds.
+func (c *Channel) expireSettlement() (wake time.Time) {
+	p := c.Part
+	if p == nil {
+		return wake
+	}
+	if !c.env.Coordinator {
+		c.abortUnasked(func(k *candidate) bool { return !c.env.Now.Before(k.made.Add(askTimeout)) }, "the hub did not ask for signatures")
+		for _, k := range c.Candidates {
+			if !k.Signed {
+				wake = mail.Sooner(wake, k.made.Add(askTimeout))
+			}
+		}
+	}
+	switch {
+	case len(c.Candidates) > 0 || c.running() != nil:
+	case c.env.Now.Before(p.expires):
+		wake = p.expires
+	default:
+		c.leave("its settlement went on without it", true)
+	}
+	return wake
+}

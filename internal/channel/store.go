@@ -1,0 +1,215 @@
+package channel
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// First bytes of keys. All but the Ledger's go on with the channel's alias.
+const (
+	livePrefix    = 'c' // then one of the kinds below
+	historyPrefix = 'H' // then the last commitment that could hold an HTLC, and its key: pastHTLC
+	requestPrefix = 'r' // then the idempotency key: a finished op.Splice
+	closedPrefix  = 'z' // op.Channel
+	txPrefix      = 't'
+	fatePrefix    = 'f'
+)
+
+// The records of a channel that is not closed. A payment rewrites only the small ones.
+const (
+	bookKind  = 'b'
+	htlcKind  = 'h' // then direction and id
+	onionKind = 'o' // the same
+	roundKind = 'r'
+	sigsKind  = 's'
+	slotKind  = 'v' // then the slot
+)
+
+// unsaved lists what has changed since the last Save.
+type unsaved struct {
+	book, round, sigs bool
+	// view says that observers should be shown the channel again.
+	view    bool
+	slots   []int
+	erased  []*htlc
+	retired []*htlc
+}
+
+// pastHTLC is what punishing a revoked commitment needs to know of an HTLC that it may hold. The
+// amount is in the commitment itself.
+type pastHTLC struct {
+	_      struct{} `cbor:",toarray"`
+	Hash   ln.Hash
+	Expiry uint32
+	Since  uint64
+}
+
+// changed notes a change to the book.
+func (c *Channel) changed() { c.unsaved.book, c.unsaved.view = true, true }
+
+func (c *Channel) touch(h *htlc) { h.dirty, c.unsaved.round = true, true }
+
+// erase deletes an HTLC's records.
+func (c *Channel) erase(h *htlc) { c.unsaved.erased = append(c.unsaved.erased, h) }
+
+// retire erases an HTLC that was in the peer's commitments, and keeps it for punishing them.
+func (c *Channel) retire(h *htlc) {
+	c.erase(h)
+	if !c.Remote.Trims(h.Amount) {
+		c.unsaved.retired = append(c.unsaved.retired, h)
+	}
+}
+
+func aliasKey(prefix byte, alias ln.ShortID) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), uint64(alias))
+}
+
+func (c *Channel) key(kind byte) []byte { return append(aliasKey(livePrefix, c.Alias), kind) }
+
+func (h *htlc) key(prefix []byte) []byte {
+	direction := byte(0)
+	if h.Incoming {
+		direction = 1
+	}
+	return binary.BigEndian.AppendUint64(append(prefix, direction), h.ID)
+}
+
+// Save writes what has changed. It reports whether anything but a payment changed the View.
+func (c *Channel) Save() (viewChanged bool) {
+	if c.Stage < confirming {
+		return false
+	}
+	u, store := c.unsaved, c.env.Store
+	c.unsaved = unsaved{}
+	if c.Gone() {
+		c.archive()
+		return u.view
+	}
+	if u.book {
+		store.Put(c.key(bookKind), codec.Marshal(&c.book))
+	}
+	if u.sigs {
+		store.Put(c.key(sigsKind), codec.Marshal(c.sigs))
+	}
+	for _, slot := range u.slots {
+		store.Put(append(c.key(slotKind), byte(slot)), codec.Marshal(&c.revocations.Slots[slot]))
+	}
+	if u.round {
+		store.Put(c.key(roundKind), codec.Marshal(&c.round))
+		c.saveHTLCs(u)
+	}
+	return u.view
+}
+
+func (c *Channel) saveHTLCs(u unsaved) {
+	store := c.env.Store
+	// Erasures come first, because an id that was taken back is used again.
+	for _, h := range u.erased {
+		if h.stored {
+			store.Delete(h.key(c.key(htlcKind)))
+		}
+		if h.onionIsSaved {
+			store.Delete(h.key(c.key(onionKind)))
+		}
+	}
+	for _, h := range u.retired {
+		key := h.key(binary.BigEndian.AppendUint64(aliasKey(historyPrefix, c.Alias), c.Acked.Number))
+		store.Put(key, codec.Marshal(&pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since}))
+	}
+	for _, h := range c.htlcs {
+		if h.dirty {
+			store.Put(h.key(c.key(htlcKind)), codec.Marshal(h))
+			h.dirty, h.stored = false, true
+		}
+		if h.onion != nil && !h.onionIsSaved {
+			store.Put(h.key(c.key(onionKind)), h.onion)
+		} else if h.onion == nil && h.onionIsSaved {
+			store.Delete(h.key(c.key(onionKind)))
+		}
+		h.onionIsSaved = h.onion != nil
+	}
+}
+
+// archive replaces a finished channel's records with its last View.
+func (c *Channel) archive() {
+	store := c.env.Store
+	for _, prefix := range []byte{livePrefix, historyPrefix} {
+		var keys [][]byte
+		store.Scan(aliasKey(prefix, c.Alias), nil, func(key, _ []byte) bool {
+			keys = append(keys, bytes.Clone(key))
+			return true
+		})
+		for _, key := range keys {
+			store.Delete(key)
+		}
+	}
+	if c.Stage == closed {
+		store.Put(aliasKey(closedPrefix, c.Alias), codec.Marshal(c.View()))
+	}
+}
+
+// Load reads a shard's channels in order of alias, offline. Each must then be advanced and saved,
+// since it has dropped what the last connection left unsigned.
+func Load(env *Env) []*Channel {
+	channels := load(env, []byte{livePrefix})
+	for _, c := range channels {
+		c.forgetSession()
+	}
+	return channels
+}
+
+func load(env *Env, prefix []byte) (channels []*Channel) {
+	var c *Channel
+	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
+		switch kind, rest := key[9], key[10:]; kind {
+		case bookKind: // sorts first
+			c = &Channel{book: *codec.Stored[book](value), env: env}
+			channels = append(channels, c)
+		case htlcKind:
+			h := codec.Stored[htlc](value)
+			h.stored = true
+			c.htlcs = append(c.htlcs, h)
+		case onionKind:
+			h := c.find(rest[0] == 1, binary.BigEndian.Uint64(rest[1:]))
+			h.onion, h.onionIsSaved = bytes.Clone(value), true
+		case roundKind:
+			c.round = *codec.Stored[round](value)
+		case sigsKind:
+			c.sigs = *codec.Stored[[]fundingSigs](value)
+		case slotKind: // slots fill from the lowest
+			c.revocations.Slots = append(c.revocations.Slots, *codec.Stored[commit.Slot](value))
+		}
+		return true
+	})
+	return channels
+}
+
+// Closed lists a shard's closed channels.
+func Closed(store group.Store) []*op.Channel {
+	return group.All[op.Channel](store, []byte{closedPrefix})
+}
+
+// FinishedSplices lists the finished requests of one channel, or of all if alias is zero, oldest first.
+func FinishedSplices(store group.Store, alias ln.ShortID) []*op.Splice {
+	prefix := []byte{requestPrefix}
+	if alias != 0 {
+		prefix = aliasKey(requestPrefix, alias)
+	}
+	list := group.All[op.Splice](store, prefix)
+	slices.SortStableFunc(list, func(a, b *op.Splice) int {
+		return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Created.Compare(b.Created))
+	})
+	return list
+}
+
+func (c *Channel) requestKey(key string) []byte {
+	return append(aliasKey(requestPrefix, c.Alias), key...)
+}

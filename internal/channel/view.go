@@ -1,0 +1,83 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// View describes the channel.
+func (c *Channel) View() *op.Channel {
+	v := &op.Channel{
+		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.status(), Opener: c.Opener,
+		Online: c.live(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
+		HTLCs: len(c.htlcs), Settled: c.settled(), LocalNumber: c.Held.Number, RemoteNumber: c.latest().Number,
+		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason,
+	}
+	now := c.view(c.Next)
+	v.Local, v.Remote, v.CommitFeeRate = now.ours, now.theirs, now.rate
+	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
+	if v.Online {
+		v.Synced, v.Paused = c.session.synced, c.session.pause.on()
+	}
+	if v.Status == op.ChannelOpen {
+		r := c.room(c.Rate)
+		v.Spendable, v.Receivable = max(0, r.send), max(0, r.receive)
+	}
+	if c.Hint.Policy != (ln.Policy{}) {
+		v.Hint = c.Hint
+	}
+	for _, k := range c.Candidates {
+		id := k.OutPoint.Hash
+		v.Candidates = append(v.Candidates, op.Candidate{
+			Funding: k.OutPoint, Capacity: k.Capacity, LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta,
+			Settlement: k.Roll, Signed: k.Signed, Dead: k.DeadSent, LockSent: c.LockSent == id, LockReceived: c.LockGot == id,
+			Confirmations: chain.Depth(c.env.Ledger.Fate(id).ConfirmedAt, c.env.Height),
+		})
+	}
+	if k := c.likeliest(); k != nil {
+		v.Pending = k.Stake.LocalDelta
+	}
+	return v
+}
+
+// likeliest returns the candidate that is in a block, or else the newest one that is not dead.
+func (c *Channel) likeliest() (best *candidate) {
+	for _, k := range c.Candidates {
+		if c.env.Ledger.Fate(k.OutPoint.Hash).ConfirmedAt != 0 {
+			return k
+		}
+		if !k.DeadSent {
+			best = k
+		}
+	}
+	return best
+}
+
+func (c *Channel) status() op.ChannelStatus {
+	switch {
+	case c.Gone():
+		return op.ChannelClosed
+	case c.Closing.Forced:
+		return op.ChannelForceClosing
+	case c.Closing.Wanted:
+		return op.ChannelClosing
+	case c.Stage == active:
+		return op.ChannelOpen
+	}
+	return op.ChannelOpening
+}
+
+// Commitments rebuilds our commitments from the stored records alone.
+func (c *Channel) Commitments() *op.Commitments {
+	c.Save()
+	stored := load(c.env, aliasKey(livePrefix, c.Alias))[0]
+	list := &op.Commitments{Channel: *stored.View()}
+	fundings := stored.fundings(func(k *candidate) bool { return stored.sigsOn(&k.funding) != nil })
+	t, on := stored.template(true, stored.Held, fundings)
+	for i, f := range fundings {
+		tx, toLocal := t.Signed(c.env.Curve, on[i], stored.fundingKey(f), stored.sigsOn(f).Commit)
+		list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.output(), Tx: tx, ToLocal: toLocal})
+	}
+	return list
+}

@@ -1,0 +1,149 @@
+// Package control is the group that owns what a node has only one of: the on-chain wallet, the
+// funding transactions of new channels, and the settlement coordinator. No payment passes through it.
+package control
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/follow"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// DefaultMaxMembers is how many channels a settlement holds unless configured otherwise.
+const DefaultMaxMembers = 300
+
+// Config describes the control group. Observer and Log may be nil.
+type Config struct {
+	Ring   *keys.Ring
+	Shards int
+	Chain  chain.Source
+	// Coordinator turns settlements on.
+	Coordinator bool
+	// SettleEvery is the period of the settlement timer. Zero means only on command.
+	SettleEvery time.Duration
+	MaxMembers  int
+	// Birth is the height to scan from. Zero means the tip at the first start.
+	Birth    int32
+	Observer op.Observer
+	Log      *slog.Logger
+}
+
+type control struct {
+	Config
+	env         group.Env
+	box         *mail.Box
+	follower    *follow.Follower
+	wallet      *wallet.Wallet
+	coordinator *settlement.Coordinator
+	opens       []*open
+}
+
+// Start returns the control group's state machine.
+func Start(cfg Config) group.Start {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if !cfg.Coordinator {
+		cfg.SettleEvery = 0
+	}
+	return func(env group.Env) group.App {
+		c := &control{Config: cfg, env: env, box: mail.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c.follower = follow.Open(env, cfg.Chain, cfg.Birth)
+		c.wallet.Log = cfg.Log
+		c.wallet.Resume(c.follower.Height())
+		c.coordinator = settlement.Load(settlement.Config{
+			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
+			Every: cfg.SettleEvery, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers),
+			Height: c.follower.Height, Observer: cfg.Observer, Log: cfg.Log,
+		})
+		c.abandonOldOpens()
+		return c
+	}
+}
+
+// Step implements group.App.
+func (c *control) Step(events []any) (wake time.Time) {
+	if c.follower.Deliver(events, c.handle) {
+		wake = mail.Sooner(c.tickOpens(), c.coordinator.Tick())
+	}
+	return mail.Sooner(wake, c.box.Flush())
+}
+
+// Stop implements group.App.
+func (c *control) Stop() { c.follower.Stop() }
+
+func (c *control) handle(event any) {
+	switch e := event.(type) {
+	case *chain.Block:
+		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
+		c.follower.Done(e, inWallet || inSettlements)
+	case *group.Message:
+		c.box.Receive(e, c.letter)
+	case *group.Call:
+		c.call(e)
+	default:
+		c.coordinator.Event(e)
+	}
+}
+
+func (c *control) call(call *group.Call) {
+	switch r := call.Request.(type) {
+	case *op.Open:
+		c.open(r, call)
+		return
+	case *op.Settle:
+		if !c.Coordinator {
+			call.Reply(op.Errorf(op.Unsupported, "only a hub runs settlements"))
+			return
+		}
+	}
+	if !c.wallet.Call(call) && !c.coordinator.Call(call) {
+		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
+	}
+}
+
+func (c *control) letter(from group.Index, body any) {
+	switch m := body.(type) {
+	case *Opening:
+		c.opening(m)
+	case *NeedCoins:
+		c.box.Send(from, &Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
+	case *ReleaseCoins:
+		c.wallet.Release(channelOwner(m.Channel))
+	case *Publish:
+		c.wallet.Publish(m.Tx)
+	default:
+		c.coordinator.Letter(from, body)
+	}
+}
+
+func channelOwner(alias ln.ShortID) string { return "channel " + alias.String() }
+
+func (c *control) grant(alias ln.ShortID, n channel.NeedCoins) channel.Grant {
+	g := channel.Grant{Ticket: n.Ticket}
+	if n.Script {
+		g.Script = c.wallet.NewScript(true)
+	}
+	if n.Need.Amount <= 0 {
+		return g
+	}
+	coins, err := c.wallet.Reserve(channelOwner(alias), n.Need)
+	if err != nil {
+		g.Refusal = err.Message
+		return g
+	}
+	if g.Coins = coins; n.Need.WithPrevTx {
+		for _, coin := range coins {
+			g.Parents = append(g.Parents, c.wallet.PrevTx(coin.OutPoint))
+		}
+	}
+	return g
+}

@@ -1,0 +1,59 @@
+package control
+
+import (
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Letters from the control group to a shard.
+type (
+	// Propose has the shard propose a channel. Opening answers it.
+	Propose struct {
+		Ticket  channel.Ticket
+		Channel op.NewChannel
+	}
+	// Fund gives a proposal its funding output. Opening answers it.
+	Fund struct {
+		Channel ln.ShortID
+		At      wire.OutPoint
+	}
+	// Abandon drops a channel whose funding transaction will never be signed.
+	Abandon struct {
+		Ticket channel.Ticket
+		Peer   ln.NodeID
+		Reason string
+	}
+	// Granted answers NeedCoins.
+	Granted struct {
+		Channel ln.ShortID
+		Grant   channel.Grant
+	}
+)
+
+// Letters from a shard to the control group.
+type (
+	// Opening reports that a proposal was accepted with an Output, has failed, or else is signed.
+	Opening struct {
+		Ticket  channel.Ticket
+		Channel ln.ShortID
+		Output  *wire.TxOut
+		Failure *op.Error
+	}
+	// NeedCoins asks the wallet to hold coins for a channel.
+	NeedCoins struct {
+		Channel ln.ShortID
+		Need    channel.NeedCoins
+	}
+	// ReleaseCoins ends all of a channel's reservations.
+	ReleaseCoins struct{ Channel ln.ShortID }
+	// Publish has the wallet broadcast a transaction until it or a conflict confirms.
+	Publish struct{ Tx *wire.MsgTx }
+)
+
+func init() {
+	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{})
+}

@@ -1,0 +1,214 @@
+package settlement
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// Config is what a Coordinator works with.
+type Config struct {
+	Env    group.Env
+	Box    *mail.Box
+	Wallet *wallet.Wallet
+	Ring   *keys.Ring
+	Chain  chain.Source
+	Shards int
+	// Every is the time between settlements. Zero settles only on command.
+	Every      time.Duration
+	MaxMembers int
+	// Height returns the last block that the group has seen.
+	Height   func() int32
+	Observer op.Observer
+	Log      *slog.Logger
+}
+
+// Coordinator runs all of a hub's settlements.
+type Coordinator struct {
+	Config
+	head    head
+	open    []*settlement
+	musters []*muster
+}
+
+// head is the coordinator's own record.
+type head struct {
+	LastID uint64
+	// Due is when the timer next fires. It is stored so that a failover does not put it off.
+	Due time.Time
+	// Waiting counts each shard's waiting channels.
+	Waiting map[group.Index]int
+}
+
+// Load resumes the settlements that were open.
+func Load(cfg Config) *Coordinator {
+	c := &Coordinator{Config: cfg, head: head{Waiting: map[group.Index]int{}}}
+	if data := c.Env.Get(headKey); data != nil {
+		c.head = *codec.Stored[head](data)
+	}
+	c.loadOpen()
+	return c
+}
+
+func (c *Coordinator) saveHead() { c.Env.Put(headKey, codec.Marshal(&c.head)) }
+
+func (c *Coordinator) newID() uint64 {
+	c.head.LastID++
+	c.saveHead()
+	return c.head.LastID
+}
+
+// Event handles what the coordinator posted to itself, and reports whether it was that.
+func (c *Coordinator) Event(event any) bool {
+	checked, ok := event.(*inputsChecked)
+	if ok && slices.Contains(c.open, checked.settlement) {
+		checked.settlement.inputsChecked(checked)
+	}
+	return ok
+}
+
+// Letter handles mail from a shard, and reports whether it was the coordinator's.
+func (c *Coordinator) Letter(from group.Index, body any) bool {
+	switch m := body.(type) {
+	case *Waiting:
+		c.head.Waiting[from] = m.Count
+		c.saveHead()
+	case *Mustered:
+		c.mustered(m)
+	case *Report:
+		for _, s := range c.open {
+			if s.Roll == m.Roll && s.byChannel[m.Channel] != nil {
+				s.report(m)
+			}
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// Call handles a request, and reports whether it was the coordinator's.
+func (c *Coordinator) Call(call *group.Call) bool {
+	switch r := call.Request.(type) {
+	case *op.Settle:
+		c.settle(r, call)
+	case *op.BumpSettlement:
+		call.Reply(c.bump(r))
+	case *op.ListSettlements:
+		call.Reply(c.list(r))
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Coordinator) find(id uint64) *settlement {
+	for _, s := range c.open {
+		if s.ID == id {
+			return s
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) bump(r *op.BumpSettlement) any {
+	s := c.find(r.ID)
+	if s == nil {
+		if v := c.view(r.ID); v != nil {
+			return op.Errorf(op.Conflict, "settlement %d is %s", r.ID, v.Status)
+		}
+		return &op.Error{Code: op.NotFound, Field: "settlement_id", Message: "there is no such settlement"}
+	}
+	if err := s.bump(r.FeeRate); err != nil {
+		return err
+	}
+	return s.view()
+}
+
+func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
+	list := &op.Settlements{Waiting: c.waiting()}
+	if r.ID != 0 {
+		if v := c.view(r.ID); v != nil && (!r.OpenOnly || c.find(r.ID) != nil) {
+			list.Settlements = append(list.Settlements, *v)
+		}
+		return list
+	}
+	if !r.OpenOnly {
+		list.Settlements = c.finished()
+	}
+	for _, s := range c.open {
+		list.Settlements = append(list.Settlements, *s.view())
+	}
+	slices.SortFunc(list.Settlements, func(a, b op.Settlement) int { return int(a.ID) - int(b.ID) })
+	return list
+}
+
+func (c *Coordinator) waiting() (n int) {
+	for _, count := range c.head.Waiting {
+		n += count
+	}
+	return n
+}
+
+// Block follows the released transactions, and reports whether it stored anything.
+func (c *Coordinator) Block(b *chain.Block) (changed bool) {
+	for _, s := range c.open {
+		changed = s.block(b) || changed
+	}
+	return changed
+}
+
+// Tick moves everything on as far as it can go. It runs once in each Step.
+func (c *Coordinator) Tick() (wake time.Time) {
+	wake = mail.Sooner(c.tickTimer(), c.tickMusters())
+	// By index, because a settlement that splits adds another.
+	for i := 0; i < len(c.open); i++ {
+		s := c.open[i]
+		s.advance()
+		s.save()
+		wake = mail.Sooner(wake, s.deadline)
+	}
+	c.open = slices.DeleteFunc(c.open, func(s *settlement) bool { return s.Phase == finished })
+	return wake
+}
+
+func (c *Coordinator) tickTimer() time.Time {
+	if c.Every == 0 {
+		return time.Time{}
+	}
+	now := c.Env.Now()
+	next := now.Truncate(c.Every).Add(c.Every)
+	if !c.head.Due.Equal(next) {
+		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
+			c.startMuster("", 0)
+		}
+		c.head.Due = next
+		c.saveHead()
+	}
+	return next
+}
+
+// order mails a step to the shards of the given members, one letter to each shard.
+func (c *Coordinator) order(o Order, members []*member) {
+	byShard := make([][]ln.ShortID, c.Shards)
+	for _, m := range members {
+		shard, _ := m.Channel.Shard()
+		byShard[shard] = append(byShard[shard], m.Channel)
+	}
+	for shard, channels := range byShard {
+		if len(channels) > 0 {
+			letter := o
+			letter.Channels = channels
+			c.Box.Send(group.Shard(shard), &letter)
+		}
+	}
+}

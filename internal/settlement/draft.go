@@ -1,0 +1,151 @@
+package settlement
+
+import (
+	"bytes"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+const (
+	// minCoin is the least change that the hub keeps, so that it always has an output to bump with.
+	minCoin ln.Sat = 10_000
+	// The hub's change is split while its wallet has fewer than poolSize coins of poolCoin or more,
+	// so that several settlements can be open at once.
+	poolSize        = 4
+	poolCoin ln.Sat = 1_000_000
+
+	// hubRoom is kept free for the hub's own inputs and outputs, and for long counts.
+	hubRoom ln.Weight = 16_000
+	// An unsigned input takes this many bytes.
+	inputBytes = 41
+)
+
+// fit leaves out the members that would make the transaction too big to relay or to send.
+func (s *settlement) fit() {
+	weight, size := hubRoom, int(hubRoom/4)
+	for _, m := range s.present() {
+		partSize := (1 + len(m.Part.Coins())) * inputBytes
+		for _, out := range m.Part.Outputs() {
+			partSize += out.SerializeSize()
+		}
+		if weight+m.Part.Weight() > splice.MaxWeight || size+partSize > lnwire.MaxDraftTx {
+			s.leaveOut(m, "it did not fit", false)
+			continue
+		}
+		weight, size = weight+m.Part.Weight(), size+partSize
+	}
+}
+
+// draft builds the next round's transaction and sends it out.
+func (s *settlement) draft() {
+	s.fit()
+	present := s.present()
+	if len(present) == 0 {
+		s.giveUp("no member is left")
+		return
+	}
+	if s.Change == nil {
+		s.Change = s.c.Wallet.NewScript(true)
+	}
+	d, short := s.build(present)
+	if short > 0 && len(s.Coins) < 3*MaxCoins && s.reserve(short+short/4, MaxCoins) == nil {
+		d, short = s.build(present)
+	}
+	if short > 0 {
+		s.giveUp("the hub's wallet cannot pay the fee")
+		return
+	}
+	var raw bytes.Buffer
+	_ = d.tx.SerializeNoWitness(&raw) // a Buffer takes every write
+	s.c.Env.Put(txKey(s.ID, d.TxID), raw.Bytes())
+	s.Draft = d
+	s.Rounds++
+	for _, m := range present {
+		m.Done, m.Witnesses, m.Objection = Call, nil, ""
+		s.saveMember(m)
+	}
+	s.enter(drafting)
+}
+
+// build lays out the hub's coins, each part's inputs and outputs in turn, and the hub's change. The
+// members pay what they were quoted and the hub pays the rest, or says how much it is short.
+func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
+	tx := s.spend()
+	// A member refuses a txid that it still holds, so each round gets its own.
+	tx.TxIn[0].Sequence -= s.Rounds
+	weight := commit.TxBaseWeight + 16 + ln.Weight(len(s.Coins))*commit.KeyInputWeight
+	var paid ln.Sat
+	for _, m := range members {
+		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: m.Part.Spends, Sequence: splice.Sequence})
+		for _, coin := range m.Part.Coins() {
+			tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: splice.Sequence})
+		}
+		for _, out := range m.Part.Outputs() {
+			tx.AddTxOut(&out)
+		}
+		weight += m.Part.Weight()
+		paid += m.Part.Member.Fee + m.Part.Hub.Fee
+	}
+
+	pieces := s.changePieces()
+	weight += ln.Weight(pieces) * commit.OutputWeight(s.Change)
+	fee := max(s.FeeRate.Fee(weight), paid)
+	for _, old := range s.Released {
+		if old.Fate.ConflictAt == 0 {
+			// It may be smaller than the one that it replaces, but must still pay more in all.
+			fee = max(fee, old.Fee+ln.MinFeeRate.Fee(weight), old.Fee*ln.Sat(weight)/ln.Sat(old.Weight)+ln.MinFeeRate.Fee(weight))
+		}
+	}
+	change := wallet.Sum(s.Coins) + paid - fee
+	if least := ln.Sat(pieces) * splice.MinOutput; change < least {
+		return nil, least - change
+	}
+	for ; pieces > 0; pieces-- {
+		piece := change / ln.Sat(pieces)
+		tx.AddTxOut(wire.NewTxOut(int64(piece), s.Change))
+		change -= piece
+	}
+	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: s.FeeRate, Fee: fee, Weight: weight, tx: tx}, 0
+}
+
+func (s *settlement) changePieces() int {
+	missing := poolSize
+	for _, coin := range s.c.Wallet.View().Coins {
+		if coin.Amount >= poolCoin && coin.ReservedBy != s.owner() {
+			missing--
+		}
+	}
+	return max(1, min(missing, int(wallet.Sum(s.Coins)/(4*poolCoin))))
+}
+
+// spend starts a transaction with the hub's coins.
+func (s *settlement) spend() *wire.MsgTx {
+	tx := &wire.MsgTx{Version: 2}
+	for _, coin := range s.Coins {
+		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: splice.Sequence})
+	}
+	return tx
+}
+
+func (s *settlement) signCoins(tx *wire.MsgTx) {
+	hasher := commit.NewHasher(tx)
+	for i, coin := range s.Coins {
+		tx.TxIn[i].Witness = wallet.Sign(s.c.Env.Curve(), s.c.Ring, hasher, i, coin)
+	}
+}
+
+// spendCoins pays the hub's coins back to it, which kills every candidate of the settlement.
+func (s *settlement) spendCoins() *wire.MsgTx {
+	tx, total := s.spend(), wallet.Sum(s.Coins)
+	weight := commit.TxBaseWeight + ln.Weight(len(s.Coins))*commit.KeyInputWeight + commit.OutputWeight(s.Change)
+	fee := min(max(s.FeeRate, s.c.Chain.FeeRate()).Fee(weight), total-splice.MinOutput)
+	tx.AddTxOut(wire.NewTxOut(int64(total-fee), s.Change))
+	s.signCoins(tx)
+	return tx
+}

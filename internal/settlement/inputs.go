@@ -1,0 +1,95 @@
+package settlement
+
+import (
+	"bytes"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+)
+
+// inputsChecked is the event that brings the chain's word on every input of the next round.
+type inputsChecked struct {
+	settlement   *settlement
+	asked        []wire.OutPoint
+	outputs      []chain.Output
+	waitForBlock bool
+}
+
+func (s *settlement) checkInputs() {
+	if s.check != nil {
+		return
+	}
+	check := &inputsChecked{settlement: s, asked: []wire.OutPoint{s.Coins[0].OutPoint}}
+	for _, m := range s.present() {
+		check.asked = append(check.asked, m.Part.Spends)
+		for _, coin := range m.Part.Coins() {
+			check.asked = append(check.asked, coin.OutPoint)
+		}
+	}
+	s.check = check
+	env := s.c.Env
+	s.c.Chain.Outputs(check.asked, func(outputs []chain.Output) {
+		check.outputs = outputs
+		env.Post(check)
+	})
+}
+
+func (s *settlement) inputsChecked(check *inputsChecked) {
+	if s.check != check {
+		return
+	}
+	if !check.outputs[0].Unspent {
+		if len(s.Released) == 0 {
+			s.finish("the hub's coin was spent elsewhere")
+		} else {
+			// One of our own transactions is in a block that we have yet to see.
+			check.waitForBlock = true
+		}
+		return
+	}
+	unspent := make(map[wire.OutPoint]chain.Output, len(check.asked))
+	for i, out := range check.outputs[1:] {
+		if out.Unspent {
+			unspent[check.asked[i+1]] = out
+		}
+	}
+	found := false
+	for _, m := range s.present() {
+		if fault := takeInputs(m.Part, unspent); fault != "" {
+			// A reorg can bring the input back, so it is looked at again for a later bump.
+			s.leaveOut(m, fault, true)
+			found = true
+		}
+	}
+	for _, m := range s.present() {
+		if m.Objection != "" && !found {
+			if m.Objections++; m.Objections >= maxObjections {
+				s.leaveOut(m, m.Objection, false)
+			}
+		}
+	}
+	s.draft()
+}
+
+// takeInputs removes the part's coins from unspent, so that no other part can use them, or says what
+// is wrong with one of its inputs.
+func takeInputs(p *Part, unspent map[wire.OutPoint]chain.Output) (fault string) {
+	if _, ok := unspent[p.Spends]; !ok {
+		return "its funding is spent"
+	}
+	for _, coin := range p.Coins() {
+		out, ok := unspent[coin.OutPoint]
+		switch {
+		case !ok:
+			return "one of its coins is spent, unconfirmed or offered twice"
+		case out.Amount != coin.Amount || !bytes.Equal(out.Script, commit.KeyOutput(coin.Key)):
+			return "one of its coins is not what it claimed"
+		case out.Confirmations < chain.FinalDepth || out.Coinbase && out.Confirmations < chain.CoinbaseMaturity:
+			return "one of its coins is not deep enough"
+		}
+		delete(unspent, coin.OutPoint)
+	}
+	return ""
+}

@@ -1,0 +1,79 @@
+package settlement
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Muster asks a shard which of its channels could join a settlement now.
+type Muster struct{ ID uint64 }
+
+// Mustered answers Muster.
+type Mustered struct {
+	ID       uint64
+	Channels []Waiter
+}
+
+// Waiter is a connected channel with a request.
+type Waiter struct {
+	Channel ln.ShortID
+	Peer    ln.NodeID
+}
+
+// Waiting tells the coordinator how many Waiters a shard has.
+type Waiting struct{ Count int }
+
+// Step is something that the coordinator has channels do.
+type Step uint8
+
+// Channels report on the first four.
+const (
+	// Call asks for the channel's Part.
+	Call Step = iota + 1
+	// Draft has the member check a transaction.
+	Draft
+	// Commit exchanges commitment signatures for it.
+	Commit
+	// Ask fetches input signatures for it.
+	Ask
+	// Abort drops it. It is never ordered after Ask.
+	Abort
+	// Sent says that it has been broadcast.
+	Sent
+	// End says that no more drafts will come.
+	End
+)
+
+// Order has some channels of one shard take a step.
+type Order struct {
+	Step Step
+	// Roll names the roll call. Settlements that were split share one.
+	Roll     uint64
+	Channels []ln.ShortID
+	FeeRate  ln.FeeRate     `cbor:",omitempty"`
+	TxID     chainhash.Hash `cbor:",omitzero"`
+	Tx       []byte         `cbor:",omitempty"`
+	Reason   string         `cbor:",omitempty"`
+}
+
+// Report says that a channel has taken a step, and that this is durable; or that it cannot go on.
+type Report struct {
+	Step    Step
+	Roll    uint64
+	Channel ln.ShortID
+	TxID    chainhash.Hash `cbor:",omitzero"`
+	// Part answers Call.
+	Part *Part `cbor:",omitempty"`
+	// Witnesses answer Ask: the funding's, then one for each of Part.Coins.
+	Witnesses []wire.TxWitness `cbor:",omitempty"`
+	// Refusal says why the channel is out of this round. If it is only Offline, it may be in a later one.
+	Refusal string `cbor:",omitempty"`
+	Offline bool   `cbor:",omitempty"`
+	// Objection answers Draft when the member's chain shows a bad input, which may be anyone's.
+	Objection string `cbor:",omitempty"`
+}
+
+func init() { codec.Register(400, &Muster{}, &Mustered{}, &Waiting{}, &Order{}, &Report{}) }

@@ -1,0 +1,115 @@
+package settlement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// musterGrace lets a request that a phone made just before the order reach its shard.
+	musterGrace = 300 * time.Millisecond
+	// musterTimeout is how long a shard that has no leader can hold up the others.
+	musterTimeout = 2500 * time.Millisecond
+)
+
+// muster finds the members for one order to settle. It is not stored: if the leader changes, the
+// caller repeats its request, and the shards' requests are still there for the timer.
+type muster struct {
+	id       uint64
+	key      string
+	rate     ln.FeeRate
+	calls    []*group.Call
+	deadline time.Time
+	asked    bool
+	answers  int
+	waiters  []Waiter
+}
+
+func (c *Coordinator) settle(r *op.Settle, call *group.Call) {
+	if data := c.Env.Get(orderKey(r.Key)); data != nil {
+		call.Reply(c.views(*codec.Stored[[]uint64](data)))
+		return
+	}
+	i := slices.IndexFunc(c.musters, func(m *muster) bool { return m.key == r.Key })
+	if i < 0 {
+		i = len(c.musters)
+		c.startMuster(r.Key, r.FeeRate)
+	}
+	c.musters[i].calls = append(c.musters[i].calls, call)
+}
+
+func (c *Coordinator) startMuster(key string, rate ln.FeeRate) {
+	c.musters = append(c.musters, &muster{
+		id: c.Env.Rand().Uint64(), key: key, rate: max(cmp.Or(rate, c.Chain.FeeRate()), ln.MinFeeRate),
+		deadline: c.Env.Now().Add(musterGrace),
+	})
+}
+
+func (c *Coordinator) mustered(answer *Mustered) {
+	for _, m := range c.musters {
+		if m.id == answer.ID {
+			m.answers++
+			m.waiters = append(m.waiters, answer.Channels...)
+		}
+	}
+}
+
+func (c *Coordinator) tickMusters() (wake time.Time) {
+	now := c.Env.Now()
+	c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool {
+		late := !now.Before(m.deadline)
+		if !m.asked && late {
+			m.asked, m.deadline = true, now.Add(musterTimeout)
+			for shard := range c.Shards {
+				c.Box.Send(group.Shard(shard), &Muster{ID: m.id})
+			}
+		} else if late || m.answers == c.Shards {
+			c.finishMuster(m)
+			return true
+		}
+		wake = mail.Sooner(wake, m.deadline)
+		return false
+	})
+	return wake
+}
+
+func (c *Coordinator) finishMuster(m *muster) {
+	// A settlement that is still looking for its coin has not told its channels that they are taken.
+	waiters := slices.DeleteFunc(m.waiters, func(w Waiter) bool {
+		return slices.ContainsFunc(c.open, func(s *settlement) bool {
+			return s.Phase <= calling && s.byChannel[w.Channel] != nil
+		})
+	})
+	slices.SortFunc(waiters, func(a, b Waiter) int { return cmp.Compare(a.Channel, b.Channel) })
+	ids := []uint64{}
+	for batch := range slices.Chunk(waiters, c.MaxMembers) {
+		members := make([]*member, len(batch))
+		for i, w := range batch {
+			members[i] = &member{Waiter: w}
+		}
+		s := c.begin(members, m.rate)
+		s.advance()
+		ids = append(ids, s.ID)
+	}
+	if len(m.calls) > 0 {
+		c.Env.Put(orderKey(m.key), codec.Marshal(ids))
+	}
+	for _, call := range m.calls {
+		call.Reply(c.views(ids))
+	}
+}
+
+func (c *Coordinator) views(ids []uint64) *op.Settlements {
+	list := &op.Settlements{Waiting: c.waiting()}
+	for _, id := range ids {
+		list.Settlements = append(list.Settlements, *c.view(id))
+	}
+	return list
+}

@@ -1,0 +1,118 @@
+package settlement
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// The most that one side of a channel may add, so that no member crowds out the others.
+const (
+	MaxCoins   = 8
+	MaxOutputs = 2
+)
+
+// Part is what one channel adds to a settlement. A member's own copy leaves out the hub's share.
+type Part struct {
+	// Spends is the channel's current funding, and Capacity its amount.
+	Spends   wire.OutPoint
+	Capacity ln.Sat
+	// Funding is the new funding output.
+	Funding     wire.TxOut
+	Member, Hub splice.Share
+}
+
+// Coins returns the inputs besides the funding, in the order that they appear.
+func (p *Part) Coins() []wallet.Coin { return slices.Concat(p.Member.Coins, p.Hub.Coins) }
+
+// Outputs returns the funding output and those that must directly follow it.
+func (p *Part) Outputs() []wire.TxOut {
+	return slices.Concat([]wire.TxOut{p.Funding}, p.Member.Outputs, p.Hub.Outputs)
+}
+
+// Weight is what the part adds to the signed transaction, at most.
+func (p *Part) Weight() ln.Weight {
+	return splice.ChannelWeight + ShareWeight(p.Member) + ShareWeight(p.Hub)
+}
+
+// ShareWeight is what a side's own coins and outputs weigh.
+func ShareWeight(s splice.Share) ln.Weight {
+	weight := ln.Weight(len(s.Coins)) * commit.KeyInputWeight
+	for _, out := range s.Outputs {
+		weight += commit.OutputWeight(out.PkScript)
+	}
+	return weight
+}
+
+// Place says where a part is in a transaction.
+type Place struct {
+	Input  int
+	Output uint32
+	// Coins holds the input of each of Part.Coins.
+	Coins []int
+}
+
+// Locate finds the part in tx. The member's outputs must directly follow its funding output, or the
+// hub could show one output to two channels and keep the second one's money.
+func (p *Part) Locate(tx *wire.MsgTx) (Place, error) {
+	input := func(o wire.OutPoint) int {
+		return slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o })
+	}
+	at := Place{Input: input(p.Spends)}
+	for _, coin := range p.Coins() {
+		at.Coins = append(at.Coins, input(coin.OutPoint))
+	}
+	if at.Input < 0 || slices.Contains(at.Coins, -1) {
+		return at, errors.New("the transaction lacks one of the channel's inputs")
+	}
+	want := slices.Concat([]wire.TxOut{p.Funding}, p.Member.Outputs)
+	same := func(got *wire.TxOut, want wire.TxOut) bool {
+		return got.Value == want.Value && bytes.Equal(got.PkScript, want.PkScript)
+	}
+	for i := 0; i+len(want) <= len(tx.TxOut); i++ {
+		if slices.EqualFunc(tx.TxOut[i:i+len(want)], want, same) {
+			at.Output = uint32(i)
+			return at, nil
+		}
+	}
+	return at, errors.New("the transaction lacks the channel's outputs, in their order")
+}
+
+// CheckShare is the hub's check that a member's answer is well formed and pays its quoted fee. It
+// returns the fee that the answer pays.
+func CheckShare(s splice.Share, rate ln.FeeRate, common ln.Weight) (ln.Sat, error) {
+	if len(s.Coins) > MaxCoins || len(s.Outputs) > MaxOutputs {
+		return 0, fmt.Errorf("more than %d inputs or %d outputs", MaxCoins, MaxOutputs)
+	}
+	fee := wallet.Sum(s.Coins) - s.Delta
+	for _, out := range s.Outputs {
+		if !splice.Relays(out) {
+			return 0, errors.New("an output is dust or not standard")
+		}
+		fee -= ln.Sat(out.Value)
+	}
+	if quoted := rate.Fee(common + ShareWeight(s)); fee < quoted {
+		return 0, fmt.Errorf("it pays %d sat of a quoted %d", fee, quoted)
+	}
+	return fee, nil
+}
+
+// ProofHash is what a member signs with a coin's key, so that nobody can block a settlement with a
+// coin that is not theirs. It can be no transaction's signature hash, which is a double SHA-256 of
+// other data, and is of no use on another channel or in another settlement.
+func ProofHash(channel ln.ChannelID, roll uint64, coin wire.OutPoint) [32]byte {
+	text := append([]byte("spliced: I can spend this coin"), channel[:]...)
+	text = binary.BigEndian.AppendUint64(text, roll)
+	text = append(text, coin.Hash[:]...)
+	return sha256.Sum256(binary.BigEndian.AppendUint32(text, coin.Index))
+}

@@ -1,0 +1,159 @@
+package settlement
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// patience is how long the rest wait after the last report, and maxWait bounds a whole step.
+	// A busy hub keeps reporting, so only a member that is slower than all the others is dropped.
+	patience = 3 * time.Second
+	maxWait  = 12 * time.Second
+	// splitAfter failed rounds, a batch that has released nothing is halved.
+	splitAfter = 3
+	// maxObjections gives our own view of the chain time to catch up with a member's.
+	maxObjections = 3
+)
+
+// stepOf returns the step whose reports a phase waits for, if any.
+func stepOf(p phase) Step {
+	switch p {
+	case calling:
+		return Call
+	case drafting:
+		return Draft
+	case committing:
+		return Commit
+	case asking:
+		return Ask
+	}
+	return 0
+}
+
+func (s *settlement) startWaiting() {
+	now := s.c.Env.Now()
+	s.deadline, s.limit = now.Add(patience), now.Add(maxWait)
+	if s.Phase == committing {
+		// A member that was late once gets a second attempt.
+		s.deadline = s.deadline.Add(patience)
+	}
+}
+
+func (s *settlement) report(r *Report) {
+	m, step := s.byChannel[r.Channel], stepOf(s.Phase)
+	if step == 0 || m.LeftOut != "" || m.Done == Ask || step != Call && r.TxID != s.Draft.TxID {
+		return
+	}
+	switch {
+	case r.Refusal != "":
+		s.leaveOut(m, r.Refusal, r.Offline)
+	case r.Step == step:
+		m.Done, m.Witnesses, m.Objection = step, r.Witnesses, r.Objection
+		if step == Call {
+			m.Part = r.Part
+		}
+		s.saveMember(m)
+	default:
+		return
+	}
+	if later := s.c.Env.Now().Add(patience); later.After(s.deadline) && later.Before(s.limit) {
+		s.deadline = later
+	}
+}
+
+func (s *settlement) leaveOut(m *member, reason string, offline bool) {
+	s.c.Log.Info("member left out of a settlement", "settlement", s.ID, "channel", m.Channel, "reason", reason)
+	m.LeftOut, m.Offline, s.dirty = reason, offline, true
+	s.saveMember(m)
+	if !offline || !m.Released {
+		s.dismiss([]*member{m}, reason)
+	}
+}
+
+// collect moves on once every member has reported or run out of time. It waits for all of them even
+// when one is already lost, so that one more round drops every straggler at once.
+func (s *settlement) collect() {
+	step := stepOf(s.Phase)
+	late := s.where(func(m *member) bool { return m.LeftOut == "" && m.Done != step })
+	if len(late) > 0 && s.c.Env.Now().Before(s.deadline) {
+		return
+	}
+	for _, m := range late {
+		s.leaveOut(m, "it did not answer in time", false)
+	}
+	switch {
+	case step == Call:
+		s.enter(checking)
+	case len(s.where(func(m *member) bool { return m.LeftOut == "" && m.Objection == "" })) < s.Draft.Members:
+		s.redo()
+	case step == Draft:
+		s.enter(committing)
+	case step == Commit:
+		s.Asked = true
+		s.enter(asking)
+	default:
+		s.release()
+	}
+}
+
+// abortRound drops the draft. Members that have been asked keep it until it dies on chain.
+func (s *settlement) abortRound() {
+	if s.Draft == nil {
+		return
+	}
+	if s.Phase != asking {
+		s.order(Abort, s.members)
+	}
+	s.c.Env.Delete(txKey(s.ID, s.Draft.TxID))
+	s.Draft = nil
+}
+
+// redo starts a round again without the members that it lost.
+func (s *settlement) redo() {
+	if s.Phase != drafting {
+		s.Failures++
+	}
+	s.abortRound()
+	if present := s.present(); s.Failures >= splitAfter && len(s.Released) == 0 && len(present) > 1 {
+		s.split(present[len(present)/2:])
+	}
+	s.enter(checking)
+}
+
+// split moves members to a settlement of their own, so that bad ones hold up only their half. They
+// keep their Parts, and to them it is one more round.
+func (s *settlement) split(moved []*member) {
+	s.Failures = 0
+	for _, m := range moved {
+		delete(s.byChannel, m.Channel)
+		s.c.Env.Delete(memberKey(s.ID, m.Channel))
+	}
+	s.members = s.where(func(m *member) bool { return s.byChannel[m.Channel] != nil })
+	half := s.c.begin(moved, s.Quoted)
+	half.Roll, half.FeeRate = s.Roll, s.FeeRate
+}
+
+// release completes the transaction. The wallet stores it, and broadcasts it through the gate.
+func (s *settlement) release() {
+	d, present := s.Draft, s.present()
+	tx := d.tx.Copy()
+	s.signCoins(tx)
+	next := len(s.Coins)
+	for _, m := range present {
+		for _, witness := range m.Witnesses {
+			tx.TxIn[next].Witness = witness
+			next++
+		}
+		m.Witnesses, m.Released = nil, true
+		s.saveMember(m)
+	}
+	if s.confirmed() == nil {
+		s.c.Wallet.Publish(tx)
+		s.order(Sent, present)
+	}
+	d.At = s.c.Env.Now()
+	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""
+	s.c.Log.Info("settlement released", "settlement", s.ID, "txid", d.TxID, "members", d.Members, "fee_sat", d.Fee)
+	s.enter(watching)
+}

@@ -1,0 +1,296 @@
+package settlement
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// phase is what a settlement is waiting for.
+type phase uint8
+
+const (
+	funding    phase = iota // a hub coin
+	calling                 // Parts
+	checking                // our own look at the inputs
+	drafting                // the members' look at the draft
+	committing              // commitment signatures
+	asking                  // input signatures
+	watching                // the chain, or a bump
+	finished
+)
+
+// record is the stored state of a settlement, apart from its members and transactions.
+type record struct {
+	ID, Roll uint64
+	Created  time.Time
+	Phase    phase
+	// Quoted is the members' rate. FeeRate is the highest that has been ordered.
+	Quoted, FeeRate ln.FeeRate
+	// Coins are the hub's. Every round spends them all, so every round conflicts with every other.
+	Coins  []wallet.Coin
+	Change []byte
+	// FundingSince is the height at which the wait for a coin began.
+	FundingSince int32
+	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
+	Rounds, Failures uint32
+	// Asked is set once any member may hold a signed candidate.
+	Asked    bool
+	Draft    *draft
+	Released []*draft
+	Reason   string
+}
+
+// draft is one round's transaction.
+type draft struct {
+	TxID    chainhash.Hash
+	Members int
+	FeeRate ln.FeeRate
+	Fee     ln.Sat
+	Weight  ln.Weight
+	// At and Fate are set once it is released.
+	At   time.Time
+	Fate chain.Fate
+	tx   *wire.MsgTx
+}
+
+// member is the stored state of one channel in a settlement.
+type member struct {
+	Waiter
+	Part *Part
+	// Done is the last step that it has taken in this round.
+	Done      Step
+	Witnesses []wire.TxWitness
+	// LeftOut says why it is not in this round. It comes back for a later bump if it was only Offline.
+	LeftOut string
+	Offline bool
+	// Objection is its complaint about this draft. Objections counts those that we could not confirm.
+	Objection  string
+	Objections int
+	// Released says that it is in a transaction that has been broadcast.
+	Released bool
+}
+
+type settlement struct {
+	record
+	c         *Coordinator
+	members   []*member
+	byChannel map[ln.ShortID]*member
+
+	// deadline ends the wait for members that have not reported, and limit bounds its extensions.
+	deadline, limit time.Time
+	check           *inputsChecked
+	dirty           bool
+}
+
+// fundingBlocks is how long a settlement waits for the hub to have a free coin.
+const fundingBlocks = 12
+
+func (c *Coordinator) begin(members []*member, rate ln.FeeRate) *settlement {
+	id := c.newID()
+	s := c.adopt(record{ID: id, Roll: id, Created: c.Env.Now(), Quoted: rate, FeeRate: rate, FundingSince: c.Height()}, members)
+	for _, m := range members {
+		s.saveMember(m)
+	}
+	s.dirty = true
+	return s
+}
+
+func (c *Coordinator) adopt(r record, members []*member) *settlement {
+	s := &settlement{record: r, c: c, members: members, byChannel: make(map[ln.ShortID]*member, len(members))}
+	for _, m := range members {
+		s.byChannel[m.Channel] = m
+	}
+	c.open = append(c.open, s)
+	return s
+}
+
+// owner is the name under which the wallet holds the hub's coins.
+func (s *settlement) owner() string { return fmt.Sprintf("settlement %d", s.ID) }
+
+func (s *settlement) where(match func(*member) bool) []*member {
+	return slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return !match(m) })
+}
+
+// present returns the members of this round.
+func (s *settlement) present() []*member {
+	return s.where(func(m *member) bool { return m.LeftOut == "" })
+}
+
+func (s *settlement) order(step Step, members []*member) {
+	o := Order{Step: step, Roll: s.Roll}
+	if step == Call {
+		o.FeeRate = s.Quoted
+	} else {
+		o.TxID = s.Draft.TxID
+	}
+	if step == Draft {
+		o.Tx = s.c.Env.Get(txKey(s.ID, s.Draft.TxID))
+	}
+	s.c.order(o, members)
+}
+
+func (s *settlement) dismiss(members []*member, reason string) {
+	s.c.order(Order{Step: End, Roll: s.Roll, Reason: reason}, members)
+}
+
+// confirmed returns the released transaction that is in a block, if any.
+func (s *settlement) confirmed() *draft {
+	for _, d := range s.Released {
+		if d.Fate.ConfirmedAt != 0 {
+			return d
+		}
+	}
+	return nil
+}
+
+func (s *settlement) newest() *draft { return s.Released[len(s.Released)-1] }
+
+func (s *settlement) block(b *chain.Block) (changed bool) {
+	if s.check != nil && s.check.waitForBlock {
+		s.check = nil
+	}
+	for _, d := range s.drafts() {
+		changed = d.Fate.Apply(b, d.TxID, d.tx) || changed
+	}
+	s.dirty = s.dirty || changed
+	return changed
+}
+
+func (s *settlement) bump(rate ln.FeeRate) *op.Error {
+	if rate == s.FeeRate {
+		return nil
+	}
+	if s.confirmed() != nil {
+		return op.Errorf(op.Conflict, "settlement %d is already in a block", s.ID)
+	}
+	if least := splice.ReplacingFeeRate(s.FeeRate); rate < least {
+		return op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
+	}
+	s.FeeRate, s.Reason, s.dirty = rate, "", true
+	return nil
+}
+
+// advance takes every step that needs no further input.
+func (s *settlement) advance() {
+	for {
+		before := s.Phase
+		switch d := s.confirmed(); {
+		case s.Phase == finished:
+		case d != nil && chain.Depth(d.Fate.ConfirmedAt, s.c.Height()) >= chain.FinalDepth:
+			s.finish("")
+		case d != nil && s.Phase != watching && s.Phase != asking:
+			// The round can no longer confirm, so it must pause nobody else.
+			s.abortRound()
+			s.enter(watching)
+		case s.Phase == funding:
+			s.fund()
+		case s.Phase == checking:
+			s.checkInputs()
+		case s.Phase == watching:
+			s.watch()
+		default:
+			s.collect()
+		}
+		if s.Phase == before {
+			return
+		}
+	}
+}
+
+func (s *settlement) enter(p phase) {
+	s.Phase, s.dirty, s.check, s.deadline = p, true, nil, time.Time{}
+	if step := stepOf(p); step != 0 {
+		s.startWaiting()
+		s.order(step, s.present())
+	}
+}
+
+// fund finds the coin that every round will spend.
+func (s *settlement) fund() {
+	// A coin that can pay for several bumps is best, but any will do.
+	weight := ln.Weight(len(s.members)) * 2 * splice.ChannelWeight
+	err := s.reserve(max(8*s.FeeRate.Fee(weight), 2*minCoin), 1)
+	if err != nil {
+		err = s.reserve(minCoin, MaxCoins)
+	}
+	switch {
+	case err == nil && s.members[0].Part != nil: // split from another, so the roll has been called
+		s.Reason = ""
+		s.enter(checking)
+	case err == nil:
+		s.Reason = ""
+		s.enter(calling)
+	case s.c.Height() >= s.FundingSince+fundingBlocks:
+		s.finish("the hub's wallet has no free, confirmed coin")
+	case s.Reason == "":
+		s.Reason, s.dirty = "waiting for a free, confirmed coin in the hub's wallet", true
+	}
+}
+
+func (s *settlement) reserve(amount ln.Sat, maxCoins int) *op.Error {
+	coins, err := s.c.Wallet.Reserve(s.owner(), wallet.Need{Amount: amount, FeeRate: s.FeeRate, MaxCoins: maxCoins})
+	if err == nil {
+		s.Coins, s.dirty = append(s.Coins, coins...), true
+	}
+	return err
+}
+
+// watch starts another round if a bump is due or the newest transaction can no longer confirm.
+func (s *settlement) watch() {
+	d := s.newest()
+	if s.confirmed() != nil || s.FeeRate <= d.FeeRate && d.Fate.ConflictAt == 0 {
+		return
+	}
+	if s.Reason != "" && d.Fate.ConflictAt != 0 {
+		// The round that was to replace it failed. Give up once no released transaction can come back.
+		alive := func(d *draft) bool { return chain.Depth(d.Fate.ConflictAt, s.c.Height()) < chain.FinalDepth }
+		if !slices.ContainsFunc(s.Released, alive) {
+			s.finish(s.Reason)
+		}
+		return
+	}
+	for _, m := range s.members {
+		if m.Offline && m.Released {
+			m.LeftOut, m.Offline = "", false
+			s.saveMember(m)
+		}
+	}
+	s.enter(checking)
+}
+
+// giveUp ends a round that cannot be completed. Whatever was released before it stands.
+func (s *settlement) giveUp(reason string) {
+	if len(s.Released) == 0 {
+		s.finish(reason)
+		return
+	}
+	s.c.Log.Warn("settlement was not replaced", "settlement", s.ID, "reason", reason)
+	s.FeeRate, s.Reason = s.newest().FeeRate, "not replaced: "+reason
+	s.enter(watching)
+}
+
+// finish ends the settlement: locked, or abandoned for the given reason.
+func (s *settlement) finish(reason string) {
+	s.abortRound()
+	s.dismiss(s.members, reason)
+	if reason != "" {
+		s.c.Log.Warn("settlement abandoned", "settlement", s.ID, "reason", reason)
+	}
+	if reason != "" && s.Asked {
+		// Members keep what they have signed until one of its inputs is spent.
+		s.c.Wallet.Publish(s.spendCoins())
+	}
+	s.c.Wallet.Release(s.owner())
+	s.Reason = reason
+	s.enter(finished)
+}

@@ -1,0 +1,129 @@
+package settlement
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Keys begin with 's' and one of these.
+const (
+	openKind     = 'o' // id: record
+	memberKind   = 'm' // id, alias: member
+	txKind       = 't' // id, txid: an unsigned transaction
+	finishedKind = 'f' // id: op.Settlement
+	orderKind    = 'k' // idempotency key: the ids that it began
+)
+
+var headKey = []byte("sh")
+
+func key(kind byte, id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'s', kind}, id) }
+
+func memberKey(id uint64, channel ln.ShortID) []byte {
+	return binary.BigEndian.AppendUint64(key(memberKind, id), uint64(channel))
+}
+
+func txKey(id uint64, tx chainhash.Hash) []byte { return append(key(txKind, id), tx[:]...) }
+
+func orderKey(name string) []byte { return append([]byte{'s', orderKind}, name...) }
+
+func (c *Coordinator) loadOpen() {
+	for _, r := range group.All[record](c.Env, []byte{'s', openKind}) {
+		s := c.adopt(*r, group.All[member](c.Env, key(memberKind, r.ID)))
+		for _, d := range s.drafts() {
+			d.tx = new(wire.MsgTx)
+			if err := d.tx.DeserializeNoWitness(bytes.NewReader(c.Env.Get(txKey(s.ID, d.TxID)))); err != nil {
+				panic(fmt.Errorf("stored transaction %v of settlement %d: %w", d.TxID, s.ID, err))
+			}
+		}
+		if stepOf(s.Phase) != 0 {
+			s.startWaiting()
+		}
+	}
+}
+
+func (s *settlement) drafts() []*draft {
+	if s.Draft == nil {
+		return s.Released
+	}
+	return append([]*draft{s.Draft}, s.Released...)
+}
+
+func (s *settlement) saveMember(m *member) { s.c.Env.Put(memberKey(s.ID, m.Channel), codec.Marshal(m)) }
+
+func (s *settlement) save() {
+	if !s.dirty {
+		return
+	}
+	s.dirty = false
+	env := s.c.Env
+	if observe := s.c.Observer; observe != nil {
+		view := s.view()
+		env.After(func() { observe(view) })
+	}
+	if s.Phase != finished {
+		env.Put(key(openKind, s.ID), codec.Marshal(&s.record))
+		return
+	}
+	env.Put(key(finishedKind, s.ID), codec.Marshal(s.view()))
+	env.Delete(key(openKind, s.ID))
+	for _, m := range s.members {
+		env.Delete(memberKey(s.ID, m.Channel))
+	}
+	for _, d := range s.drafts() {
+		env.Delete(txKey(s.ID, d.TxID))
+	}
+}
+
+// view returns an open or finished settlement, or nil.
+func (c *Coordinator) view(id uint64) *op.Settlement {
+	if s := c.find(id); s != nil {
+		return s.view()
+	}
+	if data := c.Env.Get(key(finishedKind, id)); data != nil {
+		return codec.Stored[op.Settlement](data)
+	}
+	return nil
+}
+
+func (c *Coordinator) finished() (list []op.Settlement) {
+	for _, v := range group.All[op.Settlement](c.Env, []byte{'s', finishedKind}) {
+		list = append(list, *v)
+	}
+	return list
+}
+
+var statusOf = [...]op.SettlementStatus{
+	funding: op.SettlementRollCall, calling: op.SettlementRollCall,
+	checking: op.SettlementDrafting, drafting: op.SettlementDrafting,
+	committing: op.SettlementCommitting, asking: op.SettlementSigning,
+	watching: op.SettlementBroadcast, finished: op.SettlementLocked,
+}
+
+func (s *settlement) view() *op.Settlement {
+	v := &op.Settlement{ID: s.ID, Status: statusOf[s.Phase], Created: s.Created, FeeRate: s.FeeRate, Reason: s.Reason}
+	if s.Phase == finished && s.Reason != "" {
+		v.Status = op.SettlementAbandoned
+	}
+	for _, m := range s.members {
+		v.Members = append(v.Members, op.Member{Channel: m.Channel, Peer: m.Peer, LeftOut: m.LeftOut})
+	}
+	for _, d := range s.Released {
+		v.Released = append(v.Released, op.SettlementTx{
+			TxID: d.TxID, Members: d.Members, FeeRate: d.FeeRate, Fee: d.Fee, Weight: d.Weight, At: d.At,
+		})
+	}
+	if d := s.confirmed(); d != nil {
+		v.Confirmed, v.Confirmations = d.TxID, chain.Depth(d.Fate.ConfirmedAt, s.c.Height())
+	}
+	return v
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// call answers a request from outside the groups.
+func (s *shard) call(call *group.Call) {
+	if s.router.Call(call) {
+		return
+	}
+	switch r := call.Request.(type) {
+	case *op.Connect:
+		s.connect(r, call)
+	case *op.Disconnect:
+		s.disconnect(r.Peer)
+		call.Reply(&op.Done{})
+	case *op.ListPeers:
+		call.Reply(s.listPeers())
+	case *op.ListChannels:
+		call.Reply(s.listChannels(r))
+	case *op.ListSplices:
+		call.Reply(s.listSplices(r))
+	case *op.Close:
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
+			if r.Force {
+				e.ForceClose()
+			} else {
+				e.Close()
+			}
+			return e.View(), nil
+		})
+	case *op.ReadCommitments:
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.Commitments(), nil })
+	case *op.RequestSplice:
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(r) })
+	case *op.CancelSplice:
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice() })
+	case *op.BumpSplice:
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
+			done, err := e.Bump(r.FeeRate)
+			if done || err != nil {
+				return e.View(), err
+			}
+			e.bumps = append(e.bumps, call)
+			return nil, nil
+		})
+	default:
+		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for a shard", r))
+	}
+}
+
+// onChannel replies with what do returns, unless that is nothing because the answer comes later.
+func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (any, *op.Error)) {
+	e := s.use(alias)
+	if e == nil || !e.Stored() || e.Gone() {
+		call.Reply(&op.Error{Code: op.NotFound, Field: "channel", Message: "there is no such channel, or it is closed"})
+	} else if answer, err := do(e); err != nil {
+		call.Reply(err)
+	} else if answer != nil {
+		call.Reply(answer)
+	}
+}
+
+func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
+	match := func(alias ln.ShortID, id ln.ChannelID, peer ln.NodeID) bool {
+		return alias > r.After && cmp.Or(r.Alias, alias) == alias && cmp.Or(r.ID, id) == id && cmp.Or(r.Peer, peer) == peer
+	}
+	var list []op.Channel
+	from, _ := slices.BinarySearchFunc(s.channels, max(r.After, r.Alias), byAlias)
+	for _, e := range s.channels[from:] {
+		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
+			break
+		}
+		if e.Stored() && match(e.Alias, e.ID, e.Peer) {
+			list = append(list, *e.View())
+		}
+	}
+	if r.Alias == 0 || len(list) == 0 {
+		for _, v := range channel.Closed(s.env) {
+			if match(v.Alias, v.ID, v.Peer) {
+				list = append(list, *v)
+			}
+		}
+	}
+	slices.SortFunc(list, func(a, b op.Channel) int { return cmp.Compare(a.Alias, b.Alias) })
+	if r.Limit > 0 {
+		list = list[:min(len(list), r.Limit)]
+	}
+	return &op.Channels{Channels: list}
+}
+
+func (s *shard) listSplices(r *op.ListSplices) *op.Splices {
+	list := &op.Splices{}
+	for _, v := range channel.FinishedSplices(s.env, r.Channel) {
+		list.Splices = append(list.Splices, *v)
+	}
+	for _, e := range s.channels {
+		if e.Request != nil && cmp.Or(r.Channel, e.Alias) == e.Alias {
+			list.Splices = append(list.Splices, *e.Splice())
+		}
+	}
+	return list
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/control"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/router"
+	"harborlane.example/spliced/internal/settlement"
+)
+
+// inputsChecked is the event that answers a channel's CheckInputs.
+type inputsChecked struct {
+	channel ln.ShortID
+	id      chainhash.Hash
+	outputs []chain.Output
+}
+
+// collect acts on what the channels have raised, in the Step that stores its cause.
+func (s *shard) collect(channels []*entry) {
+	var committed []router.Incoming
+	for _, e := range channels {
+		for _, event := range e.Events() {
+			if in, ok := event.(*router.Incoming); ok {
+				committed = append(committed, *in)
+			} else {
+				s.act(e, event)
+			}
+		}
+	}
+	if len(committed) > 0 {
+		s.router.Committed(committed)
+	}
+}
+
+func (s *shard) act(e *entry, event any) {
+	opening := control.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias}
+	switch ev := event.(type) {
+	case *channel.Ended:
+		s.router.Resolved(ev.Origin, ev.Outcome)
+	case *op.Pause, *op.Splice:
+		s.observe(ev)
+	case *settlement.Report:
+		s.box.Send(group.Control, ev)
+	case *channel.NeedCoins:
+		s.box.Send(group.Control, &control.NeedCoins{Channel: e.Alias, Need: *ev})
+	case *channel.ReleaseCoins:
+		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias})
+	case *channel.Publish:
+		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx})
+	case *channel.Accepted:
+		opening.Output = &ev.Output
+		s.box.Send(group.Control, new(opening))
+	case *channel.FundingSigned:
+		s.box.Send(group.Control, new(opening))
+	case *channel.OpenFailed:
+		opening.Failure = ev.Err
+		s.box.Send(group.Control, new(opening))
+	case *channel.CheckInputs:
+		env, alias := s.env, e.Alias
+		s.Chain.Outputs(ev.Inputs, func(outputs []chain.Output) { env.Post(&inputsChecked{channel: alias, id: ev.TxID, outputs: outputs}) })
+	case *channel.Ready:
+		if conn := e.remote.conn; conn != nil {
+			conn.Out = append(conn.Out, router.ChannelUpdate(s.Ring, s.shared.Chain, e.Hint.Channel, e.Peer, s.Policy, s.shared.Now))
+		}
+	case *channel.Bumped:
+		var answer any = ev.Err
+		if ev.Err == nil {
+			answer = e.View()
+		}
+		for _, call := range e.bumps {
+			call.Reply(answer)
+		}
+		e.bumps = nil
+	}
+}
+
+// links is the shard as the router sees it.
+type links shard
+
+// Height implements router.Channels.
+func (l *links) Height() int32 { return max(l.shared.Height, l.Chain.Tip().Height) }
+
+// Resolve implements router.Channels.
+func (l *links) Resolve(alias ln.ShortID, id uint64, o router.Outcome) {
+	if e := (*shard)(l).use(alias); e != nil {
+		e.Resolve(id, o)
+	}
+}
+
+// Offer implements router.Channels. Of several refusals, it reports one that is worth retrying.
+func (l *links) Offer(o router.Offer) (refusal *op.Error) {
+	var choices []*entry
+	if e := l.byAlias[o.Channel]; e != nil && (o.Peer == ln.NodeID{} || o.Peer == e.Peer) {
+		choices = []*entry{e}
+	} else if r := l.peers[o.Peer]; r != nil && o.Channel == 0 {
+		choices = r.channels
+	}
+	for _, e := range choices {
+		err := e.Offer(o)
+		if err == nil {
+			(*shard)(l).touch(e)
+			return nil
+		}
+		if refusal == nil || err.Code.Retryable() {
+			refusal = err
+		}
+	}
+	if refusal == nil {
+		return op.Errorf(op.NotFound, "there is no such channel")
+	}
+	return refusal
+}

@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/peer"
+)
+
+// connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
+const connectTimeout = 15 * time.Second
+
+// peerPrefix is followed by a node id, and holds the op.Connect of a peer that we dial.
+const peerPrefix = 'P'
+
+// remote is a peer that is connected, dialled, or has a channel.
+type remote struct {
+	id       ln.NodeID
+	addrs    []string
+	channels []*entry
+	// link and conn are nil while it is not connected.
+	link  peer.Link
+	conn  *channel.Conn
+	inbox []lnwire.Message
+}
+
+// connecting is a Connect that waits.
+type connecting struct {
+	peer     ln.NodeID
+	call     *group.Call
+	deadline time.Time
+}
+
+func peerKey(id ln.NodeID) []byte { return append([]byte{peerPrefix}, id[:]...) }
+
+func (s *shard) remote(id ln.NodeID) *remote {
+	r := s.peers[id]
+	if r == nil {
+		r = &remote{id: id}
+		s.peers[id] = r
+	}
+	return r
+}
+
+// tidy forgets a peer that we have nothing to do with.
+func (s *shard) tidy(r *remote) {
+	if r.link == nil && len(r.addrs) == 0 && len(r.channels) == 0 {
+		delete(s.peers, r.id)
+	}
+}
+
+func (s *shard) peerIDs() []ln.NodeID {
+	return slices.SortedFunc(maps.Keys(s.peers), func(a, b ln.NodeID) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (s *shard) loadPeers() {
+	for _, c := range group.All[op.Connect](s.env, []byte{peerPrefix}) {
+		s.dial(c)
+	}
+}
+
+func (s *shard) dial(c *op.Connect) {
+	s.remote(c.Peer).addrs = c.Addrs
+	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
+}
+
+func (s *shard) connect(c *op.Connect, call *group.Call) {
+	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
+	s.dial(c)
+	if c.Wait {
+		s.connecting = append(s.connecting, &connecting{peer: c.Peer, call: call, deadline: s.shared.Now.Add(connectTimeout)})
+	} else {
+		call.Reply(&op.Done{})
+	}
+}
+
+func (s *shard) tickConnecting() (wake time.Time) {
+	s.connecting = slices.DeleteFunc(s.connecting, func(c *connecting) bool {
+		switch r := s.peers[c.peer]; {
+		case r != nil && r.link != nil:
+			c.call.Reply(&op.Done{})
+		case !s.shared.Now.Before(c.deadline):
+			c.call.Reply(op.Errorf(op.PeerOffline, "no connection within %v; still trying", connectTimeout))
+		default:
+			wake = mail.Sooner(wake, c.deadline)
+			return false
+		}
+		return true
+	})
+	return wake
+}
+
+func (s *shard) disconnect(id ln.NodeID) {
+	s.env.Delete(peerKey(id))
+	s.env.After(func() { s.Dialer.Forget(id) })
+	r := s.remote(id)
+	r.addrs = nil
+	s.hangUp(r)
+}
+
+func (s *shard) up(link peer.Link) {
+	if r := s.peers[link.Peer()]; r != nil {
+		s.hangUp(r)
+	}
+	r := s.remote(link.Peer())
+	r.link, r.conn = link, &channel.Conn{Init: link.Init()}
+	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
+	s.env.Fence()
+	for _, e := range r.channels {
+		s.touch(e)
+		e.Connect(r.conn)
+	}
+}
+
+// linked returns the peer whose current link this is, or nil.
+func (s *shard) linked(link peer.Link) *remote {
+	if r := s.peers[link.Peer()]; r != nil && r.link == link {
+		return r
+	}
+	return nil
+}
+
+func (s *shard) down(link peer.Link) {
+	if r := s.linked(link); r != nil {
+		s.hangUp(r)
+	}
+}
+
+// hangUp ends a peer's connection, after reading what has come and sending what is waiting.
+func (s *shard) hangUp(r *remote) {
+	if link := r.link; link != nil {
+		s.readPeer(r)
+		if why := r.conn.HangUp; why != "" {
+			s.Log.Warn("disconnecting", "peer", r.id, "reason", why)
+		}
+		s.flush(r)
+		s.env.After(link.Close)
+		r.link, r.conn = nil, nil
+		for _, e := range r.channels {
+			s.touch(e)
+			e.Disconnect()
+		}
+	}
+	s.tidy(r)
+}
+
+func (s *shard) hangUpIfAsked(r *remote) {
+	if r.conn != nil && r.conn.HangUp != "" {
+		s.hangUp(r)
+	}
+}
+
+// flush is the only place where messages leave, and they leave through the gate: once this Step's
+// record, which holds the state that they rest on, is durable.
+func (s *shard) flush(r *remote) {
+	if r.conn != nil && len(r.conn.Out) > 0 {
+		link, out := r.link, r.conn.Out
+		r.conn.Out = nil
+		s.env.After(func() { link.Send(out...) })
+	}
+}
+
+func (s *shard) listPeers() *op.Peers {
+	list := &op.Peers{}
+	for _, id := range s.peerIDs() {
+		r := s.peers[id]
+		list.Peers = append(list.Peers, op.Peer{ID: id, Addrs: r.addrs, Connected: r.link != nil, Channels: len(r.channels)})
+	}
+	return list
+}

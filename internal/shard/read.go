@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/peer"
+)
+
+// Bounds on channels that peers have opened and not yet funded, which cost them nothing.
+const (
+	maxUnfundedPerPeer  = 512
+	maxUnfundedPerShard = 4096
+)
+
+func (s *shard) received(e *peer.Received) {
+	// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
+	s.env.After(e.Done)
+	if r := s.linked(e.Link); r != nil {
+		if len(r.inbox) == 0 {
+			s.reading = append(s.reading, r)
+		}
+		r.inbox = append(r.inbox, e.Messages...)
+	}
+}
+
+// read gives every peer's messages to its channels.
+func (s *shard) read() {
+	peers := s.reading
+	s.reading = nil
+	s.shared.Curve.Each(len(peers), func(i int) { s.readPeer(peers[i]) })
+	for _, r := range peers {
+		s.hangUpIfAsked(r)
+		s.flush(r)
+	}
+}
+
+func (s *shard) readPeer(r *remote) {
+	inbox := r.inbox
+	r.inbox = nil
+	for _, m := range inbox {
+		if r.conn.HangUp != "" {
+			return
+		}
+		if err := s.dispatch(r, m); err != nil {
+			warning := &lnwire.Warning{Data: []byte(err.Error())}
+			if m, ok := m.(lnwire.ChannelMessage); ok {
+				warning.ID = m.Channel()
+			}
+			r.conn.Out, r.conn.HangUp = append(r.conn.Out, warning), err.Error()
+		}
+	}
+}
+
+func (r *remote) find(id ln.ChannelID) *entry {
+	for _, e := range r.channels {
+		if e.Named(id) && !e.Gone() {
+			return e
+		}
+	}
+	return nil
+}
+
+func (r *remote) refuse(id ln.ChannelID, reason string) {
+	r.conn.Out = append(r.conn.Out, &lnwire.Error{On: lnwire.On{ID: id}, Data: []byte(reason)})
+}
+
+func (s *shard) dispatch(r *remote, message lnwire.Message) error {
+	switch m := message.(type) {
+	case *lnwire.ChannelUpdate:
+		for _, e := range r.channels {
+			s.touch(e)
+			e.ReceivePolicy(m)
+		}
+		return nil
+	case *lnwire.Warning:
+		s.Log.Warn("warning from peer", "peer", r.id, "text", fmt.Sprintf("%.200q", m.Data))
+		return nil
+	case *lnwire.Error:
+		for _, e := range r.channels {
+			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
+				s.touch(e)
+				e.PeerFailed(m)
+			}
+		}
+		return nil
+	case *lnwire.OpenChannel:
+		return s.accept(r, m)
+	case *lnwire.FundingCreated:
+		if r.find(ln.NewChannelID(wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)})) != nil {
+			return errors.New("that output funds another channel")
+		}
+	}
+	m, ok := message.(lnwire.ChannelMessage)
+	if !ok {
+		return fmt.Errorf("unexpected %v", message.Type())
+	}
+	e := r.find(m.Channel())
+	if e == nil {
+		r.refuse(m.Channel(), "unknown channel")
+		return nil
+	}
+	s.touch(e)
+	return e.Receive(m)
+}
+
+func unfunded(channels []*entry) (n int) {
+	for _, e := range channels {
+		if !e.Opener && e.Unfunded() {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
+	if m.ID == (ln.ChannelID{}) || r.find(m.ID) != nil {
+		return errors.New("temporary_channel_id is in use")
+	}
+	if unfunded(r.channels) >= maxUnfundedPerPeer || unfunded(s.channels) >= maxUnfundedPerShard {
+		r.refuse(m.ID, "too many channels are waiting for their funding")
+		return nil
+	}
+	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m); err != nil {
+		r.refuse(m.ID, err.Error())
+	} else {
+		s.adopt(c)
+	}
+	return nil
+}

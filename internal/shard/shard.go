@@ -1,0 +1,287 @@
+// Package shard is the group that owns a set of peers and all their channels.
+//
+// A Step has four parts. It takes in events; lets each peer's channels read their messages; gives
+// the router what became irrevocable; and then advances every channel that was touched, so that
+// whatever is waiting goes into one commitment and one socket write. Reading and advancing run all
+// the channels side by side on one curve batch. Last, it saves them and hands their messages to the gate.
+package shard
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/follow"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/router"
+	"harborlane.example/spliced/internal/settlement"
+)
+
+// Config is the same for all of a node's shards. Observer and Log may be nil.
+type Config struct {
+	Ring   *keys.Ring
+	Params *chaincfg.Params
+	Shards int
+	Chain  chain.Source
+	Dialer peer.Dialer
+	// Coordinator says that the node runs settlements.
+	Coordinator bool
+	Policy      ln.Policy
+	// Birth is the height to scan from. Zero means the tip at the first start.
+	Birth    int32
+	Observer op.Observer
+	Log      *slog.Logger
+}
+
+type shard struct {
+	Config
+	env      group.Env
+	shared   channel.Env
+	box      *mail.Box
+	follower *follow.Follower
+	router   *router.Router
+
+	peers map[ln.NodeID]*remote
+	// channels is in order of alias, and byAlias finds the same.
+	channels []*entry
+	byAlias  map[ln.ShortID]*entry
+
+	// The work of this Step: peers with unread messages, channels to advance, and all to save.
+	reading        []*remote
+	ready, touched []*entry
+	// timed holds the channels that have a wake time, the earliest of which is due.
+	timed []*entry
+	due   time.Time
+
+	connecting []*connecting
+	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
+	waiting, told int
+}
+
+// entry is a channel with the shard's notes on it.
+type entry struct {
+	*channel.Channel
+	remote                   *remote
+	isReady, isTouched       bool
+	isTimed, isWaiting, gone bool
+	wake                     time.Time
+	bumps                    []*group.Call
+}
+
+// Start returns a shard's state machine.
+func Start(cfg Config) group.Start {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	return func(env group.Env) group.App {
+		s := &shard{
+			Config: cfg, env: env, box: mail.Open(env), follower: follow.Open(env, cfg.Chain, cfg.Birth),
+			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1,
+		}
+		s.shared = channel.Env{
+			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
+			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Now: env.Now(), Height: s.follower.Height(),
+		}
+		s.router = router.New(env, s.box, (*links)(s), router.Config{
+			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, Observer: cfg.Observer, Log: cfg.Log,
+		})
+		s.loadPeers()
+		for _, c := range channel.Load(&s.shared) {
+			s.adopt(c)
+		}
+		return s
+	}
+}
+
+func byAlias(e *entry, alias ln.ShortID) int { return cmp.Compare(e.Alias, alias) }
+
+func (s *shard) adopt(c *channel.Channel) *entry {
+	e := &entry{Channel: c, remote: s.remote(c.Peer)}
+	at, _ := slices.BinarySearchFunc(s.channels, c.Alias, byAlias)
+	s.channels, s.byAlias[c.Alias] = slices.Insert(s.channels, at, e), e
+	e.remote.channels = append(e.remote.channels, e)
+	s.touch(e)
+	return e
+}
+
+func (s *shard) remove(e *entry) {
+	same := func(other *entry) bool { return other == e }
+	s.channels, e.remote.channels = slices.DeleteFunc(s.channels, same), slices.DeleteFunc(e.remote.channels, same)
+	delete(s.byAlias, e.Alias)
+	e.gone = true
+	s.tidy(e.remote)
+}
+
+func (s *shard) newAlias() ln.ShortID {
+	for {
+		if alias := ln.NewAlias(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64()); s.byAlias[alias] == nil {
+			return alias
+		}
+	}
+}
+
+// touch has a channel advanced and saved in this Step.
+func (s *shard) touch(e *entry) {
+	if !e.isReady {
+		e.isReady, s.ready = true, append(s.ready, e)
+	}
+	if !e.isTouched {
+		e.isTouched, s.touched = true, append(s.touched, e)
+	}
+}
+
+// Step implements group.App.
+func (s *shard) Step(events []any) (wake time.Time) {
+	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
+	caughtUp := s.follower.Deliver(events, s.handle)
+	s.read()
+	s.wakeDue()
+	s.collect(s.ready)
+	if caughtUp {
+		wake = mail.Sooner(s.router.Tick(), s.tickConnecting())
+	}
+	for len(s.ready) > 0 {
+		s.advance()
+	}
+	s.save()
+	return mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
+}
+
+func (s *shard) handle(event any) {
+	switch e := event.(type) {
+	case *peer.Received:
+		s.received(e)
+	case *peer.Up:
+		s.up(e.Link)
+	case *peer.Down:
+		s.down(e.Link)
+	case *group.Message:
+		s.box.Receive(e, s.letter)
+	case *group.Call:
+		s.call(e)
+	case *chain.Block:
+		s.block(e)
+	case *inputsChecked:
+		if c := s.use(e.channel); c != nil {
+			c.InputsChecked(e.id, e.outputs)
+		}
+	}
+}
+
+// use returns a channel that is about to be given an input, or nil.
+func (s *shard) use(alias ln.ShortID) *entry {
+	e := s.byAlias[alias]
+	if e != nil {
+		s.touch(e)
+	}
+	return e
+}
+
+func (s *shard) advance() {
+	batch := s.ready
+	s.ready = nil
+	for _, e := range batch {
+		e.isReady = false
+	}
+	s.shared.Curve.Each(len(batch), func(i int) { batch[i].wake = batch[i].Advance() })
+	for _, e := range batch {
+		s.hangUpIfAsked(e.remote)
+		if !e.wake.IsZero() {
+			if s.due = mail.Sooner(s.due, e.wake); !e.isTimed {
+				e.isTimed, s.timed = true, append(s.timed, e)
+			}
+		}
+	}
+	s.collect(batch)
+}
+
+func (s *shard) wakeDue() {
+	if s.due.IsZero() || s.shared.Now.Before(s.due) {
+		return
+	}
+	s.due = time.Time{}
+	s.timed = slices.DeleteFunc(s.timed, func(e *entry) bool {
+		if e.isTimed = !e.gone && e.wake.After(s.shared.Now); e.isTimed {
+			s.due = mail.Sooner(s.due, e.wake)
+		} else if !e.gone && !e.wake.IsZero() {
+			s.touch(e)
+		}
+		return !e.isTimed
+	})
+}
+
+func (s *shard) save() {
+	for _, e := range s.touched {
+		e.isTouched = false
+		if e.Save() {
+			s.observe(e.View())
+		}
+		if waiting := e.Waiting(); waiting != e.isWaiting {
+			if e.isWaiting = waiting; waiting {
+				s.waiting++
+			} else {
+				s.waiting--
+			}
+		}
+		s.flush(e.remote)
+		if e.Gone() {
+			s.remove(e)
+		}
+	}
+	clear(s.touched)
+	s.touched = s.touched[:0]
+	if s.Coordinator && s.told != s.waiting {
+		s.told = s.waiting
+		s.box.Send(group.Control, &settlement.Waiting{Count: s.waiting})
+	}
+}
+
+func (s *shard) observe(event any) {
+	if s.Observer != nil {
+		s.env.After(func() { s.Observer(event) })
+	}
+}
+
+// feeUpdatesPerBlock paces the idle channels of a shard that follow a fee spike.
+const feeUpdatesPerBlock = 64
+
+func (s *shard) block(b *chain.Block) {
+	s.shared.Height = b.Height
+	changed := s.shared.Ledger.Connect(b)
+	feeUpdates := 0
+	for _, e := range s.channels {
+		if e.Block(b) {
+			changed = true
+			s.touch(e)
+		} else if feeUpdates < feeUpdatesPerBlock && e.FeeIsStale() {
+			feeUpdates++
+			s.touch(e)
+		}
+	}
+	s.shared.Ledger.Sweep(func(keep func(chainhash.Hash)) {
+		for _, e := range s.channels {
+			e.Watching(keep)
+		}
+	})
+	s.router.Block(b.Height)
+	s.follower.Done(b, changed)
+}
+
+// Stop implements group.App.
+func (s *shard) Stop() {
+	s.follower.Stop()
+	for _, id := range s.peerIDs() {
+		if link := s.peers[id].link; link != nil {
+			link.Close()
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package splice
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Terms are what the two sides agreed before taking turns.
+type Terms struct {
+	FeeRate  ln.FeeRate
+	LockTime uint32
+	// Funding is the new funding output.
+	Funding   wire.TxOut
+	PeerDelta ln.Sat
+	// MinFee is the fee of the transaction that this one replaces.
+	MinFee ln.Sat
+	// LowerID says that our node id sorts before the peer's.
+	LowerID bool
+}
+
+// Result is a checked splice transaction.
+type Result struct {
+	FundingIndex uint32
+	Inputs       []Input
+	FeeRate      ln.FeeRate
+	Fee          ln.Sat
+	// SignFirst says that we send tx_signatures without waiting for the peer's.
+	SignFirst bool
+}
+
+// leastWeight is the lightest that an input can be once signed.
+func leastWeight(in Input) ln.Weight {
+	const bare, keyWitness, taprootWitness = 164, 107, 66
+	switch {
+	case in.Shared:
+		return commit.FundingInputWeight - 4
+	case txscript.IsPayToWitnessPubKeyHash(in.Spends.PkScript):
+		return bare + keyWitness
+	}
+	return bare + taprootWitness
+}
+
+// Finish applies BOLT 2's checks to a construction that is Done.
+func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
+	if len(b.inputs) > maxParts || len(b.outputs) > maxParts {
+		return nil, nil, fmt.Errorf("more than %d inputs or outputs", maxParts)
+	}
+	tx := b.Tx(t.LockTime)
+	r := &Result{Inputs: b.inputs, FeeRate: t.FeeRate}
+
+	weight, peerWeight, peerFee := commit.TxBaseWeight, ln.Weight(0), -t.PeerDelta
+	if !b.initiator {
+		peerWeight = commit.TxBaseWeight
+	}
+	var ourInputs, theirInputs ln.Sat
+	shared, fundings := 0, 0
+	for _, in := range b.inputs {
+		amount := ln.Sat(in.Spends.Value)
+		weight += leastWeight(in)
+		if in.Ours {
+			ourInputs += amount
+		} else {
+			theirInputs += amount
+			peerWeight += leastWeight(in)
+		}
+		if in.Shared {
+			shared++
+		} else if !in.Ours {
+			peerFee += amount
+		}
+	}
+	r.Fee = ourInputs + theirInputs
+	for i, out := range b.outputs {
+		amount := ln.Sat(out.Out.Value)
+		r.Fee -= amount
+		weight += commit.OutputWeight(out.Out.PkScript)
+		if !out.Ours {
+			peerWeight += commit.OutputWeight(out.Out.PkScript)
+		}
+		if bytes.Equal(out.Out.PkScript, t.Funding.PkScript) {
+			if out.Out.Value != t.Funding.Value || out.Ours != b.initiator {
+				return nil, nil, errors.New("the funding output is not the agreed one")
+			}
+			fundings++
+			r.FundingIndex = uint32(i)
+		} else if !out.Ours {
+			peerFee -= amount
+		}
+	}
+
+	// Nodes estimate witnesses a little differently, so the peer may fall 5% short.
+	switch owed := t.FeeRate.Fee(peerWeight) * 95 / 100; {
+	case shared != 1:
+		return nil, nil, errors.New("the transaction does not spend the channel's funding")
+	case fundings != 1:
+		return nil, nil, fmt.Errorf("the transaction has %d funding outputs", fundings)
+	case peerFee < owed:
+		return nil, nil, fmt.Errorf("the peer pays %d sat in fees and owes %d", peerFee, owed)
+	case r.Fee < t.MinFee:
+		return nil, nil, fmt.Errorf("the replacement pays %d sat in fees, and the last transaction %d", r.Fee, t.MinFee)
+	case r.Fee < ln.Sat(weight/4):
+		return nil, nil, errors.New("the transaction pays too little to relay")
+	case weight > MaxWeight:
+		return nil, nil, errors.New("the transaction is too heavy to relay")
+	}
+	r.SignFirst = ourInputs < theirInputs || ourInputs == theirInputs && t.LowerID
+	return tx, r, nil
+}
+
+// AttachPeer puts the peer's witnesses on tx, and checks that they spend its coins, would relay and
+// sign the whole transaction.
+func (r *Result) AttachPeer(tx *wire.MsgTx, witnesses []wire.TxWitness) error {
+	spent := txscript.NewMultiPrevOutFetcher(nil)
+	var theirs []int
+	for i, in := range r.Inputs {
+		spent.AddPrevOut(in.OutPoint, &in.Spends)
+		if !in.Ours && !in.Shared {
+			theirs = append(theirs, i)
+		}
+	}
+	if len(witnesses) != len(theirs) {
+		return fmt.Errorf("%d witnesses for %d inputs", len(witnesses), len(theirs))
+	}
+	hashes := txscript.NewTxSigHashes(tx, spent)
+	for n, i := range theirs {
+		out := r.Inputs[i].Spends
+		tx.TxIn[i].Witness = witnesses[n]
+		engine, err := txscript.NewEngine(out.PkScript, tx, i, txscript.StandardVerifyFlags, nil, hashes, out.Value, spent)
+		if err == nil {
+			err = engine.Execute()
+		}
+		if err != nil {
+			return fmt.Errorf("witness %d: %w", n, err)
+		}
+		if !signsAll(out.PkScript, witnesses[n]) {
+			return fmt.Errorf("witness %d does not use SIGHASH_ALL", n)
+		}
+	}
+	return nil
+}
+
+// signsAll looks at whatever in a valid witness is shaped like a signature.
+func signsAll(script []byte, witness wire.TxWitness) bool {
+	taproot := txscript.IsPayToTaproot(script)
+	for _, item := range witness {
+		ecdsa := !taproot && len(item) >= 9 && item[0] == 0x30 && int(item[1]) == len(item)-3
+		schnorr := taproot && len(witness) == 1 && len(item) == 65
+		if (ecdsa || schnorr) && item[len(item)-1] != byte(txscript.SigHashAll) {
+			return false
+		}
+	}
+	return true
+}

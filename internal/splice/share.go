@@ -1,0 +1,74 @@
+// Package splice builds splice transactions: what one side puts in, BOLT 2's turns of additions and
+// removals, and the checks on the result. It knows nothing of commitments.
+package splice
+
+import (
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+const (
+	// Sequence lets an input's transaction be replaced, with no relative lock.
+	Sequence = wire.MaxTxInSequenceNum - 2
+	// MaxWeight is the heaviest transaction that relays.
+	MaxWeight ln.Weight = 400_000
+	// ChannelWeight is what moving a channel to a new funding output weighs.
+	ChannelWeight = commit.FundingInputWeight + commit.FundingOutputWeight
+	// MinOutput is the least that we put in an output. Some peers abort on one below the channel's
+	// dust limit, which is at most this.
+	MinOutput ln.Sat = 1100
+)
+
+// Share is what one side brings to a splice.
+type Share struct {
+	// Delta is the change in that side's channel balance.
+	Delta   ln.Sat
+	Coins   []wallet.Coin
+	Outputs []wire.TxOut
+	Fee     ln.Sat
+}
+
+// Plan works out a share that also pays for the common weight. A positive amount comes from coins,
+// with change to script. Otherwise -amount goes to script, and the channel balance pays the fee.
+// If the coins are not enough, short says how much more they must bring.
+func Plan(amount ln.Sat, script []byte, coins []wallet.Coin, rate ln.FeeRate, common ln.Weight) (s Share, short ln.Sat) {
+	if amount == 0 {
+		fee := rate.Fee(common)
+		return Share{Delta: -fee, Fee: fee}, 0
+	}
+	if amount < 0 {
+		fee := rate.Fee(common + commit.OutputWeight(script))
+		return Share{Delta: amount - fee, Fee: fee, Outputs: []wire.TxOut{{Value: int64(-amount), PkScript: script}}}, 0
+	}
+	weight := common + ln.Weight(len(coins))*commit.KeyInputWeight
+	spare := wallet.Sum(coins) - amount
+	if fee := rate.Fee(weight); spare < fee {
+		return Share{}, fee - spare
+	}
+	s = Share{Delta: amount, Coins: coins, Fee: spare}
+	if fee := rate.Fee(weight + commit.OutputWeight(script)); spare-fee >= MinOutput {
+		s.Fee, s.Outputs = fee, []wire.TxOut{{Value: int64(spare - fee), PkScript: script}}
+	}
+	return s, 0
+}
+
+// Relays reports whether an output is one that every node relays. Data carriers are left out,
+// since a transaction may hold only one.
+func Relays(out wire.TxOut) bool {
+	switch txscript.GetScriptClass(out.PkScript) {
+	case txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy,
+		txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy:
+		return ln.Sat(out.Value) >= commit.DustLimit(out.PkScript)
+	}
+	return false
+}
+
+// NextFeeRate is the least that a peer may propose for a replacement.
+func NextFeeRate(last ln.FeeRate) ln.FeeRate { return last * 25 / 24 }
+
+// ReplacingFeeRate is the least that we propose: every peer accepts it, and so do mempools.
+func ReplacingFeeRate(last ln.FeeRate) ln.FeeRate { return max(NextFeeRate(last), last+ln.MinFeeRate) }
