@@ -202,3 +202,12 @@ func drawSessions(p Population, until time.Duration, r *rand.Rand) []Span {
 	}
 	return sessions
 }
+
+// Payment returns the kept payment with that number, or nil.
+func (s *Schedule) Payment(number int) *Payment {
+	i, ok := slices.BinarySearchFunc(s.Payments, number, func(p Payment, n int) int { return cmp.Compare(p.Number, n) })
+	if !ok {
+		return nil
+	}
+	return &s.Payments[i]
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/lab/audit"
+	"harborlane.example/spliced/internal/lab/bench"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+)
+
+// errInterrupted is the failure of a run that a signal stopped.
+var errInterrupted = fmt.Errorf("the run was interrupted, so it has %w", errFailed)
+
+// outputs names the files that a run writes, if any.
+type outputs struct{ json, history string }
+
+func benchCommand() *cobra.Command {
+	var options bench.Options
+	var files outputs
+	cmd := &cobra.Command{
+		Use: "bench FILE", Short: "Run a workload on this host, audit it and measure it", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "peer-processes"} {
+				if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
+					return fmt.Errorf("%s: must be at least 1", name)
+				}
+			}
+			if options.Profile && options.Dir == "" {
+				return errors.New("profile: needs --dir, to keep the profiles in")
+			}
+			w, err := readWorkload(args[0])
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			options.Progress = cmd.OutOrStdout()
+			ctx, stop := interruptible()
+			defer stop()
+			return runWorkload(ctx, w, options, files)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Float64Var(&options.Scale, "scale", 1, "multiplies peer counts, rates and splice requests")
+	flags.Float64Var(&options.Load, "load", 1, "multiplies rates only")
+	flags.IntVar(&options.HubMachines, "hub-machines", 0, "hub processes (default 3)")
+	flags.IntVar(&options.HubCores, "hub-cores", 0, "cores for the whole hub, enforced by CPU affinity (default half of them)")
+	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default about one per hub core)")
+	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
+	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
+	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
+	flags.StringVar(&options.Dir, "dir", "", "keep the logs and data in this new or empty `DIR`")
+	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU profile beside its log")
+	return cmd
+}
+
+func readWorkload(path string) (*workload.Workload, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, workload.MaxFileBytes+1))
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	return workload.Parse(data)
+}
+
+func runWorkload(ctx context.Context, w *workload.Workload, options bench.Options, files outputs) error {
+	b, err := bench.New(w, options)
+	if err != nil {
+		return err
+	}
+	// A path that cannot be written is found now, not after the run, and an old result there is kept until then.
+	for name, path := range map[string]string{"json": files.json, "history": files.history} {
+		if err := writeFile(path, 0, func(io.Writer) error { return nil }); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	result := b.Run(ctx)
+	interrupted := b.Record == nil && ctx.Err() != nil
+	if b.Record != nil {
+		summarise(options.Progress, result)
+	}
+	if result.Pass {
+		fmt.Fprintln(options.Progress, "PASS")
+	} else if !interrupted {
+		fmt.Fprintln(options.Progress, "FAIL", strings.Join(result.Failures, "\nFAIL "))
+	}
+	jsonErr := writeFile(files.json, os.O_TRUNC, func(w io.Writer) error {
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	})
+	historyErr := writeFile(files.history, os.O_TRUNC, func(w io.Writer) error {
+		if b.Record == nil {
+			return nil
+		}
+		return record.WriteHistory(w, b.Plan, b.Record)
+	})
+	if err := errors.Join(jsonErr, historyErr); err != nil {
+		return fmt.Errorf("writing the result %w: %w", errFailed, err)
+	} else if interrupted {
+		return errInterrupted
+	} else if !result.Pass {
+		return fmt.Errorf("the run %w", errFailed)
+	}
+	return nil
+}
+
+// writeFile does nothing if path is empty.
+func writeFile(path string, flag int, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func summarise(w io.Writer, r *audit.Result) {
+	fmt.Fprintf(w, "\npayments     %.1f a second on %d channels, %.2f%% succeeded, %d retries; generator lag p99 %v\n",
+		r.PaymentsPerS, r.Channels, 100*r.SettledShare, r.Retries, r.P99Lag)
+	for _, class := range audit.Classes {
+		if n := r.ClassPayments[class]; n > 0 {
+			fmt.Fprintf(w, "  %-10s %d, p50 %v, p99 %v\n", class, n, r.P50[class], r.P99[class])
+		}
+	}
+	fmt.Fprintf(w, "settlements  %d confirmed, the largest of %d members; %d splices locked; up to %d candidates at once\n",
+		r.Settlements, r.LargestSettlement, r.Locked, r.MaxCandidates)
+	fmt.Fprintf(w, "pauses       longest %v, p99 %v; longest convergence %.1f s; drain %.1f s\n", r.MaxPause, r.P99Pause, r.MaxConverge, r.Drain)
+	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB\n",
+		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20)
+	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet\n", r.Scheduled, r.CommitmentsChecked)
+}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/btcsuite/btcd/address/v2"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// chainFlags says where the chain is, to the server and to the commands that work it.
+type chainFlags struct{ listen, user, password string }
+
+func chainCommand() *cobra.Command {
+	var at chainFlags
+	var every time.Duration
+	var feeRate string
+	cmd := &cobra.Command{
+		Use: "chain", Short: "Serve a simulated regtest chain over bitcoind's JSON-RPC, until stopped", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			rate, err := parseFeeRate(feeRate)
+			if err != nil {
+				return err
+			}
+			if every < 0 || every > 0 && every < 10*time.Millisecond {
+				return errors.New("block-every: must be 0, or at least 10ms")
+			}
+			listener, err := at.open()
+			if err != nil {
+				return fmt.Errorf("listen: %w", err)
+			}
+			chain := simchain.New(time.Now())
+			chain.SetFeeRate(rate)
+			fmt.Fprintf(cmd.OutOrStdout(), "serving a regtest chain at http://%v\n", listener.Addr())
+			return at.serve(chain, listener, every)
+		},
+	}
+	cmd.PersistentFlags().StringVar(&at.listen, "listen", "127.0.0.1:18443", "the chain's address")
+	cmd.PersistentFlags().StringVar(&at.user, "user", "", "the JSON-RPC user")
+	cmd.PersistentFlags().StringVar(&at.password, "password", "", "the JSON-RPC password, which any address but loopback needs")
+	cmd.Flags().DurationVar(&every, "block-every", 3*time.Second, "time between blocks; 0 mines only on command")
+	cmd.Flags().StringVar(&feeRate, "feerate", "5", "market feerate in sat/vB")
+	cmd.AddCommand(
+		at.command("fund ADDRESS SAT", "Pay an address from a running chain's faucet, in the next block", 2, parseFund),
+		at.command("mine BLOCKS", "Make a running chain mine now", 1, parseMine),
+		at.command("feerate SAT_PER_VB", "Set a running chain's market feerate", 1, parseSetFeeRate),
+	)
+	return cmd
+}
+
+func (f *chainFlags) open() (net.Listener, error) {
+	addr, err := net.ResolveTCPAddr("tcp", f.listen)
+	if err != nil {
+		return nil, err
+	}
+	if !addr.IP.IsLoopback() && f.password == "" {
+		return nil, errors.New("an address other than loopback needs --password")
+	}
+	return net.ListenTCP("tcp", addr)
+}
+
+func (f *chainFlags) serve(chain *simchain.Chain, listener net.Listener, every time.Duration) error {
+	ctx, stop := interruptible()
+	defer stop()
+	server := &http.Server{
+		Handler:           simchain.NewServer(chain, simchain.ServerConfig{User: f.user, Password: f.password}),
+		ReadHeaderTimeout: 10 * time.Second,
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- server.Serve(listener) }()
+	for blocks := time.Tick(every); ; {
+		select {
+		case now := <-blocks:
+			chain.Mine(now)
+		case err := <-ended:
+			return fmt.Errorf("serving %w: %w", errFailed, err)
+		case <-ctx.Done():
+			return server.Close()
+		}
+	}
+}
+
+// chainOrder is a checked command for a running chain. It returns the line to print.
+type chainOrder func(context.Context, *simchain.Control) (string, error)
+
+func (f *chainFlags) command(use, short string, args int, parse func(args []string) (chainOrder, error)) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(args),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			order, err := parse(args)
+			if err != nil {
+				return err
+			}
+			control := simchain.NewControl("http://"+f.listen, f.user, f.password)
+			defer control.Close()
+			line, err := order(cmd.Context(), control)
+			if err != nil {
+				return fmt.Errorf("%s %w: %w", cmd.Name(), errFailed, err)
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), line)
+			return err
+		},
+	}
+}
+
+func parseFund(args []string) (chainOrder, error) {
+	to, err := address.DecodeAddress(args[0], &chaincfg.RegressionNetParams)
+	if err != nil || !to.IsForNet(&chaincfg.RegressionNetParams) {
+		return nil, fmt.Errorf("address: %q is not a regtest address", args[0])
+	}
+	script, err := txscript.PayToAddrScript(to)
+	if err != nil {
+		return nil, fmt.Errorf("address: %w", err)
+	}
+	sat, err := strconv.ParseInt(args[1], 10, 64)
+	if err != nil || sat < 1 || sat > int64(ln.MaxMoney) {
+		return nil, fmt.Errorf("sat: must be a whole number from 1 to %d", ln.MaxMoney)
+	}
+	return func(ctx context.Context, c *simchain.Control) (string, error) {
+		paid, err := c.Fund(ctx, wire.NewTxOut(sat, script))
+		if err != nil {
+			return "", err
+		}
+		return paid[0].String(), nil
+	}, nil
+}
+
+func parseMine(args []string) (chainOrder, error) {
+	blocks, err := strconv.Atoi(args[0])
+	if err != nil || blocks < 1 {
+		return nil, errors.New("blocks: must be a whole number, at least 1")
+	}
+	return func(ctx context.Context, c *simchain.Control) (string, error) {
+		tip, err := c.Mine(ctx, blocks)
+		return fmt.Sprint("height ", tip.Height), err
+	}, nil
+}
+
+func parseSetFeeRate(args []string) (chainOrder, error) {
+	rate, err := parseFeeRate(args[0])
+	return func(ctx context.Context, c *simchain.Control) (string, error) {
+		return fmt.Sprint(rate.SatPerVByte(), " sat/vB"), c.SetFeeRate(ctx, rate)
+	}, err
+}
+
+func parseFeeRate(text string) (ln.FeeRate, error) {
+	if rate, err := strconv.ParseFloat(text, 64); err == nil && rate >= 1 && rate <= 10_000 {
+		return max(ln.MinFeeRate, ln.SatPerVByte(rate)), nil
+	}
+	return 0, errors.New("feerate: must be from 1 to 10000 sat/vB")
+}

@@ -1,0 +1,184 @@
+// Package audit judges a run. It is a pure function of the schedule and of what was recorded: it
+// works out for itself what every balance and outcome must be, and takes no node's word for a fact
+// that the chain or the other end can confirm.
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+type span = workload.Span
+
+// auditor holds the records, sorted by what they concern.
+type auditor struct {
+	plan   *workload.Schedule
+	run    *record.Run
+	result *Result
+
+	ledger   *ledger
+	channels []channel
+	byID     map[ln.ChannelID]*channel
+	// fundings has every output that is, was or might have become a channel's funding.
+	fundings map[wire.OutPoint]bool
+	sleeps   map[int][]span
+	episodes map[int][]span
+	// amounts has each scheduled splice, by wave and channel.
+	amounts map[[2]int]ln.Sat
+	// windows are the fault windows.
+	windows []span
+
+	mu       sync.Mutex
+	breaches []*breach
+}
+
+// channel is what was seen of one channel.
+type channel struct {
+	number int
+	workload.Channel
+	opened record.Channel
+	states []record.State
+	pauses []record.Pause
+	steps  []record.Step
+	// splices is in order of wave.
+	splices   []*record.Splice
+	peer, hub *op.Channel
+
+	// disturbed has the times excused by the peer's own stalls and absences.
+	disturbed []span
+	naps      []nap
+	backlogs  []span
+	// peerGain and hubGain are what settled payments moved.
+	peerGain, hubGain ln.Msat
+}
+
+// Judge audits a run and measures it. plan must hold every payment.
+func Judge(plan *workload.Schedule, run *record.Run) *Result {
+	a := &auditor{plan: plan, run: run, result: NewResult(plan, run.Rig), ledger: newLedger(run.Chain)}
+	a.sort()
+	for _, e := range run.Errors {
+		a.fail("A call that should have worked failed: %s", e)
+	}
+	if run.Unfinished != "" {
+		a.fail("The drain did not end within %v: %s", plan.Limits.Converge, run.Unfinished)
+	}
+	a.measureConvergence()
+	a.measurePauses()
+	a.judgePayments()
+	a.checkCommitments()
+	a.checkBalances()
+	a.checkHistories()
+	a.checkSettlements()
+	a.measureUsage()
+
+	for _, b := range a.breaches {
+		if b.others > 0 {
+			b.first += fmt.Sprintf(" (and %d more of the kind)", b.others)
+		}
+		a.result.Failures = append(a.result.Failures, b.first+".")
+	}
+	a.result.Pass = len(a.breaches) == 0
+	return a.result
+}
+
+// breach is all the failures that share a format.
+type breach struct {
+	format, first string
+	others        int
+}
+
+// fail notes a failure. Those with the same format make one sentence.
+func (a *auditor) fail(format string, args ...any) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := slices.IndexFunc(a.breaches, func(b *breach) bool { return b.format == format }); i >= 0 {
+		a.breaches[i].others++
+		return
+	}
+	a.breaches = append(a.breaches, &breach{format: format, first: fmt.Sprintf(format, args...)})
+}
+
+func (a *auditor) sort() {
+	a.channels = make([]channel, len(a.plan.Channels))
+	a.byID, a.fundings = map[ln.ChannelID]*channel{}, map[wire.OutPoint]bool{}
+	for i, opened := range a.run.Channels {
+		a.channels[i] = channel{number: i, Channel: a.plan.Channels[i], opened: opened}
+		a.byID[opened.ID], a.fundings[opened.Funding] = &a.channels[i], true
+	}
+	// An end that is still opening may report a channel under its temporary id, which matches none.
+	for _, s := range a.run.States {
+		if c := a.byID[s.Channel]; c != nil {
+			c.states = append(c.states, s)
+			for _, candidate := range s.Candidates {
+				a.fundings[candidate.Funding] = true
+			}
+		}
+	}
+	for _, p := range a.run.Pauses {
+		if c := a.byID[p.Channel]; c != nil {
+			c.pauses = append(c.pauses, p)
+		}
+	}
+	for _, s := range a.run.Steps {
+		if c := a.byID[s.Channel]; c != nil {
+			c.steps = append(c.steps, s)
+		}
+	}
+	for i := range a.run.Splices {
+		c := &a.channels[a.run.Splices[i].Channel]
+		c.splices = append(c.splices, &a.run.Splices[i])
+	}
+	for i := range a.run.Finals {
+		s := &a.run.Finals[i]
+		if c := a.byID[s.Channel.ID]; c != nil && s.Hub {
+			c.hub = &s.Channel
+		} else if c != nil {
+			c.peer = &s.Channel
+		}
+	}
+	for i := range a.channels {
+		c := &a.channels[i]
+		slices.SortStableFunc(c.states, func(x, y record.State) int { return cmp.Compare(x.At, y.At) })
+		slices.SortStableFunc(c.steps, func(x, y record.Step) int { return cmp.Compare(x.At, y.At) })
+		slices.SortFunc(c.pauses, func(x, y record.Pause) int { return cmp.Compare(x.Start, y.Start) })
+		slices.SortFunc(c.splices, func(x, y *record.Splice) int { return cmp.Compare(x.Wave, y.Wave) })
+	}
+	a.amounts = map[[2]int]ln.Sat{}
+	for i, w := range a.plan.Waves {
+		for _, m := range w.Members {
+			a.amounts[[2]int{i, m.Channel}] = m.Amount
+		}
+	}
+	a.sleeps, a.episodes = map[int][]span{}, map[int][]span{}
+	for _, s := range a.run.Sleeps {
+		a.sleeps[s.Peer] = append(a.sleeps[s.Peer], s.Span)
+	}
+	for _, e := range a.run.Episodes {
+		a.episodes[e.Peer] = append(a.episodes[e.Peer], e.Span)
+	}
+	a.result.Misbehaviours = len(a.run.Episodes)
+}
+
+func anyOverlaps(spans []span, s span) bool { return slices.ContainsFunc(spans, s.Overlaps) }
+
+func endName(hub bool) string {
+	if hub {
+		return "hub"
+	}
+	return "peer"
+}
+
+// percentile is nearest-rank, of values that are sorted and not empty.
+func percentile(sorted []time.Duration, percent int) time.Duration {
+	return sorted[(len(sorted)*percent+99)/100-1]
+}

@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"fmt"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// books is what each wallet must hold.
+type books struct {
+	hub   ln.Sat
+	peers map[int]ln.Sat
+	// claimed has the outputs that some wallet has counted.
+	claimed map[wire.OutPoint]bool
+}
+
+// checkBalances starts from the faucet, applies the settled payments, the locked splices and the fees
+// that the chain collected, and compares the result with every channel and wallet.
+func (a *auditor) checkBalances() {
+	b := &books{hub: a.run.Funds.Hub, peers: map[int]ln.Sat{}, claimed: map[wire.OutPoint]bool{}}
+	for peer, sat := range a.run.Funds.Peers {
+		b.peers[peer] = sat
+	}
+	// The hub pays the miners, and the members pay their quoted fees towards that.
+	for _, tx := range a.ledger.txs {
+		if tx.Height > 0 && !tx.Faucet {
+			b.hub -= a.ledger.fee(tx)
+		}
+	}
+	var gain ln.Msat
+	for i := range a.channels {
+		c := &a.channels[i]
+		b.hub -= 2 * c.Opening
+		if c.peer == nil || c.hub == nil {
+			a.fail("Channel %d is missing at one end", i)
+			continue
+		}
+		a.checkChannel(c, b)
+		gain += c.hub.Local - c.Opening.Msat()
+	}
+	if want := ln.Msat(a.result.HubForwardingIncome); gain != want {
+		a.fail("The hub gained %d msat by forwarding, but its fees come to %d", gain, want)
+	}
+
+	a.checkWallet("the hub", a.run.HubWallet, b.hub, b)
+	wallets := make([]op.Wallet, len(a.plan.Peers))
+	for _, w := range a.run.Wallets {
+		wallets[w.Peer] = w.Wallet
+	}
+	for peer, w := range wallets {
+		a.checkWallet(fmt.Sprint("peer ", peer), w, b.peers[peer], b)
+	}
+}
+
+// scheduled returns the amount that the schedule has the member splice.
+func (a *auditor) scheduled(s *record.Splice) ln.Sat {
+	return a.amounts[[2]int{s.Wave, s.Channel}]
+}
+
+// channelDelta is what a splice adds to the member's balance: a splice-out pays its fee from there.
+func channelDelta(amount, fee ln.Sat) ln.Sat {
+	if amount < 0 {
+		return amount - fee
+	}
+	return amount
+}
+
+func (a *auditor) checkChannel(c *channel, b *books) {
+	atPeer, atHub := c.Opening.Msat()+c.peerGain, c.Opening.Msat()+c.hubGain
+	fundedBy := c.opened.Funding.Hash
+	for _, s := range c.splices {
+		if s.Stored.Status != op.SpliceLocked {
+			continue
+		}
+		fee := s.Stored.Fee
+		if fee < 0 || fee > s.Stored.FeeLimit {
+			a.fail("The splice of channel %d cost %d sat, outside its limit of %d", c.number, fee, s.Stored.FeeLimit)
+		}
+		delta := channelDelta(a.scheduled(s), fee)
+		atPeer += delta.Msat()
+		b.peers[c.Peer] -= delta + fee
+		b.hub += fee
+		fundedBy = s.Stored.TxID
+	}
+
+	for _, end := range []struct {
+		*op.Channel
+		hub           bool
+		local, remote ln.Msat
+	}{{c.peer, false, atPeer, atHub}, {c.hub, true, atHub, atPeer}} {
+		name := endName(end.hub)
+		switch {
+		case end.Status != op.ChannelOpen:
+			a.fail("Channel %d is %s at the %s: %q", c.number, end.Status, name, end.CloseReason)
+		case end.HTLCs > 0 || end.InFlight != 0:
+			a.fail("Channel %d still has %d payments in flight at the %s", c.number, end.HTLCs, name)
+		case end.Local != end.local || end.Remote != end.remote:
+			a.fail("Channel %d has balances of %d and %d msat at the %s, not %d and %d",
+				c.number, end.Local, end.Remote, name, end.local, end.remote)
+		case end.Funding.Hash != fundedBy:
+			a.fail("Channel %d is funded by %v at the %s, not by %v", c.number, end.Funding.Hash, name, fundedBy)
+		case a.ledger.unspent(end.Funding).Msat() != atPeer+atHub:
+			a.fail("Channel %d has %d sat on chain behind balances of %d msat", c.number, a.ledger.unspent(end.Funding), atPeer+atHub)
+		}
+	}
+	if c.peer.Funding != c.hub.Funding || c.peer.LocalNumber != c.hub.RemoteNumber || c.peer.RemoteNumber != c.hub.LocalNumber {
+		a.fail("The ends of channel %d disagree on its funding or its commitment numbers", c.number)
+	}
+}
+
+func (a *auditor) checkWallet(owner string, w op.Wallet, want ln.Sat, b *books) {
+	var onChain ln.Sat
+	for _, coin := range w.Coins {
+		if !b.claimed[coin.OutPoint] && !a.fundings[coin.OutPoint] {
+			onChain += a.ledger.unspent(coin.OutPoint)
+		}
+		b.claimed[coin.OutPoint] = true
+	}
+	switch shown := w.Spendable + w.Pending + w.Reserved; {
+	case shown != want:
+		a.fail("The wallet of %s shows %d sat, not %d", owner, shown, want)
+	case onChain != want:
+		a.fail("The coins of %s hold %d sat on chain, not %d", owner, onChain, want)
+	case w.Reserved != 0:
+		a.fail("The wallet of %s has not released %d sat", owner, w.Reserved)
+	}
+}

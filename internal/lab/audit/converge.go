@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// grace is how long after convergence payments still count as disturbed.
+	grace = 10 * time.Second
+	// pauseGap is the least time between two pauses that count as two.
+	pauseGap = 500 * time.Millisecond
+)
+
+// nap is a phone's time offline, as one of its channels saw it.
+type nap struct {
+	span
+	// ready is when the channel was back online at both ends.
+	ready time.Duration
+}
+
+// ends is the last state of each end.
+type ends struct{ peer, hub record.State }
+
+func (e *ends) apply(s record.State) {
+	if s.Machine == record.AtPeer {
+		e.peer = s
+	} else {
+		e.hub = s
+	}
+}
+
+// at returns the ends at time t, and the states that follow.
+func (c *channel) at(t time.Duration) (e ends, later []record.State) {
+	for later = c.states; len(later) > 0 && later[0].At <= t; later = later[1:] {
+		e.apply(later[0])
+	}
+	return e, later
+}
+
+// first returns the first time from t at which the condition holds, or Forever.
+func (c *channel) first(t time.Duration, holds func(ends) bool) time.Duration {
+	e, later := c.at(t)
+	for ; !holds(e); later = later[1:] {
+		if len(later) == 0 {
+			return workload.Forever
+		}
+		t = later[0].At
+		e.apply(later[0])
+	}
+	return t
+}
+
+func online(e ends) bool { return e.peer.Online && e.hub.Online }
+
+func openCandidates(s record.State) map[wire.OutPoint]bool {
+	signed := map[wire.OutPoint]bool{}
+	for _, c := range s.Candidates {
+		if !c.Dead {
+			signed[c.Funding] = c.Signed
+		}
+	}
+	return signed
+}
+
+// converged returns when the channel had converged after a disturbance at t, or Forever.
+func (c *channel) converged(t time.Duration) time.Duration {
+	before, _ := c.at(t)
+	wasOpen := slices.Concat(before.peer.Candidates, before.hub.Candidates)
+	return c.first(t, func(e ends) bool {
+		if !online(e) || !e.peer.Synced || !e.hub.Synced || e.peer.Paused || e.hub.Paused || e.peer.Funding != e.hub.Funding {
+			return false
+		}
+		atPeer, atHub := openCandidates(e.peer), openCandidates(e.hub)
+		for funding, signed := range atPeer {
+			signedAtHub, held := atHub[funding]
+			old := slices.ContainsFunc(wasOpen, func(c op.Candidate) bool { return c.Funding == funding })
+			if !held || old && !(signed && signedAtHub) {
+				return false
+			}
+		}
+		return len(atPeer) == len(atHub)
+	})
+}
+
+// markLost takes the hub's end offline if the fault hit the machine that had it, which could not say so.
+func (c *channel) markLost(f record.Fault) {
+	e, later := c.at(f.Start)
+	if lost := e.hub; lost.Machine == f.Machine {
+		lost.At, lost.Online, lost.Synced = f.Start, false, false
+		c.states = slices.Insert(c.states, len(c.states)-len(later), lost)
+	}
+}
+
+func (a *auditor) measureConvergence() {
+	for _, f := range a.run.Faults {
+		if f.Kind.OpensWindow() {
+			a.windows = append(a.windows, span{Start: f.Start, End: f.Start + grace})
+			for i := range a.channels {
+				a.channels[i].markLost(f)
+			}
+		}
+	}
+	var longest time.Duration
+	var slowest *channel
+	for i := range a.channels {
+		c := &a.channels[i]
+		if took := a.followDisturbances(c); took > longest {
+			longest, slowest = took, c
+		}
+	}
+	for peer, episodes := range a.episodes {
+		channels := a.plan.Peers[peer].Channels
+		for _, e := range episodes {
+			end := e.End
+			for _, n := range channels {
+				end = max(end, a.channels[n].converged(e.End))
+			}
+			for _, n := range channels {
+				a.channels[n].disturbed = append(a.channels[n].disturbed, span{Start: e.Start, End: end + grace})
+			}
+		}
+	}
+	a.result.MaxConverge = longest.Seconds()
+	if longest > a.plan.Limits.Converge {
+		a.fail("Channel %d took %.1f s to converge, over the limit of %v", slowest.number, longest.Seconds(), a.plan.Limits.Converge)
+	}
+}
+
+// followDisturbances returns the channel's longest convergence time, and stretches the fault windows
+// to cover it. The clock stops early if the peer leaves, or if a later disturbance restarts it.
+func (a *auditor) followDisturbances(c *channel) (longest time.Duration) {
+	away := slices.Concat(a.sleeps[c.Peer], a.episodes[c.Peer])
+	follow := func(start time.Duration) (end time.Duration) {
+		end = min(c.converged(start), a.run.Drained)
+		for _, s := range away {
+			if s.Contains(start) {
+				return start
+			} else if s.Start > start {
+				end = min(end, s.Start)
+			}
+		}
+		if !slices.ContainsFunc(a.windows, func(w span) bool { return start < w.Start && w.Start < end }) {
+			longest = max(longest, end-start)
+		}
+		return end
+	}
+	for i, w := range a.windows {
+		a.windows[i].End = max(w.End, follow(w.Start)+grace)
+	}
+	for _, s := range away {
+		follow(s.End)
+	}
+	for _, s := range a.sleeps[c.Peer] {
+		c.naps = append(c.naps, nap{s, c.first(s.End, online)})
+	}
+	return longest
+}
+
+// joinPauses returns one end's pauses, with those that are close together made one.
+func (c *channel) joinPauses(hub bool) (joined []span) {
+	for _, p := range c.pauses {
+		if n := len(joined) - 1; p.Hub == hub && n >= 0 && p.Start-joined[n].End < pauseGap {
+			joined[n].End = max(joined[n].End, p.End)
+		} else if p.Hub == hub {
+			joined = append(joined, p.Span)
+		}
+	}
+	return joined
+}
+
+func (a *auditor) measurePauses() {
+	var lengths []time.Duration
+	for i := range a.channels {
+		c := &a.channels[i]
+		pauses := slices.DeleteFunc(append(c.joinPauses(false), c.joinPauses(true)...), func(p span) bool {
+			return anyOverlaps(a.windows, p) || anyOverlaps(a.episodes[c.Peer], p)
+		})
+		slices.SortFunc(pauses, func(x, y span) int { return cmp.Compare(x.Start, y.Start) })
+		for n, p := range pauses {
+			if p.Length() > a.plan.Limits.Pause {
+				a.fail("Channel %d paused for %v from %.1f s, over the limit of %v",
+					i, Millis(p.Length()), p.Start.Seconds(), Millis(a.plan.Limits.Pause))
+			}
+			// Overlapping pauses are the two ends of one, and the longer counts.
+			if last := len(lengths) - 1; n > 0 && p.Overlaps(pauses[n-1]) {
+				lengths[last] = max(lengths[last], p.Length())
+			} else {
+				lengths = append(lengths, p.Length())
+			}
+		}
+	}
+	if slices.Sort(lengths); len(lengths) > 0 {
+		a.result.MaxPause, a.result.P99Pause = Millis(percentile(lengths, 100)), Millis(percentile(lengths, 99))
+	}
+}

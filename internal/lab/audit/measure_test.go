@@ -1,0 +1,192 @@
+package audit
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// These tests pin down the definitions on records made by hand. Package bench has the tests that
+// doctor the record of a real run.
+
+func sec(s float64) time.Duration {
+	return time.Duration(s * float64(time.Second)).Round(time.Millisecond)
+}
+
+func during(start, end float64) span { return span{Start: sec(start), End: sec(end)} }
+
+// scene is four channels, one for each peer, online from the start. Hub machine n%2 has channel n.
+type scene struct {
+	plan workload.Schedule
+	run  record.Run
+}
+
+func newScene() *scene {
+	s := &scene{}
+	s.plan.Workload = &workload.Workload{Duration: sec(100), Limits: workload.Limits{
+		P99: sec(1), SlowP99: sec(6), Pause: sec(2), Converge: sec(60), SettledShare: 0.999,
+	}}
+	s.run.Rig.HubCores, s.run.Drained = 2, sec(160)
+	for n := range 4 {
+		s.plan.Peers = append(s.plan.Peers, workload.Peer{Channels: []int{n}})
+		s.plan.Channels = append(s.plan.Channels, workload.Channel{Peer: n})
+		s.run.Channels = append(s.run.Channels, record.Channel{ID: id(n)})
+		s.state(n, record.AtPeer, -1, true)
+		s.state(n, n%2, -1, true)
+	}
+	return s
+}
+
+func id(channel int) ln.ChannelID { return ln.ChannelID{byte(channel + 1)} }
+
+func (s *scene) state(channel, machine int, at float64, online bool, candidates ...op.Candidate) {
+	s.run.States = append(s.run.States, record.State{
+		Channel: id(channel), Machine: machine, At: sec(at), Status: op.ChannelOpen, Online: online, Synced: online, Candidates: candidates,
+	})
+}
+
+func (s *scene) pause(channel int, hub bool, start, end float64) {
+	s.run.Pauses = append(s.run.Pauses, record.Pause{Channel: id(channel), Hub: hub, Span: during(start, end)})
+}
+
+// pay adds a payment from channel 0 to channel 1 that succeeds at end, after the given refusals.
+func (s *scene) pay(at, end float64, refusals ...span) {
+	n := len(s.plan.Payments)
+	s.plan.Payments = append(s.plan.Payments, workload.Payment{Number: n, At: sec(at), Amount: 1000, From: 0, To: 1})
+	sent := record.Sent{Number: n, Preimage: record.Preimage(0, n), Stored: op.PaymentSucceeded}
+	last := during(at, end)
+	for _, r := range refusals {
+		sent.Attempts, last.Start = append(sent.Attempts, record.Call{Span: r, Code: op.Paused}), r.End
+	}
+	sent.Attempts = append(sent.Attempts, record.Call{Span: last})
+	s.run.Sent = append(s.run.Sent, sent)
+	s.run.Received = append(s.run.Received, record.Received{Number: n, Stored: op.InvoicePaid, Amount: 1_000_000})
+}
+
+func (s *scene) judge() (*Result, string) {
+	r := Judge(&s.plan, &s.run)
+	return r, strings.Join(r.Failures, "\n")
+}
+
+func TestClassesAndTheirClocks(t *testing.T) {
+	s := newScene()
+	s.pay(1, 1.1)
+	// The payee sleeps from 10, starts to connect at 14, and is back at 14.5.
+	s.run.Sleeps = []record.Sleep{{Peer: 1, Span: during(10, 14)}}
+	s.state(1, record.AtPeer, 10, false)
+	s.state(1, record.AtPeer, 14.5, true)
+	s.pay(12, 15, during(12, 12.1))
+	s.pay(14.6, 14.7)
+	// Only a refusal makes a payment paused.
+	s.pause(1, true, 20, 21)
+	s.pay(20.5, 21.3, during(20.5, 20.6))
+	s.pay(20.9, 21)
+	s.plan.Waves = []workload.Wave{{Splice: workload.Splice{At: sec(30)}}}
+	s.run.Splices = []record.Splice{{Channel: 0, Changes: []record.SpliceChange{{At: sec(40), Status: op.SpliceLocked}}}}
+	s.pay(39, 39.3)
+	s.pay(40.1, 40.2)
+	s.plan.Backlogs = []workload.Backlog{{At: sec(45), Channels: []int32{1, 2}}}
+	s.pay(54, 54.4)
+	s.run.Episodes = []record.Episode{{Peer: 0, Span: during(60, 70)}, {Peer: 2, Span: during(0, 99)}}
+	s.pay(59, 61)
+	s.pay(79.9, 81.9)
+	s.pay(80.1, 80.2)
+
+	r, _ := s.judge()
+	require.Equal(t, map[Class]int{Clear: 5, Waking: 1, Paused: 1, Splicing: 1, Backlog: 1, Disturbed: 2}, r.ClassPayments)
+	for class, want := range map[Class]float64{Clear: 0.1, Waking: 1, Paused: 0.8, Splicing: 0.3, Backlog: 0.4, Disturbed: 2} {
+		require.Equal(t, Millis(sec(want)), r.P99[class], class)
+	}
+	require.Equal(t, 2, r.Retries)
+}
+
+func TestLatencyIsJudgedFromTwoHundredPayments(t *testing.T) {
+	for payments, want := range map[int]bool{199: false, 200: true, 299: true, 300: false} {
+		s := newScene()
+		for range payments - 3 {
+			s.pay(1, 1.5)
+		}
+		for range 3 {
+			s.pay(1, 2.001)
+		}
+		_, failures := s.judge()
+		require.Equal(t, want, strings.Contains(failures, "p99 latency of clear payments is 1001 ms"), payments)
+	}
+}
+
+func TestLatePaymentHasInfiniteLatency(t *testing.T) {
+	s := newScene()
+	s.pay(1, 35)
+	s.pay(2, 35)
+	s.plan.Payments[0].Hold = sec(5)
+	r, failures := s.judge()
+	require.Contains(t, failures, "Only 1 of 2 undisturbed payments succeeded")
+	require.Equal(t, 0.01, r.PaymentsPerS)
+	text, err := json.Marshal(r)
+	require.NoError(t, err)
+	require.Contains(t, string(text), `"p50_ms":{"clear":29000},"p99_ms":{"clear":null}`)
+}
+
+func TestPausesJoinAndOnlyTheirOwnPeerExcusesThem(t *testing.T) {
+	s := newScene()
+	s.pause(0, true, 10, 11.5)
+	s.pause(0, true, 12, 13.5)
+	s.pause(0, false, 10.1, 11.9)
+	s.pause(1, false, 20, 25)
+	s.run.Episodes = []record.Episode{{Peer: 1, Span: during(5, 21)}}
+	r, failures := s.judge()
+	require.Equal(t, Millis(sec(1.8)), r.MaxPause)
+	require.NotContains(t, failures, "paused for")
+
+	s.pause(2, true, 10, 11)
+	s.pause(2, true, 11.499, 12.1)
+	_, failures = s.judge()
+	require.Contains(t, failures, "Channel 2 paused for 2100 ms")
+}
+
+func TestConvergenceAfterAFault(t *testing.T) {
+	unsigned := op.Candidate{Funding: wire.OutPoint{Index: 1}}
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Sigkill, Machine: 0, Span: during(10, 20)}}
+	s.state(0, 1, 12, true)
+	// Channel 2 is back at 13, but its open negotiation is only dropped at 17.
+	s.state(2, record.AtPeer, 9, true, unsigned)
+	s.state(2, 1, 13, true, unsigned)
+	s.state(2, record.AtPeer, 16, true)
+	s.state(2, 1, 17, true)
+	s.pay(26.9, 27.5)
+	s.pay(27.1, 27.2)
+	r, _ := s.judge()
+	require.Equal(t, 7.0, r.MaxConverge)
+	require.Equal(t, map[Class]int{Disturbed: 1, Clear: 1}, r.ClassPayments)
+
+	// Nothing is heard of channels 1 and 3 after their machine dies.
+	s.run.Faults[0].Machine = 1
+	_, failures := s.judge()
+	require.Contains(t, failures, "Channel 1 took 150.0 s to converge")
+}
+
+func TestUsageCoversTheMeasuredIntervalOnly(t *testing.T) {
+	s := newScene()
+	s.plan.Warmup = sec(9.5)
+	for second := range 120 {
+		s.run.Usage = append(s.run.Usage, record.Usage{CPU: time.Duration(second) * time.Millisecond, DiskBytes: int64(second) * 100})
+	}
+	s.pay(5, 5.1)
+	s.pay(50, 50.1)
+	s.run.Connections = []span{during(0, 0), during(0, 5), during(1, 9), during(5, 6)}
+	r, _ := s.judge()
+	require.InDelta(t, 90_500, r.HubCPUPerPayment, 0.01)
+	require.InDelta(t, 9050, r.HubBytesPerPayment, 0.01)
+	require.Equal(t, Second{T: 50, Payments: 1, HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
+	require.Equal(t, 2, r.Connections)
+}

@@ -1,0 +1,229 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Class says which limit a payment's latency is held to.
+type Class string
+
+// The classes.
+const (
+	Disturbed Class = "disturbed"
+	Waking    Class = "waking"
+	Paused    Class = "paused"
+	Backlog   Class = "backlog"
+	Splicing  Class = "splicing"
+	Clear     Class = "clear"
+)
+
+// Classes lists them in the order in which they are tried.
+var Classes = []Class{Disturbed, Waking, Paused, Backlog, Splicing, Clear}
+
+const (
+	// leastJudged is the smallest class whose latency is held to a limit.
+	leastJudged = 200
+	// backlogFor is how long the backlog class lasts, and besideBacklog how long the others are watched apart.
+	backlogFor    = 10 * time.Second
+	besideBacklog = 5 * time.Second
+)
+
+// tally adds up the payments.
+type tally struct {
+	latencies              map[Class][]time.Duration
+	besideBacklogs         [][]time.Duration
+	lags                   []time.Duration
+	undisturbed, succeeded int
+	dust                   int
+}
+
+func (a *auditor) judgePayments() {
+	sent := make([]*record.Sent, len(a.plan.Payments))
+	for i, s := range a.run.Sent {
+		if sent[s.Number] != nil {
+			a.fail("Payment %d has two outcomes at its payer", s.Number)
+		}
+		sent[s.Number] = &a.run.Sent[i]
+	}
+	received := make([]record.Received, len(a.plan.Payments))
+	for _, r := range a.run.Received {
+		received[r.Number] = r
+	}
+	for _, b := range a.plan.Backlogs {
+		for _, n := range b.Channels {
+			a.channels[n].backlogs = append(a.channels[n].backlogs, span{Start: b.At, End: b.At + backlogFor})
+		}
+	}
+
+	t := &tally{latencies: map[Class][]time.Duration{}, besideBacklogs: make([][]time.Duration, len(a.plan.Backlogs))}
+	for n := range a.plan.Payments {
+		if sent[n] == nil || len(sent[n].Attempts) == 0 {
+			a.fail("Payment %d was never started", n)
+			continue
+		}
+		pay := &a.plan.Payments[n]
+		a.count(t, pay, sent[n], a.checkOutcome(pay, sent[n], received[n]))
+	}
+	a.judgeTally(t)
+}
+
+// checkOutcome compares the two ends of a payment, and books it if it was paid. It reports whether
+// the payer got the answer that the schedule called for.
+func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got record.Received) (answered bool) {
+	n, last := pay.Number, sent.Attempts[len(sent.Attempts)-1]
+	paid, amount := last.Code == "", pay.Amount.Msat()
+	fee := a.run.Policy.Fee(amount)
+	rejected := last.Code == op.Rejected && pay.Reject && got.Stored == op.InvoiceCancelled
+	switch {
+	case last.Code == record.Undecided || sent.Stored == op.PaymentPending || got.Stored == op.InvoiceHeld:
+		a.fail("Payment %d was left in flight", n)
+	case paid != (sent.Stored == op.PaymentSucceeded):
+		a.fail("Payment %d is stored as %q at its payer, who was answered otherwise", n, sent.Stored)
+	case paid != (got.Stored == op.InvoicePaid):
+		a.fail("Payment %d is %q at its payer but %q at its payee", n, sent.Stored, got.Stored)
+	case !paid && !rejected && !last.Code.Retryable():
+		a.fail("Payment %d was refused for good, with %s: %q", n, last.Code, sent.Reason)
+	case paid && pay.Reject:
+		a.fail("Payment %d was paid although its payee turned it down", n)
+	case paid && sent.Preimage != record.Preimage(a.plan.Seed, n):
+		a.fail("Payment %d succeeded without its proof of payment", n)
+	case paid && got.Amount != amount:
+		a.fail("Payment %d brought its payee %d msat, not %d", n, got.Amount, amount)
+	case paid && sent.Fee != fee:
+		a.fail("Payment %d cost a fee of %d msat, not %d", n, sent.Fee, fee)
+	}
+
+	from, to := &a.channels[pay.From], &a.channels[pay.To]
+	if paid {
+		from.peerGain, from.hubGain = from.peerGain-amount-fee, from.hubGain+amount+fee
+		to.peerGain, to.hubGain = to.peerGain+amount, to.hubGain-amount
+		a.result.HubForwardingIncome += int64(fee)
+	}
+	if !last.Code.Retryable() && slices.ContainsFunc(from.pauses, func(p record.Pause) bool {
+		return !p.Hub && p.Start < last.Start && last.End < p.End
+	}) {
+		a.fail("Payment %d was sent during a pause of channel %d, and not refused as retryable", n, pay.From)
+	}
+	return paid && !pay.Reject || rejected
+}
+
+// classify returns a payment's class and when its clock starts.
+func (a *auditor) classify(pay *workload.Payment, attempts []record.Call) (Class, time.Duration) {
+	life := span{Start: pay.At, End: attempts[len(attempts)-1].End}
+	if anyOverlaps(a.windows, life) {
+		return Disturbed, pay.At
+	}
+	class, start := Clear, pay.At
+	fits := func(c Class) {
+		if slices.Index(Classes, c) < slices.Index(Classes, class) {
+			class = c
+		}
+	}
+	for _, c := range []*channel{&a.channels[pay.From], &a.channels[pay.To]} {
+		if anyOverlaps(c.disturbed, life) {
+			return Disturbed, pay.At
+		}
+		for _, n := range c.naps {
+			if n.Start <= pay.At && pay.At < n.ready {
+				fits(Waking)
+				start = max(start, n.End)
+			}
+		}
+		for _, attempt := range attempts {
+			if attempt.Code.Retryable() && slices.ContainsFunc(c.pauses, func(p record.Pause) bool { return p.Overlaps(attempt.Span) }) {
+				fits(Paused)
+			}
+		}
+		if slices.ContainsFunc(c.backlogs, func(b span) bool { return b.Contains(pay.At) }) {
+			fits(Backlog)
+		}
+		for _, s := range c.splices {
+			if a.plan.Waves[s.Wave].At <= pay.At && pay.At < finishedAt(s) {
+				fits(Splicing)
+			}
+		}
+	}
+	return class, start
+}
+
+func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answered bool) {
+	end := sent.Attempts[len(sent.Attempts)-1].End
+	succeeded := answered && end <= pay.Deadline()
+	class, start := a.classify(pay, sent.Attempts)
+
+	a.result.Retries += len(sent.Attempts) - 1
+	t.lags = append(t.lags, sent.Attempts[0].Start-pay.At)
+	if pay.Amount < workload.DustLimitSat {
+		t.dust++
+	}
+	if class != Disturbed {
+		if t.undisturbed++; succeeded {
+			t.succeeded++
+		}
+	}
+	if s := a.second(end); s != nil && answered && !pay.Reject {
+		s.Payments++
+	}
+	if pay.At < a.plan.Warmup {
+		return
+	}
+	latency := workload.Forever
+	if succeeded {
+		latency = max(0, end-start-pay.Hold)
+	}
+	if succeeded && !pay.Reject {
+		a.result.Payments++
+	}
+	t.latencies[class] = append(t.latencies[class], latency)
+	for i, b := range a.plan.Backlogs {
+		if class == Clear && b.At <= pay.At && pay.At < b.At+besideBacklog {
+			t.besideBacklogs[i] = append(t.besideBacklogs[i], latency)
+		}
+	}
+}
+
+func (a *auditor) judgeTally(t *tally) {
+	r, limits := a.result, a.plan.Limits
+	judge := func(name string, latencies []time.Duration, limit time.Duration) {
+		if slices.Sort(latencies); len(latencies) >= leastJudged && percentile(latencies, 99) > limit {
+			a.fail("The p99 latency of "+name+" is %v, over the limit of %v", Millis(percentile(latencies, 99)), Millis(limit))
+		}
+	}
+	for _, class := range Classes {
+		latencies := t.latencies[class]
+		if len(latencies) == 0 {
+			continue
+		}
+		limit := limits.SlowP99
+		switch class {
+		case Disturbed:
+			limit = workload.Forever
+		case Splicing, Clear:
+			limit = limits.P99
+		}
+		judge(string(class)+" payments", latencies, limit)
+		r.ClassPayments[class], r.P50[class], r.P99[class] = len(latencies), Millis(percentile(latencies, 50)), Millis(percentile(latencies, 99))
+	}
+	for _, latencies := range t.besideBacklogs {
+		judge("clear payments just after a backlog", latencies, limits.P99)
+	}
+
+	r.SettledShare = 1
+	if t.undisturbed > 0 {
+		r.SettledShare = float64(t.succeeded) / float64(t.undisturbed)
+	}
+	if r.SettledShare < limits.SettledShare {
+		a.fail("Only %d of %d undisturbed payments succeeded, under the share of %g", t.succeeded, t.undisturbed, limits.SettledShare)
+	}
+	r.PaymentsPerS = float64(r.Payments) / (a.plan.Duration - a.plan.Warmup).Seconds()
+	r.PaymentsPerCoreS = r.PaymentsPerS / float64(r.HubCores)
+	if slices.Sort(t.lags); len(t.lags) > 0 {
+		r.DustShare = float64(t.dust) / float64(len(t.lags))
+		r.P99Lag, r.MaxLag = Millis(percentile(t.lags, 99)), Millis(percentile(t.lags, 100))
+	}
+}

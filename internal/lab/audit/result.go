@@ -1,0 +1,147 @@
+package audit
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+)
+
+// Result is a run's verdict and figures. docs/lab.md describes the keys.
+type Result struct {
+	Pass     bool     `json:"pass"`
+	Failures []string `json:"failures"`
+
+	Scale         float64 `json:"scale"`
+	Load          float64 `json:"load"`
+	HubMachines   int     `json:"hub_machines"`
+	HubCores      int     `json:"hub_cores"`
+	HubShards     int     `json:"hub_shards"`
+	Channels      int     `json:"channels"`
+	PeerProcesses int     `json:"peer_processes"`
+	Replicas      int     `json:"replicas"`
+	FileSystem    string  `json:"file_system"`
+	OnionBytes    int     `json:"onion_bytes"`
+	Curve         string  `json:"curve"`
+	Connections   int     `json:"connections"`
+
+	Scheduled        int              `json:"payments_scheduled"`
+	Payments         int              `json:"payments_measured"`
+	PaymentsPerS     float64          `json:"payments_per_s"`
+	PaymentsPerCoreS float64          `json:"payments_per_s_per_core"`
+	SettledShare     float64          `json:"settled_share"`
+	DustShare        float64          `json:"dust_share"`
+	Retries          int              `json:"retries"`
+	ClassPayments    map[Class]int    `json:"class_payments"`
+	P50              map[Class]Millis `json:"p50_ms"`
+	P99              map[Class]Millis `json:"p99_ms"`
+	P99Lag           Millis           `json:"p99_generator_lag_ms"`
+	MaxLag           Millis           `json:"max_generator_lag_ms"`
+
+	HubCPUSeconds       float64 `json:"hub_cpu_s"`
+	HubCPUPerPayment    float64 `json:"hub_cpu_us_per_payment"`
+	HubBytesPerPayment  float64 `json:"hub_disk_bytes_per_payment"`
+	HubPeakRSS          int64   `json:"hub_peak_rss_bytes"`
+	HubForwardingIncome int64   `json:"hub_forwarding_fees_msat"`
+
+	MaxPause           Millis  `json:"max_pause_ms"`
+	P99Pause           Millis  `json:"p99_pause_ms"`
+	MaxConverge        float64 `json:"max_converge_s"`
+	Drain              float64 `json:"drain_s"`
+	Settlements        int     `json:"settlements"`
+	LargestSettlement  int     `json:"largest_settlement"`
+	MaxCandidates      int     `json:"max_candidates"`
+	Locked             int     `json:"splices_locked"`
+	Misbehaviours      int     `json:"misbehaviours"`
+	CommitmentsChecked int     `json:"commitments_checked"`
+
+	Timeline []Second `json:"timeline"`
+}
+
+// Second is what happened in the second from T.
+type Second struct {
+	T            int   `json:"t_s"`
+	Payments     int   `json:"payments"`
+	HubCPU       int64 `json:"hub_cpu_us"`
+	HubDiskBytes int64 `json:"hub_disk_bytes"`
+}
+
+// Millis is a time that is written in milliseconds, or as null if it is infinite.
+type Millis time.Duration
+
+// MarshalJSON implements json.Marshaler.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if time.Duration(m) >= workload.Forever {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(time.Duration(m).Microseconds()) / 1000)
+}
+
+func (m Millis) String() string {
+	if time.Duration(m) >= workload.Forever {
+		return "infinite"
+	}
+	return fmt.Sprint(time.Duration(m).Milliseconds(), " ms")
+}
+
+// NewResult returns a result that has not passed and has no measurements.
+func NewResult(plan *workload.Schedule, rig record.Rig) *Result {
+	return &Result{
+		Failures: []string{}, Scale: plan.Scale, Load: plan.Load, Channels: len(plan.Channels), Scheduled: len(plan.Payments),
+		HubMachines: rig.HubMachines, HubCores: rig.HubCores, HubShards: rig.HubShards, PeerProcesses: rig.PeerProcesses,
+		Replicas: rig.Replicas, FileSystem: rig.FileSystem, OnionBytes: rig.OnionBytes, Curve: rig.Curve,
+		ClassPayments: map[Class]int{}, P50: map[Class]Millis{}, P99: map[Class]Millis{}, Timeline: []Second{},
+	}
+}
+
+// second returns the timeline's entry for time t, or nil if it has none.
+func (a *auditor) second(t time.Duration) *Second {
+	r, n := a.result, int(t/time.Second)
+	if t < 0 || t > a.run.Drained {
+		return nil
+	}
+	for len(r.Timeline) <= n {
+		r.Timeline = append(r.Timeline, Second{T: len(r.Timeline)})
+	}
+	return &r.Timeline[n]
+}
+
+func (a *auditor) measureUsage() {
+	r, usage := a.result, a.run.Usage
+	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
+	var bytes float64
+	for i := 1; i < len(usage); i++ {
+		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes
+		start := time.Duration(i-1) * time.Second
+		if s := a.second(start); s != nil {
+			s.HubCPU, s.HubDiskBytes = cpu.Microseconds(), written
+		}
+		measured := max(0, min(start+time.Second, a.plan.Duration)-max(start, a.plan.Warmup)).Seconds()
+		r.HubCPUSeconds += measured * cpu.Seconds()
+		bytes += measured * float64(written)
+	}
+	if r.Payments > 0 {
+		r.HubCPUPerPayment, r.HubBytesPerPayment = r.HubCPUSeconds*1e6/float64(r.Payments), bytes/float64(r.Payments)
+	}
+
+	type change struct {
+		at time.Duration
+		by int
+	}
+	var changes []change
+	for _, c := range a.run.Connections {
+		if c.End > 0 {
+			changes = append(changes, change{c.Start, 1}, change{c.End, -1})
+		}
+	}
+	slices.SortFunc(changes, func(x, y change) int { return cmp.Or(cmp.Compare(x.at, y.at), x.by-y.by) })
+	open := 0
+	for _, c := range changes {
+		open += c.by
+		r.Connections = max(r.Connections, open)
+	}
+}

@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/workload"
+)
+
+// Options is what is chosen at run time. A zero count is chosen to suit the host and the workload.
+type Options struct {
+	Scale, Load                                     float64
+	HubMachines, HubCores, HubShards, PeerProcesses int
+	// Dir is where to keep the run's logs and data. If empty, they go in a temporary directory that
+	// is removed at the end, except for the logs of a run that failed.
+	Dir string
+	// Profile writes each process's CPU profile, from the end of the warm-up, beside its log.
+	Profile bool
+	// Progress gets a line now and then.
+	Progress io.Writer
+}
+
+const (
+	maxProcesses = 1024
+	// maxConnections is what one process may hold, out of a limit of 20,000 descriptors.
+	maxConnections = 18_000
+	// peersPerProcess is the most that share a process by default.
+	peersPerProcess = 8000
+)
+
+// layout is how a run is spread over the host.
+type layout struct {
+	Options
+	hubCPUs, peerCPUs       []int
+	hubThreads, peerThreads int
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+// spread fills in the defaults and checks that the run fits.
+func (o Options) spread(plan *workload.Schedule) (layout, error) {
+	cpus, err := proc.Cores()
+	if err != nil {
+		return layout{}, err
+	}
+	peers := len(plan.Peers)
+	inRange := func(name string, n, most int) error {
+		if n < 0 || n > most {
+			return fmt.Errorf("%s: must be from 1 to %d, not %d", name, most, n)
+		}
+		return nil
+	}
+	if err := errors.Join(inRange("hub-machines", o.HubMachines, 64), inRange("hub-cores", o.HubCores, len(cpus)),
+		inRange("hub-shards", o.HubShards, 1024), inRange("peer-processes", o.PeerProcesses, min(peers, maxProcesses))); err != nil {
+		return layout{}, err
+	}
+
+	l := layout{Options: o}
+	l.HubMachines = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections)))
+	l.HubCores = cmp.Or(o.HubCores, max(1, len(cpus)/2))
+	l.hubCPUs, l.peerCPUs = cpus[:l.HubCores], cpus[l.HubCores:]
+	if len(l.peerCPUs) == 0 {
+		l.peerCPUs = cpus
+	}
+	l.PeerProcesses = cmp.Or(o.PeerProcesses, min(peers, max(ceilDiv(len(l.peerCPUs), 4), ceilDiv(peers, peersPerProcess))))
+	l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
+	l.peerThreads = max(2, ceilDiv(len(l.peerCPUs), l.PeerProcesses))
+	l.HubShards = cmp.Or(o.HubShards, l.HubMachines*l.hubThreads)
+
+	switch {
+	case l.HubMachines == 2:
+		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
+	case l.HubMachines < 3 && len(plan.Faults) > 0:
+		return l, errors.New("hub-machines: a workload with faults needs at least 3")
+	case ceilDiv(peers, min(l.HubMachines, l.HubShards)) > maxConnections:
+		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
+	case ceilDiv(peers, l.PeerProcesses) > maxConnections:
+		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
+	}
+	return l, nil
+}
+
+// unsupported names everything in a valid file that the lab cannot do.
+func unsupported(w *workload.Workload) error {
+	var errs []error
+	refuse := func(key string, value any) {
+		errs = append(errs, fmt.Errorf("%s: %#v is not supported by this version of the lab", key, value))
+	}
+	for i, s := range w.Splices {
+		if s.Pick == workload.PickAgain {
+			refuse(fmt.Sprintf("splice[%d].pick", i+1), s.Pick)
+		}
+		if s.Winner != workload.WinnerNewest {
+			refuse(fmt.Sprintf("splice[%d].winner", i+1), s.Winner)
+		}
+		for n, bad := range s.Bad {
+			if bad.Act == workload.DoubleSpend {
+				refuse(fmt.Sprintf("splice[%d].bad[%d].act", i+1, n+1), bad.Act)
+			}
+		}
+	}
+	if w.Chain.ReorgDepth > 0 {
+		refuse("chain.reorg_depth", w.Chain.ReorgDepth)
+	}
+	for i, f := range w.Faults {
+		if injectors[f.Kind] == nil {
+			refuse(fmt.Sprintf("fault[%d].kind", i+1), f.Kind)
+		}
+	}
+	return errors.Join(errs...)
+}

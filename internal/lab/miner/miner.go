@@ -1,0 +1,218 @@
+// Package miner is the chain's process: a simchain behind JSON-RPC, with blocks on a timer. In a run
+// it also follows the fee market, keeps settlements waiting until their time, and notes when each
+// transaction and block appeared.
+package miner
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Role names the process.
+const Role = "chain"
+
+// Access says how to reach the chain's JSON-RPC.
+type Access struct{ URL, User, Password string }
+
+// Dial connects a chain client.
+func (a Access) Dial(ctx context.Context) (*chain.Client, error) {
+	return chain.Dial(ctx, chain.Config{URL: a.URL, User: a.User, Password: a.Password})
+}
+
+// Timetable starts the timer.
+type Timetable struct {
+	Clock record.Clock
+	Chain workload.Chain
+}
+
+// The process's methods.
+const (
+	// Start begins to serve, at the given market feerate.
+	Start proc.Method[ln.FeeRate, Access] = "start"
+	// Fund pays from the faucet.
+	Fund proc.Method[[]*wire.TxOut, proc.None] = "fund"
+	// Bury stops the timer, mines until all that can be mined is final, and answers with the height.
+	Bury proc.Method[proc.None, int32] = "bury"
+	// Begin makes blocks on the timer from time 0.
+	Begin proc.Method[Timetable, proc.None] = "begin"
+	// Allow lets each transaction be mined from the given time. Until then, one that spends a
+	// channel's funding waits.
+	Allow proc.Method[map[chainhash.Hash]time.Duration, proc.None] = "allow"
+	// Collect answers with what the chain has seen.
+	Collect proc.Method[proc.None, record.Chain] = "collect"
+)
+
+type sighting struct {
+	id     chainhash.Hash
+	at     time.Time
+	faucet bool
+}
+
+type miner struct {
+	chain *simchain.Chain
+	// gate keeps requests out while a block is made, so that none slips a transaction into it unseen.
+	gate sync.RWMutex
+
+	mu        sync.Mutex
+	clock     record.Clock
+	stopTimer context.CancelFunc
+	sightings []sighting
+	seen      map[chainhash.Hash]bool
+	allowed   map[chainhash.Hash]time.Duration
+	minedAt   map[int32]time.Time
+}
+
+// Register sets up the process.
+func Register(s *proc.Server) {
+	m := &miner{
+		chain: simchain.New(time.Now()), stopTimer: func() {}, seen: map[chainhash.Hash]bool{},
+		allowed: map[chainhash.Hash]time.Duration{}, minedAt: map[int32]time.Time{},
+	}
+	Start.Handle(s, m.start)
+	Fund.Handle(s, m.fund)
+	Bury.Handle(s, m.bury)
+	Begin.Handle(s, m.begin)
+	Allow.Handle(s, m.allow)
+	Collect.Handle(s, m.collect)
+}
+
+func (m *miner) start(_ context.Context, rate ln.FeeRate) (Access, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return Access{}, err
+	}
+	m.chain.SetFeeRate(rate)
+	access := Access{URL: "http://" + listener.Addr().String(), User: "lab", Password: rand.Text()}
+	rpc := simchain.NewServer(m.chain, simchain.ServerConfig{User: access.User, Password: access.Password})
+	go func() {
+		panic(http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			m.gate.RLock()
+			defer m.gate.RUnlock()
+			rpc.ServeHTTP(w, r)
+			m.notice(false)
+		})))
+	}()
+	return access, nil
+}
+
+// notice records the transactions that are new to the mempool.
+func (m *miner) notice(faucet bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, id := range m.chain.Mempool() {
+		if !m.seen[id] {
+			m.seen[id] = true
+			m.sightings = append(m.sightings, sighting{id, time.Now(), faucet})
+		}
+	}
+}
+
+func (m *miner) fund(_ context.Context, outputs []*wire.TxOut) (proc.None, error) {
+	m.gate.Lock()
+	defer m.gate.Unlock()
+	_, err := m.chain.Fund(outputs...)
+	m.notice(true)
+	return proc.None{}, err
+}
+
+// mine makes a block, and returns whether it holds more than its coinbase.
+func (m *miner) mine() bool {
+	m.gate.Lock()
+	defer m.gate.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, id := range m.chain.Mempool() {
+		if from, ok := m.allowed[id]; !ok || m.clock.Now() < from {
+			waiting, _ := m.chain.Lookup(id)
+			fundings := fundingsSpent(waiting.Tx)
+			m.chain.Hold(fundings...)
+			defer m.chain.Release(fundings...)
+		}
+	}
+	now := time.Now()
+	block := m.chain.Mine(now)
+	m.minedAt[block.Height] = now
+	return len(block.Txs) > 1
+}
+
+// fundingsSpent finds the inputs that spend a 2-of-2: a dummy, two signatures and the script.
+func fundingsSpent(tx *wire.MsgTx) (spent []wire.OutPoint) {
+	for _, in := range tx.TxIn {
+		if len(in.Witness) == 4 {
+			spent = append(spent, in.PreviousOutPoint)
+		}
+	}
+	return spent
+}
+
+func (m *miner) bury(context.Context, proc.None) (int32, error) {
+	m.mu.Lock()
+	m.stopTimer()
+	m.mu.Unlock()
+	for empty := 0; empty < chain.FinalDepth; empty++ {
+		if m.mine() {
+			empty = 0
+		}
+	}
+	return m.chain.Tip().Height, nil
+}
+
+func (m *miner) begin(ctx context.Context, t Timetable) (proc.None, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.clock = t.Clock
+	ctx, m.stopTimer = context.WithCancel(ctx)
+	every := func(period time.Duration, do func()) {
+		for at := period; t.Clock.Until(ctx, at); at += period {
+			do()
+		}
+	}
+	follow := func() { m.chain.SetFeeRate(Market(t.Chain, t.Clock.Now())) }
+	go every(100*time.Millisecond, follow)
+	go every(t.Chain.BlockEvery, func() {
+		follow()
+		m.mine()
+	})
+	return proc.None{}, nil
+}
+
+// Market is the market feerate at time t.
+func Market(c workload.Chain, t time.Duration) ln.FeeRate {
+	return max(ln.MinFeeRate, ln.SatPerVByte(c.FeeRate.At(t)))
+}
+
+func (m *miner) allow(_ context.Context, from map[chainhash.Hash]time.Duration) (proc.None, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.Copy(m.allowed, from)
+	return proc.None{}, nil
+}
+
+func (m *miner) collect(context.Context, proc.None) (record.Chain, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := record.Chain{MinedAt: map[int32]time.Duration{}}
+	for height, at := range m.minedAt {
+		c.MinedAt[height] = at.Sub(m.clock.Zero)
+	}
+	for _, s := range m.sightings {
+		found, _ := m.chain.Lookup(s.id)
+		c.Txs = append(c.Txs, record.Seen{Tx: found.Tx, At: s.at.Sub(m.clock.Zero), Faucet: s.faucet, Height: found.Height})
+	}
+	return c, nil
+}

@@ -1,0 +1,100 @@
+package peers
+
+import (
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// FeeLimit is the most that a member will pay for its splice: enough for 1,000 vB at the market's peak.
+func FeeLimit(w *workload.Workload) ln.Sat { return max(50_000, ln.Sat(1000*w.Chain.FeeRate.Peak())) }
+
+// member is a peer's part in one wave. The peer's mutex guards it.
+type member struct {
+	record.Splice
+	plan   workload.Member
+	wave   *workload.Wave
+	status op.SpliceStatus
+	// acted says that it has misbehaved as the schedule told it to.
+	acted bool
+}
+
+func newMember(s *workload.Schedule, wave int, m workload.Member) *member {
+	return &member{Splice: record.Splice{Wave: wave, Channel: m.Channel}, plan: m, wave: &s.Waves[wave]}
+}
+
+func spliceKey(s *record.Splice) string {
+	return fmt.Sprintf("wave %d channel %d", s.Wave+1, s.Channel)
+}
+
+func (m *member) finished() bool {
+	return m.status == op.SpliceLocked || m.status == op.SpliceCancelled || m.status == op.SpliceFailed
+}
+
+func (p *peer) splicesIn() bool {
+	return slices.ContainsFunc(p.members, func(m *member) bool { return m.plan.Amount > 0 })
+}
+
+func (p *peer) ask(m *member) {
+	if !p.clock().Until(p.ctx, m.plan.AskAt) {
+		return
+	}
+	asked := p.must("ask for a splice", func() error {
+		_, err := p.node().RequestSplice(p.ctx, &op.RequestSplice{
+			Key: spliceKey(&m.Splice), Channel: p.channel(m.Channel).PeerAlias, Amount: m.plan.Amount, FeeLimit: FeeLimit(p.plan.Workload),
+		})
+		return err
+	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m.Asked = asked; asked.Code != "" {
+		m.status = op.SpliceFailed
+	}
+}
+
+func (p *peer) spliceChanged(e *op.Splice) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.members {
+		if spliceKey(&m.Splice) != e.Key {
+			continue
+		}
+		m.status = e.Status
+		m.Changes = append(m.Changes, record.SpliceChange{At: p.now(), Status: e.Status})
+		if m.Misbehaved && e.Status == op.SpliceQueued {
+			p.spawn(func() { p.withdraw(m) })
+		}
+	}
+	p.poke()
+}
+
+// withdraw cancels the request of a member that misbehaved and was left out, which the node would
+// otherwise repeat. If the member has signed again meanwhile, the node refuses, and the splice goes on.
+func (p *peer) withdraw(m *member) {
+	call, _ := p.clock().Time(func() error {
+		_, err := p.node().CancelSplice(p.ctx, &op.CancelSplice{Channel: p.channel(m.Channel).PeerAlias})
+		return err
+	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m.Cancels = append(m.Cancels, call)
+}
+
+func (p *peer) countSplices(progress *Progress) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.members {
+		if m.status == op.SpliceLocked {
+			progress.Locked++
+		} else if !m.finished() && p.now() >= m.plan.AskAt {
+			progress.Splicing++
+		}
+		if m.status == op.SpliceQueued && !m.Misbehaved && p.now() > m.wave.At {
+			progress.Waiting++
+		}
+	}
+}

@@ -1,0 +1,276 @@
+// Package peers is the process that runs phones and merchants. Each is a whole node with its own
+// keys, state and connection. Those of one process share a log and a chain client.
+package peers
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"harborlane.example/spliced/internal/lab/hub"
+	"harborlane.example/spliced/internal/lab/miner"
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica"
+)
+
+// Role names the process.
+const Role = "peers"
+
+// Config describes a process. It runs the peers whose number leaves Self when divided by Processes.
+type Config struct {
+	Workload        *workload.Workload
+	Scale, Load     float64
+	Self, Processes int
+	Dir             string
+	Chain           miner.Access
+}
+
+// Identity is how the hub and the faucet reach a peer.
+type Identity struct {
+	ID ln.NodeID
+	// Script is an address of its wallet, if it splices in.
+	Script []byte
+}
+
+// Hub says how to reach the hub.
+type Hub struct {
+	ID    ln.NodeID
+	Addrs []string
+}
+
+// Orders starts the run.
+type Orders struct {
+	Clock    record.Clock
+	Channels []record.Channel
+}
+
+// Progress is how far a process has got.
+type Progress struct {
+	Paid, Unpaid int64
+	Connections  int64
+	// Splicing counts unfinished requests. Waiting counts those of well-behaved members that are in
+	// the queue although their wave has been ordered.
+	Splicing, Waiting, Locked int64
+	Episodes                  []record.Episode
+}
+
+// Report is all that a process recorded.
+type Report struct {
+	record.Clients
+	record.Watched
+}
+
+// The process's methods, in the order of a run.
+const (
+	// Start starts the nodes, and answers with their identities by peer.
+	Start proc.Method[Config, map[int]Identity] = "start"
+	// Connect waits until every peer is connected.
+	Connect proc.Method[Hub, proc.None] = "connect"
+	// Synced waits until every wallet has seen the given height.
+	Synced proc.Method[int32, proc.None] = "synced"
+	// ListChannels answers with every peer's channels.
+	ListChannels proc.Method[proc.None, []op.Channel] = "list channels"
+	// Begin starts to follow the schedule.
+	Begin proc.Method[Orders, proc.None] = "begin"
+	// Poll answers at once.
+	Poll proc.Method[proc.None, Progress] = "poll"
+	// ReadCommitments reads the peer's end of the channel with the given number.
+	ReadCommitments proc.Method[int, *op.Commitments] = "read commitments"
+	// Collect stops following the schedule, and reads back what the nodes have stored.
+	Collect proc.Method[proc.None, Report] = "collect"
+)
+
+// callsAtOnce bounds the calls of set-up and audit, and is enough to fill the log's group commits.
+const callsAtOnce = 256
+
+type process struct {
+	plan    *workload.Schedule
+	peers   map[int]*peer
+	watcher record.Watcher
+	hub     Hub
+	// orders is nil until the run begins.
+	orders atomic.Pointer[Orders]
+	// ctx ends when the run is collected, and tasks counts the goroutines that it ends.
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	paid, unpaid, connections atomic.Int64
+
+	mu  sync.Mutex
+	log record.Clients
+}
+
+// Register sets up the process.
+func Register(s *proc.Server) {
+	p := &process{peers: map[int]*peer{}, watcher: record.Watcher{Machine: record.AtPeer}}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	Start.Handle(s, p.start)
+	Connect.Handle(s, p.connect)
+	Synced.Handle(s, p.synced)
+	ListChannels.Handle(s, p.listChannels)
+	Begin.Handle(s, p.begin)
+	Poll.Handle(s, p.poll)
+	ReadCommitments.Handle(s, p.readCommitments)
+	Collect.Handle(s, p.collect)
+}
+
+func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
+	ours := func(peer int) bool { return peer%cfg.Processes == cfg.Self }
+	var err error
+	p.plan, err = cfg.Workload.Plan(cfg.Scale, cfg.Load, func(payer, payee int) bool { return ours(payer) || ours(payee) })
+	if err != nil {
+		return nil, err
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	source, err := cfg.Chain.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	host, err := hub.OpenHost(replica.Config{Dir: cfg.Dir, FS: vfs.Default, Log: log}, true)
+	if err != nil {
+		return nil, err
+	}
+	for n := cfg.Self; n < len(p.plan.Peers); n += cfg.Processes {
+		p.peers[n] = newPeer(p, n)
+	}
+	for i := range p.plan.Waves {
+		for _, m := range p.plan.Waves[i].Members {
+			if peer := p.peerOf(m.Channel); peer != nil {
+				peer.members = append(peer.members, newMember(p.plan, i, m))
+			}
+		}
+	}
+	identities := map[int]Identity{}
+	return identities, p.eachPeer(func(peer *peer) error {
+		peer.config = node.Config{
+			Seed: record.Derive(p.plan.Seed, "peer", peer.number), Params: &chaincfg.RegressionNetParams,
+			Host: host, Tenant: uint32(peer.number), Chain: source,
+			Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", peer.number),
+		}
+		if err := peer.boot(); err != nil {
+			return err
+		}
+		n := peer.node()
+		identity := Identity{ID: n.ID()}
+		// Being ready, the wallet has fixed its birth before the faucet pays it.
+		if err := n.Ready(ctx); err != nil {
+			return err
+		}
+		if peer.splicesIn() {
+			address, err := n.NewAddress(ctx, &op.NewAddress{})
+			if err != nil {
+				return err
+			}
+			identity.Script = address.Script
+		}
+		p.note(func() { identities[peer.number] = identity })
+		return nil
+	})
+}
+
+// peerOf returns the channel's peer, or nil if another process runs it.
+func (p *process) peerOf(channel int) *peer { return p.peers[p.plan.Channels[channel].Peer] }
+
+func (p *process) eachPeer(do func(*peer) error) error {
+	var g errgroup.Group
+	g.SetLimit(callsAtOnce)
+	for _, peer := range p.peers {
+		g.Go(func() error {
+			if err := do(peer); err != nil {
+				return fmt.Errorf("peer %d: %s", peer.number, err.Error())
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// note changes what the peers share, such as the log.
+func (p *process) note(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+// spawn runs a task, unless the run is over.
+func (p *process) spawn(task func()) {
+	p.note(func() {
+		if p.ctx.Err() == nil {
+			p.tasks.Go(task)
+		}
+	})
+}
+
+func (p *process) clock() record.Clock           { return p.orders.Load().Clock }
+func (p *process) channel(n int) *record.Channel { return &p.orders.Load().Channels[n] }
+
+func (p *process) connect(ctx context.Context, h Hub) (proc.None, error) {
+	p.hub = h
+	return proc.None{}, p.eachPeer(func(peer *peer) error {
+		return peer.node().Connect(ctx, &op.Connect{Peer: h.ID, Addrs: h.Addrs, Wait: true})
+	})
+}
+
+func (p *process) synced(ctx context.Context, height int32) (proc.None, error) {
+	return proc.None{}, p.eachPeer(func(peer *peer) error {
+		for {
+			wallet, err := peer.node().GetWallet(ctx, &op.GetWallet{})
+			if err != nil || wallet.Height >= height {
+				return err
+			}
+			time.Sleep(recheck)
+		}
+	})
+}
+
+func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Channel, err error) {
+	err = p.eachPeer(func(peer *peer) error {
+		channels, err := peer.node().ListChannels(ctx, &op.ListChannels{})
+		p.note(func() { all = append(all, channels...) })
+		return err
+	})
+	return all, err
+}
+
+func (p *process) begin(_ context.Context, orders Orders) (proc.None, error) {
+	p.orders.Store(&orders)
+	for _, peer := range p.peers {
+		p.spawn(peer.attend)
+		for _, m := range peer.members {
+			p.spawn(func() { peer.ask(m) })
+		}
+	}
+	p.spawn(p.announcePayments)
+	p.spawn(p.startPayments)
+	return proc.None{}, nil
+}
+
+func (p *process) poll(context.Context, proc.None) (Progress, error) {
+	progress := Progress{Paid: p.paid.Load(), Unpaid: p.unpaid.Load(), Connections: p.connections.Load()}
+	for _, peer := range p.peers {
+		if len(peer.members) > 0 {
+			peer.countSplices(&progress)
+		}
+	}
+	p.note(func() { progress.Episodes = slices.Clone(p.log.Episodes) })
+	return progress, nil
+}
+
+func (p *process) readCommitments(ctx context.Context, channel int) (*op.Commitments, error) {
+	return p.peerOf(channel).node().ReadCommitments(ctx, &op.ReadCommitments{Channel: p.channel(channel).PeerAlias})
+}

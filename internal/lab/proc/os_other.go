@@ -1,0 +1,17 @@
+//go:build !linux
+
+package proc
+
+import (
+	"errors"
+	"syscall"
+)
+
+var errNotLinux = errors.New("the lab needs Linux, for CPU affinity and /proc")
+
+func childAttributes() *syscall.SysProcAttr { return nil }
+
+// Cores lists the CPUs that this process may use.
+func Cores() ([]int, error) { return nil, errNotLinux }
+
+func pinThread([]int) error { return errNotLinux }

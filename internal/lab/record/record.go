@@ -1,0 +1,235 @@
+// Package record defines what the processes of a run write down, for the audit to judge. It holds
+// observations and no verdicts. Times count from the schedule's time 0, so set-up is negative.
+package record
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Run is all that was observed.
+type Run struct {
+	Rig    Rig
+	Policy ln.Policy
+	// Channels is in the schedule's order.
+	Channels []Channel
+	Funds    Funds
+	Watched
+	Clients
+	Operator
+	Chain  Chain
+	Faults []Fault
+	// Drained is when everything had finished, or when the run stopped waiting for that.
+	Drained time.Duration
+	// Unfinished says what was left then, if anything.
+	Unfinished string
+	// Samples were read while candidates were open, and Finals from both ends of every channel at the end.
+	Samples, Finals []Snapshot
+	HubWallet       op.Wallet
+	// Usage has the hub's totals at each whole second.
+	Usage   []Usage
+	PeakRSS int64
+}
+
+// Rig is what the run was given.
+type Rig struct {
+	HubMachines, HubCores, HubShards, PeerProcesses, Replicas int
+	FileSystem, Curve                                         string
+	OnionBytes                                                int
+}
+
+// Channel is a channel as it was opened.
+type Channel struct {
+	ID        ln.ChannelID
+	Peer      ln.NodeID
+	PeerAlias ln.ShortID
+	// Hint names the hub's alias.
+	Hint    ln.Hop
+	Funding wire.OutPoint
+}
+
+// Funds is what the faucet paid to each wallet.
+type Funds struct {
+	Hub   ln.Sat
+	Peers map[int]ln.Sat
+}
+
+// Usage is what the operating system has charged a process, or several, so far.
+type Usage struct {
+	CPU       time.Duration
+	DiskBytes int64
+}
+
+// Call is one request to a node. Code is empty if it succeeded.
+type Call struct {
+	workload.Span
+	Code op.Code
+}
+
+// Undecided is the Code of a call that had no answer by the end of the run.
+const Undecided op.Code = "undecided"
+
+// Clients is what the peers did.
+type Clients struct {
+	Sent     []Sent
+	Received []Received
+	Splices  []Splice
+	Steps    []Step
+	Sleeps   []Sleep
+	Episodes []Episode
+	// Connections has the start and the end of each connection that was dialled.
+	Connections []workload.Span
+	Wallets     []Wallet
+	// Errors lists calls that should have worked and did not.
+	Errors []string
+}
+
+// Add merges another process's records.
+func (c *Clients) Add(o Clients) {
+	c.Sent = append(c.Sent, o.Sent...)
+	c.Received = append(c.Received, o.Received...)
+	c.Splices = append(c.Splices, o.Splices...)
+	c.Steps = append(c.Steps, o.Steps...)
+	c.Sleeps = append(c.Sleeps, o.Sleeps...)
+	c.Episodes = append(c.Episodes, o.Episodes...)
+	c.Connections = append(c.Connections, o.Connections...)
+	c.Wallets = append(c.Wallets, o.Wallets...)
+	c.Errors = append(c.Errors, o.Errors...)
+}
+
+// Sent is a payment as its payer saw it.
+type Sent struct {
+	Number   int
+	Attempts []Call
+	// Preimage and Fee come with the answer to an attempt that succeeded.
+	Preimage ln.Preimage
+	Fee      ln.Msat
+	// Reason is the message of a refusal that ended the payment.
+	Reason string
+	// Stored is what the payer's node said at the audit, or is empty if it has no such payment.
+	Stored op.PaymentStatus
+}
+
+// Received is a payment as its payee saw it.
+type Received struct {
+	Number int
+	Added  Call
+	// Answer settles or cancels a held payment. It is zero if there was none.
+	Answer Call
+	// Stored and Amount are what the payee's node said at the audit.
+	Stored op.InvoiceStatus
+	Amount ln.Msat
+}
+
+// Splice is a member's request.
+type Splice struct {
+	Wave, Channel int
+	Asked         Call
+	Cancels       []Call
+	Changes       []SpliceChange
+	// Misbehaved says that the peer stalled or vanished while the request was unfinished.
+	Misbehaved bool
+	// Stored is what the member's node said at the audit.
+	Stored op.Splice
+}
+
+// SpliceChange is a new status of a request.
+type SpliceChange struct {
+	At     time.Duration
+	Status op.SpliceStatus
+}
+
+// Steps of the hub, which a member sees arrive.
+const (
+	HubCommitSig workload.Step = "hub_commit_sig"
+	HubLocked    workload.Step = "hub_locked"
+)
+
+// Step is a splice message passing a member's end of the connection.
+type Step struct {
+	Channel ln.ChannelID
+	Step    workload.Step
+	At      time.Duration
+	// TxID is zero if the message names no candidate.
+	TxID chainhash.Hash
+}
+
+// Sleep runs from when a phone left, because of its sessions, until it started to connect again.
+type Sleep struct {
+	Peer int
+	workload.Span
+}
+
+// Episode is a peer's stall or absence.
+type Episode struct {
+	Peer int
+	Act  workload.Act
+	Step workload.Step
+	workload.Span
+}
+
+// Wallet is a peer's wallet at the audit.
+type Wallet struct {
+	Peer int
+	op.Wallet
+}
+
+// Snapshot is one end's stored commitments, read at some moment of the span.
+type Snapshot struct {
+	Hub bool
+	workload.Span
+	op.Commitments
+}
+
+// Operator is what the hub's operator ordered, and what came of it.
+type Operator struct {
+	Orders      []Order
+	Settlements []Settlement
+}
+
+// FollowUp is the Wave of a settlement that was ordered for members who had been left out.
+const FollowUp = -1
+
+// Order is an order to settle if Round is 0, and otherwise to bump the one settlement.
+type Order struct {
+	Call
+	Wave, Round int
+	FeeRate     ln.FeeRate
+	Settlements []uint64
+}
+
+// Settlement is the hub's last word on one.
+type Settlement struct {
+	Wave int
+	op.Settlement
+}
+
+// Fault is a fault as it happened. The span ends when the machine is started again.
+type Fault struct {
+	Kind    workload.FaultKind
+	Machine int
+	workload.Span
+}
+
+// Chain is what the chain saw after its start.
+type Chain struct {
+	// Txs has every transaction that it accepted, mined or not, parents before children.
+	Txs []Seen
+	// MinedAt is when the miner began on each height, which is before any node could know of it.
+	MinedAt map[int32]time.Duration
+}
+
+// Seen is a transaction that the chain accepted.
+type Seen struct {
+	Tx     *wire.MsgTx
+	At     time.Duration
+	Faucet bool
+	// Height is 0 unless it is in the best chain.
+	Height int32
+}

@@ -1,0 +1,80 @@
+package wan
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const rtt = 80 * time.Millisecond
+
+func connect(t *testing.T) (near *Conn, far net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	near, err = Dial(t.Context(), listener.Addr().String(), rtt, func() {})
+	require.NoError(t, err)
+	far, err = listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { near.Close(); far.Close() })
+	return near, far
+}
+
+func TestEachDirectionTakesHalfARoundTrip(t *testing.T) {
+	near, far := connect(t)
+	for _, ends := range [][2]net.Conn{{near, far}, {far, near}} {
+		start := time.Now()
+		_, err := ends[0].Write([]byte("ping"))
+		require.NoError(t, err)
+		_, err = io.ReadFull(ends[1], make([]byte, 4))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(start), rtt/2)
+	}
+}
+
+func TestMoreThanAWindowArrivesWholeBeforeTheClose(t *testing.T) {
+	data := bytes.Repeat([]byte("0123456789a"), window/4)
+	for _, outward := range []bool{true, false} {
+		near, far := connect(t)
+		from, to := net.Conn(near), far
+		if !outward {
+			from, to = to, from
+		}
+		go func() {
+			defer from.Close()
+			_, _ = io.Copy(from, io.LimitReader(bytes.NewReader(data), int64(len(data))))
+		}()
+		got, err := io.ReadAll(to)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, got))
+	}
+}
+
+func TestDeadlineAndCloseEndARead(t *testing.T) {
+	near, _ := connect(t)
+	require.NoError(t, near.SetDeadline(time.Now().Add(10*time.Millisecond)))
+	_, err := near.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, near.SetDeadline(time.Time{}))
+	time.AfterFunc(10*time.Millisecond, func() { near.Close() })
+	_, err = near.Read(make([]byte, 1))
+	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestVanishingGivesNoNotice(t *testing.T) {
+	near, far := connect(t)
+	until := time.Now().Add(4 * rtt)
+	near.Vanish(until)
+	_, err := far.Write([]byte("anyone there?"))
+	require.NoError(t, err)
+	n, err := far.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.Zero(t, n)
+	require.False(t, time.Now().Before(until))
+}

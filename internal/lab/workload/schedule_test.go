@@ -1,0 +1,161 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+func plan(t *testing.T, file string, scale, load float64) *Schedule {
+	t.Helper()
+	s, err := parse(t, file).Plan(scale, load, nil)
+	require.NoError(t, err)
+	checkPlan(t, s)
+	return s
+}
+
+// checkPlan checks what holds for every schedule.
+func checkPlan(t *testing.T, s *Schedule) {
+	sent, got := make([]ln.Sat, len(s.Channels)), make([]ln.Sat, len(s.Channels))
+	for n, p := range s.Payments {
+		payer := s.Channels[p.From].Peer
+		if p.Number != n || p.At < 0 || p.At >= s.Duration || n > 0 && p.At < s.Payments[n-1].At ||
+			p.Amount < 1 || payer == s.Channels[p.To].Peer || !s.Peers[payer].InSession(p.At) {
+			t.Fatalf("payment %d is %+v", n, p)
+		}
+		sent[p.From] += p.Amount
+		got[p.To] += p.Amount
+	}
+	for _, w := range s.Waves {
+		for _, m := range w.Members {
+			sent[m.Channel] -= min(0, m.Amount)
+			require.True(t, m.AskAt >= w.At-RequestWindow && m.AskAt <= w.At)
+		}
+	}
+	for i, c := range s.Channels {
+		group := s.Phones
+		if c.Peer >= s.phones {
+			group = s.Merchants
+		}
+		require.InDelta(t, max(float64(group.CapacitySat)/2, 1.25*float64(max(sent[i], got[i]))+200_000), float64(c.Opening), 1)
+	}
+}
+
+func TestEveryProcessDrawsTheSameSchedule(t *testing.T) {
+	file := edited("count = 40", "count = 40\nsession_s = [10, 20]") + "[[splice]]\nat_s = 20\nrequests = 9\npick = 'busiest'\n"
+	whole := plan(t, file, 1, 1)
+	part, err := whole.Plan(1, 1, func(payer, _ int) bool { return payer == 3 })
+	require.NoError(t, err)
+	require.NotEmpty(t, part.Payments)
+	require.Equal(t, slices.DeleteFunc(slices.Clone(whole.Payments), func(p Payment) bool { return p.From != 3 }), part.Payments)
+	require.Equal(t, []any{whole.Peers, whole.Channels, whole.Waves}, []any{part.Peers, part.Channels, part.Waves})
+	require.Equal(t, &part.Payments[1], part.Payment(part.Payments[1].Number))
+	require.NotEqual(t, whole.Payments, plan(t, edited("seed = 7", "seed = 8"), 1, 1).Payments)
+}
+
+func TestArrivalsFollowTheCurve(t *testing.T) {
+	s := plan(t, edited("rate = 20", "rate = [[10, 0], [20, 100], [30, 100], [40, 0]]"), 10, 2)
+	var counts [6]int
+	for _, p := range s.Payments {
+		counts[p.At/(10*time.Second)]++
+	}
+	for i, want := range []float64{0, 10_000, 20_000, 10_000, 0, 0} {
+		require.InDelta(t, want, counts[i], 4*math.Sqrt(want), "interval %d", i)
+	}
+}
+
+func TestSpreadHasItsPercentiles(t *testing.T) {
+	r, draws := rand.New(rand.NewPCG(1, 2)), make([]float64, 100_000)
+	for i := range draws {
+		draws[i] = Spread{60, 180, 250}.draw(r)
+	}
+	slices.Sort(draws)
+	require.InEpsilonSlice(t, []float64{60, 180, 250}, []float64{draws[50_000], draws[99_000], draws[99_999]}, 0.02)
+}
+
+func TestPhonesAreOnlineForTheirShare(t *testing.T) {
+	s := plan(t, edited("count = 40", "count = 9000\nsession_s = [10, 20]"), 1, 1)
+	for _, at := range []time.Duration{0, 45 * time.Second} {
+		online := 0
+		for _, p := range s.Peers[:9000] {
+			if p.InSession(at) {
+				online++
+			}
+		}
+		require.InDelta(t, 3000, online, 200)
+	}
+}
+
+func TestBusiestChannelsSitAtTheCap(t *testing.T) {
+	s := plan(t, smallest+"to_zipf = 3", 1, 10)
+	counts := make([]int, len(s.Channels))
+	for _, p := range s.Payments {
+		counts[p.To]++
+	}
+	require.InDelta(t, 50*60, slices.Max(counts), 10)
+
+	_, err := s.Plan(1, 40, nil)
+	require.ErrorContains(t, err, "flow[1]: at ")
+	require.ErrorContains(t, err, "channel_cap")
+}
+
+func TestEvenFlowFillsEveryChannelAlike(t *testing.T) {
+	file := edited(`to = "merchants"`, "to = 'phones'\neven = true")
+	s := plan(t, file, 1, 2)
+	require.InDelta(t, 2400, len(s.Payments), 1)
+	for round := range slices.Chunk(s.Payments[:2360], 40) {
+		paid := map[int32]bool{}
+		for i, p := range round {
+			require.EqualValues(t, i, p.From)
+			require.InDelta(t, 0.025*float64(p.Number+1), p.At.Seconds(), 1e-6)
+			paid[p.To] = true
+		}
+		require.Len(t, paid, 40)
+	}
+	_, err := s.Plan(1, 51, nil)
+	require.ErrorContains(t, err, "flow[1].rate:")
+}
+
+func TestWavesScale(t *testing.T) {
+	file := edited("count = 40", "count = 49990") +
+		"[[splice]]\nat_s = 20\nin_share = 0.6\n[[splice.bad]]\ncount = 12\nact = 'double_spend'\nstep = 'build'\n" +
+		"[[splice]]\nat_s = 30\nrequests = 50000\n[[splice]]\nat_s = 40\npick = 'again'\nrequests = 5\n"
+	for scale, want := range map[float64][4]int{2: {600, 12, 99400, 10}, 0.06: {300, 12, 2701, 5}, 0.01: {51, 2, 451, 5}, 0.001: {6, 1, 46, 5}} {
+		s := plan(t, file, scale, 1)
+		bad, ins := 0, 0
+		for _, m := range s.Waves[0].Members {
+			if m.Amount > 0 {
+				ins++
+			}
+			if m.Bad != nil {
+				require.Positive(t, m.Amount)
+				bad++
+			}
+		}
+		require.Equal(t, want, [4]int{len(s.Waves[0].Members), bad, len(s.Waves[1].Members), len(s.Waves[2].Members)}, "scale %g", scale)
+		require.InDelta(t, 0.6*float64(want[0]), ins, 0.5)
+	}
+}
+
+func TestBacklogIsARing(t *testing.T) {
+	s := plan(t, smallest+"[[fault]]\nat_s = 30\nkind = 'slow_disk'\nbacklog = 10\n", 2, 1)
+	ring := slices.DeleteFunc(slices.Clone(s.Payments), func(p Payment) bool { return p.At != 30*time.Second })
+	require.Len(t, ring, 20)
+	for i, p := range ring {
+		require.Equal(t, ring[(i+1)%20].From, p.To)
+	}
+}
+
+func TestImpossibleSizesAreRefusedAtOnce(t *testing.T) {
+	w := parse(t, smallest)
+	for factors, want := range map[[2]float64]string{{0, 1}: "scale:", {1, math.NaN()}: "load:", {1e6, 1}: "scale:", {100, 1e6}: "flow:"} {
+		_, err := w.Plan(factors[0], factors[1], nil)
+		require.ErrorContains(t, err, want)
+	}
+}
