@@ -42,7 +42,7 @@ func (s script) number(n uint32) script {
 }
 
 func ripemd(digest [32]byte) []byte {
-	h := ripemd160.New() //nolint:staticcheck // see the import
+	h := ripemd160.New()
 	h.Write(digest[:])
 	return h.Sum(nil)
 }

@@ -29,8 +29,8 @@ type bid struct {
 
 const noDeadline = math.MaxInt32
 
-// budget is the most that we pay in one transaction to recover an amount. An HTLC may need two, the
-// commitment's child and its own, and must still not cost more than it brings.
+// budget is the most that we pay in one transaction to recover an amount. It is half, because an
+// HTLC may have to be fought for twice: with the anchor, and with its own claim.
 func budget(amount ln.Sat) ln.Sat { return amount / 2 }
 
 func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {

@@ -67,7 +67,8 @@ func (t *turn) publishMutual() bool {
 func (t *turn) possible(funding int) bool {
 	f := &t.snap.Fundings[funding]
 	for i, other := range t.snap.Fundings {
-		if i != funding && t.state.ConfirmedAt[i] != 0 && (other.Spends == f.OutPoint || other.Spends == f.Spends) {
+		rival := i != funding && other.Spends == f.Spends && f.Spends != wire.OutPoint{}
+		if t.state.ConfirmedAt[i] != 0 && (rival || other.Spends == f.OutPoint) {
 			return false
 		}
 	}

@@ -41,7 +41,7 @@ type Snapshot struct {
 // Funding is one funding output.
 type Funding struct {
 	OutPoint wire.OutPoint
-	// Spends is the funding that this one replaces. It is zero for the first.
+	// Spends is the funding that this one replaces. It is needed for candidates.
 	Spends   wire.OutPoint
 	Capacity ln.Sat
 	// OurKey is the number of our funding key in the key ring.
