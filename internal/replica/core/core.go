@@ -89,15 +89,16 @@ type Core struct {
 	now   time.Time
 	err   error
 
-	groups   map[GroupID]*replica
-	ticking  []*replica // all groups, if there are other machines
-	nextTick time.Time
-	changed  []*replica // since the last checkpoint
-	stirred  []*seat    // Raft may have work for these
-	runnable []*replica
-	stalled  []*replica // would be runnable, but for maxUnflushed
-	alarms   alarms
-	lastCall uint64
+	groups    map[GroupID]*replica
+	ticking   []*replica // all groups, if there are other machines
+	nextTick  time.Time
+	changed   []*replica // since the last checkpoint
+	stirred   []*seat    // Raft may have work for these
+	runnable  []*replica
+	stalled   []*replica // would be runnable, but for maxUnflushed
+	gathering []*replica // would be runnable, but for gatherFor
+	alarms    alarms
+	lastCall  uint64
 
 	unflushed int
 	write     write
@@ -185,10 +186,23 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 		return now
 	}
 	wake = c.nextTick
-	if len(c.alarms) > 0 && (wake.IsZero() || c.alarms[0].wake.Before(wake)) {
-		wake = c.alarms[0].wake
+	if len(c.alarms) > 0 {
+		wake = sooner(wake, c.alarms[0].wake)
+	}
+	for _, r := range c.gathering {
+		if r.reign != nil {
+			wake = sooner(wake, r.reign.proposedAt.Add(gatherFor))
+		}
 	}
 	return wake
+}
+
+// sooner returns the earlier time. Only a may be zero, which means never.
+func sooner(a, b time.Time) time.Time {
+	if a.IsZero() || b.Before(a) {
+		return b
+	}
+	return a
 }
 
 // settle lets Raft finish, and hands over what has gathered for the network and the disk.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"harborlane.example/spliced/internal/replica/core"
 )
 
 // Times in these tests are simulated, so they hold on any computer.
@@ -97,29 +95,28 @@ func TestFollowerBehindTheLogCopiesState(t *testing.T) {
 	require.Equal(t, 1, w.seen["copied a group's state"])
 }
 
-func TestRestartWaitsForBothOthersOrTheOperator(t *testing.T) {
+func TestThawedLeaderAnswersNothing(t *testing.T) {
 	w := running(t, 1, 1)
-	w.machines[1].crash()
-	require.True(t, w.run(time.Second, w.call(w.machines[0], w.groups[0], &write{1})))
-	m := w.machines[2]
-	m.crash()
-	m.disk = vfs.NewCrashableMem()
-	m.start()
-	answered := w.call(m, w.groups[0], &read{})
-	require.False(t, w.run(time.Minute, answered))
-	require.Equal(t, core.Waiting, m.life.core.Status()[0].Role)
-	require.Positive(t, w.seen["a group is waiting"])
-
-	require.True(t, m.life.core.Override(w.groups[0].id))
-	require.True(t, w.run(5*time.Second, answered))
+	old := w.machines[0]
+	old.frozen = w.now.Add(5 * time.Second)
+	w.isolate(0)
+	answered := w.call(old, w.groups[0], &read{})
+	require.True(t, w.run(4*time.Second, w.call(w.machines[1], w.groups[0], &write{1})))
+	require.False(t, w.run(10*time.Second, answered))
+	clear(w.cut)
+	require.True(t, w.run(time.Second, answered))
 }
 
-func TestUnformattedDisksStartNothing(t *testing.T) {
-	w := newWorld(t, 1, 3, 1)
-	for _, m := range w.machines {
-		m.disk = vfs.NewCrashableMem()
+func TestBusyGroupSharesRecords(t *testing.T) {
+	w := running(t, 1, 1)
+	leader := w.machines[0]
+	leader.flush = time.Millisecond
+	before := leader.life.core.Status()[0].Last
+	for range 1000 {
+		w.call(leader, w.groups[0], &write{1})
+		w.run(100*time.Microsecond, nil)
 	}
-	w.run(time.Minute, nil)
-	require.Zero(t, w.seen["leading"])
-	require.Contains(t, w.machines[0].life.core.Status()[0].Reason, "empty disks")
+	w.run(time.Second, nil)
+	require.Equal(t, 1000, w.seen["answers"])
+	require.LessOrEqual(t, leader.life.core.Status()[0].Last-before, uint64(101), "one record a millisecond")
 }

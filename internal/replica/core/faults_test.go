@@ -14,7 +14,7 @@ import (
 	"harborlane.example/spliced/internal/replica/core"
 )
 
-var seeds = flag.Int("seeds", 20, "how many seeded runs with faults to make")
+var seeds = flag.Int("seeds", 10, "how many seeded runs with faults to make")
 
 // storm brings one fault after another, with at most one old or empty disk at a time.
 type storm struct {

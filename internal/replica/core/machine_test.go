@@ -86,7 +86,7 @@ func (m *machine) crash() {
 func (l *life) after(d time.Duration, f func()) {
 	l.world.after(d, func() {
 		switch {
-		case l.machine.life != l:
+		case l.life != l:
 		case l.now.Before(l.frozen):
 			l.after(l.frozen.Sub(l.now), f)
 		default:
@@ -118,7 +118,12 @@ func (l *life) turn() {
 		l.wakeAt(wake)
 	}
 	if err := l.core.Err(); err != nil {
-		l.t.Fatal(err)
+		if l.onFailure == nil {
+			l.t.Fatal(err)
+		}
+		l.onFailure(l.number, err)
+		l.crash()
+		return
 	}
 	l.observe(l.number, l.core.Status())
 }

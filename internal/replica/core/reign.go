@@ -34,6 +34,7 @@ type reign struct {
 	next    time.Time
 
 	proposed     uint64 // the last entry
+	proposedAt   time.Time
 	backlogBytes int
 	gate         gate
 }
@@ -91,7 +92,7 @@ func (g *reign) finishStep() {
 	// A single replica cannot have been deposed, so a fence would prove nothing.
 	if g.Written() || g.fenced && !r.core.alone() {
 		record := g.Seal()
-		g.proposed++
+		g.proposed, g.proposedAt = g.proposed+1, r.core.now
 		g.backlogBytes += len(record)
 		r.propose(record)
 	}

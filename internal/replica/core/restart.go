@@ -1,7 +1,10 @@
 package core
 
 import (
+	"errors"
 	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
@@ -135,6 +138,22 @@ func (s *seat) tickOutside() {
 	} else if s.copying != nil {
 		s.tickCopy()
 	}
+}
+
+var errDiverged = errors.New("this machine has applied records that the others went on without, after an override or " +
+	"two lost disks; move its data directory aside, and start it again")
+
+// contradicts reports whether a leader has a later term's entry in the place of one that is applied
+// here. Raft takes that to be impossible, and would acknowledge it.
+func (s *seat) contradicts(m *raftpb.Message) bool {
+	if m.GetIndex() > s.applied {
+		return false
+	}
+	term := m.GetLogTerm()
+	if n := min(uint64(len(m.Entries)), s.applied-m.GetIndex()); n > 0 {
+		term = m.Entries[n-1].GetTerm()
+	}
+	return term > s.log.at(s.applied).Term
 }
 
 // Override lets a group that waits on the restart rule go on with the replicas that answer. It

@@ -16,6 +16,9 @@ const (
 	// A Step gets this many events at most, and a turn takes on no further App once it has as many,
 	// so that acknowledgements and heartbeats never wait long.
 	maxTurnEvents = 512
+	// A replicated record has a high fixed cost. While one is under way, events gather for the next
+	// until it commits or this much time has passed.
+	gatherFor = time.Millisecond
 )
 
 // Submit queues an event for a group's App if it leads here, and drops it otherwise.
@@ -54,6 +57,11 @@ func (r *replica) schedule() {
 	}
 }
 
+func (g *reign) gathering(now time.Time) bool {
+	age := now.Sub(g.proposedAt)
+	return g.proposed > g.replica.applied && 0 <= age && age < gatherFor && len(g.inbox) < maxTurnEvents
+}
+
 // stepApps gives a Step to the Apps that have waited longest, all inside one curve batch.
 func (c *Core) stepApps() {
 	for len(c.alarms) > 0 && !c.alarms[0].wake.After(c.now) {
@@ -62,6 +70,9 @@ func (c *Core) stepApps() {
 		g.due = true
 		g.replica.schedule()
 	}
+	if len(c.gathering) > 0 {
+		c.runnable, c.gathering = append(c.gathering, c.runnable...), nil
+	}
 	if c.unflushed >= maxUnflushed {
 		c.stalled, c.runnable = append(c.stalled, c.runnable...), nil
 	}
@@ -69,6 +80,10 @@ func (c *Core) stepApps() {
 	for load := 0; len(c.runnable) > 0 && load < maxTurnEvents; c.runnable = c.runnable[1:] {
 		r := c.runnable[0]
 		if r.queued = false; !r.wantsStep() {
+			continue
+		}
+		if r.reign.gathering(c.now) {
+			r.queued, c.gathering = true, append(c.gathering, r)
 			continue
 		}
 		turn = append(turn, r.reign)

@@ -185,6 +185,9 @@ func (s *seat) onRaft(from int, body []byte) error {
 		s.silence, s.timeout = 0, max(s.timeout, electionTicks)
 	}
 	switch {
+	case kind == raftpb.MsgApp && m.GetTerm() >= s.term && s.contradicts(m):
+		s.core.fail(s.id, errDiverged)
+		return nil
 	case kind == raftpb.MsgApp && s.core.unflushed >= maxUnflushed:
 		return nil // The leader will send it again.
 	case kind == raftpb.MsgHeartbeat && m.GetTerm() >= s.term && m.GetCommit() > s.log.lastIndex():

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,8 +19,6 @@ const (
 	// Either end gives up after this much silence.
 	transferTicks = 60
 )
-
-var errDiverged = errors.New("this replica has applied entries that the others do not have; empty its data directory and start it again")
 
 // behind tells a follower that the leader's log begins after Base.
 type behind struct {

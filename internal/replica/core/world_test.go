@@ -28,6 +28,10 @@ type world struct {
 
 	cut  map[[2]int]bool
 	loss float64 // also the share of packets that are repeated, and of those that are very late
+	// intercept, if set, sees every packet and says which ones are lost.
+	intercept func(from, to int, packet []byte) bool
+	// onFailure, if set, expects a Core to stop.
+	onFailure func(machine int, err error)
 	// seen counts what the run has reached, and digest sums up all that it did.
 	seen   map[string]int
 	digest uint64
@@ -93,14 +97,10 @@ func (w *world) run(limit time.Duration, done func() bool) bool {
 func (w *world) transmit(from, to int, packet []byte) {
 	w.trace(sum(nil, packet))
 	w.seen["packets"]++
-	if w.cut[[2]int{from, to}] || w.rand.Float64() < w.loss {
+	if w.intercept != nil && w.intercept(from, to, packet) || w.cut[[2]int{from, to}] || w.rand.Float64() < w.loss {
 		return
 	}
-	deliver := func() {
-		if l := w.machines[to].life; l != nil {
-			l.Resume(core.Do(func(c *core.Core) { c.Receive(from, packet) }))
-		}
-	}
+	deliver := func() { w.deliver(from, to, packet) }
 	if w.loss == 0 {
 		w.after(time.Millisecond, deliver)
 		return
@@ -108,6 +108,19 @@ func (w *world) transmit(from, to int, packet []byte) {
 	w.after(w.upTo(5*time.Millisecond), deliver)
 	if w.rand.Float64() < w.loss {
 		w.after(w.upTo(4*time.Second), deliver)
+	}
+}
+
+func (w *world) deliver(from, to int, packet []byte) {
+	if l := w.machines[to].life; l != nil {
+		l.Resume(core.Do(func(c *core.Core) { c.Receive(from, packet) }))
+	}
+}
+
+// isolate cuts a machine off from all others.
+func (w *world) isolate(machine int) {
+	for other := range w.machines {
+		w.cut[[2]int{machine, other}], w.cut[[2]int{other, machine}] = true, true
 	}
 }
 

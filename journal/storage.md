@@ -1,0 +1,105 @@
+# Storage: one log, a table in memory, and pebble behind it
+
+Figures are from a shared 32-core AMD EPYC virtual machine with other work running (load 5 to 17).
+Three "machines" are three Hosts in one process on one disk, and CPU time counts all three.
+
+## The problem
+
+A payment crosses the gate about twelve times, and each crossing waits for a flush. A disk may take
+40 ms for one, with 5,000 writes queued. Nearly all that a payment writes is deleted within a second.
+So the cost to remove is per flush and per record, and not per byte.
+
+## One log for all groups
+
+Whatever is appended during a flush leaves in the next, as one frame, with one write and one
+`fdatasync`. 5,000 waiting writes take one flush, and no timer delays an idle log.
+
+One frame per flush also settles what a bad checksum means. Only the last frame can be torn, so a
+bad frame with a good one after it is corruption, and the machine refuses to start. Damage to the
+very last frame before a crash still looks like a torn write. A cluster's restart rule repairs
+that; a single machine is left with a slightly old disk. A clean close ends with an empty frame, so
+that the doubt arises only after a crash.
+
+pebble's `vfs.FS`, which lets tests slow the disk and cut its power, has no truncate. So a torn tail
+stays in its file, and the next segment's header says where the good part ends.
+
+| 700 bytes and `fdatasync`, median of 2,000, two runs | |
+| --- | --- |
+| Appending | 220 and 251 us |
+| Overwriting a file that was written before | 183 and 198 us |
+
+Recycling segments would save about 45 us a flush here. It was left out: with appends only, no old
+frame can ever lie behind the end of the log.
+
+## State
+
+Applied writes go to a hash map. When a segment fills, the maps go into pebble, whose own log is
+off, and the closed segments are deleted. A deleted key is first looked up in pebble, so a key that
+came and went leaves no tombstone: 1,000 of them leave one entry, the checkpoint's mark. The map
+sorts its keys only when somebody scans. A B-tree, and writing straight to pebble, were not built
+or measured.
+
+The mark holds the term and the unapplied end of the group's log as well. No group can then pin a
+segment, however idle it is. Replaying a segment over a newer checkpoint is awkward, because Raft
+may have cut the log in between. So each group numbers its records, and replay skips those that the
+mark covers. A gap in the numbers exposes a lost `state` folder for free.
+
+| History written, one machine | Log left | Open and first answer |
+| --- | --- | --- |
+| 14 MB | 13 MB | 24 ms |
+| 100 MB | 18 MB | 21 ms |
+| 1,000 MB | 11 MB | 13 ms |
+
+pebble retries a full disk without end, and expects its fatal-error hook never to return. Both hooks
+now record the error and park their goroutine, and the Host stops with that error. A failed read
+cannot be handed to a state machine, so it marks the store as broken, and the core checks that
+before it proposes or releases anything.
+
+## What a record costs
+
+`go test -run - -bench Record ./internal/replica`: 600 bytes, one record under way in each group.
+One run, with the CPU profiler on, before the gathering described below (which this load never
+triggers).
+
+| Machines | Groups | p50 | CPU per record | Allocations |
+| --- | --- | --- | --- | --- |
+| 1 | 1 | 0.27 ms | 210 us | 38 |
+| 1 | 512 | 3.0 ms | 21 us | 33 |
+| 3 | 1 | 0.79 ms | 1,381 us | 271 |
+| 3 | 32 | 1.5 ms | 321 us | 259 |
+| 3 | 512 | 5.8 ms | 162 us | 254 |
+
+A group with one replica skips Raft: it appends, applies, and opens the gate at the flush. It has no
+ticks, and its fences cost nothing since nobody can depose it. 10,000 such groups take 1.6 kB each,
+and a process with two of them idles at 24 MB, of which 17 MB is the mapped program.
+
+The guess was that a shared flush and a shared socket would make replicated records cheap. They do
+not. With 512 groups sharing everything, a record still costs over 100 us, and the profile is flat:
+allocation 20%, system calls 15%, Raft's `Step` 13% and `Ready` 9%, the collector 11%. (The shares
+overlap.) No one fix was in it, so the lever is fewer records.
+
+## Gathering
+
+While a group has a record under way, its next Step waits for the commit, or for a limit.
+`-bench Stream -cpu 12 -benchtime 80000x` offers 40,000 events a second. Each cell has CPU per event
+and p50, as the mean of two runs.
+
+| Groups | No wait | Up to 1 ms | Up to 4 ms |
+| --- | --- | --- | --- |
+| 3 | 195 us, 1.4 ms | 87 us, 1.7 ms | 90 us, 1.6 ms |
+| 6 | 216 us, 1.5 ms | 104 us, 1.7 ms | 100 us, 1.8 ms |
+| 12 | 216 us, 1.4 ms | 128 us, 1.9 ms | 118 us, 2.2 ms |
+| 48 | 222 us, 1.7 ms | 220 us, 1.7 ms | 165 us, 2.5 ms |
+
+1 ms takes most of the gain, and an idle group never waits. Waiting for the commit with no limit was
+rejected unmeasured: on a 40 ms disk it would add a flush to every crossing. The table also shows
+that shards are not free. At this rate 48 cost twice what 6 do.
+
+Three smaller choices shorten a crossing. A follower's acknowledgement is encoded ahead and sent by
+the goroutine that flushed. A leader applies what both followers have flushed without waiting for
+its own disk. Raft's empty appends, which only announce a commit, are not sent.
+
+## Not done
+
+Nothing slows writers down if checkpoints fall behind: the log and the map just grow. One Step's
+record must fit in a mesh message, 128 MiB.
