@@ -73,6 +73,14 @@ func TestAPeersTextCannotDriveTheTerminal(t *testing.T) {
 	require.Equal(t, reason, decoded.Channel["close_reason"])
 }
 
+func TestAnEmptyLastCellKeepsItsColumnsAligned(t *testing.T) {
+	var out bytes.Buffer
+	p := newPage(&out)
+	table(p, []string{"a long name"}, "", []any{"N", "NAME", "REASON"}, func(name string) []any { return []any{1, name, ""} })
+	require.NoError(t, p.flush())
+	require.Equal(t, "N  NAME         REASON\n1  a long name\n", out.String())
+}
+
 func TestTheTokenLeavesLoopbackOnlyOverTLS(t *testing.T) {
 	_, err := apiURL("http://hub.invalid:1", config.API{})
 	require.ErrorContains(t, err, "must be https")

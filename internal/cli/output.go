@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -58,20 +59,34 @@ func printable(s string) string {
 
 // page is output for people, in aligned columns.
 type page struct {
-	w     *tabwriter.Writer
-	begun bool
+	out     io.Writer
+	columns *tabwriter.Writer
+	aligned strings.Builder
+	begun   bool
 }
 
-func newPage(w io.Writer) *page { return &page{w: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
+func newPage(out io.Writer) *page {
+	p := &page{out: out}
+	p.columns = tabwriter.NewWriter(&p.aligned, 0, 0, 2, ' ', 0)
+	return p
+}
 
-func (p *page) flush() error { return p.w.Flush() }
+var trailingSpace = regexp.MustCompile(`(?m) +$`)
+
+func (p *page) flush() error {
+	if err := p.columns.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(p.out, trailingSpace.ReplaceAllString(p.aligned.String(), ""))
+	return err
+}
 
 func (p *page) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, c := range cells {
 		texts[i] = printable(cell(c))
 	}
-	fmt.Fprintln(p.w, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+	fmt.Fprintln(p.columns, strings.Join(texts, "\t"))
 	p.begun = true
 }
 

@@ -78,7 +78,7 @@ func (a *app) balanceCommand() *cobra.Command {
 			p.row("In channels", msat(c.GetLocalMsat()))
 			p.row("  spendable", msat(c.GetSpendableMsat()))
 			p.row("  receivable", msat(c.GetReceivableMsat()))
-			p.row("Pending", " ")
+			p.row("Pending", "")
 			p.row("  payments in flight", msat(c.GetInFlightMsat()))
 			p.row("  splicing in", sat(c.GetPendingInSat()))
 			p.row("  splicing out", sat(c.GetPendingOutSat()))
