@@ -249,7 +249,7 @@ func (m *CandidateSent) layout(c *Coder) {
 	c.Fixed(m.TxID[:])
 }
 
-// CandidateDead says that the coordinator will never complete a transaction.
+// CandidateDead says that, on the sender's chain, a conflict with the transaction is final.
 type CandidateDead struct {
 	On
 	TxID chainhash.Hash
