@@ -82,7 +82,7 @@ func (c *channel) converged(t time.Duration) time.Duration {
 		for funding, signed := range atPeer {
 			signedAtHub, held := atHub[funding]
 			old := slices.ContainsFunc(wasOpen, func(c op.Candidate) bool { return c.Funding == funding })
-			if !held || old && !(signed && signedAtHub) {
+			if !held || old && (!signed || !signedAtHub) {
 				return false
 			}
 		}

@@ -149,7 +149,7 @@ func sample(r *record.Run) *record.Snapshot {
 }
 
 func splicing(r *record.Run) *record.State {
-	return find(r.States, func(s record.State) bool { return len(s.Candidates) == 2 && s.Candidates[0].Signed })
+	return find(r.States, func(s record.State) bool { return s.Pending != 0 && len(s.Candidates) == 2 && s.Candidates[0].Signed })
 }
 
 func hurryLocks(r *record.Run) {

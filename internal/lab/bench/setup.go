@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -31,7 +32,7 @@ const (
 func (b *Bench) setUp(ctx context.Context) (err error) {
 	ctx, cancel := b.patiently(ctx, "set-up")
 	defer cancel()
-	b.say("starting the chain, %d hub processes, and %d peers in %d processes", b.HubMachines, len(b.Plan.Peers), b.PeerProcesses)
+	b.say("starting the chain, a hub of %s, and %d peers in %s", count(b.HubMachines, "process"), len(b.Plan.Peers), count(b.PeerProcesses, "process"))
 	if b.chain, err = b.start("chain", proc.Spec{Role: miner.Role, Cores: b.peerCPUs, Threads: max(2, b.peerThreads)}); err != nil {
 		return err
 	}
@@ -198,7 +199,9 @@ func (b *Bench) survey(ctx context.Context) (atPeers []op.Channel, busy string, 
 }
 
 func count[N int | int64](n N, noun string) string {
-	if n != 1 {
+	if n != 1 && strings.HasSuffix(noun, "s") {
+		noun += "es"
+	} else if n != 1 {
 		noun += "s"
 	}
 	return fmt.Sprint(n, " ", noun)
