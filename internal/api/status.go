@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -26,6 +27,13 @@ func (s *service) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClu
 			&pb.Machine{Index: int32(i), Address: m.PeerAddr, Reachable: m.Reachable, Leads: int32(m.Leads)})
 	}
 	return response, nil
+}
+
+func (s *service) OverrideRestart(_ context.Context, r *pb.OverrideRestartRequest) (*pb.OverrideRestartResponse, error) {
+	if !r.ThisDiskIsCurrent {
+		return nil, op.BadField("this_disk_is_current", "must be set: going on from an old disk forfeits channels")
+	}
+	return &pb.OverrideRestartResponse{Groups: int32(s.node.OverrideRestart())}, nil
 }
 
 func groupView(g *replica.GroupStatus) *pb.Group {

@@ -41,7 +41,14 @@ func (a *app) clusterCommand() *cobra.Command {
 		},
 		func(p *page, cluster *pb.GetClusterResponse) { showCluster(p, cluster, all) })
 	status.Flags().BoolVar(&all, "all", false, "list every group")
-	return parent("cluster", "Look at the node's machines", status)
+	var current bool
+	override := remote(a, command("override", "Let this machine go on without one that is gone for good"),
+		func(ctx context.Context, node api.Client, _ []string) (*pb.OverrideRestartResponse, error) {
+			return node.OverrideRestart(ctx, &pb.OverrideRestartRequest{ThisDiskIsCurrent: current})
+		},
+		func(p *page, r *pb.OverrideRestartResponse) { p.field("Groups that were waiting", r.Groups) })
+	override.Flags().BoolVar(&current, "this-disk-is-current", false, "confirm that this data directory was not restored from a copy")
+	return parent("cluster", "Look after the node's machines", status, override)
 }
 
 func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {

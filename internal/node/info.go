@@ -66,6 +66,17 @@ func (n *Node) Cluster() Cluster {
 	return c
 }
 
+// OverrideRestart lets the groups that wait for another machine's word on this one's disk go on
+// without it, and counts them. It is the operator's way out when that machine is gone for good.
+func (n *Node) OverrideRestart() (groups int) {
+	for _, g := range n.Cluster().Groups {
+		if n.cfg.Host.Override(g.ID) {
+			groups++
+		}
+	}
+	return groups
+}
+
 // Balance is the node's money. Each group is read at its own moment, so money that moves between
 // them meanwhile may be counted in both or in neither.
 type Balance struct {

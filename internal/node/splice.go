@@ -21,7 +21,27 @@ func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*o
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
+	if err := n.checkCoins(ctx, &r); err != nil {
+		return nil, err
+	}
 	return call[op.Splice](ctx, n, to, &r)
+}
+
+// checkCoins refuses a new splice-in that the wallet cannot fund, which would otherwise fail only at
+// the next settlement. Coins that are pending or reserved may be free by then, so they count.
+func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {
+	if r.Amount < 0 {
+		return nil
+	}
+	w, err := n.GetWallet(ctx, &op.GetWallet{})
+	if err != nil || w.Spendable+w.Pending+w.Reserved > r.Amount {
+		return err
+	}
+	made, err := n.ListSplices(ctx, &op.ListSplices{Channel: r.Channel})
+	if err != nil || slices.ContainsFunc(made, func(s op.Splice) bool { return s.Key == r.Key }) {
+		return err
+	}
+	return &op.Error{Code: op.InsufficientFunds, Field: "amount_sat", Message: "the wallet does not hold that much and a fee"}
 }
 
 func checkSplice(r *op.RequestSplice) error {

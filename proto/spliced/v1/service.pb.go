@@ -255,6 +255,96 @@ func (x *GetClusterResponse) GetGroups() []*Group {
 	return nil
 }
 
+type OverrideRestartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must be true.
+	ThisDiskIsCurrent bool `protobuf:"varint,1,opt,name=this_disk_is_current,json=thisDiskIsCurrent,proto3" json:"this_disk_is_current,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *OverrideRestartRequest) Reset() {
+	*x = OverrideRestartRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrideRestartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrideRestartRequest) ProtoMessage() {}
+
+func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrideRestartRequest.ProtoReflect.Descriptor instead.
+func (*OverrideRestartRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OverrideRestartRequest) GetThisDiskIsCurrent() bool {
+	if x != nil {
+		return x.ThisDiskIsCurrent
+	}
+	return false
+}
+
+type OverrideRestartResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many groups were waiting.
+	Groups        int32 `protobuf:"varint,1,opt,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverrideRestartResponse) Reset() {
+	*x = OverrideRestartResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrideRestartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrideRestartResponse) ProtoMessage() {}
+
+func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrideRestartResponse.ProtoReflect.Descriptor instead.
+func (*OverrideRestartResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OverrideRestartResponse) GetGroups() int32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
 type GetBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -263,7 +353,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[4]
+	mi := &file_spliced_v1_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +365,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[4]
+	mi := &file_spliced_v1_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +378,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{6}
 }
 
 type GetBalanceResponse struct {
@@ -301,7 +391,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[5]
+	mi := &file_spliced_v1_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +403,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[5]
+	mi := &file_spliced_v1_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +416,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBalanceResponse) GetChannels() *ChannelBalance {
@@ -356,7 +446,7 @@ type ConnectPeerRequest struct {
 
 func (x *ConnectPeerRequest) Reset() {
 	*x = ConnectPeerRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[6]
+	mi := &file_spliced_v1_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +458,7 @@ func (x *ConnectPeerRequest) String() string {
 func (*ConnectPeerRequest) ProtoMessage() {}
 
 func (x *ConnectPeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[6]
+	mi := &file_spliced_v1_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +471,7 @@ func (x *ConnectPeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectPeerRequest.ProtoReflect.Descriptor instead.
 func (*ConnectPeerRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConnectPeerRequest) GetNodeId() string {
@@ -413,7 +503,7 @@ type ConnectPeerResponse struct {
 
 func (x *ConnectPeerResponse) Reset() {
 	*x = ConnectPeerResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[7]
+	mi := &file_spliced_v1_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +515,7 @@ func (x *ConnectPeerResponse) String() string {
 func (*ConnectPeerResponse) ProtoMessage() {}
 
 func (x *ConnectPeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[7]
+	mi := &file_spliced_v1_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +528,7 @@ func (x *ConnectPeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectPeerResponse.ProtoReflect.Descriptor instead.
 func (*ConnectPeerResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{9}
 }
 
 type DisconnectPeerRequest struct {
@@ -450,7 +540,7 @@ type DisconnectPeerRequest struct {
 
 func (x *DisconnectPeerRequest) Reset() {
 	*x = DisconnectPeerRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	mi := &file_spliced_v1_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +552,7 @@ func (x *DisconnectPeerRequest) String() string {
 func (*DisconnectPeerRequest) ProtoMessage() {}
 
 func (x *DisconnectPeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	mi := &file_spliced_v1_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +565,7 @@ func (x *DisconnectPeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisconnectPeerRequest.ProtoReflect.Descriptor instead.
 func (*DisconnectPeerRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DisconnectPeerRequest) GetNodeId() string {
@@ -493,7 +583,7 @@ type DisconnectPeerResponse struct {
 
 func (x *DisconnectPeerResponse) Reset() {
 	*x = DisconnectPeerResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	mi := &file_spliced_v1_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +595,7 @@ func (x *DisconnectPeerResponse) String() string {
 func (*DisconnectPeerResponse) ProtoMessage() {}
 
 func (x *DisconnectPeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	mi := &file_spliced_v1_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +608,7 @@ func (x *DisconnectPeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisconnectPeerResponse.ProtoReflect.Descriptor instead.
 func (*DisconnectPeerResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{11}
 }
 
 type ListPeersRequest struct {
@@ -529,7 +619,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[10]
+	mi := &file_spliced_v1_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +631,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[10]
+	mi := &file_spliced_v1_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +644,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
 }
 
 type ListPeersResponse struct {
@@ -566,7 +656,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[11]
+	mi := &file_spliced_v1_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +668,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[11]
+	mi := &file_spliced_v1_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +681,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -609,7 +699,7 @@ type NewAddressRequest struct {
 
 func (x *NewAddressRequest) Reset() {
 	*x = NewAddressRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[12]
+	mi := &file_spliced_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +711,7 @@ func (x *NewAddressRequest) String() string {
 func (*NewAddressRequest) ProtoMessage() {}
 
 func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[12]
+	mi := &file_spliced_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +724,7 @@ func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddressRequest.ProtoReflect.Descriptor instead.
 func (*NewAddressRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 type NewAddressResponse struct {
@@ -646,7 +736,7 @@ type NewAddressResponse struct {
 
 func (x *NewAddressResponse) Reset() {
 	*x = NewAddressResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[13]
+	mi := &file_spliced_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +748,7 @@ func (x *NewAddressResponse) String() string {
 func (*NewAddressResponse) ProtoMessage() {}
 
 func (x *NewAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[13]
+	mi := &file_spliced_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +761,7 @@ func (x *NewAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddressResponse.ProtoReflect.Descriptor instead.
 func (*NewAddressResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NewAddressResponse) GetAddress() string {
@@ -689,7 +779,7 @@ type GetWalletRequest struct {
 
 func (x *GetWalletRequest) Reset() {
 	*x = GetWalletRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[14]
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +791,7 @@ func (x *GetWalletRequest) String() string {
 func (*GetWalletRequest) ProtoMessage() {}
 
 func (x *GetWalletRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[14]
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +804,7 @@ func (x *GetWalletRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWalletRequest.ProtoReflect.Descriptor instead.
 func (*GetWalletRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 type GetWalletResponse struct {
@@ -729,7 +819,7 @@ type GetWalletResponse struct {
 
 func (x *GetWalletResponse) Reset() {
 	*x = GetWalletResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[15]
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +831,7 @@ func (x *GetWalletResponse) String() string {
 func (*GetWalletResponse) ProtoMessage() {}
 
 func (x *GetWalletResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[15]
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +844,7 @@ func (x *GetWalletResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWalletResponse.ProtoReflect.Descriptor instead.
 func (*GetWalletResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetWalletResponse) GetBlockHeight() int32 {
@@ -790,7 +880,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +892,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +905,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WithdrawRequest) GetIdempotencyKey() string {
@@ -856,7 +946,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +958,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +971,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WithdrawResponse) GetTxid() string {
@@ -909,7 +999,7 @@ type OpenChannelsRequest struct {
 
 func (x *OpenChannelsRequest) Reset() {
 	*x = OpenChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1011,7 @@ func (x *OpenChannelsRequest) String() string {
 func (*OpenChannelsRequest) ProtoMessage() {}
 
 func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1024,7 @@ func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsRequest.ProtoReflect.Descriptor instead.
 func (*OpenChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenChannelsRequest) GetIdempotencyKey() string {
@@ -970,7 +1060,7 @@ type NewChannel struct {
 
 func (x *NewChannel) Reset() {
 	*x = NewChannel{}
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1072,7 @@ func (x *NewChannel) String() string {
 func (*NewChannel) ProtoMessage() {}
 
 func (x *NewChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1085,7 @@ func (x *NewChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChannel.ProtoReflect.Descriptor instead.
 func (*NewChannel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewChannel) GetNodeId() string {
@@ -1031,7 +1121,7 @@ type OpenChannelsResponse struct {
 
 func (x *OpenChannelsResponse) Reset() {
 	*x = OpenChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1133,7 @@ func (x *OpenChannelsResponse) String() string {
 func (*OpenChannelsResponse) ProtoMessage() {}
 
 func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1146,7 @@ func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsResponse.ProtoReflect.Descriptor instead.
 func (*OpenChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenChannelsResponse) GetTxid() string {
@@ -1094,7 +1184,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1196,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1209,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListChannelsRequest) GetNodeId() string {
@@ -1154,7 +1244,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1256,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1269,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -1205,7 +1295,7 @@ type GetChannelRequest struct {
 
 func (x *GetChannelRequest) Reset() {
 	*x = GetChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1307,7 @@ func (x *GetChannelRequest) String() string {
 func (*GetChannelRequest) ProtoMessage() {}
 
 func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1320,7 @@ func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetChannelRequest) GetChannel() string {
@@ -1249,7 +1339,7 @@ type GetChannelResponse struct {
 
 func (x *GetChannelResponse) Reset() {
 	*x = GetChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1351,7 @@ func (x *GetChannelResponse) String() string {
 func (*GetChannelResponse) ProtoMessage() {}
 
 func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1364,7 @@ func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetChannelResponse) GetChannel() *Channel {
@@ -1295,7 +1385,7 @@ type CloseChannelRequest struct {
 
 func (x *CloseChannelRequest) Reset() {
 	*x = CloseChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1397,7 @@ func (x *CloseChannelRequest) String() string {
 func (*CloseChannelRequest) ProtoMessage() {}
 
 func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1410,7 @@ func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelRequest.ProtoReflect.Descriptor instead.
 func (*CloseChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseChannelRequest) GetChannel() string {
@@ -1346,7 +1436,7 @@ type CloseChannelResponse struct {
 
 func (x *CloseChannelResponse) Reset() {
 	*x = CloseChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1448,7 @@ func (x *CloseChannelResponse) String() string {
 func (*CloseChannelResponse) ProtoMessage() {}
 
 func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1461,7 @@ func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelResponse.ProtoReflect.Descriptor instead.
 func (*CloseChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CloseChannelResponse) GetChannel() *Channel {
@@ -1396,7 +1486,7 @@ type CreateInvoiceRequest struct {
 
 func (x *CreateInvoiceRequest) Reset() {
 	*x = CreateInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1498,7 @@ func (x *CreateInvoiceRequest) String() string {
 func (*CreateInvoiceRequest) ProtoMessage() {}
 
 func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1511,7 @@ func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateInvoiceRequest) GetAmountMsat() int64 {
@@ -1461,7 +1551,7 @@ type CreateInvoiceResponse struct {
 
 func (x *CreateInvoiceResponse) Reset() {
 	*x = CreateInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1563,7 @@ func (x *CreateInvoiceResponse) String() string {
 func (*CreateInvoiceResponse) ProtoMessage() {}
 
 func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1576,7 @@ func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
@@ -1505,7 +1595,7 @@ type SettleInvoiceRequest struct {
 
 func (x *SettleInvoiceRequest) Reset() {
 	*x = SettleInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1607,7 @@ func (x *SettleInvoiceRequest) String() string {
 func (*SettleInvoiceRequest) ProtoMessage() {}
 
 func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1620,7 @@ func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SettleInvoiceRequest) GetPreimage() string {
@@ -1549,7 +1639,7 @@ type SettleInvoiceResponse struct {
 
 func (x *SettleInvoiceResponse) Reset() {
 	*x = SettleInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1651,7 @@ func (x *SettleInvoiceResponse) String() string {
 func (*SettleInvoiceResponse) ProtoMessage() {}
 
 func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1664,7 @@ func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SettleInvoiceResponse) GetInvoice() *Invoice {
@@ -1593,7 +1683,7 @@ type CancelInvoiceRequest struct {
 
 func (x *CancelInvoiceRequest) Reset() {
 	*x = CancelInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1695,7 @@ func (x *CancelInvoiceRequest) String() string {
 func (*CancelInvoiceRequest) ProtoMessage() {}
 
 func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1708,7 @@ func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelInvoiceRequest) GetPaymentHash() string {
@@ -1637,7 +1727,7 @@ type CancelInvoiceResponse struct {
 
 func (x *CancelInvoiceResponse) Reset() {
 	*x = CancelInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1739,7 @@ func (x *CancelInvoiceResponse) String() string {
 func (*CancelInvoiceResponse) ProtoMessage() {}
 
 func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1752,7 @@ func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
@@ -1681,7 +1771,7 @@ type GetInvoiceRequest struct {
 
 func (x *GetInvoiceRequest) Reset() {
 	*x = GetInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1783,7 @@ func (x *GetInvoiceRequest) String() string {
 func (*GetInvoiceRequest) ProtoMessage() {}
 
 func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1796,7 @@ func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*GetInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetInvoiceRequest) GetPaymentHash() string {
@@ -1725,7 +1815,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1827,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1840,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -1776,7 +1866,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1878,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1891,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -1848,7 +1938,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1950,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1963,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -1899,7 +1989,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2001,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2014,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -1978,7 +2068,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2080,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2093,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -2025,7 +2115,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2127,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2140,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -2076,7 +2166,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2178,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2191,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -2126,7 +2216,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2228,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2241,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -2205,7 +2295,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2307,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2320,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -2257,7 +2347,7 @@ type SpliceOutRequest struct {
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2359,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2372,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -2343,7 +2433,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2445,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2458,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -2387,7 +2477,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2489,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2502,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -2431,7 +2521,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2533,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2546,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -2476,7 +2566,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2578,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2591,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -2527,7 +2617,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2629,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2642,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -2572,7 +2662,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2674,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2687,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -2616,7 +2706,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2718,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2731,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -2661,7 +2751,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2763,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2776,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -2715,7 +2805,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2817,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2830,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -2767,7 +2857,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2869,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2882,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -2818,7 +2908,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2920,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2933,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -2862,7 +2952,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2964,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2977,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -2908,7 +2998,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3010,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3023,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -2959,7 +3049,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3061,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3074,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3003,7 +3093,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3105,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3118,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3058,7 +3148,11 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12/\n" +
 	"\bmachines\x18\x02 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12)\n" +
-	"\x06groups\x18\x03 \x03(\v2\x11.spliced.v1.GroupR\x06groups\"\x13\n" +
+	"\x06groups\x18\x03 \x03(\v2\x11.spliced.v1.GroupR\x06groups\"I\n" +
+	"\x16OverrideRestartRequest\x12/\n" +
+	"\x14this_disk_is_current\x18\x01 \x01(\bR\x11thisDiskIsCurrent\"1\n" +
+	"\x17OverrideRestartResponse\x12\x16\n" +
+	"\x06groups\x18\x01 \x01(\x05R\x06groups\"\x13\n" +
 	"\x11GetBalanceRequest\"\x7f\n" +
 	"\x12GetBalanceResponse\x126\n" +
 	"\bchannels\x18\x01 \x01(\v2\x1a.spliced.v1.ChannelBalanceR\bchannels\x121\n" +
@@ -3222,11 +3316,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x15GetSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +
-	"settlement2\x91\x12\n" +
+	"settlement2\xed\x12\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
-	"GetCluster\x12\x1d.spliced.v1.GetClusterRequest\x1a\x1e.spliced.v1.GetClusterResponse\x12K\n" +
+	"GetCluster\x12\x1d.spliced.v1.GetClusterRequest\x1a\x1e.spliced.v1.GetClusterResponse\x12Z\n" +
+	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12K\n" +
 	"\n" +
 	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12N\n" +
 	"\vConnectPeer\x12\x1e.spliced.v1.ConnectPeerRequest\x1a\x1f.spliced.v1.ConnectPeerResponse\x12W\n" +
@@ -3274,174 +3369,178 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),          // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),         // 1: spliced.v1.GetInfoResponse
 	(*GetClusterRequest)(nil),       // 2: spliced.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),      // 3: spliced.v1.GetClusterResponse
-	(*GetBalanceRequest)(nil),       // 4: spliced.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),      // 5: spliced.v1.GetBalanceResponse
-	(*ConnectPeerRequest)(nil),      // 6: spliced.v1.ConnectPeerRequest
-	(*ConnectPeerResponse)(nil),     // 7: spliced.v1.ConnectPeerResponse
-	(*DisconnectPeerRequest)(nil),   // 8: spliced.v1.DisconnectPeerRequest
-	(*DisconnectPeerResponse)(nil),  // 9: spliced.v1.DisconnectPeerResponse
-	(*ListPeersRequest)(nil),        // 10: spliced.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),       // 11: spliced.v1.ListPeersResponse
-	(*NewAddressRequest)(nil),       // 12: spliced.v1.NewAddressRequest
-	(*NewAddressResponse)(nil),      // 13: spliced.v1.NewAddressResponse
-	(*GetWalletRequest)(nil),        // 14: spliced.v1.GetWalletRequest
-	(*GetWalletResponse)(nil),       // 15: spliced.v1.GetWalletResponse
-	(*WithdrawRequest)(nil),         // 16: spliced.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),        // 17: spliced.v1.WithdrawResponse
-	(*OpenChannelsRequest)(nil),     // 18: spliced.v1.OpenChannelsRequest
-	(*NewChannel)(nil),              // 19: spliced.v1.NewChannel
-	(*OpenChannelsResponse)(nil),    // 20: spliced.v1.OpenChannelsResponse
-	(*ListChannelsRequest)(nil),     // 21: spliced.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),    // 22: spliced.v1.ListChannelsResponse
-	(*GetChannelRequest)(nil),       // 23: spliced.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),      // 24: spliced.v1.GetChannelResponse
-	(*CloseChannelRequest)(nil),     // 25: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),    // 26: spliced.v1.CloseChannelResponse
-	(*CreateInvoiceRequest)(nil),    // 27: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),   // 28: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),    // 29: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),   // 30: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),    // 31: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),   // 32: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),       // 33: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),      // 34: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),       // 35: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),      // 36: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),          // 37: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),         // 38: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),       // 39: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),      // 40: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),         // 41: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),        // 42: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),        // 43: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),       // 44: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),     // 45: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),    // 46: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),       // 47: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),      // 48: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),      // 49: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),     // 50: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),    // 51: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),   // 52: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),   // 53: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),  // 54: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),  // 55: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil), // 56: spliced.v1.ListSettlementsResponse
-	(*GetSettlementRequest)(nil),    // 57: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),   // 58: spliced.v1.GetSettlementResponse
-	(*Policy)(nil),                  // 59: spliced.v1.Policy
-	(*Machine)(nil),                 // 60: spliced.v1.Machine
-	(*Group)(nil),                   // 61: spliced.v1.Group
-	(*ChannelBalance)(nil),          // 62: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),           // 63: spliced.v1.WalletBalance
-	(*Peer)(nil),                    // 64: spliced.v1.Peer
-	(*Coin)(nil),                    // 65: spliced.v1.Coin
-	(*Channel)(nil),                 // 66: spliced.v1.Channel
-	(*Invoice)(nil),                 // 67: spliced.v1.Invoice
-	(*Payment)(nil),                 // 68: spliced.v1.Payment
-	(*Hint)(nil),                    // 69: spliced.v1.Hint
-	(SpliceMode)(0),                 // 70: spliced.v1.SpliceMode
-	(*Splice)(nil),                  // 71: spliced.v1.Splice
-	(*Settlement)(nil),              // 72: spliced.v1.Settlement
+	(*OverrideRestartRequest)(nil),  // 4: spliced.v1.OverrideRestartRequest
+	(*OverrideRestartResponse)(nil), // 5: spliced.v1.OverrideRestartResponse
+	(*GetBalanceRequest)(nil),       // 6: spliced.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),      // 7: spliced.v1.GetBalanceResponse
+	(*ConnectPeerRequest)(nil),      // 8: spliced.v1.ConnectPeerRequest
+	(*ConnectPeerResponse)(nil),     // 9: spliced.v1.ConnectPeerResponse
+	(*DisconnectPeerRequest)(nil),   // 10: spliced.v1.DisconnectPeerRequest
+	(*DisconnectPeerResponse)(nil),  // 11: spliced.v1.DisconnectPeerResponse
+	(*ListPeersRequest)(nil),        // 12: spliced.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),       // 13: spliced.v1.ListPeersResponse
+	(*NewAddressRequest)(nil),       // 14: spliced.v1.NewAddressRequest
+	(*NewAddressResponse)(nil),      // 15: spliced.v1.NewAddressResponse
+	(*GetWalletRequest)(nil),        // 16: spliced.v1.GetWalletRequest
+	(*GetWalletResponse)(nil),       // 17: spliced.v1.GetWalletResponse
+	(*WithdrawRequest)(nil),         // 18: spliced.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),        // 19: spliced.v1.WithdrawResponse
+	(*OpenChannelsRequest)(nil),     // 20: spliced.v1.OpenChannelsRequest
+	(*NewChannel)(nil),              // 21: spliced.v1.NewChannel
+	(*OpenChannelsResponse)(nil),    // 22: spliced.v1.OpenChannelsResponse
+	(*ListChannelsRequest)(nil),     // 23: spliced.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),    // 24: spliced.v1.ListChannelsResponse
+	(*GetChannelRequest)(nil),       // 25: spliced.v1.GetChannelRequest
+	(*GetChannelResponse)(nil),      // 26: spliced.v1.GetChannelResponse
+	(*CloseChannelRequest)(nil),     // 27: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),    // 28: spliced.v1.CloseChannelResponse
+	(*CreateInvoiceRequest)(nil),    // 29: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),   // 30: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),    // 31: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),   // 32: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),    // 33: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),   // 34: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),       // 35: spliced.v1.GetInvoiceRequest
+	(*GetInvoiceResponse)(nil),      // 36: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),       // 37: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),      // 38: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),          // 39: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),         // 40: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),       // 41: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),      // 42: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),         // 43: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),        // 44: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),        // 45: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),       // 46: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),     // 47: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),    // 48: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),       // 49: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),      // 50: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),      // 51: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),     // 52: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),    // 53: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),   // 54: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),   // 55: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),  // 56: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),  // 57: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil), // 58: spliced.v1.ListSettlementsResponse
+	(*GetSettlementRequest)(nil),    // 59: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),   // 60: spliced.v1.GetSettlementResponse
+	(*Policy)(nil),                  // 61: spliced.v1.Policy
+	(*Machine)(nil),                 // 62: spliced.v1.Machine
+	(*Group)(nil),                   // 63: spliced.v1.Group
+	(*ChannelBalance)(nil),          // 64: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),           // 65: spliced.v1.WalletBalance
+	(*Peer)(nil),                    // 66: spliced.v1.Peer
+	(*Coin)(nil),                    // 67: spliced.v1.Coin
+	(*Channel)(nil),                 // 68: spliced.v1.Channel
+	(*Invoice)(nil),                 // 69: spliced.v1.Invoice
+	(*Payment)(nil),                 // 70: spliced.v1.Payment
+	(*Hint)(nil),                    // 71: spliced.v1.Hint
+	(SpliceMode)(0),                 // 72: spliced.v1.SpliceMode
+	(*Splice)(nil),                  // 73: spliced.v1.Splice
+	(*Settlement)(nil),              // 74: spliced.v1.Settlement
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	59, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	60, // 1: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
-	61, // 2: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
-	62, // 3: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	63, // 4: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	64, // 5: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	63, // 6: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	65, // 7: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	19, // 8: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	66, // 9: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	66, // 10: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	66, // 11: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	67, // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	67, // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	67, // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	67, // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	68, // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	69, // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	68, // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	68, // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	70, // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	71, // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	70, // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	71, // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	71, // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	66, // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	71, // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	72, // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	72, // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	72, // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	72, // 30: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	61, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	62, // 1: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
+	63, // 2: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
+	64, // 3: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	65, // 4: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	66, // 5: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	65, // 6: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	67, // 7: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	21, // 8: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
+	68, // 9: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	68, // 10: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	68, // 11: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	69, // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	69, // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	69, // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	69, // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	70, // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	71, // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	70, // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	70, // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	72, // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	73, // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	72, // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	73, // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	73, // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	68, // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	73, // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	74, // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	74, // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	74, // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	74, // 30: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
 	0,  // 31: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
 	2,  // 32: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	4,  // 33: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	6,  // 34: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	8,  // 35: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	10, // 36: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12, // 37: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14, // 38: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16, // 39: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18, // 40: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	21, // 41: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	23, // 42: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	25, // 43: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	27, // 44: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	29, // 45: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	31, // 46: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	33, // 47: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	35, // 48: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	37, // 49: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	39, // 50: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	41, // 51: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	43, // 52: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	45, // 53: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	47, // 54: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	49, // 55: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	51, // 56: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	53, // 57: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	55, // 58: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	57, // 59: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	1,  // 60: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	3,  // 61: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	5,  // 62: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	7,  // 63: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	9,  // 64: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	11, // 65: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13, // 66: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15, // 67: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17, // 68: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	20, // 69: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	22, // 70: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	24, // 71: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	26, // 72: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	28, // 73: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	30, // 74: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	32, // 75: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	34, // 76: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	36, // 77: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	38, // 78: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	40, // 79: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	42, // 80: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	44, // 81: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	46, // 82: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	48, // 83: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	50, // 84: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	52, // 85: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	54, // 86: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	56, // 87: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	58, // 88: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	60, // [60:89] is the sub-list for method output_type
-	31, // [31:60] is the sub-list for method input_type
+	4,  // 33: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	6,  // 34: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	8,  // 35: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	10, // 36: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	12, // 37: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	14, // 38: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	16, // 39: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	18, // 40: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	20, // 41: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	23, // 42: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	25, // 43: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	27, // 44: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29, // 45: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	31, // 46: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	33, // 47: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	35, // 48: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	37, // 49: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	39, // 50: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	41, // 51: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	43, // 52: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	45, // 53: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	47, // 54: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	49, // 55: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	51, // 56: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	53, // 57: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	55, // 58: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	57, // 59: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	59, // 60: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	1,  // 61: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	3,  // 62: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	5,  // 63: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	7,  // 64: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	9,  // 65: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	11, // 66: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	13, // 67: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	15, // 68: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	17, // 69: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	19, // 70: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	22, // 71: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	24, // 72: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	26, // 73: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	28, // 74: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30, // 75: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	32, // 76: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	34, // 77: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	36, // 78: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	38, // 79: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	40, // 80: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	42, // 81: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	44, // 82: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	46, // 83: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	48, // 84: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	50, // 85: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	52, // 86: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	54, // 87: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	56, // 88: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	58, // 89: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	60, // 90: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	61, // [61:91] is the sub-list for method output_type
+	31, // [31:61] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -3459,7 +3558,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

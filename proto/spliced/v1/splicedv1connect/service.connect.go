@@ -37,6 +37,9 @@ const (
 	NodeServiceGetInfoProcedure = "/spliced.v1.NodeService/GetInfo"
 	// NodeServiceGetClusterProcedure is the fully-qualified name of the NodeService's GetCluster RPC.
 	NodeServiceGetClusterProcedure = "/spliced.v1.NodeService/GetCluster"
+	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
+	// OverrideRestart RPC.
+	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
 	// NodeServiceGetBalanceProcedure is the fully-qualified name of the NodeService's GetBalance RPC.
 	NodeServiceGetBalanceProcedure = "/spliced.v1.NodeService/GetBalance"
 	// NodeServiceConnectPeerProcedure is the fully-qualified name of the NodeService's ConnectPeer RPC.
@@ -111,6 +114,9 @@ type NodeServiceClient interface {
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// GetCluster is this machine's view of the replicas. It answers without a majority too.
 	GetCluster(context.Context, *v1.GetClusterRequest) (*v1.GetClusterResponse, error)
+	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
+	// their disks are old, confirmed records are lost, and with them the money in those channels.
+	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
@@ -179,6 +185,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceGetClusterProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("GetCluster")),
+			connect.WithClientOptions(opts...),
+		),
+		overrideRestart: connect.NewClient[v1.OverrideRestartRequest, v1.OverrideRestartResponse](
+			httpClient,
+			baseURL+NodeServiceOverrideRestartProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("OverrideRestart")),
 			connect.WithClientOptions(opts...),
 		),
 		getBalance: connect.NewClient[v1.GetBalanceRequest, v1.GetBalanceResponse](
@@ -350,6 +362,7 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type nodeServiceClient struct {
 	getInfo         *connect.Client[v1.GetInfoRequest, v1.GetInfoResponse]
 	getCluster      *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
+	overrideRestart *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	getBalance      *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	connectPeer     *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
 	disconnectPeer  *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
@@ -391,6 +404,15 @@ func (c *nodeServiceClient) GetInfo(ctx context.Context, req *v1.GetInfoRequest)
 // GetCluster calls spliced.v1.NodeService.GetCluster.
 func (c *nodeServiceClient) GetCluster(ctx context.Context, req *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
 	response, err := c.getCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// OverrideRestart calls spliced.v1.NodeService.OverrideRestart.
+func (c *nodeServiceClient) OverrideRestart(ctx context.Context, req *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
+	response, err := c.overrideRestart.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -646,6 +668,9 @@ type NodeServiceHandler interface {
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// GetCluster is this machine's view of the replicas. It answers without a majority too.
 	GetCluster(context.Context, *v1.GetClusterRequest) (*v1.GetClusterResponse, error)
+	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
+	// their disks are old, confirmed records are lost, and with them the money in those channels.
+	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
@@ -710,6 +735,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceGetClusterProcedure,
 		svc.GetCluster,
 		connect.WithSchema(nodeServiceMethods.ByName("GetCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceOverrideRestartHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceOverrideRestartProcedure,
+		svc.OverrideRestart,
+		connect.WithSchema(nodeServiceMethods.ByName("OverrideRestart")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceGetBalanceHandler := connect.NewUnaryHandlerSimple(
@@ -880,6 +911,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetInfoHandler.ServeHTTP(w, r)
 		case NodeServiceGetClusterProcedure:
 			nodeServiceGetClusterHandler.ServeHTTP(w, r)
+		case NodeServiceOverrideRestartProcedure:
+			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
 		case NodeServiceConnectPeerProcedure:
@@ -949,6 +982,10 @@ func (UnimplementedNodeServiceHandler) GetInfo(context.Context, *v1.GetInfoReque
 
 func (UnimplementedNodeServiceHandler) GetCluster(context.Context, *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetCluster is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.OverrideRestart is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {
