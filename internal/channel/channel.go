@@ -110,6 +110,8 @@ type Channel struct {
 	session *session
 	// bump is an operator's order to replace the standard splice.
 	bump *bump
+	// checking says that a CheckInputs is unanswered.
+	checking bool
 	// resumed is when the last pause ended.
 	resumed time.Time
 	unsaved unsaved
@@ -255,7 +257,6 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = c.expireSettlement()
 	}
 	if c.Stage == active && c.live() {
-		c.announceRequest()
 		c.answerRoll()
 		c.sendUpdates()
 		wake = mail.Sooner(wake, mail.Sooner(c.advanceAttempt(), c.advanceStandard()))
@@ -267,6 +268,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()
 	}
+	c.announceRequest()
 	c.returnCoins()
 	c.noteRequest()
 	return wake

@@ -18,6 +18,8 @@ type Ledger struct {
 	store group.Store
 	txs   map[chainhash.Hash]*watched
 	order []*watched
+	// kept is how many the last Sweep left.
+	kept int
 }
 
 type watched struct {
@@ -91,6 +93,10 @@ func (l *Ledger) Connect(b *chain.Block) (changed bool) {
 	return changed
 }
 
+// Cluttered reports whether a Sweep should not wait for the next block. Aborted negotiations cost a
+// peer nothing, so what they leave behind must be bounded.
+func (l *Ledger) Cluttered() bool { return len(l.order) > l.kept+maxCandidates }
+
 // Sweep forgets the transactions that mark does not keep.
 func (l *Ledger) Sweep(mark func(keep func(chainhash.Hash))) {
 	if len(l.order) == 0 {
@@ -108,4 +114,5 @@ func (l *Ledger) Sweep(mark func(keep func(chainhash.Hash))) {
 			l.store.Delete(ledgerKey(fatePrefix, w.id))
 		}
 	}
+	l.kept = len(l.order)
 }

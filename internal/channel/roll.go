@@ -224,30 +224,44 @@ func (c *Channel) receiveDraft(m *lnwire.Draft) error {
 	if _, err := c.layout().Locate(tx); err != nil {
 		return err
 	}
-	check := &CheckInputs{}
 	for _, in := range tx.TxIn {
 		if in.Sequence > splice.Sequence || in.Sequence < 1<<31 || len(in.SignatureScript)+len(in.Witness) > 0 {
 			return errors.New("a draft's inputs must be bare, replaceable and free of time locks")
 		}
-		check.Inputs = append(check.Inputs, in.PreviousOutPoint)
 	}
 	if tx.Version != 2 || int64(tx.LockTime) > int64(c.env.Height) {
 		return errors.New("a draft must be of version 2, and final")
 	}
 	c.abortAttempt("a new draft has come")
 	// Watching starts before the look-up, so that no spend of an input can fall between the two.
-	check.TxID = c.env.Ledger.Watch(tx)
-	p.Draft, p.checked = check.TxID, false
+	p.Draft, p.checked = c.env.Ledger.Watch(tx), false
 	c.changed()
-	c.raise(check)
+	c.checkInputs()
 	return nil
+}
+
+// checkInputs keeps one look-up under way at most, however fast drafts come.
+func (c *Channel) checkInputs() {
+	if c.checking {
+		return
+	}
+	check := &CheckInputs{TxID: c.Part.Draft}
+	for _, in := range c.env.Ledger.Tx(check.TxID).TxIn {
+		check.Inputs = append(check.Inputs, in.PreviousOutPoint)
+	}
+	c.checking = true
+	c.raise(check)
 }
 
 // InputsChecked answers CheckInputs. Every input must be segwit, or its owner could change the txid
 // after we have signed, and leave us with no commitment on the output that confirms.
 func (c *Channel) InputsChecked(id chainhash.Hash, outputs []chain.Output) {
 	p := c.Part
-	if p == nil || p.Draft != id || !c.live() {
+	if c.checking = false; p == nil || p.Draft == (chainhash.Hash{}) || !c.live() {
+		return
+	}
+	if p.Draft != id {
+		c.checkInputs()
 		return
 	}
 	ack := &lnwire.DraftAck{On: c.on(), TxID: id}

@@ -101,8 +101,11 @@ func (c *Coordinator) finishMuster(m *muster) {
 	if len(m.calls) > 0 {
 		c.Env.Put(orderKey(m.key), codec.Marshal(ids))
 	}
+	answer := c.views(ids)
+	// The shards have yet to report that these channels wait no longer.
+	answer.Waiting = max(0, answer.Waiting-len(waiters))
 	for _, call := range m.calls {
-		call.Reply(c.views(ids))
+		call.Reply(answer)
 	}
 }
 

@@ -83,6 +83,8 @@ func (s *settlement) collect() {
 		s.leaveOut(m, "it did not answer in time", false)
 	}
 	switch {
+	case step == Call && len(s.present()) == 0:
+		s.giveUp("no member is left")
 	case step == Call:
 		s.enter(checking)
 	case len(s.where(func(m *member) bool { return m.LeftOut == "" && m.Objection == "" })) < s.Draft.Members:

@@ -153,6 +153,9 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.advance()
 	}
 	s.save()
+	if s.shared.Ledger.Cluttered() {
+		s.sweep()
+	}
 	return mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
 }
 
@@ -267,13 +270,17 @@ func (s *shard) block(b *chain.Block) {
 			s.touch(e)
 		}
 	}
+	s.sweep()
+	s.router.Block(b.Height)
+	s.follower.Done(b, changed)
+}
+
+func (s *shard) sweep() {
 	s.shared.Ledger.Sweep(func(keep func(chainhash.Hash)) {
 		for _, e := range s.channels {
 			e.Watching(keep)
 		}
 	})
-	s.router.Block(b.Height)
-	s.follower.Done(b, changed)
 }
 
 // Stop implements group.App.
