@@ -60,7 +60,7 @@ func (p *peer) spliceChanged(e *op.Splice) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, m := range p.members {
-		if spliceKey(&m.Splice) != e.Key {
+		if spliceKey(&m.Splice) != e.Key || m.status == e.Status || m.finished() {
 			continue
 		}
 		m.status = e.Status

@@ -60,15 +60,25 @@ func newPeer(p *process, number int) *peer {
 
 func (p *peer) node() *node.Node { return p.running.Load() }
 
-// boot starts the node from its stored records, first closing it if it runs. Calls that are under way
-// carry on with the new one.
+// boot starts the node from its stored records.
 func (p *peer) boot() error {
-	if old := p.node(); old != nil {
-		old.Close()
-	}
 	n, err := node.Start(p.config)
 	if err == nil {
 		p.running.Store(n)
+	}
+	return err
+}
+
+// restart leaves a peer that has vanished with only what it has stored. Calls that are under way carry
+// on with the new node. The old one's last events may be lost, so its splices are read back.
+func (p *peer) restart() error {
+	p.node().Close()
+	if err := p.boot(); err != nil {
+		return err
+	}
+	splices, err := p.node().ListSplices(p.ctx, &op.ListSplices{})
+	for i := range splices {
+		p.spliceChanged(&splices[i])
 	}
 	return err
 }
@@ -206,8 +216,7 @@ func (p *peer) attend() {
 		}
 		if want := awake && !o.gone; want != dialling {
 			if o.gone {
-				// A peer that vanishes keeps only what it has stored.
-				p.must("restart", p.boot)
+				p.must("restart", p.restart)
 			}
 			dialling = want
 			p.must("connect or disconnect", func() error {
