@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/cli/clitest"
 	"harborlane.example/spliced/internal/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -21,7 +22,7 @@ const settleEvery = 4 * time.Second
 
 // phone is a node with one channel to the hub, and what that channel and its wallet should hold.
 type phone struct {
-	*machine
+	*clitest.Machine
 	channelID string
 	// capacity and wallet are in satoshis, local in millisatoshis.
 	capacity, local, wallet int64
@@ -30,8 +31,8 @@ type phone struct {
 // life is a hub of three machines and two phones. It keeps its own books, from the amounts that it
 // asks for and the fees that the chain saw, and holds the nodes to them after every step.
 type life struct {
-	*world
-	hub        []*machine
+	*clitest.World
+	hub        []*clitest.Machine
 	hubWallet  int64
 	alice, bob *phone
 	// turn spreads commands over the hub's machines, since any must answer for all.
@@ -40,7 +41,7 @@ type life struct {
 
 func TestChannelsFromOpenToClose(t *testing.T) {
 	t.Parallel()
-	l := &life{world: newWorld(t)}
+	l := &life{World: clitest.NewWorld(t)}
 	for _, step := range []struct {
 		name string
 		run  func()
@@ -53,6 +54,7 @@ func TestChannelsFromOpenToClose(t *testing.T) {
 		{"standard splice with a bump", l.standardSplice},
 		{"settlement on the timer", l.timedSettlement},
 		{"lose a machine and its disk", l.loseMachine},
+		{"restart one machine while another is gone", l.override},
 		{"close", l.close},
 		{"withdraw", l.withdraw},
 	} {
@@ -61,24 +63,20 @@ func TestChannelsFromOpenToClose(t *testing.T) {
 		l.checkBooks()
 		t.Logf("%s: %v", step.name, time.Since(began).Round(time.Millisecond))
 	}
-	l.alice.stop(syscall.SIGINT)
-	for _, m := range append(l.hub, l.bob.machine) {
-		m.stop(syscall.SIGTERM)
+	l.alice.Stop(syscall.SIGINT)
+	for _, m := range append(l.hub, l.bob.Machine) {
+		m.Stop(syscall.SIGTERM)
 	}
 }
 
-func (l *life) anyHub() *machine {
+func (l *life) anyHub() *clitest.Machine {
 	l.turn++
 	return l.hub[l.turn%len(l.hub)]
 }
 
 func (l *life) phones() []*phone { return []*phone{l.alice, l.bob} }
 
-func (l *life) confirm() { l.mine(3, l.alice.machine, l.bob.machine, l.anyHub()) }
-
-func channelOn(m *machine, id string) *pb.Channel {
-	return answer[pb.GetChannelResponse](m, "channel", id).Channel
-}
+func (l *life) confirm() { l.Mine(3, l.alice.Machine, l.bob.Machine, l.anyHub()) }
 
 // checkBooks waits for both ends of each channel to come to rest, then compares exactly.
 func (l *life) checkBooks() {
@@ -87,63 +85,59 @@ func (l *life) checkBooks() {
 	for _, p := range l.phones() {
 		if p.channelID != "" {
 			var ours, theirs *pb.Channel
-			l.until("the channel is at rest", func() bool {
-				ours, theirs = channelOn(p.machine, p.channelID), channelOn(hub, p.channelID)
-				return atRest(ours) && atRest(theirs)
+			l.Until("the channel is at rest", func() bool {
+				ours, theirs = p.Machine.Channel(p.channelID), hub.Channel(p.channelID)
+				return clitest.AtRest(ours) && clitest.AtRest(theirs)
 			})
 			remote := p.capacity*1000 - p.local
-			require.Equal(l, []int64{p.capacity, p.local, remote}, []int64{ours.CapacitySat, ours.LocalMsat, ours.RemoteMsat}, p.dir)
-			require.Equal(l, []int64{p.capacity, remote, p.local}, []int64{theirs.CapacitySat, theirs.LocalMsat, theirs.RemoteMsat}, p.dir)
+			require.Equal(l, []int64{p.capacity, p.local, remote}, []int64{ours.CapacitySat, ours.LocalMsat, ours.RemoteMsat}, p.Dir)
+			require.Equal(l, []int64{p.capacity, remote, p.local}, []int64{theirs.CapacitySat, theirs.LocalMsat, theirs.RemoteMsat}, p.Dir)
 			require.Equal(l, ours.FundingOutpoint, theirs.FundingOutpoint)
 			hubLocal += remote
 		}
-		l.checkBalance(p.machine, p.local, p.wallet)
+		l.checkBalance(p.Machine, p.local, p.wallet)
 	}
 	l.checkBalance(hub, hubLocal, l.hubWallet)
 }
 
-func atRest(c *pb.Channel) bool {
-	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Online && !c.Paused && c.Htlcs == 0 && len(c.Candidates) == 0 && c.Hint != nil
-}
-
-func (l *life) checkBalance(m *machine, local, wallet int64) {
+func (l *life) checkBalance(m *clitest.Machine, local, wallet int64) {
 	var b *pb.GetBalanceResponse
-	l.until(m.dir+" has nothing pending", func() bool {
-		b = answer[pb.GetBalanceResponse](m, "balance")
+	l.Until(m.Dir+" has nothing pending", func() bool {
+		b = clitest.Answer[pb.GetBalanceResponse](m, "balance")
 		return b.Wallet.PendingSat == 0 && b.Wallet.ReservedSat == 0
 	})
 	c := b.Channels
-	require.Equal(l, []int64{local, wallet}, []int64{c.LocalMsat, b.Wallet.SpendableSat}, m.dir)
-	require.Equal(l, make([]int64, 5), []int64{c.InFlightMsat, c.PendingInSat, c.PendingOutSat, c.OpeningMsat, c.ClosingMsat}, m.dir)
+	require.Equal(l, []int64{local, wallet}, []int64{c.LocalMsat, b.Wallet.SpendableSat}, m.Dir)
+	require.Equal(l, make([]int64, 5), []int64{c.InFlightMsat, c.PendingInSat, c.PendingOutSat, c.OpeningMsat, c.ClosingMsat}, m.Dir)
 	require.LessOrEqual(l, c.SpendableMsat, c.LocalMsat)
 }
 
 func (l *life) start() {
-	l.hub = l.initNode("hub", 3, "--hub", "--listen", freeAddrs(3), "--settle-every", settleEvery.String())
-	info := func() *pb.GetInfoResponse { return answer[pb.GetInfoResponse](l.anyHub(), "info") }
-	l.alice = &phone{machine: l.initNode("alice", 1)[0]}
+	l.hub = l.InitNode("hub", 3, "--hub", "--listen", clitest.FreeAddrs(3), "--settle-every", settleEvery.String())
+	info := func() *pb.GetInfoResponse { return clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info") }
+	l.alice = &phone{Machine: l.InitNode("alice", 1)[0]}
 	// Payments between the phones must cross shards, and one pair of random keys in 48 would not.
-	for i := 0; l.bob == nil || shardOf(l.bob.id) == shardOf(l.alice.id); i++ {
-		l.bob = &phone{machine: l.initNode(fmt.Sprint("bob", i), 1)[0]}
+	for i := 0; l.bob == nil || shardOf(l.bob.ID) == shardOf(l.alice.ID); i++ {
+		l.bob = &phone{Machine: l.InitNode(fmt.Sprint("bob", i), 1)[0]}
 	}
-	start(append(l.hub, l.alice.machine, l.bob.machine)...)
-	require.Equal(l, l.hub[0].id, info().NodeId)
+	clitest.Start(append(l.hub, l.alice.Machine, l.bob.Machine)...)
+	require.Equal(l, l.hub[0].ID, info().NodeId)
 	require.EqualValues(l, hubShards, info().Shards)
-	require.Contains(l, l.anyHub().text("cluster", "status"), "49 of 49 groups have a leader")
+	require.Contains(l, l.anyHub().Text("cluster", "status"), "49 of 49 groups have a leader")
 
-	l.anyHub().fund(5_000_000, 1_000_000, 1_000_000)
-	l.alice.fund(600_000, 400_000)
+	l.anyHub().Fund(5_000_000, 1_000_000, 1_000_000)
+	l.alice.Fund(600_000, 400_000)
 	l.hubWallet, l.alice.wallet = 7_000_000, 1_000_000
-	l.mine(1, l.alice.machine)
-	young := answer[pb.GetBalanceResponse](l.alice.machine, "balance").Wallet
+	l.Mine(1, l.alice.Machine)
+	young := clitest.Answer[pb.GetBalanceResponse](l.alice.Machine, "balance").Wallet
 	require.Equal(l, []int64{0, 1_000_000}, []int64{young.SpendableSat, young.PendingSat})
 	l.confirm()
 
 	// Each phone dials one machine, which sends it on to its shard's leader.
 	for i, p := range l.phones() {
-		p.text("connect", l.hub[0].id+"@"+info().Addresses[i])
+		p.Text("connect", l.hub[0].ID+"@"+info().Addresses[i])
 	}
-	l.until("the hub has both peers", func() bool { return strings.Count(l.anyHub().text("peers"), " yes ") == 2 })
+	l.Until("the hub has both peers", func() bool { return strings.Count(l.anyHub().Text("peers"), " yes ") == 2 })
 }
 
 const hubShards = 48
@@ -154,16 +148,16 @@ func shardOf(nodeID string) int {
 }
 
 func (l *life) open() {
-	args := []string{"open", l.alice.id, "0.01btc", l.bob.id, "2_000_000sat", "--push", "400000sat", "--key", "first"}
-	opened := answer[pb.OpenChannelsResponse](l.anyHub(), args...)
-	require.Equal(l, opened.Channels, answer[pb.OpenChannelsResponse](l.anyHub(), args...).Channels, "a repeat opens nothing")
-	require.EqualValues(l, opened.FeeSat, l.broadcast(opened.Txid).Fee)
+	args := []string{"open", l.alice.ID, "0.01btc", l.bob.ID, "2_000_000sat", "--push", "400000sat", "--key", "first"}
+	opened := clitest.Answer[pb.OpenChannelsResponse](l.anyHub(), args...)
+	require.Equal(l, opened.Channels, clitest.Answer[pb.OpenChannelsResponse](l.anyHub(), args...).Channels, "a repeat opens nothing")
+	require.EqualValues(l, opened.FeeSat, l.Broadcast(opened.Txid))
 	l.hubWallet -= 3_000_000 + opened.FeeSat
 	for i, p := range l.phones() {
-		p.channelID = channelOn(l.anyHub(), opened.Channels[i]).ChannelId
+		p.channelID = l.anyHub().Channel(opened.Channels[i]).ChannelId
 		p.capacity, p.local = int64(i+1)*1_000_000, 400_000_000
 	}
-	early := answer[pb.GetBalanceResponse](l.alice.machine, "balance").Channels
+	early := clitest.Answer[pb.GetBalanceResponse](l.alice.Machine, "balance").Channels
 	require.Equal(l, []int64{0, 400_000_000}, []int64{early.SpendableMsat, early.OpeningMsat})
 	l.confirm()
 }
@@ -184,106 +178,95 @@ func hashOf(preimage string) string {
 }
 
 func (l *life) pay(from, to *phone, amount int64) {
-	invoice := answer[pb.CreateInvoiceResponse](to.machine, "invoice", "create", fmt.Sprint(amount, "msat")).Invoice
-	l.paid(from, to, amount, answer[pb.PayInvoiceResponse](from.machine, "pay", invoice.Text).Payment)
+	invoice := clitest.Answer[pb.CreateInvoiceResponse](to.Machine, "invoice", "create", fmt.Sprint(amount, "msat")).Invoice
+	l.paid(from, to, amount, clitest.Answer[pb.PayInvoiceResponse](from.Machine, "pay", invoice.Text).Payment)
 }
 
 func (l *life) payInvoices() {
-	alice, bob := l.alice.machine, l.bob.machine
-	invoice := answer[pb.CreateInvoiceResponse](bob, "invoice", "create", "50000sat", "-m", "tea\x1b[2J").Invoice
-	require.Equal(l, "no_route", alice.refusal("pay", invoice.Text, "--fee-limit", "1sat").Code)
+	alice, bob := l.alice.Machine, l.bob.Machine
+	invoice := clitest.Answer[pb.CreateInvoiceResponse](bob, "invoice", "create", "50000sat", "-m", "tea\x1b[2J").Invoice
+	require.Equal(l, "no_route", alice.Refusal("pay", invoice.Text, "--fee-limit", "1sat").Code)
 	pasted := " LIGHTNING:" + strings.ToUpper(invoice.Text) + "\n"
-	l.paid(l.alice, l.bob, 50_000_000, answer[pb.PayInvoiceResponse](alice, "pay", pasted, "--key", "tea").Payment)
-	require.Contains(l, alice.text("pay", invoice.Text, "--key", "tea"), "succeeded")
-	require.Equal(l, "conflict", alice.refusal("pay", invoice.Text).Code)
-	require.Contains(l, alice.text("payment", invoice.PaymentHash), "succeeded")
-	shown := bob.text("invoice", "show", invoice.PaymentHash)
+	l.paid(l.alice, l.bob, 50_000_000, clitest.Answer[pb.PayInvoiceResponse](alice, "pay", pasted, "--key", "tea").Payment)
+	require.Contains(l, alice.Text("pay", invoice.Text, "--key", "tea"), "succeeded")
+	require.Equal(l, "conflict", alice.Refusal("pay", invoice.Text).Code)
+	require.Contains(l, alice.Text("payment", invoice.PaymentHash), "succeeded")
+	shown := bob.Text("invoice", "show", invoice.PaymentHash)
 	require.Contains(l, shown, "paid")
 	require.Contains(l, shown, `tea\x1b[2J`)
 
 	// The hub is paid directly, with no fee, in an amount that the payer chooses.
-	open := answer[pb.CreateInvoiceResponse](l.anyHub(), "invoice", "create").Invoice
-	require.Equal(l, "amount_msat", bob.refusal("pay", open.Text).Field)
-	require.Zero(l, answer[pb.PayInvoiceResponse](bob, "pay", open.Text, "7000sat").Payment.FeeMsat)
+	open := clitest.Answer[pb.CreateInvoiceResponse](l.anyHub(), "invoice", "create").Invoice
+	require.Equal(l, "amount_msat", bob.Refusal("pay", open.Text).Field)
+	require.Zero(l, clitest.Answer[pb.PayInvoiceResponse](bob, "pay", open.Text, "7000sat").Payment.FeeMsat)
 	l.bob.local -= 7_000_000
 }
 
 func (l *life) keysend() {
-	args := []string{"keysend", l.alice.id, "20000sat", "--hint", l.alice.text("hint"), "--key", "tip"}
-	payment := answer[pb.KeysendResponse](l.bob.machine, args...).Payment
+	args := []string{"keysend", l.alice.ID, "20000sat", "--hint", l.alice.Text("hint"), "--key", "tip"}
+	payment := clitest.Answer[pb.KeysendResponse](l.bob.Machine, args...).Payment
 	l.paid(l.bob, l.alice, 20_000_000, payment)
-	require.Equal(l, payment.Preimage, answer[pb.KeysendResponse](l.bob.machine, args...).Payment.Preimage, "a repeat pays nothing")
-	require.Contains(l, l.bob.text("payment", "--keysend-key", "tip"), payment.PaymentHash)
-	require.True(l, answer[pb.GetInvoiceResponse](l.alice.machine, "invoice", "show", payment.PaymentHash).Invoice.Keysend)
+	require.Equal(l, payment.Preimage, clitest.Answer[pb.KeysendResponse](l.bob.Machine, args...).Payment.Preimage, "a repeat pays nothing")
+	require.Contains(l, l.bob.Text("payment", "--keysend-key", "tip"), payment.PaymentHash)
+	require.True(l, clitest.Answer[pb.GetInvoiceResponse](l.alice.Machine, "invoice", "show", payment.PaymentHash).Invoice.Keysend)
 	args[2] = "20001sat"
-	require.Equal(l, "conflict", l.bob.refusal(args...).Code)
+	require.Equal(l, "conflict", l.bob.Refusal(args...).Code)
 
 	// The same key at two machines of the hub is one payment.
 	for range 2 {
-		l.anyHub().text("keysend", l.bob.id, "3000sat", "--key", "refund")
+		l.anyHub().Text("keysend", l.bob.ID, "3000sat", "--key", "refund")
 	}
 	l.bob.local += 3_000_000
 }
 
 func (l *life) holdInvoices() {
-	alice, bob := l.alice.machine, l.bob.machine
-	hold := func(preimage string) (invoice *pb.Invoice, wait func() result) {
-		invoice = answer[pb.CreateInvoiceResponse](bob, "invoice", "hold", hashOf(preimage), "10000sat").Invoice
-		wait = alice.background("pay", invoice.Text, "--key", "for "+invoice.PaymentHash)
-		l.until("the payment is held", func() bool { return strings.Contains(bob.text("invoice", "show", invoice.PaymentHash), "held") })
+	alice, bob := l.alice.Machine, l.bob.Machine
+	hold := func(preimage string) (invoice *pb.Invoice, wait func() clitest.Result) {
+		invoice = clitest.Answer[pb.CreateInvoiceResponse](bob, "invoice", "hold", hashOf(preimage), "10000sat").Invoice
+		wait = alice.Background("pay", invoice.Text, "--key", "for "+invoice.PaymentHash)
+		l.Until("the payment is held", func() bool { return strings.Contains(bob.Text("invoice", "show", invoice.PaymentHash), "held") })
 		return invoice, wait
 	}
 
 	preimage := strings.Repeat("01", 32)
 	invoice, wait := hold(preimage)
-	require.EqualValues(l, 10_002_000, answer[pb.GetBalanceResponse](alice, "balance").Channels.InFlightMsat)
-	impatient := alice.refusal("pay", invoice.Text, "--key", "for "+invoice.PaymentHash, "--timeout", "300ms")
+	require.EqualValues(l, 10_002_000, clitest.Answer[pb.GetBalanceResponse](alice, "balance").Channels.InFlightMsat)
+	impatient := alice.Refusal("pay", invoice.Text, "--key", "for "+invoice.PaymentHash, "--timeout", "300ms")
 	require.Equal(l, "no_answer", impatient.Code)
 	require.Contains(l, impatient.Message, "--key")
-	bob.text("invoice", "settle", preimage)
-	require.Contains(l, wait().stdout, preimage)
-	l.paid(l.alice, l.bob, 10_000_000, answer[pb.GetPaymentResponse](alice, "payment", invoice.PaymentHash).Payment)
+	bob.Text("invoice", "settle", preimage)
+	require.Contains(l, wait().Stdout, preimage)
+	l.paid(l.alice, l.bob, 10_000_000, clitest.Answer[pb.GetPaymentResponse](alice, "payment", invoice.PaymentHash).Payment)
 
 	invoice, wait = hold(strings.Repeat("02", 32))
-	bob.text("invoice", "cancel", invoice.PaymentHash)
-	require.Contains(l, wait().stderr, "(rejected)")
-}
-
-// lastSplice waits for the phone's newest request to reach a status.
-func (l *life) lastSplice(p *phone, status pb.SpliceStatus) (last *pb.Splice) {
-	l.until(fmt.Sprint(p.dir, " has ", status), func() bool {
-		splices := answer[pb.ListSplicesResponse](p.machine, "splice", "list").Splices
-		last = splices[len(splices)-1]
-		require.NotEqual(l, pb.SpliceStatus_SPLICE_STATUS_FAILED, last.Status, last.Reason)
-		return last.Status == status
-	})
-	return last
+	bob.Text("invoice", "cancel", invoice.PaymentHash)
+	require.Contains(l, wait().Stderr, "(rejected)")
 }
 
 func (l *life) standardSplice() {
 	alice := l.alice
-	alice.text("splice", "in", alice.channelID, "50000sat", "--mode", "join")
-	require.Contains(l, alice.text("splice", "cancel", alice.channelID), "cancelled")
+	alice.Text("splice", "in", alice.channelID, "50000sat", "--mode", "join")
+	require.Contains(l, alice.Text("splice", "cancel", alice.channelID), "cancelled")
 
-	alice.text("splice", "in", alice.channelID, "300000sat", "--mode", "now", "--sat-per-vbyte", "2", "--fee-limit", "20000sat")
-	first := l.broadcast(l.lastSplice(alice, pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
-	bumped := answer[pb.BumpSpliceResponse](alice.machine, "splice", "bump", alice.channelID, "--sat-per-vbyte", "12").Channel
+	alice.Text("splice", "in", alice.channelID, "300000sat", "--mode", "now", "--sat-per-vbyte", "2", "--fee-limit", "20000sat")
+	first := l.Broadcast(alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
+	bumped := clitest.Answer[pb.BumpSpliceResponse](alice.Machine, "splice", "bump", alice.channelID, "--sat-per-vbyte", "12").Channel
 	require.Len(l, bumped.Candidates, 2)
 	txid, _, _ := strings.Cut(bumped.Candidates[1].FundingOutpoint, ":")
-	second := l.broadcast(txid)
-	require.Greater(l, second.Fee, 5*first.Fee)
-	require.Contains(l, l.anyHub().text("channels"), txid)
+	second := l.Broadcast(txid)
+	require.Greater(l, second, 5*first)
+	require.Contains(l, l.anyHub().Text("channels"), txid)
 
 	// Payments go on over both candidates, and the new money stays pending up to the third block.
 	l.pay(alice, l.bob, 1_230_000)
-	l.mine(2, alice.machine, l.anyHub())
-	pending := answer[pb.GetBalanceResponse](alice.machine, "balance").Channels
+	l.Mine(2, alice.Machine, l.anyHub())
+	pending := clitest.Answer[pb.GetBalanceResponse](alice.Machine, "balance").Channels
 	require.EqualValues(l, 300_000, pending.PendingInSat)
 	require.Less(l, pending.SpendableMsat, alice.local)
-	l.mine(1, alice.machine)
-	locked := l.lastSplice(alice, pb.SpliceStatus_SPLICE_STATUS_LOCKED)
+	l.Mine(1, alice.Machine)
+	locked := alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_LOCKED)
 	require.Equal(l, txid, locked.Txid)
-	require.EqualValues(l, second.Fee, locked.FeeSat)
+	require.EqualValues(l, second, locked.FeeSat)
 	alice.capacity += 300_000
 	alice.local += 300_000_000
 	alice.wallet -= 300_000 + locked.FeeSat
@@ -291,8 +274,8 @@ func (l *life) standardSplice() {
 
 // waitForTransaction waits until the hub's only settlement has released n transactions.
 func (l *life) waitForTransaction(n int) (s *pb.Settlement) {
-	l.until(fmt.Sprint("the settlement has released ", n), func() bool {
-		all := answer[pb.ListSettlementsResponse](l.anyHub(), "settlement", "list").Settlements
+	l.Until(fmt.Sprint("the settlement has released ", n), func() bool {
+		all := clitest.Answer[pb.ListSettlementsResponse](l.anyHub(), "settlement", "list").Settlements
 		if len(all) == 0 {
 			return false
 		}
@@ -306,85 +289,107 @@ func (l *life) waitForTransaction(n int) (s *pb.Settlement) {
 
 func (l *life) timedSettlement() {
 	alice, bob := l.alice, l.bob
-	require.Empty(l, answer[pb.RunSettlementResponse](l.anyHub(), "settlement", "run").Settlements)
+	require.Empty(l, clitest.Answer[pb.RunSettlementResponse](l.anyHub(), "settlement", "run").Settlements)
+	require.Equal(l, "amount_sat", bob.Refusal("splice", "in", bob.channelID, "100000sat").Field, "his wallet is empty")
 	// The timer fires on multiples of its period. Asking just after one puts both in the next.
 	time.Sleep(time.Until(time.Now().Truncate(settleEvery).Add(settleEvery + 200*time.Millisecond)))
-	in := alice.background("splice", "in", alice.channelID, "100000sat")
-	out := bob.background("splice", "out", bob.channelID, "150000sat")
-	require.Contains(l, in().stdout, "queued")
-	require.Contains(l, out().stdout, "queued")
+	in := alice.Background("splice", "in", alice.channelID, "100000sat")
+	out := bob.Background("splice", "out", bob.channelID, "150000sat")
+	require.Contains(l, in().Stdout, "queued")
+	require.Contains(l, out().Stdout, "queued")
 
 	s := l.waitForTransaction(1)
-	l.broadcast(s.Transactions[0].Txid)
+	l.Broadcast(s.Transactions[0].Txid)
 	id := fmt.Sprint(s.SettlementId)
-	l.anyHub().text("settlement", "bump", id, "--sat-per-vbyte", "20")
-	winner := l.broadcast(l.waitForTransaction(2).Transactions[1].Txid)
+	l.anyHub().Text("settlement", "bump", id, "--sat-per-vbyte", "20")
+	winner := l.waitForTransaction(2).Transactions[1].Txid
+	winnerFee := l.Broadcast(winner)
 	l.pay(bob, alice, 4_560_000)
-	require.EqualValues(l, 100_000, answer[pb.GetBalanceResponse](alice.machine, "balance").Channels.PendingInSat)
-	pendingOut := answer[pb.GetBalanceResponse](bob.machine, "balance").Channels.PendingOutSat
+	require.EqualValues(l, 100_000, clitest.Answer[pb.GetBalanceResponse](alice.Machine, "balance").Channels.PendingInSat)
+	pendingOut := clitest.Answer[pb.GetBalanceResponse](bob.Machine, "balance").Channels.PendingOutSat
 
 	l.confirm()
-	added, taken := l.lastSplice(alice, pb.SpliceStatus_SPLICE_STATUS_LOCKED), l.lastSplice(bob, pb.SpliceStatus_SPLICE_STATUS_LOCKED)
-	require.Equal(l, []string{winner.ID.String(), winner.ID.String()}, []string{added.Txid, taken.Txid})
+	added, taken := alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_LOCKED), bob.LastSplice(pb.SpliceStatus_SPLICE_STATUS_LOCKED)
+	require.Equal(l, []string{winner, winner}, []string{added.Txid, taken.Txid})
 	require.Equal(l, 150_000+taken.FeeSat, pendingOut)
-	l.until("the settlement is locked", func() bool { return strings.Contains(l.anyHub().text("settlement", "show", id), "locked") })
+	l.Until("the settlement is locked", func() bool { return strings.Contains(l.anyHub().Text("settlement", "show", id), "locked") })
 	alice.capacity += 100_000
 	alice.local += 100_000_000
 	alice.wallet -= 100_000 + added.FeeSat
 	bob.capacity -= pendingOut
 	bob.local -= pendingOut * 1000
 	bob.wallet += 150_000
-	l.hubWallet -= int64(winner.Fee) - added.FeeSat - taken.FeeSat
+	l.hubWallet -= winnerFee - added.FeeSat - taken.FeeSat
 }
 
 // loseMachine kills the leader of a phone's shard, and brings it back with an empty disk.
 func (l *life) loseMachine() {
 	all := l.hub
-	leader := *answer[pb.GetClusterResponse](l.anyHub(), "cluster", "status").Groups[1+shardOf(l.alice.id)].Leader
+	leader := *clitest.Answer[pb.GetClusterResponse](l.anyHub(), "cluster", "status").Groups[1+shardOf(l.alice.ID)].Leader
 	// The phones know one machine each, which may be the one that is lost.
-	addrs := strings.Join(answer[pb.GetInfoResponse](l.anyHub(), "info").Addresses, ",")
+	addrs := strings.Join(clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info").Addresses, ",")
 	for _, p := range l.phones() {
-		p.text("connect", all[0].id+"@"+addrs)
+		p.Text("connect", all[0].ID+"@"+addrs)
 	}
 	lost := all[leader]
-	lost.kill()
-	l.hub = []*machine{all[(leader+1)%3], all[(leader+2)%3]}
+	lost.Kill()
+	l.hub = []*clitest.Machine{all[(leader+1)%3], all[(leader+2)%3]}
 	l.checkBooks()
 	l.pay(l.alice, l.bob, 7_890_000)
 
-	require.NoError(l, os.RemoveAll(filepath.Join(lost.dir, "data")))
-	start(lost)
-	l.until("the machine has caught up", func() bool { return !strings.Contains(lost.text("cluster", "status"), "WAITING") })
+	require.NoError(l, os.RemoveAll(filepath.Join(lost.Dir, "data")))
+	clitest.Start(lost)
+	l.Until("the machine has caught up", func() bool { return !strings.Contains(lost.Text("cluster", "status"), "WAITING") })
+	l.hub = all
+}
+
+// override restarts a machine while another is down. It cannot tell that its disk is current, so the
+// hub waits, and says why, until the operator vouches for it.
+func (l *life) override() {
+	all := l.hub
+	gone, restarted := all[0], all[1]
+	gone.Kill()
+	restarted.Kill()
+	restarted.Launch()
+	l.Until("the machine says why it waits", func() bool {
+		return strings.Contains(restarted.Try("cluster", "status").Stdout, "cannot tell whether its disk is current")
+	})
+	require.Equal(l, "this_disk_is_current", restarted.Refusal("cluster", "override").Field)
+	require.EqualValues(l, hubShards+1, clitest.Answer[pb.OverrideRestartResponse](restarted, "cluster", "override", "--this-disk-is-current").Groups)
+	l.hub = all[1:]
+	l.checkBooks()
+	l.pay(l.bob, l.alice, 1_230_000)
+	clitest.Start(gone)
 	l.hub = all
 }
 
 func (l *life) close() {
-	l.alice.text("close", l.alice.channelID)
-	l.anyHub().text("close", l.bob.channelID)
+	l.alice.Text("close", l.alice.channelID)
+	l.anyHub().Text("close", l.bob.channelID)
 	for _, p := range l.phones() {
 		var txid string
-		l.until("the closing transaction is signed", func() bool {
-			txid = channelOn(p.machine, p.channelID).ClosingTxid
+		l.Until("the closing transaction is signed", func() bool {
+			txid = p.Machine.Channel(p.channelID).ClosingTxid
 			return txid != ""
 		})
 		// The hub opened, so it pays the fee, and with it the fractions of a satoshi.
-		l.hubWallet += p.capacity - p.local/1000 - int64(l.broadcast(txid).Fee)
+		l.hubWallet += p.capacity - p.local/1000 - l.Broadcast(txid)
 		p.wallet += p.local / 1000
 	}
 	l.confirm()
 	for _, p := range l.phones() {
-		for _, m := range []*machine{p.machine, l.anyHub()} {
-			l.until("the channel is closed", func() bool { return channelOn(m, p.channelID).Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSED })
+		for _, m := range []*clitest.Machine{p.Machine, l.anyHub()} {
+			l.Until("the channel is closed", func() bool { return m.Channel(p.channelID).Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSED })
 		}
 		p.channelID, p.local = "", 0
 	}
 }
 
 func (l *life) withdraw() {
-	args := []string{"withdraw", l.alice.text("address"), "200000sat", "--key", "rent"}
-	sent := answer[pb.WithdrawResponse](l.bob.machine, args...)
-	require.Equal(l, sent.Txid, answer[pb.WithdrawResponse](l.bob.machine, args...).Txid, "a repeat sends nothing")
-	l.bob.wallet -= 200_000 + int64(l.broadcast(sent.Txid).Fee)
+	args := []string{"withdraw", l.alice.Text("address"), "200000sat", "--key", "rent"}
+	sent := clitest.Answer[pb.WithdrawResponse](l.bob.Machine, args...)
+	require.Equal(l, sent.Txid, clitest.Answer[pb.WithdrawResponse](l.bob.Machine, args...).Txid, "a repeat sends nothing")
+	l.bob.wallet -= 200_000 + l.Broadcast(sent.Txid)
 	l.alice.wallet += 200_000
 	l.confirm()
 }

@@ -15,33 +15,31 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cli/clitest"
 )
 
-func (m *machine) refuses(cause string, args ...string) {
-	m.Helper()
-	r := m.try(args...)
-	require.Equal(m, 1, r.status, r.stderr)
-	require.Contains(m, r.stderr, cause)
-}
+func TestMain(m *testing.M) { clitest.Main(m, main) }
 
-func (m *machine) read(name string) string {
-	data, err := os.ReadFile(filepath.Join(m.dir, name))
-	require.NoError(m, err)
-	return strings.TrimSpace(string(data))
+func refuses(m *clitest.Machine, cause string, args ...string) {
+	m.Helper()
+	r := m.Try(args...)
+	require.Equal(m, 1, r.Status, r.Stderr)
+	require.Contains(m, r.Stderr, cause)
 }
 
 func TestRunRefusesWhatCouldLoseMoney(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	m := w.initNode("phone", 1)[0]
-	seed := m.read("seed")
+	w := clitest.NewWorld(t)
+	m := w.InitNode("phone", 1)[0]
+	seed := m.Read("seed")
 	for _, name := range []string{"seed", "token", "spliced.toml"} {
-		info, err := os.Stat(filepath.Join(m.dir, name))
+		info, err := os.Stat(filepath.Join(m.Dir, name))
 		require.NoError(t, err)
 		require.EqualValues(t, 0o600, info.Mode().Perm(), name)
 	}
-	m.refuses("is not empty", "init")
-	require.Equal(t, seed, m.read("seed"))
+	refuses(m, "is not empty", "init")
+	require.Equal(t, seed, m.Read("seed"))
 
 	for _, c := range []struct{ file, from, to, cause string }{
 		{"seed", seed, strings.Repeat("ab", 32), "wrong seed"},
@@ -50,40 +48,40 @@ func TestRunRefusesWhatCouldLoseMoney(t *testing.T) {
 		{"spliced.toml", "fee_ppm", "fee_pmm", `unknown key "forwarding.fee_pmm"`},
 		{"spliced.toml", `user = "user"`, `user = "other"`, "chain.url"},
 	} {
-		undo := m.edit(c.file, c.from, c.to)
-		m.refuses(c.cause, "run")
+		undo := m.Edit(c.file, c.from, c.to)
+		refuses(m, c.cause, "run")
 		undo()
 	}
 
-	start(m)
-	m.refuses("another process", "run")
-	m.stop(syscall.SIGTERM)
-	for _, secret := range []string{seed, m.read("token"), "word"} {
-		require.NotContains(t, m.log(), secret)
+	clitest.Start(m)
+	refuses(m, "another process", "run")
+	m.Stop(syscall.SIGTERM)
+	for _, secret := range []string{seed, m.Read("token"), "word"} {
+		require.NotContains(t, m.Logged(), secret)
 	}
 
-	require.NoError(t, os.RemoveAll(filepath.Join(m.dir, "data", "records")))
-	m.refuses("will not start afresh", "run")
+	require.NoError(t, os.RemoveAll(filepath.Join(m.Dir, "data", "records")))
+	refuses(m, "will not start afresh", "run")
 }
 
 func TestCommandLineMistakesAreNamed(t *testing.T) {
 	t.Parallel()
-	m := newWorld(t).initNode("phone", 1)[0]
-	start(m)
-	m.refuses(`AMOUNT: "1000" must be a number and its unit`, "invoice", "create", "1000")
-	m.refuses("argument 1 is empty", "invoice", "create", "")
-	m.refuses("whole number of satoshis", "withdraw", m.text("address"), "1500msat")
-	m.refuses("--hint", "keysend", m.id, "1sat", "--hint", "x")
-	m.refuses("must be auto, now or join", "splice", "in", "1x1x1", "1sat", "--mode", "soon")
-	m.refuses(`unknown command "inn"`, "splice", "inn")
-	m.refuses("only a hub", "settlement", "run")
-	m.refuses("(insufficient_funds)", "withdraw", m.text("address"), "1btc")
-	m.stop(syscall.SIGINT)
+	m := clitest.NewWorld(t).InitNode("phone", 1)[0]
+	clitest.Start(m)
+	refuses(m, `AMOUNT: "1000" must be a number and its unit`, "invoice", "create", "1000")
+	refuses(m, "argument 1 is empty", "invoice", "create", "")
+	refuses(m, "whole number of satoshis", "withdraw", m.Text("address"), "1500msat")
+	refuses(m, "--hint", "keysend", m.ID, "1sat", "--hint", "x")
+	refuses(m, "must be auto, now or join", "splice", "in", "1x1x1", "1sat", "--mode", "soon")
+	refuses(m, `unknown command "inn"`, "splice", "inn")
+	refuses(m, "only a hub", "settlement", "run")
+	refuses(m, "(insufficient_funds)", "withdraw", m.Text("address"), "1btc")
+	m.Stop(syscall.SIGINT)
 }
 
 func TestAPIOverTLS(t *testing.T) {
 	t.Parallel()
-	m := newWorld(t).initNode("phone", 1)[0]
+	m := clitest.NewWorld(t).InitNode("phone", 1)[0]
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
@@ -92,12 +90,12 @@ func TestAPIOverTLS(t *testing.T) {
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
 	require.NoError(t, err)
 	for name, block := range map[string]*pem.Block{"cert": {Type: "CERTIFICATE", Bytes: certDER}, "key": {Type: "PRIVATE KEY", Bytes: keyDER}} {
-		require.NoError(t, os.WriteFile(filepath.Join(m.dir, name+".pem"), pem.EncodeToMemory(block), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(m.Dir, name+".pem"), pem.EncodeToMemory(block), 0o600))
 	}
-	plain := m.edit("spliced.toml", "tls_cert = \"\"\ntls_key = \"\"", "tls_cert = \"cert.pem\"\ntls_key = \"key.pem\"")
-	start(m)
-	require.Contains(t, m.text("info"), m.id)
+	plain := m.Edit("spliced.toml", "tls_cert = \"\"\ntls_key = \"\"", "tls_cert = \"cert.pem\"\ntls_key = \"key.pem\"")
+	clitest.Start(m)
+	require.Contains(t, m.Text("info"), m.ID)
 	plain()
-	require.NotZero(t, m.try("info").status, "the port must not also speak without TLS")
-	m.stop(syscall.SIGTERM)
+	require.NotZero(t, m.Try("info").Status, "the port must not also speak without TLS")
+	m.Stop(syscall.SIGTERM)
 }

@@ -1,0 +1,191 @@
+package clitest
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+const asProgram = "SPLICED_TEST_AS_PROGRAM"
+
+// Main is a package's TestMain. The test binary plays spliced by running program, so that the
+// processes under test are built with the same flags as the test, the race detector among them.
+func Main(m *testing.M, program func()) {
+	if os.Getenv(asProgram) != "" {
+		program()
+	}
+	os.Exit(m.Run())
+}
+
+// Machine is one directory, and the process that runs it.
+type Machine struct {
+	*World
+	Dir, ID string
+	process *exec.Cmd
+}
+
+func (m *Machine) command(args ...string) *exec.Cmd {
+	c := exec.CommandContext(m.Context(), os.Args[0], append([]string{"--dir", m.Dir}, args...)...)
+	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
+	return c
+}
+
+func (m *Machine) logPath() string { return m.Dir + ".log" }
+
+// Logged returns all that the machine's processes have logged.
+func (m *Machine) Logged() string {
+	log, _ := os.ReadFile(m.logPath())
+	return string(log)
+}
+
+// Launch runs the machine without waiting for it.
+func (m *Machine) Launch() {
+	log, err := os.OpenFile(m.logPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(m, err)
+	m.process = m.command("run")
+	m.process.Stderr = log
+	require.NoError(m, errors.Join(m.process.Start(), log.Close()))
+}
+
+// Start runs the machines, and waits until every group of theirs answers.
+func Start(machines ...*Machine) {
+	var before []int
+	for _, m := range machines {
+		before = append(before, len(m.Logged()))
+		m.Launch()
+	}
+	for i, m := range machines {
+		m.Until(m.Dir+" is ready", func() bool { return strings.Contains(m.Logged()[before[i]:], "msg=ready") })
+	}
+}
+
+// Stop requires a clean exit, which a data race would also spoil.
+func (m *Machine) Stop(signal syscall.Signal) {
+	require.NoError(m, m.process.Process.Signal(signal))
+	hung := time.AfterFunc(Patience, func() { _ = m.process.Process.Signal(syscall.SIGQUIT) })
+	defer hung.Stop()
+	require.NoError(m, m.process.Wait(), m.Dir)
+}
+
+// Kill ends the process without warning.
+func (m *Machine) Kill() {
+	require.NoError(m, m.process.Process.Kill())
+	require.Error(m, m.process.Wait())
+}
+
+func (m *Machine) cleanUp() {
+	if m.process != nil {
+		_ = m.process.Wait() // The end of the test's context has killed it.
+	}
+	if m.Failed() {
+		m.Logf("%s:\n%s", m.logPath(), m.Logged())
+	}
+}
+
+// Result is how one command ended.
+type Result struct {
+	Stdout, Stderr string
+	Status         int
+}
+
+// Background begins a command, and returns the wait for it.
+func (m *Machine) Background(args ...string) func() Result {
+	var stdout, stderr bytes.Buffer
+	c := m.command(args...)
+	c.Stdout, c.Stderr = &stdout, &stderr
+	require.NoError(m, c.Start())
+	return func() Result {
+		_ = c.Wait() // The exit status tells.
+		return Result{stdout.String(), stderr.String(), c.ProcessState.ExitCode()}
+	}
+}
+
+// Try runs a command that may fail.
+func (m *Machine) Try(args ...string) Result { return m.Background(args...)() }
+
+// Text runs a command that must succeed.
+func (m *Machine) Text(args ...string) string {
+	m.Helper()
+	r := m.Try(args...)
+	require.Zero(m, r.Status, "spliced %s: %s", strings.Join(args, " "), r.Stderr)
+	return strings.TrimSpace(r.Stdout)
+}
+
+// Answer runs a command that must succeed, and decodes what it prints with --json.
+func Answer[T any, P interface {
+	*T
+	proto.Message
+}](m *Machine, args ...string) P {
+	m.Helper()
+	decoded := P(new(T))
+	require.NoError(m, protojson.Unmarshal([]byte(m.Text(append(args, "--json")...)), decoded))
+	return decoded
+}
+
+// Refusal runs a command that must fail, and checks that its exit status says whether to retry.
+func (m *Machine) Refusal(args ...string) *pb.Error {
+	m.Helper()
+	r := m.Try(append(args, "--json")...)
+	failure := &pb.Error{}
+	require.NoError(m, protojson.Unmarshal([]byte(r.Stderr), failure), "%+v", r)
+	require.Equal(m, map[bool]int{false: 1, true: 75}[failure.Retryable], r.Status)
+	return failure
+}
+
+// Channel looks one up by alias or id.
+func (m *Machine) Channel(name string) *pb.Channel {
+	return Answer[pb.GetChannelResponse](m, "channel", name).Channel
+}
+
+// AtRest reports whether a channel is open and online, with nothing under way.
+func AtRest(c *pb.Channel) bool {
+	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Online && !c.Paused && c.Htlcs == 0 && len(c.Candidates) == 0 && c.Hint != nil
+}
+
+// LastSplice waits for the node's newest request to reach a status.
+func (m *Machine) LastSplice(status pb.SpliceStatus) (last *pb.Splice) {
+	m.Helper()
+	m.Until(m.Dir+" has "+status.String(), func() bool {
+		splices := Answer[pb.ListSplicesResponse](m, "splice", "list").Splices
+		last = splices[len(splices)-1]
+		require.NotEqual(m, pb.SpliceStatus_SPLICE_STATUS_FAILED, last.Status, last.Reason)
+		return last.Status == status
+	})
+	return last
+}
+
+// Fund gives the wallet a coin of each amount in the next block.
+func (m *Machine) Fund(amounts ...int64) {
+	for _, amount := range amounts {
+		m.Send(m.Text("address"), amount)
+	}
+}
+
+// Read returns one of the directory's files.
+func (m *Machine) Read(name string) string {
+	data, err := os.ReadFile(filepath.Join(m.Dir, name))
+	require.NoError(m, err)
+	return strings.TrimSpace(string(data))
+}
+
+// Edit replaces text in one of the directory's files, and returns the way back.
+func (m *Machine) Edit(name, from, to string) (undo func()) {
+	path := filepath.Join(m.Dir, name)
+	was, err := os.ReadFile(path)
+	require.NoError(m, err)
+	require.Contains(m, string(was), from)
+	require.NoError(m, os.WriteFile(path, []byte(strings.Replace(string(was), from, to, 1)), 0o600))
+	return func() { require.NoError(m, os.WriteFile(path, was, 0o600)) }
+}
