@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/router"
 )
 
 // Blocks before an incoming HTLC's expiry at which we claim it on chain, and after an outgoing one's
@@ -17,6 +15,8 @@ const (
 	claimAhead       = 10
 	claimAheadSplice = 13
 	timeoutGrace     = 2
+	// giveUpAhead is the last moment to fail an incoming HTLC before its sender goes on chain.
+	giveUpAhead = 1
 )
 
 // Block takes in the next block, and reports whether the channel must be advanced. For a channel
@@ -25,104 +25,138 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if !c.Stored() || c.Gone() {
 		return false
 	}
-	if !c.Opening.ReadySent {
+	if c.Opening.ReadySent {
+		c.checkFunding(b)
+	} else {
 		c.findFunding(b)
+		c.Funding.ConfirmedAt = c.Opening.Height
 	}
-	c.findClose(b)
-	if len(c.Retired) > 0 && c.Retired[0].Height+keepRetired <= b.Height {
-		c.Retired = slices.Delete(c.Retired, 0, 1)
-		c.changed()
+	if c.Stage < onChain && !c.Unfunded() && c.spentIn(b) {
+		c.freeze()
 	}
-	if c.Stage == active {
-		c.checkExpiries(b.Height)
+	if c.Stage == onChain {
+		c.closer.Connect(b)
+		return true
 	}
-	return c.Stage != active || len(c.Candidates) > 0 || c.unsaved.book
+	c.forgetRetired(b.Height)
+	// The blocks that we have not read yet may have settled the matter.
+	if c.Stage == active && b.Height >= c.env.Tip {
+		c.checkExpiries()
+	}
+	return c.Stage != active || len(c.Candidates) > 0 || c.unsaved.book || c.unsaved.round
 }
 
-// findClose looks for a spend of any funding that is not one of our splices.
-func (c *Channel) findClose(b *chain.Block) {
-	if c.Closing.Height >= b.Height {
-		c.Closing.Height = 0
-		c.changed()
+// spentIn reports whether the block spends any of our fundings other than by a splice of ours.
+func (c *Channel) spentIn(b *chain.Block) bool {
+	if b.Inputs() == 0 {
+		return false
 	}
-	spender := b.Spender(c.Funding.OutPoint)
+	all := c.lineage()
+	return slices.ContainsFunc(all, func(f *funding) bool {
+		tx := b.Spender(f.OutPoint)
+		return tx != nil && !slices.ContainsFunc(all, func(next *funding) bool { return next.OutPoint.Hash == tx.ID })
+	})
+}
+
+// lineage lists every funding that a commitment could spend: the retired ones, oldest first, then the
+// current one, then the candidates.
+func (c *Channel) lineage() []*funding {
+	all := make([]*funding, 0, 4)
+	for _, old := range c.Retired {
+		all = append(all, &old.funding)
+	}
+	all = append(all, c.Funding)
 	for _, k := range c.Candidates {
-		if spender == nil || spender.ID == k.OutPoint.Hash {
-			spender = b.Spender(k.OutPoint)
-		}
+		all = append(all, &k.funding)
 	}
-	if spender != nil {
-		cooperative := spender.TxIn[0].Sequence == wire.MaxTxInSequenceNum
-		if c.Stage < onChain && !cooperative {
-			c.Closing.Reason = "the peer published its commitment"
-		}
-		c.leaveOffChain()
-		c.Closing.TxID, c.Closing.Height, c.Closing.Forced = spender.ID, b.Height, !cooperative
+	return all
+}
+
+// checkFunding follows a funding that is in use through a reorg deeper than we allow for.
+func (c *Channel) checkFunding(b *chain.Block) {
+	f := c.Funding
+	if f.ConfirmedAt >= b.Height {
+		f.ConfirmedAt = 0
+		c.changed()
 	}
-	if !c.Closing.Forced && c.final(c.Closing.Height) {
-		c.finish()
+	if f.ConfirmedAt == 0 && b.Tx(f.OutPoint.Hash) != nil {
+		f.ConfirmedAt = b.Height
+		c.changed()
 	}
 }
 
-func (c *Channel) finish() {
-	c.Stage, c.Candidates, c.Part = closed, nil, nil
+// uprooted reports whether a deep reorg has taken the funding out of the chain. Until it is back,
+// the balances may never be paid out, so no new payment goes either way.
+func (c *Channel) uprooted() bool { return c.Opening.ReadySent && c.Funding.ConfirmedAt == 0 }
+
+// forgetRetired drops a replaced funding that no reorg will bring back, with the history that only it needed.
+func (c *Channel) forgetRetired(height int32) {
+	if len(c.Retired) == 0 || c.Retired[0].Height+keepRetired > height || c.uprooted() {
+		return
+	}
+	id := c.Retired[0].OutPoint.Hash
+	c.sigs, c.unsaved.sigs = slices.DeleteFunc(c.sigs, func(s fundingSigs) bool { return s.TxID == id }), true
+	c.Retired = slices.Delete(c.Retired, 0, 1)
 	c.changed()
-	if c.Request != nil {
-		c.finishRequest(op.SpliceFailed, "the channel closed")
-	}
+	c.env.Pruner.add(c.Alias, c.lineage()[0].Since)
 }
 
-func (c *Channel) checkExpiries(height int32) {
-	ahead := int64(claimAhead)
-	if len(c.Candidates) > 0 {
-		ahead = claimAheadSplice
-	}
+func (c *Channel) checkExpiries() {
 	for _, h := range c.htlcs {
-		left := int64(h.Expiry) - int64(height)
-		if h.Incoming && h.Preimage != nil && left <= ahead || !h.Incoming && left <= -timeoutGrace {
+		if c.overdue(h) && (!c.unsure || c.urgent(h) || c.env.Height >= c.env.Started+askPatience) {
 			c.fail(fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry))
 			return
 		}
+		// Its forward is stuck on chain. The sender can now take the money back whatever we do, and
+		// would close this channel to get it.
+		if h.Incoming && h.Removal == nil && c.live() && c.blocksLeft(h) <= giveUpAhead {
+			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
+		}
 	}
 }
 
-// ForceClose puts the channel on chain.
-func (c *Channel) ForceClose() { c.fail("force-closed by the operator") }
-
-// PeerFailed takes the peer's error, which asks us to put the channel on chain.
-func (c *Channel) PeerFailed(m *lnwire.Error) {
-	if c.Gone() {
-		return
-	}
-	reason := "the peer failed the channel: " + peerText(m.Data)
-	if !c.Stored() || c.Unfunded() && !c.Opener && c.Ours == 0 {
-		c.forget(op.Errorf(op.Rejected, "%s", reason))
-		return
-	}
-	c.Disconnect()
-	c.fail(reason)
+// unreadableFailure stands in for a reason, since the key to write one went on with the forward.
+func (c *Channel) unreadableFailure() []byte {
+	var secret onion.Secret
+	_, _ = c.env.Rand.Read(secret[:]) // it cannot fail
+	return onion.Fail(secret, onion.Failure{Code: onion.TemporaryChannelFailure})
 }
 
-// leaveOffChain stops all talk about the channel. Its candidates stay, since any may yet confirm.
-func (c *Channel) leaveOffChain() {
-	c.refuse("it is closing on chain", false)
-	c.Disconnect()
-	c.Stage, c.Closing.Wanted = onChain, true
-	c.changed()
+func (c *Channel) blocksLeft(h *htlc) int64 { return int64(h.Expiry) - int64(c.env.Height) }
+
+// overdue reports whether an HTLC calls for the chain. An incoming one that has no output there does
+// not, since closing would give it to the miners.
+func (c *Channel) overdue(h *htlc) bool {
+	switch {
+	case !h.Incoming:
+		return c.blocksLeft(h) <= -timeoutGrace
+	case h.Preimage == nil || c.Local.Trims(h.Amount):
+		return false
+	case len(c.Candidates) > 0:
+		return c.blocksLeft(h) <= claimAheadSplice
+	}
+	return c.blocksLeft(h) <= claimAhead
 }
 
-// fail tells the peer why, and publishes our commitment unless we know it to be old.
-func (c *Channel) fail(reason string) {
-	if c.Stage >= onChain {
-		return
-	}
-	c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
-	c.leaveOffChain()
-	c.Closing.Forced, c.Closing.Reason = true, reason
-	if !c.Closing.Behind {
-		t, on := c.template(true, c.Held, []*funding{c.Funding})
-		tx, _ := t.Signed(c.env.Curve, on[0], c.fundingKey(c.Funding), c.sigsOn(c.Funding).Commit)
-		c.Closing.TxID = tx.TxHash()
-		c.raise(&Publish{Tx: tx})
+// How many blocks a node that may have an old disk waits for its peer's word before it publishes.
+const (
+	askPatience = 144
+	// askBriefly applies while waiting would lose an HTLC.
+	askBriefly = 2
+	// upstreamWindow is how long after a forward expires its incoming side may still be open.
+	upstreamWindow = 80
+)
+
+// urgent reports whether an HTLC is worth the risk of publishing a state that the peer has not
+// confirmed. A payment of our own loses nothing by waiting. Nor does an HTLC whose deadline has
+// passed, which is just what an old disk would show.
+func (c *Channel) urgent(h *htlc) bool {
+	switch left := c.blocksLeft(h); {
+	case !c.overdue(h) || c.env.Height < c.env.Started+askBriefly:
+		return false
+	case h.Incoming:
+		return left > 0
+	default:
+		return h.Preimage == nil && router.IsForward(h.Origin) && left > -upstreamWindow
 	}
 }

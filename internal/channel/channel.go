@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // stage is where a channel is in its life.
@@ -108,6 +109,11 @@ type Channel struct {
 	env     *Env
 	keys    *commit.Secrets
 	session *session
+	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
+	unsure bool
+	// These are set from the stage onChain.
+	frozen *onchain.Snapshot
+	closer *onchain.Closer
 	// bump is an operator's order to replace the standard splice.
 	bump *bump
 	// checking says that a CheckInputs is unanswered.
@@ -178,7 +184,10 @@ func (c *Channel) Gone() bool { return c.Stage >= closed }
 func (c *Channel) Receive(m lnwire.Message) error {
 	s := c.session
 	switch _, signature := m.(*lnwire.CommitmentSigned); {
-	case s == nil || c.Stage >= onChain:
+	case c.Stage == onChain:
+		c.receiveFrozen(m)
+		return nil
+	case s == nil || c.Gone():
 		return nil
 	case s.batch != nil && !signature:
 		return fmt.Errorf("%v inside a batch", m.Type())
@@ -269,6 +278,9 @@ func (c *Channel) Advance() (wake time.Time) {
 		c.advanceClosing()
 	}
 	c.announceRequest()
+	if c.Stage == onChain {
+		c.advanceOnChain()
+	}
 	c.returnCoins()
 	c.noteRequest()
 	return wake

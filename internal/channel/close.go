@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -25,9 +26,12 @@ type closing struct {
 	// Behind says that the peer has proved our state old, so that publishing it would forfeit everything.
 	Behind bool
 	Reason string
-	// TxID is the closing transaction or commitment, and Height where it was mined.
-	TxID   chainhash.Hash
-	Height int32
+	// AskUntil, if not zero, is the height up to which our commitment waits for the peer to confirm it.
+	AskUntil int32
+	// TxID is the closing transaction or commitment.
+	TxID chainhash.Hash
+	// Progress is the Closer's last word.
+	Progress onchain.Status
 }
 
 // Close asks for a cooperative close. It waits for HTLCs to end, and for a signed splice to lock.
@@ -65,16 +69,8 @@ func (c *Channel) advanceClosing() {
 		c.abortNegotiation("the channel is closing")
 		c.finishRequest(op.SpliceFailed, "the channel is closing")
 	}
-	if len(c.Candidates) > 0 {
+	if len(c.Candidates) > 0 || !c.haveScript() {
 		return
-	}
-	if c.Closing.LocalScript == nil {
-		if c.Purse.Script == nil {
-			c.ask(wallet.Need{})
-			return
-		}
-		c.Closing.LocalScript = c.Purse.Script
-		c.changed()
 	}
 	s := c.session
 	if !c.live() || s.pause.on() {
@@ -88,6 +84,19 @@ func (c *Channel) advanceClosing() {
 		fee, limits := c.closingFees()
 		c.offerClose(fee, &limits)
 	}
+}
+
+// haveScript reports whether the close has somewhere to pay us, and asks the wallet if it has not.
+func (c *Channel) haveScript() bool {
+	if c.Closing.LocalScript == nil {
+		if c.Purse.Script == nil {
+			c.ask(wallet.Need{})
+			return false
+		}
+		c.Closing.LocalScript = c.Purse.Script
+		c.changed()
+	}
+	return true
 }
 
 func (c *Channel) readyToClose() bool {

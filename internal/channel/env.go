@@ -16,21 +16,26 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// Env is what a shard's channels share. The shard keeps its last three fields current.
+// Env is what a shard's channels share. The shard keeps its last four fields current.
 type Env struct {
 	Store  group.Store
 	Curve  *curve.Batch
 	Rand   *rand.ChaCha8
 	Ring   *keys.Ring
 	Ledger *Ledger
+	Pruner *Pruner
 	Chain  chainhash.Hash
 	// Coordinator says that this node runs settlements.
 	Coordinator bool
+	// Alone says that no other replica can tell whether the store is current.
+	Alone bool
+	// Started is the chain's tip when the channels were loaded.
+	Started int32
 
 	Now time.Time
-	// Height is the last block that the channels were given.
-	Height  int32
-	FeeRate ln.FeeRate
+	// Height is the last block that the channels were given, and Tip the best one known.
+	Height, Tip int32
+	FeeRate     ln.FeeRate
 }
 
 // Conn is one connection to a peer, shared by all its channels.
@@ -56,9 +61,11 @@ type (
 		Need   wallet.Need
 		// Script is false if the channel has one already.
 		Script bool
+		// Claims says that the coins pay the fees of a close. They are held apart from a splice's.
+		Claims bool
 	}
-	// ReleaseCoins gives back all that the wallet holds for the channel.
-	ReleaseCoins struct{}
+	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or for its claims.
+	ReleaseCoins struct{ Claims bool }
 	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.
 	CheckInputs struct {
 		TxID   chainhash.Hash

@@ -31,6 +31,8 @@ type funding struct {
 	LocalKey, RemoteKey curve.Point
 	// Since is the first of the peer's commitments that we may have signed on it.
 	Since uint64
+	// ConfirmedAt is kept from the lock on. Until then the Ledger knows.
+	ConfirmedAt int32
 	// Signatures are ours for the standard splice that made it, in case the peer asks again.
 	Signatures *lnwire.TxSignatures
 
@@ -204,7 +206,14 @@ func (c *Channel) promote() {
 	if c.unfinished() != nil {
 		c.resume()
 	}
+	c.adopt(k)
+}
+
+// adopt makes a candidate the funding. The signatures on the old one stay until the next commitment,
+// in case a deep reorg brings it back.
+func (c *Channel) adopt(k *candidate) {
 	c.drop(func(other *candidate) bool { return other != k })
+	k.ConfirmedAt = c.env.Ledger.Fate(k.OutPoint.Hash).ConfirmedAt
 
 	moved := k.Stake
 	c.Retired = append(c.Retired, &retired{funding: *c.Funding, Height: c.env.Height})
@@ -216,7 +225,6 @@ func (c *Channel) promote() {
 	c.Theirs += moved.RemoteDelta.Msat()
 	k.Stake.LocalDelta, k.Stake.RemoteDelta = 0, 0
 	c.Funding, c.Candidates = &k.funding, nil
-	c.sigs = slices.DeleteFunc(c.sigs, func(s fundingSigs) bool { return s.TxID != k.OutPoint.Hash })
 	c.LockSent, c.LockGot = chainhash.Hash{}, chainhash.Hash{}
 	c.unsaved.round, c.unsaved.sigs = true, true
 	c.changed()

@@ -30,10 +30,15 @@ type Grant struct {
 	Parents [][]byte
 	Script  []byte
 	Refusal string
+	Claims  bool
 }
 
 // Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
 func (c *Channel) Granted(g *Grant) {
+	if g.Claims {
+		c.closer.Grant(g.Coins, c.env.Height)
+		return
+	}
 	p := &c.Purse
 	if g.Ticket != p.Ticket {
 		return

@@ -25,17 +25,12 @@ func (c *Channel) noteFeatures(peer *lnwire.Init) {
 // Connect gives an offline channel a connection, and sends channel_reestablish.
 func (c *Channel) Connect(conn *Conn) {
 	if c.Stage >= onChain {
-		if c.Closing.Forced {
-			conn.Out = append(conn.Out, &lnwire.Error{On: c.on(), Data: []byte(c.Closing.Reason)})
-		}
+		c.greetFrozen(conn)
 		return
 	}
 	c.session = &session{conn: conn, owed: c.latest().Number}
 	c.noteFeatures(conn.Init)
-	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.Held.Number + 1, NextRevocation: c.Acked.Number, MyCurrentPoint: c.Held.Point}
-	if c.Acked.Number > 0 {
-		m.YourLastSecret, _ = c.revocations.Secret(c.Acked.Number - 1)
-	}
+	m := c.numbers()
 	if c.Splices && c.Opening.ReadySent {
 		c.session.announced = cmp.Or(c.LockSent, c.Funding.OutPoint.Hash)
 		m.FundingLocked = &lnwire.FundingRef{TxID: c.session.announced}
@@ -52,6 +47,15 @@ func (c *Channel) Connect(conn *Conn) {
 		}
 	}
 	c.send(m)
+}
+
+// numbers returns the part of channel_reestablish that compares histories.
+func (c *Channel) numbers() *lnwire.ChannelReestablish {
+	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.Held.Number + 1, NextRevocation: c.Acked.Number, MyCurrentPoint: c.Held.Point}
+	if c.Acked.Number > 0 {
+		m.YourLastSecret, _ = c.revocations.Secret(c.Acked.Number - 1)
+	}
+	return m
 }
 
 // Disconnect ends the channel's connection, if it has one.
@@ -83,6 +87,8 @@ func (c *Channel) forgetSession() {
 // errBehind is returned when the peer proves that we have lost state.
 var errBehind = errors.New("our state is older than the peer's: waiting for the peer to close")
 
+var errWrongSecret = errors.New("channel_reestablish has the wrong per-commitment secret")
+
 // checkNumbers compares histories. After an error the two sides can never agree again.
 func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	var secret curve.Scalar
@@ -95,7 +101,7 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	}
 	switch {
 	case m.YourLastSecret != secret || m.NextRevocation > commit.MaxNumber:
-		return errors.New("channel_reestablish has the wrong per-commitment secret")
+		return errWrongSecret
 	case m.NextRevocation > c.Held.Number:
 		return errBehind
 	case m.NextRevocation+1 < c.Held.Number || m.NextCommitment < least:
@@ -111,8 +117,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	if s.live {
 		return errors.New("a second channel_reestablish")
 	}
-	if err := c.checkNumbers(m); err != nil {
-		c.Closing.Behind = errors.Is(err, errBehind)
+	err := c.checkNumbers(m)
+	if c.weigh(err); err != nil {
 		c.fail(err.Error())
 		return nil
 	}

@@ -19,18 +19,21 @@ const (
 	historyPrefix = 'H' // then the last commitment that could hold an HTLC, and its key: pastHTLC
 	requestPrefix = 'r' // then the idempotency key: a finished op.Splice
 	closedPrefix  = 'z' // op.Channel
+	chorePrefix   = 'D' // chore
 	txPrefix      = 't'
 	fatePrefix    = 'f'
 )
 
 // The records of a channel that is not closed. A payment rewrites only the small ones.
 const (
-	bookKind  = 'b'
-	htlcKind  = 'h' // then direction and id
-	onionKind = 'o' // the same
-	roundKind = 'r'
-	sigsKind  = 's'
-	slotKind  = 'v' // then the slot
+	bookKind   = 'b'
+	htlcKind   = 'h' // then direction and id
+	onionKind  = 'o' // the same
+	roundKind  = 'r'
+	sigsKind   = 's'
+	slotKind   = 'v' // then the slot
+	frozenKind = 'x' // onchain.Snapshot
+	closerKind = 'y'
 )
 
 // unsaved lists what has changed since the last Save.
@@ -41,6 +44,9 @@ type unsaved struct {
 	slots   []int
 	erased  []*htlc
 	retired []*htlc
+	// frozen is for the snapshot, and closer holds the Closer's state if that is new.
+	frozen bool
+	closer []byte
 }
 
 // pastHTLC is what punishing a revoked commitment needs to know of an HTLC that it may hold. The
@@ -99,6 +105,12 @@ func (c *Channel) Save() (viewChanged bool) {
 	if u.sigs {
 		store.Put(c.key(sigsKind), codec.Marshal(c.sigs))
 	}
+	if u.frozen {
+		store.Put(c.key(frozenKind), codec.Marshal(c.frozen))
+	}
+	if u.closer != nil {
+		store.Put(c.key(closerKind), u.closer)
+	}
 	for _, slot := range u.slots {
 		store.Put(append(c.key(slotKind), byte(slot)), codec.Marshal(&c.revocations.Slots[slot]))
 	}
@@ -121,7 +133,7 @@ func (c *Channel) saveHTLCs(u unsaved) {
 		}
 	}
 	for _, h := range u.retired {
-		key := h.key(binary.BigEndian.AppendUint64(aliasKey(historyPrefix, c.Alias), c.Acked.Number))
+		key := h.key(historyKey(c.Alias, c.Acked.Number))
 		store.Put(key, codec.Marshal(&pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since}))
 	}
 	for _, h := range c.htlcs {
@@ -141,17 +153,16 @@ func (c *Channel) saveHTLCs(u unsaved) {
 // archive replaces a finished channel's records with its last View.
 func (c *Channel) archive() {
 	store := c.env.Store
-	for _, prefix := range []byte{livePrefix, historyPrefix} {
-		var keys [][]byte
-		store.Scan(aliasKey(prefix, c.Alias), nil, func(key, _ []byte) bool {
-			keys = append(keys, bytes.Clone(key))
-			return true
-		})
-		for _, key := range keys {
-			store.Delete(key)
-		}
+	var keys [][]byte
+	store.Scan(aliasKey(livePrefix, c.Alias), nil, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		store.Delete(key)
 	}
 	if c.Stage == closed {
+		c.env.Pruner.add(c.Alias, allHistory)
 		store.Put(aliasKey(closedPrefix, c.Alias), codec.Marshal(c.View()))
 	}
 }
@@ -161,6 +172,7 @@ func (c *Channel) archive() {
 func Load(env *Env) []*Channel {
 	channels := load(env, []byte{livePrefix})
 	for _, c := range channels {
+		c.unsure = env.Alone
 		c.forgetSession()
 	}
 	return channels
@@ -180,6 +192,8 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 		case onionKind:
 			h := c.find(rest[0] == 1, binary.BigEndian.Uint64(rest[1:]))
 			h.onion, h.onionIsSaved = bytes.Clone(value), true
+		case frozenKind, closerKind:
+			c.loadCloser(kind, value)
 		case roundKind:
 			c.round = *codec.Stored[round](value)
 		case sigsKind:

@@ -22,6 +22,8 @@ func (c *Channel) Offer(o router.Offer) *op.Error {
 		return op.Errorf(op.Rejected, "channel %v is closing", c.Alias)
 	case c.Stage < active || !c.live():
 		return op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
+	case c.uprooted():
+		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
 	case c.session.pause.on():
 		return op.Errorf(op.Paused, "channel %v is paused for a splice", c.Alias)
 	case o.Expiry >= txscript.LockTimeThreshold:
@@ -71,6 +73,10 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 	if h.Removal == nil || !h.Removal.Logged && o.Preimage != nil {
 		h.Removal, h.Preimage = &removal{Outcome: o}, o.Preimage
 		c.touch(h)
+	}
+	// Even after a failure was sent, a commitment that holds the HTLC may yet confirm.
+	if c.closer != nil && o.Preimage != nil {
+		c.closer.Fulfil(id, *o.Preimage)
 	}
 }
 

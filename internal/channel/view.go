@@ -12,7 +12,7 @@ func (c *Channel) View() *op.Channel {
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.status(), Opener: c.Opener,
 		Online: c.live(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.htlcs), Settled: c.settled(), LocalNumber: c.Held.Number, RemoteNumber: c.latest().Number,
-		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason,
+		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(),
 	}
 	now := c.view(c.Next)
 	v.Local, v.Remote, v.CommitFeeRate = now.ours, now.theirs, now.rate
@@ -23,6 +23,9 @@ func (c *Channel) View() *op.Channel {
 	if v.Status == op.ChannelOpen {
 		r := c.room(c.Rate)
 		v.Spendable, v.Receivable = max(0, r.send), max(0, r.receive)
+	}
+	if v.Status == op.ChannelClosing || v.Status == op.ChannelForceClosing {
+		v.Recovering = c.recovering()
 	}
 	if c.Hint.Policy != (ln.Policy{}) {
 		v.Hint = c.Hint
@@ -54,9 +57,12 @@ func (c *Channel) likeliest() (best *candidate) {
 	return best
 }
 
+// Closed reports whether all the channel's money is in the wallet for good. It is still watched for a while.
+func (c *Channel) Closed() bool { return c.Gone() || c.Closing.Progress.Settled }
+
 func (c *Channel) status() op.ChannelStatus {
 	switch {
-	case c.Gone():
+	case c.Closed():
 		return op.ChannelClosed
 	case c.Closing.Forced:
 		return op.ChannelForceClosing

@@ -117,25 +117,34 @@ func (c *control) letter(from group.Index, body any) {
 	case *NeedCoins:
 		c.box.Send(from, &Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
 	case *ReleaseCoins:
-		c.wallet.Release(channelOwner(m.Channel))
+		c.wallet.Release(channelOwner(m.Channel, m.Claims))
 	case *Publish:
 		c.wallet.Publish(m.Tx)
+	case *Forget:
+		for _, id := range m.TxIDs {
+			c.wallet.Forget(id)
+		}
 	default:
 		c.coordinator.Letter(from, body)
 	}
 }
 
-func channelOwner(alias ln.ShortID) string { return "channel " + alias.String() }
+func channelOwner(alias ln.ShortID, claims bool) string {
+	if claims {
+		return "close of channel " + alias.String()
+	}
+	return "channel " + alias.String()
+}
 
 func (c *control) grant(alias ln.ShortID, n channel.NeedCoins) channel.Grant {
-	g := channel.Grant{Ticket: n.Ticket}
+	g := channel.Grant{Ticket: n.Ticket, Claims: n.Claims}
 	if n.Script {
 		g.Script = c.wallet.NewScript(true)
 	}
 	if n.Need.Amount <= 0 {
 		return g
 	}
-	coins, err := c.wallet.Reserve(channelOwner(alias), n.Need)
+	coins, err := c.wallet.Reserve(channelOwner(alias, n.Claims), n.Need)
 	if err != nil {
 		g.Refusal = err.Message
 		return g

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/channel"
@@ -48,12 +49,17 @@ type (
 		Channel ln.ShortID
 		Need    channel.NeedCoins
 	}
-	// ReleaseCoins ends all of a channel's reservations.
-	ReleaseCoins struct{ Channel ln.ShortID }
+	// ReleaseCoins ends a channel's reservations for its splice, or for its claims.
+	ReleaseCoins struct {
+		Channel ln.ShortID
+		Claims  bool
+	}
 	// Publish has the wallet broadcast a transaction until it or a conflict confirms.
 	Publish struct{ Tx *wire.MsgTx }
+	// Forget names transactions that can never confirm.
+	Forget struct{ TxIDs []chainhash.Hash }
 )
 
 func init() {
-	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{})
+	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{})
 }

@@ -119,7 +119,8 @@ func (b *Balance) add(c *op.Channel) {
 		b.PendingIn += max(c.Pending, 0)
 		b.PendingOut += max(-c.Pending, 0)
 	case op.ChannelClosing, op.ChannelForceClosing:
-		b.Closing += c.Local
+		b.Closing += c.Recovering.Msat()
+		return
 	case op.ChannelClosed:
 		return
 	}

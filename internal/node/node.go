@@ -105,7 +105,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers,
-		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Birth: cfg.Birth,
+		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Observer: cfg.Observer, Log: cfg.Log,
 	})
 	for i := range cfg.Shards {

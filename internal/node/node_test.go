@@ -149,12 +149,12 @@ func TestBalanceKeepsPendingApart(t *testing.T) {
 		{Status: op.ChannelOpen, Local: 10, Spendable: 7, Pending: 100, InFlight: 1},
 		{Status: op.ChannelOpen, Local: 20, Spendable: 5, Pending: -30, Receivable: 4},
 		{Status: op.ChannelOpening, Local: 40, Spendable: 40},
-		{Status: op.ChannelForceClosing, Local: 80, Spendable: 80, InFlight: 2},
+		{Status: op.ChannelForceClosing, Local: 80, Spendable: 80, InFlight: 2, Recovering: 7},
 		{Status: op.ChannelClosed, Local: 160, InFlight: 4},
 	} {
 		b.add(&c)
 	}
-	require.Equal(t, Balance{Local: 30, Spendable: 12, Receivable: 4, InFlight: 3, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 80}, b)
+	require.Equal(t, Balance{Local: 30, Spendable: 12, Receivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000}, b)
 }
 
 func TestExpiredInvoiceIsRefusedUnlessItWasSentInTime(t *testing.T) {

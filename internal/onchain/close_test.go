@@ -317,35 +317,26 @@ func TestReplayedBlocksChangeNothing(t *testing.T) {
 	b.expectFairEnd(b.fundings[0])
 }
 
-func TestMutualClose(t *testing.T) {
+func TestHeldCommitment(t *testing.T) {
 	start := func(w *world) {
-		s := w.alice.latest()
-		s.Mutual = chain.EncodeTx(w.signTogether(closingTx(w)))
-		w.alice.start(s)
-		w.alice.act()
+		w.alice.hold = true
+		w.alice.start(w.alice.latest())
+		require.Empty(w.t, w.alice.act().Broadcast)
 	}
-	t.Run("confirms", func(t *testing.T) {
+	t.Run("a mutual close confirms", func(t *testing.T) {
 		w := newWorld(t)
 		start(w)
+		w.force(w.signTogether(closingTx(w)))
 		w.settle()
 		require.Equal(t, Mutual, w.alice.status.Kind)
 		w.alice.expectGain(aliceStart - 1000)
 	})
-	t.Run("overtaken by a candidate", func(t *testing.T) {
+	t.Run("released", func(t *testing.T) {
 		w := newWorld(t)
-		f := w.splice(1_000_000, 0, 5000, 0)
-		start(w)
-		w.force(f.tx)
-		w.settle()
-		w.alice.expectGain(aliceStart + 1_000_000 - w.cost(0))
-	})
-	t.Run("given up", func(t *testing.T) {
-		w := newWorld(t)
-		w.chain.SetFeeRate(w.feeRate)
 		start(w)
 		w.mine(5)
-		require.Equal(t, Unspent, w.alice.status.Kind)
-		w.alice.closer.ForceClose()
+		require.Empty(t, w.alice.sent)
+		w.alice.hold = false
 		w.alice.act()
 		w.settle()
 		require.Equal(t, Ours, w.alice.status.Kind)

@@ -78,9 +78,6 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	return c
 }
 
-// ForceClose stops waiting for Snapshot.Mutual, and publishes our commitment.
-func (c *Closer) ForceClose() { c.state.Forced = true }
-
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
 
@@ -113,6 +110,8 @@ type View struct {
 	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.
 	Tip     int32
 	FeeRate ln.FeeRate
+	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
+	Hold bool
 }
 
 // Result is what the caller must do after an Act.
@@ -143,7 +142,7 @@ type turn struct {
 func (c *Closer) Act(view View) Result {
 	t := &turn{Closer: c, View: view}
 	t.report()
-	if view.Height >= view.Tip {
+	if view.Height >= view.Tip && c.snap.Sweep != nil {
 		if c.state.Close.Kind == Unspent {
 			t.publish()
 		} else {

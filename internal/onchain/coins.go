@@ -63,7 +63,7 @@ func (c *Closer) Grant(coins []wallet.Coin, height int32) {
 func (t *turn) keepPurses(keep ...purse) {
 	s := &t.state
 	// Until the close and our own spends are final, a reorg could call for the same coins again.
-	settled := s.Behind || t.final(s.Close.Height)
+	settled := s.Close.Kind == Unspent || t.final(s.Close.Height)
 	for i := range s.Coins {
 		coin := &s.Coins[i]
 		if !slices.Contains(keep, coin.Purse) && coin.SpentAt == 0 {

@@ -6,14 +6,13 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 )
 
 // publish works to get a close confirmed, while none is.
 func (t *turn) publish() {
-	if t.publishMutual() || t.state.Behind {
+	if t.Hold || t.state.Behind {
 		t.keepPurses()
 		return
 	}
@@ -41,26 +40,6 @@ func (t *turn) firstOffer(id claimID) bool {
 	first := !t.offered[id]
 	t.offered[id] = true
 	return first
-}
-
-// publishMutual reports whether there is a cooperative close to wait for.
-func (t *turn) publishMutual() bool {
-	if t.snap.Mutual == nil || t.state.Forced {
-		return false
-	}
-	tx, err := chain.DecodeTx(t.snap.Mutual)
-	if err != nil {
-		panic(err) // we encoded it
-	}
-	for i, f := range t.snap.Fundings {
-		if f.OutPoint == tx.TxIn[0].PreviousOutPoint && t.possible(i) {
-			if t.firstOffer(claimID{}) {
-				t.broadcast(tx)
-			}
-			return true
-		}
-	}
-	return false
 }
 
 // possible reports whether no confirmed funding has replaced this one, or taken its place.

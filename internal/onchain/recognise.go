@@ -136,7 +136,7 @@ func (r *reading) takeLive(htlcs []int) {
 }
 
 func (r *reading) takePast() {
-	if r.cfg.Past == nil {
+	if r.cfg.Past == nil || len(r.rest()) == 0 {
 		return
 	}
 	find := r.htlcFinder()
@@ -145,15 +145,26 @@ func (r *reading) takePast() {
 		for _, index := range find(terms) {
 			r.takeHTLC(index, terms)
 		}
+		if len(r.rest()) == 0 {
+			return // the history since may be very long
+		}
 	}
+}
+
+// rest lists the outputs that are neither taken nor anchors.
+func (r *reading) rest() (indexes []int) {
+	for i, out := range r.tx.TxOut {
+		if !r.taken[i] && ln.Sat(out.Value) > commit.AnchorAmount {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
 }
 
 // takeRest watches the outputs that we cannot spend. Their spends may still reveal a preimage or,
 // on a revoked commitment, make an output that we can punish.
 func (r *reading) takeRest() {
-	for i, out := range r.tx.TxOut {
-		if !r.taken[i] && ln.Sat(out.Value) > commit.AnchorAmount {
-			r.take(i, roleOther)
-		}
+	for _, i := range r.rest() {
+		r.take(i, roleOther)
 	}
 }

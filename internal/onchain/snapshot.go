@@ -32,9 +32,8 @@ type Snapshot struct {
 
 	// Behind says that our state may be old, so that publishing Ours could forfeit everything.
 	Behind bool
-	// Mutual is the signed closing transaction, if there is one. It is published instead of Ours.
-	Mutual []byte
-	// Sweep is the wallet's output script for all that is recovered.
+	// Sweep is the wallet's output script for all that is recovered. It alone may be filled in later,
+	// and nothing is published until it is.
 	Sweep []byte
 }
 

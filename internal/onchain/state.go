@@ -44,12 +44,12 @@ type state struct {
 	Outputs     []output
 
 	// What we have learned or done. A reorg leaves these alone.
-	Behind, Forced bool
-	HTLCs          []progress // as in the snapshot
-	Bids           map[claimID]bid
-	Coins          []heldCoin
-	Asking         int   // Needs without a Grant
-	RefusedAt      int32 // when the wallet last had no coins for us
+	Behind    bool
+	HTLCs     []progress // as in the snapshot
+	Bids      map[claimID]bid
+	Coins     []heldCoin
+	Asking    int   // Needs without a Grant
+	RefusedAt int32 // when the wallet last had no coins for us
 }
 
 // closing is the transaction that spent the funding.

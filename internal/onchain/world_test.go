@@ -43,6 +43,7 @@ type world struct {
 
 // node is one side: its keys, a plain wallet, and its Closer once it has one.
 type node struct {
+	hold bool
 	*world
 	side    int
 	ring    *keys.Ring
@@ -156,7 +157,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: n.chain.FeeRate()})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: n.chain.FeeRate(), Hold: n.hold})
 	n.status = r.Status
 	if r.State != nil {
 		n.saved = r.State

@@ -118,6 +118,10 @@ type Channel struct {
 
 	ClosingTx   chainhash.Hash
 	CloseReason string
+	// Recovering is what a closing channel has yet to bring to the wallet, before fees.
+	Recovering ln.Sat
+	// Alarm, if not empty, says what needs the operator's attention.
+	Alarm string
 }
 
 // Candidate is a funding output that may replace the current one.

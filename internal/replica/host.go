@@ -256,6 +256,9 @@ func (h *Host) Leader(id GroupID) (machine int, ok bool) {
 // Self returns this machine's number.
 func (h *Host) Self() int { return h.cfg.Self }
 
+// Machines returns how many machines hold the node.
+func (h *Host) Machines() int { return h.cfg.machines() }
+
 // Linked reports whether this machine can reach another one, or is that one.
 func (h *Host) Linked(machine int) bool { return machine == h.cfg.Self || h.mesh.Connected(machine) }
 

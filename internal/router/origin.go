@@ -14,6 +14,9 @@ const (
 	originPayment = 'p' // hash, round, route
 )
 
+// IsForward reports whether an offered HTLC has an incoming one waiting on it.
+func IsForward(origin []byte) bool { return origin[0] == originForward }
+
 // htlcID names an incoming HTLC.
 type htlcID struct {
 	_       struct{} `cbor:",toarray"`

@@ -221,7 +221,9 @@ func (r *Router) attemptEnded(a attemptID, o Outcome) {
 		return
 	}
 	routes := r.routes(p.Flight.Request)
-	if o.Local != nil {
+	if o.OnChain {
+		p.Failure, routes = o.Local, nil
+	} else if o.Local != nil {
 		p.refused(routes, o.Local)
 	} else if err, stop := p.explain(routes[a.Route], o); stop {
 		p.Failure, routes = err, nil

@@ -77,6 +77,8 @@ type Outcome struct {
 	OnionHash [32]byte
 	// Local says that the HTLC never reached the peer, or timed out on chain.
 	Local *op.Error
+	// OnChain marks a Local failure that came from a close. It is too late then to try another route.
+	OnChain bool
 }
 
 // Channels is the shard's channels. The Router calls it from inside any of its own methods, so it

@@ -59,7 +59,7 @@ func (s *shard) call(call *group.Call) {
 // onChannel replies with what do returns, unless that is nothing because the answer comes later.
 func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (any, *op.Error)) {
 	e := s.use(alias)
-	if e == nil || !e.Stored() || e.Gone() {
+	if e == nil || !e.Stored() || e.Closed() {
 		call.Reply(&op.Error{Code: op.NotFound, Field: "channel", Message: "there is no such channel, or it is closed"})
 	} else if answer, err := do(e); err != nil {
 		call.Reply(err)

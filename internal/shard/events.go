@@ -49,7 +49,7 @@ func (s *shard) act(e *entry, event any) {
 	case *channel.NeedCoins:
 		s.box.Send(group.Control, &control.NeedCoins{Channel: e.Alias, Need: *ev})
 	case *channel.ReleaseCoins:
-		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias})
+		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims})
 	case *channel.Publish:
 		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx})
 	case *channel.Accepted:
@@ -76,6 +76,8 @@ func (s *shard) act(e *entry, event any) {
 			call.Reply(answer)
 		}
 		e.bumps = nil
+	default:
+		s.actOnClose(e, event)
 	}
 }
 

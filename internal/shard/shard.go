@@ -37,7 +37,9 @@ type Config struct {
 	Dialer peer.Dialer
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
-	Policy      ln.Policy
+	// Alone says that the node has one machine, so that nothing would notice an old disk.
+	Alone  bool
+	Policy ln.Policy
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -90,6 +92,7 @@ func Start(cfg Config) group.Start {
 		s.shared = channel.Env{
 			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Now: env.Now(), Height: s.follower.Height(),
+			Pruner: channel.LoadPruner(env), Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
 		}
 		s.router = router.New(env, s.box, (*links)(s), router.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, Observer: cfg.Observer, Log: cfg.Log,
@@ -141,7 +144,7 @@ func (s *shard) touch(e *entry) {
 
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
-	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
+	s.shared.Now, s.shared.FeeRate, s.shared.Tip = s.env.Now(), s.Chain.FeeRate(), s.Chain.Tip().Height
 	caughtUp := s.follower.Deliver(events, s.handle)
 	s.read()
 	s.wakeDue()
@@ -153,6 +156,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.advance()
 	}
 	s.save()
+	wake = mail.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
 	if s.shared.Ledger.Cluttered() {
 		s.sweep()
 	}
@@ -258,6 +262,7 @@ func (s *shard) observe(event any) {
 const feeUpdatesPerBlock = 64
 
 func (s *shard) block(b *chain.Block) {
+	s.checkReorg(b)
 	s.shared.Height = b.Height
 	changed := s.shared.Ledger.Connect(b)
 	feeUpdates := 0

@@ -1,0 +1,159 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// ForceClose puts the channel on chain.
+func (c *Channel) ForceClose() { c.fail("force-closed by the operator") }
+
+// PeerFailed takes the peer's error, which asks us to put the channel on chain.
+func (c *Channel) PeerFailed(m *lnwire.Error) {
+	reason := "the peer failed the channel: " + peerText(m.Data)
+	switch {
+	case c.Stage >= onChain:
+	case !c.Stored() || c.Unfunded() && !c.Opener && c.Ours == 0:
+		c.forget(op.Errorf(op.Rejected, "%s", reason))
+	case c.Closing.TxID != (chainhash.Hash{}): // it has forgotten a close that we have both signed
+		c.freeze()
+	default:
+		c.Disconnect()
+		c.fail(reason)
+	}
+}
+
+// fail tells the peer why, and goes on chain.
+func (c *Channel) fail(reason string) {
+	if c.Closing.Forced || c.Gone() || c.Closing.Progress.Kind != onchain.Unspent {
+		return
+	}
+	c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
+	c.Closing.Forced, c.Closing.Reason, c.Closing.TxID = true, reason, chainhash.Hash{}
+	c.changed()
+	if c.Stage < onChain {
+		c.freeze()
+	}
+}
+
+// freeze ends all signing and revoking, and hands the channel to a Closer.
+func (c *Channel) freeze() {
+	c.refuse("it is closing on chain", false)
+	c.Disconnect()
+	c.Stage, c.Closing.Wanted = onChain, true
+	if c.unsure {
+		c.Closing.AskUntil = c.env.Started + askPatience
+	}
+	c.changed()
+	c.frozen, c.unsaved.frozen = c.snapshot(), true
+	c.startCloser(nil)
+}
+
+func (c *Channel) startCloser(saved []byte) {
+	c.closer = onchain.New(onchain.Config{Ring: c.env.Ring, Curve: c.env.Curve, Past: c.past}, c.frozen, saved)
+}
+
+func (c *Channel) snapshot() *onchain.Snapshot {
+	s := &onchain.Snapshot{
+		Peer: c.Peer, Salt: c.Salt, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
+		Revocations: c.revocations, Behind: c.Closing.Behind, Sweep: c.Closing.LocalScript,
+	}
+	for i, f := range c.lineage() {
+		frozen := onchain.Funding{
+			OutPoint: f.OutPoint, Capacity: f.Capacity, OurKey: f.KeyIndex, TheirKey: f.RemoteKey, ConfirmedAt: f.ConfirmedAt,
+			OurDelta: f.Stake.LocalDelta.Msat(), TheirDelta: f.Stake.RemoteDelta.Msat(), Sigs: c.sigsOn(f),
+		}
+		if i > 0 {
+			frozen.Spends = s.Fundings[min(i-1, len(c.Retired))].OutPoint
+		}
+		if k := c.candidate(f.OutPoint.Hash); k != nil {
+			frozen.ConfirmedAt = c.env.Ledger.Fate(f.OutPoint.Hash).ConfirmedAt
+		}
+		s.Fundings = append(s.Fundings, frozen)
+	}
+	for _, h := range c.htlcs {
+		s.HTLCs = append(s.HTLCs, onchain.HTLC{
+			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin,
+			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil,
+		})
+	}
+	s.Ours, s.Theirs = c.frozenCommitment(c.Held), []onchain.Commitment{c.frozenCommitment(c.Acked)}
+	if c.Signed != nil {
+		s.Theirs = append(s.Theirs, c.frozenCommitment(*c.Signed))
+	}
+	return s
+}
+
+func (c *Channel) frozenCommitment(at commitment) onchain.Commitment {
+	v := c.view(at.Cut)
+	frozen := onchain.Commitment{Number: at.Number, Point: at.Point, FeeRate: v.rate, ToUs: v.ours, ToThem: v.theirs}
+	for _, h := range v.htlcs {
+		frozen.HTLCs = append(frozen.HTLCs, slices.Index(c.htlcs, h))
+	}
+	return frozen
+}
+
+// loadCloser reads the two records of a frozen channel, of which the snapshot sorts first.
+func (c *Channel) loadCloser(kind byte, value []byte) {
+	if kind == frozenKind {
+		c.frozen = codec.Stored[onchain.Snapshot](value)
+		c.startCloser(nil)
+	} else {
+		c.startCloser(slices.Clone(value))
+	}
+}
+
+// greetFrozen asks the peer to close too. Our numbers go first, so that a peer with an old disk
+// learns that before our error tempts it to publish.
+func (c *Channel) greetFrozen(conn *Conn) {
+	if c.Closing.Forced && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
+		conn.Out = append(conn.Out, c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))})
+	}
+}
+
+// receiveFrozen takes from a message what still matters: a preimage, or word on our own state.
+func (c *Channel) receiveFrozen(m lnwire.Message) {
+	switch m := m.(type) {
+	case *lnwire.UpdateFulfillHTLC:
+		c.closer.Learn(m.Preimage)
+	case *lnwire.ChannelReestablish:
+		c.weigh(c.checkNumbers(m))
+	}
+}
+
+// weigh notes what the result of checkNumbers says about our disk.
+func (c *Channel) weigh(err error) {
+	switch {
+	case errors.Is(err, errBehind):
+		c.Closing.Behind, c.Closing.Reason = true, err.Error()
+		c.changed()
+		if c.closer != nil {
+			c.closer.MarkBehind()
+		}
+	case errors.Is(err, errWrongSecret):
+	case c.Closing.AskUntil != 0:
+		c.Closing.AskUntil = 0
+		c.changed()
+		fallthrough
+	default:
+		c.unsure = false
+	}
+}
+
+// holding reports whether our commitment must stay unpublished for now: because a cooperative close
+// is signed, or because the peer has yet to say that our disk is current.
+func (c *Channel) holding() bool {
+	if c.Closing.AskUntil != 0 && (c.env.Height >= c.Closing.AskUntil || slices.ContainsFunc(c.htlcs, c.urgent)) {
+		c.Closing.AskUntil = 0
+		c.changed()
+	}
+	return !c.Closing.Forced || c.Closing.AskUntil != 0
+}

@@ -1,0 +1,148 @@
+package channel
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The events of a channel that is closing on chain.
+type (
+	// Broadcast hands over transactions to be sent once, in order, by a replica that still leads.
+	Broadcast struct{ Txs []*wire.MsgTx }
+	// Lost names the candidates that can never confirm.
+	Lost struct{ TxIDs []chainhash.Hash }
+	// Spent says that a block has closed the channel.
+	Spent struct {
+		Kind onchain.Kind
+		TxID chainhash.Hash
+	}
+)
+
+// advanceOnChain carries out what the Closer decides.
+func (c *Channel) advanceOnChain() {
+	if c.frozen.Sweep == nil && c.haveScript() {
+		c.frozen.Sweep, c.unsaved.frozen = c.Closing.LocalScript, true
+	}
+	r := c.closer.Act(onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: c.holding()})
+	if r.State != nil {
+		c.unsaved.closer = r.State
+	}
+	if len(r.Broadcast) > 0 {
+		c.raise(&Broadcast{Txs: r.Broadcast})
+		if r.Status.Kind == onchain.Unspent && c.Closing.TxID == (chainhash.Hash{}) {
+			c.Closing.TxID = r.Broadcast[0].TxHash()
+			c.changed()
+		}
+	}
+	for _, o := range r.Outcomes {
+		c.raise(&Ended{Origin: o.Origin, Outcome: c.outcome(o)})
+	}
+	if r.Release {
+		c.raise(&ReleaseCoins{Claims: true})
+	}
+	for _, need := range r.Needs {
+		c.raise(&NeedCoins{Need: need, Claims: true})
+	}
+	c.noteProgress(r.Status)
+}
+
+func (c *Channel) outcome(o onchain.Outcome) Outcome {
+	switch {
+	case o.Preimage != nil:
+		return Outcome{Preimage: o.Preimage}
+	case o.Uncertain:
+		return Outcome{OnChain: true, Local: op.Errorf(op.Rejected, "channel %v closed after its state was lost, and this payment may have been made in that state", c.Alias)}
+	}
+	return Outcome{OnChain: true, Local: op.Errorf(op.Rejected, "channel %v closed, and the payment was taken back on chain", c.Alias)}
+}
+
+var spentReasons = map[onchain.Kind]string{
+	onchain.Theirs:  "the peer published its commitment",
+	onchain.Revoked: "the peer published a revoked commitment, and forfeits the channel",
+	onchain.Unknown: "a commitment that is newer than our state has confirmed",
+	onchain.Lost:    "a splice that our state lacks has confirmed: waiting for the peer to close",
+}
+
+func (c *Channel) noteProgress(s onchain.Status) {
+	cl := &c.Closing
+	before := cl.Progress
+	if cl.Progress = s; s != before {
+		c.changed()
+	}
+	if s.Height != 0 && s.TxID != before.TxID {
+		if reason := spentReasons[s.Kind]; reason != "" && (!cl.Forced || s.Kind == onchain.Revoked || s.Kind == onchain.Lost) {
+			cl.Reason = reason
+		}
+		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
+		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
+	}
+	if s.Final && (c.Request != nil || c.Part != nil || len(c.Candidates) > 0) {
+		c.endSplices(s)
+	}
+	if s.Finished {
+		c.Stage = closed
+		c.changed()
+	}
+}
+
+// endSplices settles the candidates once the close is final. Ending the request frees its coins.
+func (c *Channel) endSplices(s onchain.Status) {
+	winner, lost := c.candidate(s.Funding.Hash), &Lost{}
+	for _, k := range c.Candidates {
+		if k != winner {
+			lost.TxIDs = append(lost.TxIDs, k.OutPoint.Hash)
+		}
+	}
+	if len(lost.TxIDs) > 0 {
+		c.raise(lost)
+	}
+	if winner != nil {
+		c.adopt(winner)
+	}
+	switch {
+	case c.Request == nil:
+	case s.Kind == onchain.Lost:
+		c.finishRequest(op.SpliceFailed, "the channel's state was lost, and this request may have been carried out in that state")
+	default:
+		c.finishRequest(op.SpliceFailed, "the channel closed")
+	}
+	c.Candidates, c.Part = nil, nil
+	c.changed()
+}
+
+// recovering is what a closing channel still has to bring to the wallet, before fees.
+func (c *Channel) recovering() ln.Sat {
+	switch {
+	case c.Closing.Progress.Kind != onchain.Unspent:
+		return c.Closing.Progress.Pending
+	case !c.Closing.Forced && c.Closing.TxID != (chainhash.Hash{}):
+		return 0 // the wallet shows the closing transaction
+	}
+	v := c.view(c.Next)
+	for _, h := range v.htlcs {
+		if h.Incoming == (h.Preimage != nil) {
+			v.ours += h.Amount
+		}
+	}
+	if k := c.likeliest(); k != nil && k.Signed {
+		v.ours += k.Stake.LocalDelta.Msat()
+	}
+	return v.ours.Sat()
+}
+
+// alarm says what about the channel needs the operator's attention, or returns "".
+func (c *Channel) alarm() string {
+	switch {
+	case c.uprooted() && c.Closing.Progress.Kind == onchain.Unspent:
+		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
+	case c.Closing.Progress.NeedsCoins:
+		return "the wallet has too few confirmed coins to pay for the close"
+	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
+		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
+	}
+	return ""
+}

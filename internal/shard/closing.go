@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/control"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// actOnClose acts on the events of a channel that is closing on chain.
+func (s *shard) actOnClose(e *entry, event any) {
+	switch ev := event.(type) {
+	case *channel.Broadcast:
+		// A deposed leader's commitment may have been revoked since.
+		s.env.Fence()
+		source, log, alias := s.Chain, s.Log, e.Alias
+		s.env.After(func() {
+			for _, tx := range ev.Txs {
+				source.Broadcast(tx, func(err error) {
+					if err != nil { // usual, since some of them exclude each other
+						log.Debug("closing transaction refused", "channel", alias, "txid", tx.TxHash(), "error", err)
+					}
+				})
+			}
+		})
+	case *channel.Lost:
+		s.box.Send(group.Control, &control.Forget{TxIDs: ev.TxIDs})
+	case *channel.Spent:
+		level := slog.LevelInfo
+		if ev.Kind >= onchain.Revoked {
+			level = slog.LevelError
+		}
+		s.Log.Log(context.Background(), level, "channel closed on chain", "channel", e.Alias, "peer", e.Peer, "by", ev.Kind.String(), "txid", ev.TxID)
+	}
+}
+
+// checkReorg raises the alarm if a block displaces more than the node's promises allow for.
+func (s *shard) checkReorg(b *chain.Block) {
+	if depth := chain.Depth(b.Height, s.shared.Height); depth >= chain.FinalDepth {
+		s.Log.Error("a reorg has undone blocks that were taken as final; check the channels' alarms", "depth", depth, "from_height", b.Height)
+	}
+}
