@@ -1,0 +1,321 @@
+package rig
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/control"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/shard"
+)
+
+// Policy is what every node charges to forward.
+var Policy = ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}
+
+// Options describe a node. The zero value is a phone.
+type Options struct {
+	Shards int
+	// Hub makes it coordinate settlements.
+	Hub         bool
+	SettleEvery time.Duration
+	MaxMembers  int
+	// Features is what its peers see in init. The default is all that the node offers.
+	Features lnwire.Features
+}
+
+// Standard returns the features of a node that splices, but lacks our extension.
+func Standard() lnwire.Features {
+	return lnwire.Features(nil).Offer(lnwire.DataLossProtect, lnwire.VarOnion, lnwire.StaticRemoteKey, lnwire.PaymentSecret,
+		lnwire.ChannelType, lnwire.LargeChannels, lnwire.Anchors, lnwire.AnySegwit, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
+}
+
+// Node is a control group and its shards.
+type Node struct {
+	Options
+	Name string
+	ID   ln.NodeID
+	Ring *keys.Ring
+	// Groups is indexed by group.Index. Mail is where a test drops the messages between them.
+	Groups []*grouptest.Group
+	Mail   *grouptest.Node
+	// Events holds what its Observer has heard.
+	Events []any
+	Log    bytes.Buffer
+	// Broadcast lists what it has published. While Mute is set, that does not reach the chain.
+	Broadcast []*wire.MsgTx
+	Mute      bool
+	// Lookups, if set, is given the chain's answer to each look-up, to pass on late or changed.
+	Lookups func(outputs []chain.Output, done func([]chain.Output))
+
+	world *World
+	view  *view
+	shard shard.Config
+	wires map[ln.NodeID]*Wire
+}
+
+// Node starts a node whose seed follows from its name.
+func (w *World) Node(name string, o Options) *Node {
+	o.Shards = cmp.Or(o.Shards, 1)
+	if o.Features == nil {
+		o.Features = lnwire.Offered()
+	}
+	ring := keys.NewRing(sha256.Sum256([]byte(name)))
+	n := &Node{Options: o, Name: name, ID: ring.NodeID(), Ring: ring, Mail: w.Sim.NewNode(), world: w, wires: map[ln.NodeID]*Wire{}}
+	n.view = &view{Source: w.Chain.Source(), node: n}
+	log := slog.New(slog.NewTextHandler(&n.Log, nil))
+	n.shard = shard.Config{
+		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{},
+		Coordinator: o.Hub, Policy: Policy, Observer: n.observe, Log: log,
+	}
+	n.Groups = append(n.Groups, n.Mail.Add(group.Control, control.Start(control.Config{
+		Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery,
+		MaxMembers: o.MaxMembers, Observer: n.observe, Log: log,
+	})))
+	for i := range o.Shards {
+		n.Groups = append(n.Groups, n.Mail.Add(group.Shard(i), shard.Start(n.shard)))
+	}
+	for _, g := range n.Groups {
+		g.Commit()
+	}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+type noDialer struct{}
+
+func (noDialer) Keep(ln.NodeID, []string) {}
+func (noDialer) Forget(ln.NodeID)         {}
+
+func (n *Node) init() *lnwire.Init { return &lnwire.Init{Features: n.Features, Coordinator: n.Hub} }
+
+func (n *Node) observe(event any) {
+	n.Events = append(n.Events, event)
+	if p, ok := event.(*op.Pause); ok && p.End.Sub(p.Start) > 2*time.Second {
+		n.world.T.Errorf("%s paused a channel for %v", n.Name, p.End.Sub(p.Start))
+	}
+}
+
+// Events lists the events of one type that a node has raised.
+func Events[E any](n *Node) (events []*E) {
+	for _, event := range n.Events {
+		if e, ok := event.(*E); ok {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+// Control returns the control group.
+func (n *Node) Control() *grouptest.Group { return n.Groups[group.Control] }
+
+// ShardOf returns the shard of a peer's id, a payment hash or a key.
+func (n *Node) ShardOf(key []byte) *grouptest.Group {
+	return n.Groups[group.Shard(ln.ShardOf(key, n.Shards))]
+}
+
+// Stop stops all the node's groups. What they had not committed is lost.
+func (n *Node) Stop() {
+	for _, g := range n.Groups {
+		g.Stop()
+	}
+}
+
+// Restart starts the groups that are stopped.
+func (n *Node) Restart() {
+	for _, g := range n.Groups {
+		if g.App() == nil {
+			g.Restart()
+		}
+	}
+}
+
+// Crash restarts all the node's groups, and cuts its connections.
+func (n *Node) Crash() {
+	for _, g := range n.Groups {
+		n.Failover(g)
+	}
+}
+
+// Failover restarts one group in the middle of a flush, and cuts the connections that it held.
+func (n *Node) Failover(g *grouptest.Group) {
+	g.CrashMidFlush()
+	for _, x := range n.world.wires {
+		if lane := x.From(n); lane.from == n && n.ShardOf(lane.to.ID[:]) == g {
+			x.Cut()
+		}
+	}
+}
+
+// Call sends a request to the group that owns it, or to the first shard if they all do. It runs nothing.
+func (n *Node) Call(request any) *grouptest.Call {
+	var alias ln.ShortID
+	switch r := request.(type) {
+	case *op.Connect:
+		return n.ShardOf(r.Peer[:]).Call(r)
+	case *op.Disconnect:
+		return n.ShardOf(r.Peer[:]).Call(r)
+	case *op.Pay:
+		return n.ShardOf(r.Hash[:]).Call(r)
+	case *op.AddInvoice:
+		return n.ShardOf(r.Hash[:]).Call(r)
+	case *op.GetInvoice:
+		return n.ShardOf(r.Hash[:]).Call(r)
+	case *op.CancelInvoice:
+		return n.ShardOf(r.Hash[:]).Call(r)
+	case *op.SettleInvoice:
+		hash := r.Preimage.Hash()
+		return n.ShardOf(hash[:]).Call(r)
+	case *op.Close:
+		alias = r.Channel
+	case *op.RequestSplice:
+		alias = r.Channel
+	case *op.CancelSplice:
+		alias = r.Channel
+	case *op.BumpSplice:
+		alias = r.Channel
+	case *op.ListSplices:
+		alias = r.Channel
+	case *op.ReadCommitments:
+		alias = r.Channel
+	case *op.ListChannels:
+		alias = r.Alias
+	case *op.ListPeers:
+	default:
+		return n.Control().Call(r)
+	}
+	index, _ := alias.Shard()
+	return n.Groups[group.Shard(max(0, index))].Call(request)
+}
+
+// Ask makes a request that needs no peer and no time, and fails the test unless the answer is an A.
+// A may be op.Error.
+func Ask[A any](n *Node, request any) *A {
+	n.world.T.Helper()
+	call := n.Call(request)
+	n.world.Sim.Run()
+	return Answer[A](n.world, call)
+}
+
+// Answer fails the test unless the call has been answered with an A.
+func Answer[A any](w *World, call *grouptest.Call) *A {
+	w.T.Helper()
+	answer, ok := call.Answer.(*A)
+	if !ok {
+		w.T.Fatalf("%T was answered with %T: %+v", call.Request, call.Answer, call.Answer)
+	}
+	return answer
+}
+
+// Wallet returns the node's coins.
+func (n *Node) Wallet() *op.Wallet { return Ask[op.Wallet](n, &op.GetWallet{}) }
+
+// Channels lists the channels of every shard.
+func (n *Node) Channels() (channels []op.Channel) {
+	for _, g := range n.Groups[1:] {
+		channels = append(channels, g.Ask(&op.ListChannels{}).(*op.Channels).Channels...)
+	}
+	return channels
+}
+
+// onDisk asks a copy of a shard that has only its committed records, and sees no chain.
+func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
+	cfg := n.shard
+	cfg.Observer, cfg.Log, cfg.Chain = nil, nil, &view{Source: n.view.Source, node: &Node{Mute: true}, blindAt: &chain.Cursor{}}
+	return grouptest.New(0).NewNode().Add(g.Env().Self(), func(env group.Env) group.App {
+		for _, key := range g.Keys("") {
+			env.Put([]byte(key), g.Committed(key))
+		}
+		return shard.Start(cfg)(env)
+	})
+}
+
+// checkLeaving holds the node to its promise on input signatures.
+func (n *Node) checkLeaving(to *Node, message lnwire.Message) {
+	m, ok := message.(*lnwire.TxSignatures)
+	if !ok {
+		return
+	}
+	disk := n.onDisk(n.ShardOf(to.ID[:]))
+	defer disk.Stop()
+	for _, c := range disk.Ask(&op.ListChannels{ID: m.ID}).(*op.Channels).Channels {
+		held, ok := disk.Ask(&op.ReadCommitments{Channel: c.Alias}).(*op.Commitments)
+		if ok && slices.ContainsFunc(held.Commitments, func(k op.Commitment) bool { return k.Funding.Hash == m.TxID }) {
+			return
+		}
+	}
+	n.world.T.Errorf("%s sent input signatures for %v with no commitment for it on disk", n.Name, m.TxID)
+}
+
+// view is the chain as one node sees it.
+type view struct {
+	chain.Source
+	node    *Node
+	blindAt *chain.Cursor
+	held    []func()
+}
+
+// Blind keeps new blocks, and the answers to look-ups, from the node until See.
+func (n *Node) Blind() { n.view.blindAt = new(n.view.Tip()) }
+
+// See ends Blind.
+func (n *Node) See() {
+	held := n.view.held
+	n.view.blindAt, n.view.held = nil, nil
+	for _, deliver := range held {
+		deliver()
+	}
+}
+
+func (v *view) whenSeeing(deliver func()) {
+	if v.blindAt == nil {
+		deliver()
+	} else {
+		v.held = append(v.held, deliver)
+	}
+}
+
+func (v *view) Tip() chain.Cursor {
+	if v.blindAt != nil {
+		return *v.blindAt
+	}
+	return v.Source.Tip()
+}
+
+func (v *view) Next(after chain.Cursor, deliver func(*chain.Block)) {
+	v.Source.Next(after, func(b *chain.Block) {
+		if v.blindAt != nil && b.Height <= v.blindAt.Height {
+			deliver(b) // a restarted group catches up with what the node had seen
+		} else {
+			v.whenSeeing(func() { deliver(b) })
+		}
+	})
+}
+
+func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
+	answer := done
+	if pass := v.node.Lookups; pass != nil {
+		answer = func(outputs []chain.Output) { pass(outputs, done) }
+	}
+	v.whenSeeing(func() { v.Source.Outputs(outpoints, answer) })
+}
+
+func (v *view) Broadcast(tx *wire.MsgTx, done func(error)) {
+	if v.node.Broadcast = append(v.node.Broadcast, tx); !v.node.Mute {
+		v.Source.Broadcast(tx, done)
+	} else if done != nil {
+		done(nil)
+	}
+}
