@@ -1,0 +1,183 @@
+package drive
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/check/record"
+	"harborlane.example/spliced/check/rig"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+const (
+	maxPayments   = 400 // under way at once
+	invoiceExpiry = 7 * 24 * 3600
+)
+
+// payment is what is needed to look a payment up at both ends.
+type payment struct {
+	op           string
+	payer, payee *rig.Node
+	hash         string // empty for a keysend
+}
+
+// pay starts payments at a steady rate, whether or not earlier ones have finished.
+func (c client) pay(round context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	slots := make(chan struct{}, maxPayments)
+	for sleep(round, time.Duration(c.ExpFloat64()/c.config.Rate*float64(time.Second))) {
+		one := c.fork(c.name("pay"))
+		select {
+		case slots <- struct{}{}:
+			running.Go(func() { one.payOnce(); <-slots })
+		default:
+		}
+	}
+}
+
+func (c client) payOnce() {
+	two := c.Perm(len(c.rig.Phones))
+	p := payment{op: c.op, payer: c.rig.Phones[two[0]], payee: c.rig.Phones[two[1]]}
+	switch c.IntN(5) {
+	case 0:
+		p.payer = c.rig.Hub
+	case 1:
+		p.payee = c.rig.Hub
+	}
+	amount := 10_000 + c.Int64N(2_000_000) // on both sides of the dust limit
+	switch kind := c.IntN(10); {
+	case kind < 3:
+		c.keysend(p, amount)
+	case kind < 5:
+		c.payHeld(p, amount)
+	default:
+		c.payInvoice(p, amount)
+	}
+}
+
+// route returns the channel that a payer names, if any. A second channel may be closing by now.
+func (c client) route(payer *rig.Node) string {
+	if payer == c.rig.Hub {
+		return ""
+	}
+	return pick(c, c.usable(payer))
+}
+
+func (c client) keysend(p payment, amount int64) {
+	request := &pb.KeysendRequest{IdempotencyKey: c.op, NodeId: c.ids[p.payee.Name], AmountMsat: amount, Channel: c.route(p.payer)}
+	if p.payer != c.rig.Hub && p.payee != c.rig.Hub {
+		request.Hints = []*pb.Hint{c.first[p.payee].GetHint()}
+	}
+	if c.transfer(p, request).OK() && c.chance(0.1) {
+		other := proto.CloneOf(request)
+		other.AmountMsat++
+		c.insist(p.payer, other)
+	}
+}
+
+// invoice has the payee make an invoice, and returns the request that pays it, or nil.
+func (c client) invoice(p *payment, amount int64) *pb.PayInvoiceRequest {
+	call := c.insist(p.payee, &pb.CreateInvoiceRequest{AmountMsat: amount, PaymentHash: p.hash, ExpirySeconds: invoiceExpiry})
+	invoice := answer[*pb.CreateInvoiceResponse](call).GetInvoice()
+	if invoice == nil {
+		return nil
+	}
+	p.hash = invoice.PaymentHash
+	return &pb.PayInvoiceRequest{IdempotencyKey: c.op, Invoice: invoice.Text, Channel: c.route(p.payer)}
+}
+
+func (c client) payInvoice(p payment, amount int64) {
+	request := c.invoice(&p, amount)
+	if request == nil {
+		return
+	}
+	rival := proto.CloneOf(request)
+	rival.IdempotencyKey += "-rival"
+	var racing sync.WaitGroup
+	defer racing.Wait()
+	second := c.fork(c.op)
+	switch c.IntN(12) {
+	case 0:
+		racing.Go(func() { second.insist(p.payer, rival) })
+	case 1:
+		racing.Go(func() { second.insist(p.payer, request) })
+	case 2:
+		racing.Go(func() { second.insist(p.payee, &pb.CancelInvoiceRequest{PaymentHash: p.hash}) })
+	}
+	if c.transfer(p, request).OK() && c.chance(0.1) {
+		c.insist(p.payer, rival)
+	}
+}
+
+func (c client) payHeld(p payment, amount int64) {
+	preimage := sha256.Sum256(fmt.Append(nil, c.op, c.Uint64()))
+	hash := sha256.Sum256(preimage[:])
+	p.hash = hex.EncodeToString(hash[:])
+	request := c.invoice(&p, amount)
+	if request == nil {
+		return
+	}
+	paying, paid := context.WithCancel(c.ctx)
+	payer := c.fork(c.op)
+	go func() { payer.transfer(p, request); paid() }()
+	held := false
+	for !held && sleep(paying, c.between(20*time.Millisecond, 400*time.Millisecond)) {
+		call := c.once(p.payee, &pb.GetInvoiceRequest{PaymentHash: p.hash})
+		held = answer[*pb.GetInvoiceResponse](call).GetInvoice().GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD
+	}
+	sleep(paying, c.between(0, 2*time.Second))
+	if !held || c.chance(0.3) || !c.insist(p.payee, &pb.SettleInvoiceRequest{Preimage: hex.EncodeToString(preimage[:])}).OK() {
+		c.insist(p.payee, &pb.CancelInvoiceRequest{PaymentHash: p.hash})
+	}
+	<-paying.Done()
+}
+
+// transfer sends a payment, sometimes repeats it after the answer, and looks it up at once.
+func (c client) transfer(p payment, request proto.Message) *record.Call {
+	c.mu.Lock()
+	c.payments = append(c.payments, p)
+	c.mu.Unlock()
+	call := c.attempt(p.payer, request)
+	if (call.OK() || call.Refused()) && c.chance(0.15) {
+		c.insist(p.payer, request)
+	}
+	if p.payer == c.rig.Hub || p.payee == c.rig.Hub || c.chance(0.3) {
+		c.lookUp(p, c.once)
+	}
+	return call
+}
+
+// lookUp reads a payment at the payer and then at the payee.
+func (c client) lookUp(p payment, call func(*rig.Node, proto.Message) *record.Call) {
+	request := &pb.GetPaymentRequest{PaymentHash: p.hash}
+	if p.hash == "" {
+		request.IdempotencyKey = p.op
+	}
+	if sent := answer[*pb.GetPaymentResponse](call(p.payer, request)).GetPayment(); sent != nil {
+		p.hash = sent.PaymentHash
+	}
+	if p.hash != "" {
+		call(p.payee, &pb.GetInvoiceRequest{PaymentHash: p.hash})
+	}
+}
+
+// lookBack reads one of the hub's recent payments again, which a stale machine would get wrong.
+func (c client) lookBack() {
+	c.mu.Lock()
+	recent := slices.Clone(c.payments[max(0, len(c.payments)-100):])
+	c.mu.Unlock()
+	recent = slices.DeleteFunc(recent, func(p payment) bool { return p.payer != c.rig.Hub && p.payee != c.rig.Hub })
+	if len(recent) > 0 {
+		p := pick(c, recent)
+		c.op = p.op
+		c.lookUp(p, c.once)
+	}
+}

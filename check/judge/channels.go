@@ -1,0 +1,256 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/check/record"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+const open = pb.ChannelStatus_CHANNEL_STATUS_OPEN
+
+// Unfinished reports whether a splice has yet to lock, fail or be cancelled.
+func Unfinished(s *pb.Splice) bool { return s.Status < pb.SpliceStatus_SPLICE_STATUS_LOCKED }
+
+// Changing reports whether a channel is being opened, spliced or closed.
+func Changing(ch *pb.Channel) bool {
+	return ch.Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED && (ch.Status != open || len(ch.Candidates) > 0)
+}
+
+func (j *judge) checkChannels() {
+	for at, views := range sorted(j.views) {
+		// One breach of each kind is enough for an end: the same one would show in every later view.
+		for _, check := range []func(end, view) bool{j.addsUp, j.countsOnlyWhatIsFinal, j.closesOnlyIfAsked} {
+			for _, v := range views {
+				if !check(at, v) {
+					break
+				}
+			}
+		}
+		j.checkSignedKept(at, views)
+		j.checkBothLocked(at, views)
+		j.checkPauses(at, views)
+	}
+	early := map[string]bool{}
+	for _, c := range j.Calls {
+		for _, s := range splicesIn(c) {
+			if s.Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED && j.depth(s.Txid, c) < finalDepth && !early[s.Txid] {
+				early[s.Txid] = true
+				j.breach(Pending, "%s is locked in %v at depth %d", s.IdempotencyKey, c, j.depth(s.Txid, c))
+			}
+		}
+		for _, s := range settlementsIn(c) {
+			if id := s.ConfirmedTxid; s.Status == pb.SettlementStatus_SETTLEMENT_STATUS_LOCKED && j.depth(id, c) < finalDepth && !early[id] {
+				early[id] = true
+				j.breach(Pending, "settlement %d is locked in %v at depth %d", s.SettlementId, c, j.depth(id, c))
+			}
+		}
+	}
+}
+
+func (j *judge) addsUp(at end, v view) bool {
+	onChain := j.chain.outputs[v.FundingOutpoint].Sat
+	if v.Status == open && (v.CapacitySat != onChain || v.LocalMsat+v.RemoteMsat+v.InFlightMsat != onChain*1000) {
+		j.breach(Books, "%v does not add up to the %d sat on chain in %v: %v", at, onChain, v.call, v.Channel)
+		return false
+	}
+	return true
+}
+
+func (j *judge) countsOnlyWhatIsFinal(at end, v view) bool {
+	if v.Status != open {
+		return true
+	}
+	wrong := ""
+	if j.depth(txid(v.FundingOutpoint), v.call) < finalDepth {
+		wrong = "counts a funding that is not 3 deep"
+	}
+	live, shown := false, v.PendingSat == 0
+	for _, c := range v.Candidates {
+		depth := j.depth(txid(c.FundingOutpoint), v.call)
+		if c.Confirmations > depth || (c.LockSent || c.LockReceived) && depth < finalDepth {
+			wrong = fmt.Sprintf("is ahead of the chain, where %s is %d deep", c.FundingOutpoint, depth)
+		}
+		if c.Signed && !c.Dead && !live {
+			live, shown = true, false
+		}
+	}
+	if !shown && !slices.ContainsFunc(v.Candidates, func(c *pb.Candidate) bool { return c.LocalChangeSat == v.PendingSat }) {
+		wrong = "does not show a candidate's change as pending"
+	}
+	if v.SpendableMsat > v.LocalMsat {
+		wrong = "can spend more than it has"
+	}
+	if wrong != "" {
+		j.breach(Pending, "%v %s in %v: %v", at, wrong, v.call, v.Channel)
+	}
+	return wrong == ""
+}
+
+func (j *judge) askedToClose(channel string, by float64) bool { return actedBy(j.closing[channel], by) }
+
+func (j *judge) closesOnlyIfAsked(at end, v view) bool {
+	if v.Status == pb.ChannelStatus_CHANNEL_STATUS_FORCE_CLOSING || v.Status > open && !j.askedToClose(at.channel, v.call.End) {
+		j.breach(NoClose, "%v is %v in %v: %q", at, v.Status, v.call, v.CloseReason)
+		return false
+	}
+	return true
+}
+
+func candidate(ch *pb.Channel, outpoint string) *pb.Candidate {
+	if i := slices.IndexFunc(ch.Candidates, func(c *pb.Candidate) bool { return c.FundingOutpoint == outpoint }); i >= 0 {
+		return ch.Candidates[i]
+	}
+	return nil
+}
+
+// checkSignedKept follows each signed candidate until a lock or its death removes it.
+func (j *judge) checkSignedKept(at end, views []view) {
+	followed := map[string]bool{}
+	for i, first := range views {
+		for _, c := range first.Candidates {
+			if !c.Signed || followed[c.FundingOutpoint] {
+				continue
+			}
+			followed[c.FundingOutpoint] = true
+			j.Seen["signed candidates"]++
+			for _, later := range views[i+1:] {
+				if later.call.Start <= first.call.End {
+					continue
+				}
+				if later.Status != open || later.FundingOutpoint != first.FundingOutpoint {
+					break
+				}
+				if !candidate(later.Channel, c.FundingOutpoint).GetSigned() && !j.mayBeDead(c, later.call) {
+					j.breach(SignedKept, "%v had signed %s in %v, and has not in %v", at, c.FundingOutpoint, first.call, later.call)
+					break
+				}
+			}
+		}
+	}
+}
+
+// mayBeDead reports whether a conflict with a candidate can have been final by the end of a call.
+// No client spends a coin twice, so that takes the end of the candidate's settlement.
+func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
+	s := j.settlements[c.SettlementId]
+	if c.SettlementId == 0 || j.chain.txs[txid(c.FundingOutpoint)] != nil {
+		return false
+	}
+	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Stopped != "") ||
+		j.depth(s.GetConfirmedTxid(), by) >= finalDepth
+}
+
+// checkBothLocked checks that once an end counts a splice, the other end has announced its lock.
+func (j *judge) checkBothLocked(at end, views []view) {
+	other := j.views[end{j.names[views[0].NodeId], at.channel}]
+	counted := map[string]bool{views[0].FundingOutpoint: true}
+	for _, v := range views {
+		if v.Status != open || counted[v.FundingOutpoint] {
+			continue
+		}
+		counted[v.FundingOutpoint] = true
+		i, _ := slices.BinarySearchFunc(other, v.call.End, func(o view, t float64) int { return cmp.Compare(o.call.Start, t) })
+		if i == len(other) || other[i].Status != open {
+			continue
+		}
+		o := other[i]
+		if behind := j.chain.spender[o.FundingOutpoint]; behind != nil && behind.ID == txid(v.FundingOutpoint) &&
+			!candidate(o.Channel, v.FundingOutpoint).GetLockSent() {
+			j.breach(Pending, "%v counts %s in %v, but the other end has not announced it in %v", at, v.FundingOutpoint, v.call, o.call)
+		}
+	}
+}
+
+// checkPauses finds runs of paused views that are too close together for payments to have had their
+// 700 ms in between. A machine that is frozen or down gives no views, and so ends a run.
+func (j *judge) checkPauses(at end, views []view) {
+	const gap = 0.7
+	var first, last *record.Call
+	for _, v := range views {
+		if !v.Paused {
+			first = nil
+			continue
+		}
+		if first == nil || v.call.End-last.Start >= gap {
+			first = v.call
+		}
+		last = v.call
+		j.LongestPause = max(j.LongestPause, last.Start-first.End)
+		if last.Start-first.End > pauseLimit {
+			j.breach(Pause, "%v was paused in every view from %v to %v", at, first, last)
+			return
+		}
+	}
+}
+
+// Disagreement says why the hub's channels and the phones' have not converged, or returns "".
+func Disagreement(hub, phones []*pb.Channel) string {
+	ends := map[string][2]*pb.Channel{}
+	for side, channels := range [][]*pb.Channel{hub, phones} {
+		for _, ch := range channels {
+			both := ends[ch.ChannelId]
+			both[side] = ch
+			ends[ch.ChannelId] = both
+		}
+	}
+	for id, both := range sorted(ends) {
+		if !agree(both[0], both[1]) {
+			return fmt.Sprintf("channel %s is {%v} at the hub and {%v} at the phone", id, both[0], both[1])
+		}
+	}
+	return ""
+}
+
+// agree reports whether two ends of a channel have converged. Either is nil if it does not list it.
+func agree(a, b *pb.Channel) bool {
+	if a.GetStatus() != open && b.GetStatus() != open {
+		return a.GetStatus() == b.GetStatus() || a == nil || b == nil
+	}
+	for _, ch := range []*pb.Channel{a, b} {
+		if ch.GetStatus() != open || !ch.Online || ch.Paused || ch.Htlcs > 0 || ch.InFlightMsat > 0 {
+			return false
+		}
+	}
+	for _, c := range a.Candidates {
+		if twin := candidate(b, c.FundingOutpoint); !c.Signed || !twin.GetSigned() || c.LocalChangeSat != twin.RemoteChangeSat {
+			return false
+		}
+	}
+	return a.FundingOutpoint == b.FundingOutpoint && len(a.Candidates) == len(b.Candidates) && a.LocalMsat == b.RemoteMsat &&
+		a.LocalCommitmentNumber == b.RemoteCommitmentNumber && a.RemoteCommitmentNumber == b.LocalCommitmentNumber
+}
+
+// checkConvergence looks, after each calm, for a moment at which each phone agreed with the hub.
+func (j *judge) checkConvergence() {
+	listings := calling(j.Calls, "ListChannels")
+	for _, calm := range j.Calms {
+		latest, waiting := map[string]*record.Call{}, map[string]string{}
+		for name := range j.Nodes {
+			if name != record.Hub {
+				waiting[name] = "it or the hub gave no listing"
+			}
+		}
+		for _, c := range listings {
+			if !c.OK() || c.Start < calm || c.End > calm+convergeWithin || len(waiting) == 0 {
+				continue
+			}
+			latest[c.Node] = c
+			for phone := range waiting {
+				if latest[record.Hub] == nil || latest[phone] == nil {
+					continue
+				}
+				shared := slices.DeleteFunc(slices.Clone(channelsIn(latest[record.Hub])), func(ch *pb.Channel) bool { return ch.NodeId != j.Nodes[phone] })
+				if waiting[phone] = Disagreement(shared, channelsIn(latest[phone])); waiting[phone] == "" {
+					j.SlowestConvergence = max(j.SlowestConvergence, c.End-calm)
+					delete(waiting, phone)
+				}
+			}
+		}
+		for phone, why := range sorted(waiting) {
+			j.breach(Converges, "%s had not converged 60 s after the calm at %.3f: %s", phone, calm, why)
+		}
+	}
+}

@@ -1,0 +1,262 @@
+// Package judge checks a record against the promises in check/README.md. It reads nothing else.
+package judge
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/check/record"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// Promise names an entry of the list in check/README.md.
+type Promise string
+
+// The promises that are checked.
+const (
+	OneOutcome    Promise = "one-outcome"
+	PaidOnce      Promise = "paid-once"
+	Keys          Promise = "keys"
+	Refusals      Promise = "refusals"
+	Errors        Promise = "errors"
+	NeverBack     Promise = "never-back"
+	Majority      Promise = "majority"
+	SplicedOnce   Promise = "spliced-once"
+	Pending       Promise = "pending"
+	SignedKept    Promise = "signed-kept"
+	Pause         Promise = "pause"
+	Converges     Promise = "converges"
+	NoClose       Promise = "no-close-unasked"
+	Books         Promise = "books"
+	CoinsComeBack Promise = "coins-come-back"
+	KeepsRunning  Promise = "keeps-running"
+)
+
+const (
+	finalDepth     = 3
+	pauseLimit     = 2.0  // seconds
+	convergeWithin = 60.0 // seconds
+)
+
+// Breach is a broken promise, with the evidence.
+type Breach struct {
+	Promise  Promise
+	Evidence string
+}
+
+func (b Breach) String() string { return string(b.Promise) + ": " + b.Evidence }
+
+// Verdict is what a record shows.
+type Verdict struct {
+	Breaches []Breach
+	// Seen counts what happened, so that a run that tested little does not pass for one that tested much.
+	Seen map[string]int
+	// LongestPause is a lower bound and SlowestConvergence an upper one, in seconds.
+	LongestPause, SlowestConvergence float64
+}
+
+type judge struct {
+	*record.Record
+	Verdict
+	chain       *chain
+	ops         map[string][]*record.Call
+	names       map[string]string // by node id
+	views       map[end][]view
+	ledger      map[string]*account
+	closing     map[string][]*record.Call // the calls that asked to close each channel
+	settlements map[uint64]*pb.Settlement // as last seen
+	// paid is the fees in each transaction that a node has been charged for.
+	paid map[string]int64
+}
+
+// end is one node's end of a channel.
+type end struct{ node, channel string }
+
+// view is a channel as a call showed it.
+type view struct {
+	*pb.Channel
+	call *record.Call
+}
+
+// Judge checks a record.
+func Judge(r *record.Record) Verdict {
+	j := &judge{
+		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
+		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
+		closing: map[string][]*record.Call{}, settlements: map[uint64]*pb.Settlement{},
+	}
+	for name, id := range r.Nodes {
+		j.names[id], j.ledger[name] = name, &account{}
+	}
+	for _, c := range r.Calls {
+		j.ops[c.Op] = append(j.ops[c.Op], c)
+		if request, ok := c.Request.(*pb.CloseChannelRequest); ok {
+			j.closing[request.Channel] = append(j.closing[request.Channel], c)
+		}
+		for _, s := range settlementsIn(c) {
+			j.settlements[s.SettlementId] = s
+		}
+		for _, ch := range channelsIn(c) {
+			at := end{c.Node, ch.ChannelId}
+			j.views[at] = append(j.views[at], view{ch, c})
+		}
+	}
+	for _, f := range r.Faults {
+		j.Seen["fault: "+strings.TrimRight(f.Node, "0123456789")+" "+f.Kind]++
+	}
+	j.checkRunning()
+	j.checkErrors()
+	j.checkMajority()
+	j.checkNeverBack()
+	j.checkChannels()
+	j.checkConvergence()
+	if r.Stopped == "" { // the rest needs the final reads
+		j.checkOperations()
+		j.checkBooks()
+	}
+	return j.Verdict
+}
+
+func (j *judge) breach(p Promise, format string, args ...any) {
+	j.Breaches = append(j.Breaches, Breach{p, fmt.Sprintf(format, args...)})
+}
+
+func (j *judge) checkRunning() {
+	for _, e := range j.Exits {
+		j.breach(KeepsRunning, "%s ended by itself at %.3f: %s", e.Process, e.At, e.Status)
+	}
+	if j.Stopped != "" {
+		j.breach(KeepsRunning, "the run could not finish: %s", j.Stopped)
+	}
+}
+
+// retryable is the table of error codes in docs/api.md, less those that no call of a run deserves.
+var retryable = map[string]bool{
+	"invalid": false, "not_found": false, "conflict": false, "unsupported": false, "insufficient_funds": false, "no_route": false,
+	"rejected": false, "paused": true, "peer_offline": true, "unavailable": true, "busy": true,
+}
+
+func (j *judge) checkErrors() {
+	for _, c := range j.Calls {
+		j.Seen["calls"]++
+		if !c.Answered() || c.OK() {
+			continue
+		}
+		if again, known := retryable[c.Result]; !known || again != c.Retryable {
+			j.breach(Errors, "%v, retryable %v", c, c.Retryable)
+		}
+	}
+}
+
+func (j *judge) checkMajority() {
+	for _, f := range j.Faults {
+		if f.Kind != record.Isolate {
+			continue
+		}
+		for _, c := range j.Calls {
+			if c.Node == f.Node && c.Machine == f.Machine && c.Start > f.Start && c.End < f.End &&
+				c.OK() && c.Method != "GetInfo" && c.Method != "GetCluster" {
+				j.breach(Majority, "%v was answered by a machine that was alone from %.3f to %.3f", c, f.Start, f.End)
+			}
+		}
+	}
+}
+
+// final returns the answer of type T that a node gave in the final reads.
+func final[T proto.Message](j *judge, node string) (found T) {
+	for _, c := range slices.Backward(j.Calls) {
+		if c.Start < j.Audit {
+			break
+		}
+		if answer, ok := c.Response.(T); ok && c.Node == node {
+			return answer
+		}
+	}
+	j.breach(KeepsRunning, "the final reads have no %T of %s", found, node)
+	return found
+}
+
+// sorted ranges over a map in the order of its keys as text, so that a verdict can be repeated.
+func sorted[K comparable, V any](m map[K]V) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		byText := make(map[string]K, len(m))
+		for k := range m {
+			byText[fmt.Sprint(k)] = k
+		}
+		for _, text := range slices.Sorted(maps.Keys(byText)) {
+			if !yield(byText[text], m[byText[text]]) {
+				return
+			}
+		}
+	}
+}
+
+// carried returns what a response holds, whether it has one of them or a list.
+func carried[T any](one *T, list []*T) []*T {
+	if one != nil {
+		return []*T{one}
+	}
+	return list
+}
+
+func channelsIn(c *record.Call) []*pb.Channel {
+	var one *pb.Channel
+	if r, ok := c.Response.(interface{ GetChannel() *pb.Channel }); ok {
+		one = r.GetChannel()
+	}
+	list, _ := c.Response.(*pb.ListChannelsResponse)
+	return carried(one, list.GetChannels())
+}
+
+func splicesIn(c *record.Call) []*pb.Splice {
+	var one *pb.Splice
+	if r, ok := c.Response.(interface{ GetSplice() *pb.Splice }); ok {
+		one = r.GetSplice()
+	}
+	list, _ := c.Response.(*pb.ListSplicesResponse)
+	return carried(one, list.GetSplices())
+}
+
+func settlementsIn(c *record.Call) []*pb.Settlement {
+	switch r := c.Response.(type) {
+	case interface{ GetSettlement() *pb.Settlement }:
+		return carried(r.GetSettlement(), nil)
+	case interface{ GetSettlements() []*pb.Settlement }:
+		return r.GetSettlements()
+	}
+	return nil
+}
+
+func invoiceIn(c *record.Call) *pb.Invoice {
+	if r, ok := c.Response.(interface{ GetInvoice() *pb.Invoice }); ok {
+		return r.GetInvoice()
+	}
+	return nil
+}
+
+func paymentIn(c *record.Call) *pb.Payment {
+	if r, ok := c.Response.(interface{ GetPayment() *pb.Payment }); ok {
+		return r.GetPayment()
+	}
+	return nil
+}
+
+// calling returns the calls of those methods.
+func calling(calls []*record.Call, methods ...string) (found []*record.Call) {
+	for _, c := range calls {
+		if slices.Contains(methods, c.Method) {
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+// actedBy reports whether one of the calls may have taken effect by time t.
+func actedBy(calls []*record.Call, t float64) bool {
+	return slices.ContainsFunc(calls, func(c *record.Call) bool { return c.MayHaveActed() && c.Start < t })
+}

@@ -1,0 +1,157 @@
+package judge
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"harborlane.example/spliced/check/record"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// The hub's default policy, from docs/configuration.md.
+const (
+	baseFeeMsat = 1000
+	feePPM      = 100
+)
+
+// payment is the calls about one invoice or keysend.
+type payment struct {
+	op           string
+	payer, payee string
+	amount       int64
+	calls        []*record.Call
+	sends        []*record.Call // those that ask for the payment
+	sent         *pb.Payment    // in the final reads, like received; nil if unknown
+	received     *pb.Invoice
+}
+
+func keyOf(c *record.Call) string {
+	return c.Request.(interface{ GetIdempotencyKey() string }).GetIdempotencyKey()
+}
+
+func (j *judge) checkPayment(op string, calls []*record.Call) {
+	p := &payment{op: op, calls: calls}
+	read := false
+	for _, c := range calls {
+		switch request := c.Request.(type) {
+		case *pb.CreateInvoiceRequest:
+			p.payee, p.amount = c.Node, request.AmountMsat
+		case *pb.PayInvoiceRequest:
+			p.payer, p.sends = c.Node, append(p.sends, c)
+		case *pb.KeysendRequest:
+			if len(p.sends) == 0 {
+				p.payer, p.payee, p.amount = c.Node, j.names[request.NodeId], request.AmountMsat
+			}
+			if request.AmountMsat == p.amount {
+				p.sends = append(p.sends, c)
+			} else if c.OK() || c.Refused() && c.Result != "conflict" {
+				j.breach(Keys, "%s: its key was used for another amount, and the answer is %v", op, c)
+			}
+		case *pb.GetPaymentRequest:
+			if c.Start >= j.Audit && (c.OK() || c.Result == "not_found") {
+				p.sent, read = paymentIn(c), true
+			}
+		case *pb.GetInvoiceRequest:
+			if c.Start >= j.Audit && c.OK() {
+				p.received = invoiceIn(c)
+			}
+		}
+	}
+	if len(p.sends) == 0 {
+		j.Seen["payments: no invoice"]++
+		return
+	}
+	if !read {
+		j.breach(OneOutcome, "%s is not in the final reads", op)
+	}
+	j.checkOutcome(p)
+	j.checkRepeats(p)
+	j.checkRefusals(p)
+}
+
+func (j *judge) checkOutcome(p *payment) {
+	succeeded := p.sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED
+	paid := p.received.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_PAID
+	if succeeded != paid || p.sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || p.received.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD {
+		j.breach(OneOutcome, "%s ends as {%v} at %s and {%v} at %s", p.op, p.sent, p.payer, p.received.GetStatus(), p.payee)
+	}
+	var told *record.Call // the first answer to say that the payer has paid
+	for _, c := range p.calls {
+		says := paymentIn(c).GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED
+		switch {
+		case c.OK() && slices.Contains(p.sends, c) && !says, (says || c.OK() && c.Method == "SettleInvoice") && !succeeded:
+			j.breach(OneOutcome, "%s: %v does not fit the final {%v}", p.op, c, p.sent)
+		case told != nil && c.Method == "GetInvoice" && c.Start > told.End && (c.OK() || c.Refused()) &&
+			invoiceIn(c).GetStatus() != pb.InvoiceStatus_INVOICE_STATUS_PAID:
+			j.breach(OneOutcome, "%s succeeded in %v, and is not paid in %v", p.op, told, c)
+		case says && told == nil:
+			told = c
+		}
+	}
+	if !succeeded {
+		j.Seen["payments: failed"]++
+		return
+	}
+	j.Seen["payments: succeeded"]++
+	var fee int64
+	if p.payer != record.Hub && p.payee != record.Hub {
+		fee = baseFeeMsat + p.amount*feePPM/1_000_000
+	}
+	preimage, _ := hex.DecodeString(p.sent.Preimage) // what is not hex has the wrong hash
+	if hash := sha256.Sum256(preimage); hex.EncodeToString(hash[:]) != p.sent.PaymentHash || p.sent.AmountMsat != p.amount || p.sent.FeeMsat != fee {
+		j.breach(OneOutcome, "%s of %d msat and a fee of %d ends as {%v}", p.op, p.amount, fee, p.sent)
+	}
+	if paid && p.received.ReceivedMsat != p.amount {
+		j.breach(PaidOnce, "%s of %d msat brought %s %d", p.op, p.amount, p.payee, p.received.ReceivedMsat)
+	}
+	j.ledger[p.payer].channels -= p.amount + fee
+	j.ledger[p.payee].channels += p.amount
+	j.ledger[record.Hub].channels += fee
+}
+
+// checkRepeats holds the answers to the tables of repeated requests in docs/api.md.
+func (j *judge) checkRepeats(p *payment) {
+	for i, later := range p.sends {
+		for _, earlier := range p.sends[:i] {
+			same, after := keyOf(earlier) == keyOf(later), later.Start > earlier.End
+			switch {
+			case !same && earlier.OK() && later.OK():
+				j.breach(PaidOnce, "%s succeeded under two keys, in %v and %v", p.op, earlier, later)
+			case !after:
+			case earlier.OK() && same && later.Refused(), earlier.OK() && !same && later.Refused() && later.Result != "conflict",
+				earlier.OK() && (later.Result == "paused" || later.Result == "peer_offline"):
+				j.breach(Keys, "%s succeeded in %v, and a repeat got %v", p.op, earlier, later)
+			case same && earlier.Refused() && earlier.Result != "conflict" && later.OK():
+				j.breach(Keys, "%s failed for good in %v, and succeeded in %v", p.op, earlier, later)
+			}
+		}
+	}
+}
+
+// checkRefusals checks that a refusal moved no money, and that only a client's own act made one final.
+func (j *judge) checkRefusals(p *payment) {
+	for _, c := range p.calls {
+		moved := paymentIn(c).GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED || invoiceIn(c).GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_PAID
+		if moved && !actedBy(p.sends, c.End) {
+			j.breach(Refusals, "%s is paid in %v, though each call was refused: %v", p.op, c, p.sends)
+			break
+		}
+	}
+	for _, c := range p.sends {
+		if !c.OK() {
+			j.Seen["payment attempts: "+c.Result]++
+		}
+		if !c.Refused() {
+			continue
+		}
+		rivals := slices.DeleteFunc(slices.Clone(p.sends), func(other *record.Call) bool { return keyOf(other) == keyOf(c) || other.Start > c.End })
+		switch channel := c.Request.(interface{ GetChannel() string }).GetChannel(); {
+		case c.Result == "conflict" && len(rivals) > 0:
+		case c.Result == "rejected" && actedBy(calling(p.calls, "CancelInvoice"), c.End):
+		case c.Result != "conflict" && j.askedToClose(channel, c.End):
+		default:
+			j.breach(Refusals, "%s from %s to %s was refused for good, for no cause that a client gave: %v", p.op, p.payer, p.payee, c)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+// Check runs spliced under load and faults, and holds what its clients saw to what the manual
+// promises. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"harborlane.example/spliced/check/drive"
+	"harborlane.example/spliced/check/judge"
+	"harborlane.example/spliced/check/record"
+	"harborlane.example/spliced/check/rig"
+)
+
+const recordFile = "record.jsonl"
+
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	config := drive.Config{Progress: os.Stdout}
+	flag.Uint64Var(&config.Seed, "seed", 0, "the first run's seed, which the next runs count up from (default: a fresh one)")
+	flag.IntVar(&config.Phones, "phones", 12, "how many phones, 2 to 200")
+	flag.Float64Var(&config.Rate, "rate", 40, "payments a second, 1 to 10000")
+	flag.IntVar(&config.Rounds, "rounds", 4, "rounds of load and faults in a run")
+	flag.DurationVar(&config.Round, "round", 40*time.Second, "the length of a round")
+	flag.StringVar(&config.Bin, "bin", "", "a `folder` with spliced and splicelab (default: build them)")
+	flag.StringVar(&config.Dir, "dir", "", "a `folder` that keeps every run's record, logs and data (default: a temporary one, kept if a run fails)")
+	runs := flag.Int("runs", 1, "how many runs")
+	saved := flag.String("judge", "", "judge this saved `record`, and run nothing")
+	flag.Parse()
+	if flag.NArg() > 0 || config.Phones < 2 || config.Phones > 200 || !(config.Rate >= 1 && config.Rate <= 10000) ||
+		config.Rounds < 1 || config.Round <= 0 || *runs < 1 {
+		fmt.Fprintln(os.Stderr, "check takes only these flags, and each number must be positive and in its range:")
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	var err error
+	if *saved != "" {
+		err = judgeSaved(*saved)
+	} else {
+		err = runAll(config, *runs)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "check:", err)
+		os.Exit(1)
+	}
+}
+
+func judgeSaved(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	r, err := record.Read(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return report(os.Stdout, r, judge.Judge(r))
+}
+
+func runAll(config drive.Config, runs int) (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := config.Dir
+	if root == "" {
+		if root, err = os.MkdirTemp("", "spliced-check-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil {
+				err = os.RemoveAll(root)
+			}
+		}()
+	}
+	if config.Bin == "" {
+		config.Bin = filepath.Join(root, "bin")
+		if err := rig.Build(config.Bin); err != nil {
+			return err
+		}
+	}
+	if config.Seed == 0 {
+		config.Seed = 1 + rand.Uint64N(1e9)
+	}
+	for ; runs > 0 && ctx.Err() == nil; runs-- {
+		config.Dir = filepath.Join(root, fmt.Sprint("seed-", config.Seed))
+		fmt.Printf("seed %d, in %s\n", config.Seed, config.Dir)
+		r, failure := play(ctx, config)
+		if failure == nil {
+			failure = report(os.Stdout, r, judge.Judge(r))
+		}
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", config.Dir, failure))
+		}
+		config.Seed++
+	}
+	return err
+}
+
+// play plays one run, and saves its record beside its logs.
+func play(ctx context.Context, config drive.Config) (*record.Record, error) {
+	r, err := drive.Run(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Create(filepath.Join(config.Dir, recordFile))
+	if err != nil {
+		return nil, err
+	}
+	return r, errors.Join(r.Write(file), file.Close())
+}
+
+// report prints a verdict, and returns errBroken if it has a breach.
+func report(w io.Writer, r *record.Record, v judge.Verdict) error {
+	for _, what := range slices.Sorted(maps.Keys(v.Seen)) {
+		fmt.Fprintf(w, "%8d  %s\n", v.Seen[what], what)
+	}
+	fmt.Fprintf(w, "longest pause seen %.2f s, slowest convergence %.2f s\n", v.LongestPause, v.SlowestConvergence)
+	if len(r.Load) > 0 {
+		fmt.Fprintf(w, "host load %.0f to %.0f, with %d cores in use\n", slices.Min(r.Load), slices.Max(r.Load), r.Cores)
+	}
+	const shown = 10 // of each promise
+	count := map[judge.Promise]int{}
+	for _, b := range v.Breaches {
+		if count[b.Promise]++; count[b.Promise] <= shown {
+			fmt.Fprintln(w, "BROKEN", b)
+		}
+	}
+	if len(count) > 0 {
+		fmt.Fprintf(w, "seed %d: FAILED %v\n", r.Seed, count)
+		return errBroken
+	}
+	fmt.Fprintf(w, "seed %d: every promise held\n", r.Seed)
+	return nil
+}

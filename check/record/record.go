@@ -1,0 +1,125 @@
+// Package record holds what the clients of a run sent and got back, what was done to the
+// machines, and what the chain confirmed. Times are seconds since the run began, on one clock.
+package record
+
+import (
+	"fmt"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Hub is the name of the hub. Every other node is a phone.
+const Hub = "hub"
+
+// Results of a call, besides the API's own error codes.
+const (
+	OK       = "ok"
+	NoAnswer = "no_answer" // it may still take effect
+	NotSent  = "not_sent"  // no connection was made
+	NoDetail = "no_detail" // an error without the API's code
+)
+
+// Record is one run.
+type Record struct {
+	Seed   uint64
+	Cores  int
+	Load   []float64         // the host's one-minute load average, sampled through the run
+	Nodes  map[string]string // node id by name
+	Grants []Grant
+	Faults []Fault
+	Exits  []Exit
+	// Calms are the moments from which every fault was repaired and no new work was begun.
+	Calms []float64
+	// Audit is when the final reads began. Nothing else was asked of the nodes after it.
+	Audit float64
+	// Stopped says why the run ended early, if it did.
+	Stopped string
+	Tips    []Tip
+	Txs     []Tx
+	Calls   []*Call `json:"-"` // in order of Start
+}
+
+// Call is one request and its answer.
+type Call struct {
+	Start, End float64
+	Node       string
+	Machine    int
+	Op         string `json:",omitempty"` // shared by the calls about one payment, splice, open or withdrawal
+	Method     string
+	Result     string
+	Retryable  bool          `json:",omitempty"`
+	Message    string        `json:",omitempty"`
+	Request    proto.Message `json:"-"`
+	Response   proto.Message `json:"-"` // nil unless Result is OK
+}
+
+// OK reports whether the call succeeded.
+func (c *Call) OK() bool { return c.Result == OK }
+
+// Answered reports whether the node said what became of the call.
+func (c *Call) Answered() bool { return c.Result != NoAnswer && c.Result != NotSent }
+
+// Refused reports whether the node said no, and that repeating the call will not help.
+func (c *Call) Refused() bool { return c.Answered() && !c.OK() && !c.Retryable }
+
+// MayHaveActed reports whether the API allows the call to have taken effect.
+func (c *Call) MayHaveActed() bool { return c.OK() || c.Result == NoAnswer }
+
+func (c *Call) String() string {
+	s := fmt.Sprintf("[%.3f-%.3f %s/%d %s: %s", c.Start, c.End, c.Node, c.Machine, c.Method, c.Result)
+	if c.Message != "" {
+		s += fmt.Sprintf(" %q", c.Message)
+	}
+	return s + "]"
+}
+
+// Grant is a payment from the faucet to a node's wallet.
+type Grant struct {
+	Node, Address string
+	Sat           int64
+}
+
+// Isolate is the kind of fault that cuts a hub machine off from both others.
+const Isolate = "isolate"
+
+// Fault is something done to a machine. It was in force for all of Start to End.
+type Fault struct {
+	Start, End float64
+	Kind       string
+	Node       string
+	Machine    int
+}
+
+// Exit is a process that ended without being told to.
+type Exit struct {
+	At      float64
+	Process string
+	Status  string
+}
+
+// Tip says that the chain was no higher than Height at any time up to At.
+type Tip struct {
+	At     float64
+	Height int32
+}
+
+// Tx is a confirmed transaction.
+type Tx struct {
+	ID      string
+	Height  int32
+	Inputs  []string // TXID:INDEX
+	Outputs []Output
+}
+
+// Output is an output of a transaction.
+type Output struct {
+	Sat     int64
+	Address string
+}
+
+// HeightBy returns a height that the chain had not passed at time t.
+func (r *Record) HeightBy(t float64) int32 {
+	i := sort.Search(len(r.Tips), func(i int) bool { return r.Tips[i].At >= t })
+	return r.Tips[min(i, len(r.Tips)-1)].Height
+}
