@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,8 @@ func demoCommand() *cobra.Command {
 			w.Faults = []workload.Fault{{
 				At: wave.At + wave.Mine + 500*time.Millisecond, Kind: workload.Sigkill, Target: workload.TargetSettler, For: 6 * time.Second,
 			}}
+			// The demo measures nothing, so every process may use every core.
+			options.HubCores = runtime.NumCPU()
 			options.PeerProcesses, options.Progress = w.Phones.Count+w.Merchants.Count, cmd.OutOrStdout()
 			ctx, stop := interruptible()
 			defer stop()

@@ -67,7 +67,7 @@ func (o Options) spread(plan *workload.Schedule) (layout, error) {
 	}
 	l.PeerProcesses = cmp.Or(o.PeerProcesses, min(peers, max(ceilDiv(len(l.peerCPUs), 4), ceilDiv(peers, peersPerProcess))))
 	l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
-	l.peerThreads = max(2, ceilDiv(len(l.peerCPUs), l.PeerProcesses))
+	l.peerThreads = ceilDiv(len(l.peerCPUs), l.PeerProcesses)
 	l.HubShards = cmp.Or(o.HubShards, l.HubMachines*l.hubThreads)
 
 	switch {
