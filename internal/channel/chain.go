@@ -22,7 +22,7 @@ const (
 // Block takes in the next block, and reports whether the channel must be advanced. For a channel
 // with nothing going on it is one look-up.
 func (c *Channel) Block(b *chain.Block) (touched bool) {
-	if !c.Stored() || c.Gone() {
+	if !c.Stored() || c.Gone() || c.Recovers() {
 		return false
 	}
 	if c.Opening.ReadySent {
@@ -39,6 +39,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		return true
 	}
 	c.forgetRetired(b.Height)
+	c.placeCandidates(b)
 	// The blocks that we have not read yet may have settled the matter.
 	if c.Stage == active && b.Height >= c.env.Tip {
 		c.checkExpiries()

@@ -52,6 +52,7 @@ type book struct {
 	Opening       opening
 	// Hint is the peer's alias and policy for this channel.
 	Hint ln.Hop
+	Told told
 	// Splices and Settles say what the peer could do when it last connected.
 	Splices, Settles bool
 
@@ -80,12 +81,16 @@ type session struct {
 	batch  *batch
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
+	// overtaken is a replacement that a lock ended while the peer's signature may have been on its way.
+	overtaken chainhash.Hash
+	// told says that our latest channel_update has been sent.
+	told bool
 
 	pause       pause
 	negotiation *negotiation
 	// abortSent means that splice messages are stale until the peer echoes tx_abort.
 	abortSent bool
-	// abortEchoed stops two nodes from echoing a stray tx_abort for ever.
+	// abortEchoed stops two nodes from echoing a stray tx_abort for ever. Each pause can leave one.
 	abortEchoed bool
 
 	attempt     *attempt
@@ -114,6 +119,9 @@ type Channel struct {
 	// These are set from the stage onChain.
 	frozen *onchain.Snapshot
 	closer *onchain.Closer
+	// peeking says that a Peek is unanswered, and nextPeek when another may follow.
+	peeking  bool
+	nextPeek time.Time
 	// bump is an operator's order to replace the standard splice.
 	bump *bump
 	// checking says that a CheckInputs is unanswered.
@@ -266,6 +274,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = c.expireSettlement()
 	}
 	if c.Stage == active && c.live() {
+		c.announcePolicy()
 		c.answerRoll()
 		c.sendUpdates()
 		wake = mail.Sooner(wake, mail.Sooner(c.advanceAttempt(), c.advanceStandard()))
@@ -279,7 +288,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	c.announceRequest()
 	if c.Stage == onChain {
-		c.advanceOnChain()
+		wake = c.advanceOnChain()
 	}
 	c.returnCoins()
 	c.noteRequest()

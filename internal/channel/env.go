@@ -25,6 +25,7 @@ type Env struct {
 	Ledger *Ledger
 	Pruner *Pruner
 	Chain  chainhash.Hash
+	Policy ln.Policy
 	// Coordinator says that this node runs settlements.
 	Coordinator bool
 	// Alone says that no other replica can tell whether the store is current.
@@ -79,8 +80,8 @@ type (
 	OpenFailed struct{ Err *op.Error }
 	// FundingSigned says that we hold our first commitment, so the funding may be broadcast.
 	FundingSigned struct{}
-	// Ready says that the peer should be told our forwarding policy.
-	Ready struct{}
+	// Placed says that payments may name the channel by this place in the chain, as well as by its alias.
+	Placed struct{ ShortID ln.ShortID }
 	// Bumped ends a BumpSplice. Err is nil if the replacement is signed.
 	Bumped struct{ Err *op.Error }
 )

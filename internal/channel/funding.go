@@ -29,6 +29,8 @@ type funding struct {
 	Stake               stake
 	KeyIndex            uint64
 	LocalKey, RemoteKey curve.Point
+	// ShortID is where a splice was last mined, if payments may name the channel so.
+	ShortID ln.ShortID
 	// Since is the first of the peer's commitments that we may have signed on it.
 	Since uint64
 	// ConfirmedAt is kept from the lock on. Until then the Ledger knows.
@@ -203,16 +205,19 @@ func (c *Channel) promote() {
 	c.abortAttempt(overtaken)
 	c.abortNegotiation(overtaken)
 	c.endBump(op.Errorf(op.Conflict, overtaken))
-	if c.unfinished() != nil {
+	if dead := c.unfinished(); dead != nil && !dead.Signed && c.live() {
+		c.sendAbort(overtaken) // the peer's commitment_signed for it may be on its way
+	} else if dead != nil {
 		c.resume()
 	}
 	c.adopt(k)
+	c.answerTo(k.ShortID)
 }
 
 // adopt makes a candidate the funding. The signatures on the old one stay until the next commitment,
 // in case a deep reorg brings it back.
 func (c *Channel) adopt(k *candidate) {
-	c.drop(func(other *candidate) bool { return other != k })
+	c.dropLosers(k)
 	k.ConfirmedAt = c.env.Ledger.Fate(k.OutPoint.Hash).ConfirmedAt
 
 	moved := k.Stake
@@ -237,6 +242,21 @@ func (c *Channel) adopt(k *candidate) {
 		r.Fee, r.TxID = k.Fee, k.OutPoint.Hash
 		c.finishRequest(op.SpliceLocked, "")
 	}
+}
+
+// dropLosers drops every candidate but the winner, if any, and tells the wallet. It cannot see for
+// itself that a transaction had lost before it was published.
+func (c *Channel) dropLosers(winner *candidate) {
+	lost := &Lost{}
+	for _, k := range c.Candidates {
+		if k != winner {
+			lost.TxIDs = append(lost.TxIDs, k.OutPoint.Hash)
+		}
+	}
+	if len(lost.TxIDs) > 0 {
+		c.raise(lost)
+	}
+	c.drop(func(k *candidate) bool { return k != winner })
 }
 
 // Watching lists the transactions that the Ledger must keep for this channel.

@@ -28,6 +28,8 @@ type opening struct {
 	Depth               uint32
 	ShortID             ln.ShortID
 	ReadySent, ReadyGot bool
+	// Aliased says that the channel's type has option_scid_alias.
+	Aliased bool
 }
 
 // Ticket names one channel of a funding transaction that the control group is building.
@@ -97,7 +99,7 @@ func (c *Channel) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 	r.DustLimit, r.MaxInFlight, r.MaxHTLCs, r.MinHTLC = t.DustLimit, t.MaxInFlight, t.MaxAcceptedHTLCs, t.HTLCMinimum
 	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
 	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
-	c.Acked.Point = k.FirstPoint
+	c.Acked.Point, c.Opening.Aliased = k.FirstPoint, t.ChannelType.Has(lnwire.ScidAlias)
 	return nil
 }
 
@@ -202,6 +204,9 @@ func (c *Channel) receiveOpening(m lnwire.Message) error {
 func (c *Channel) receiveAccept(m *lnwire.AcceptChannel) error {
 	if m.MinimumDepth > maxDepth {
 		return fmt.Errorf("minimum_depth must be at most %d", maxDepth)
+	}
+	if m.ChannelType != nil && !m.ChannelType.Equal(channelType(c.session.conn.Init)) {
+		return errors.New("channel_type is not the one that we proposed")
 	}
 	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return err
@@ -311,17 +316,5 @@ func (c *Channel) activate() {
 		c.Hint.Channel = c.Opening.ShortID
 	}
 	c.Stage = active
-	c.raise(&Ready{})
-}
-
-// ReceivePolicy takes the peer's channel_update if it is about this channel. The connection vouches
-// for it, so its signature needs no check.
-func (c *Channel) ReceivePolicy(m *lnwire.ChannelUpdate) {
-	self := c.env.Ring.NodeID()
-	peerIsSecond := string(c.Peer[:]) > string(self[:])
-	named := m.ShortID == c.Alias || m.ShortID == c.Hint.Channel || m.ShortID == c.Opening.ShortID
-	if named && (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond && c.Hint.Policy != m.Policy {
-		c.Hint.Policy = m.Policy
-		c.changed()
-	}
+	c.answerTo(c.Opening.ShortID)
 }

@@ -126,8 +126,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	if c.Opening.ReadySent && c.Held.Number == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
 		c.sendReady()
 	}
-	if c.Stage == active && c.Acked.Number == 0 {
-		c.raise(&Ready{})
+	if c.Stage == active {
+		c.announcePolicy()
 	}
 
 	// Fundings come first, so that what is sent again is signed for those that are open now.

@@ -66,11 +66,11 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 func (r *Router) offer(o *Offer) *op.Error {
 	to, ok := r.shardOfAlias(o.Channel)
 	if o.Channel == 0 {
-		to, ok = r.shardOf(o.Peer[:]), true
+		to = r.shardOf(o.Peer[:])
+	} else if !ok {
+		to = r.shardOfPlace(o.Channel)
 	}
 	switch {
-	case !ok:
-		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)
 	case to == r.env.Self():
 		return r.offerHere(o)
 	case r.congested(to):
@@ -84,6 +84,9 @@ func (r *Router) offerHere(o *Offer) *op.Error {
 	// The letter may have waited out an outage, and an HTLC that is about to expire would close the channel.
 	if r.blocksLeft(o.Expiry) < minOfferDelta {
 		return op.Errorf(op.Unavailable, "the payment waited too long for its channel")
+	}
+	if _, alias := r.shardOfAlias(o.Channel); !alias && o.Channel != 0 {
+		return r.offerByPlace(*o)
 	}
 	return r.channels.Offer(*o)
 }

@@ -112,6 +112,10 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 		c.Reply(p.view())
 	case p.Status == op.PaymentPending:
 		r.await(p, c)
+	case pay.Attempt != 0 && pay.Attempt <= int(p.Rounds):
+		earlier := p.view()
+		earlier.Earlier = true
+		c.Reply(earlier)
 	default:
 		r.await(p, c)
 		request := *pay

@@ -43,7 +43,8 @@ const maxBacklog = 8192
 // Offer is an HTLC to add to one of our channels.
 type Offer struct {
 	_ struct{} `cbor:",toarray"`
-	// Channel is our alias. If it is zero, any usable channel of Peer will do. If both are set, the
+	// Channel is our alias, or a place in the chain that was given to Name. Channels only sees aliases.
+	// If it is zero, any usable channel of Peer will do. If both are set, the
 	// channel must be that peer's.
 	Channel ln.ShortID
 	Peer    ln.NodeID
@@ -135,7 +136,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 	return r
 }
 
-// The letters between routers are Offer, part and these two.
+// The letters between routers are Offer, part, naming and these two.
 type (
 	// resolution goes to the shard of an incoming HTLC.
 	resolution struct {
@@ -151,7 +152,7 @@ type (
 	}
 )
 
-func init() { codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}) }
+func init() { codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}, &naming{}) }
 
 // Letter handles a letter, or returns false if it is not the Router's.
 func (r *Router) Letter(_ group.Index, body any) bool {
@@ -160,6 +161,8 @@ func (r *Router) Letter(_ group.Index, body any) bool {
 		if err := r.offerHere(letter); err != nil {
 			r.Resolved(letter.Origin, Outcome{Local: err})
 		}
+	case *naming:
+		r.env.Put(nameKey(letter.Place), codec.Marshal(letter))
 	case *part:
 		r.receive(letter)
 	case *resolution:

@@ -15,6 +15,7 @@ const (
 	invoicePrefix = "i"  // hash
 	bindingPrefix = "k"  // idempotency key
 	setPrefix     = "hs" // hash
+	namePrefix    = "hn" // place in the chain: naming
 	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
 )
 

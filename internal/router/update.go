@@ -12,13 +12,19 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 )
 
+// Terms are what we charge to forward over a channel, and the HTLCs that it can carry.
+type Terms struct {
+	Policy   ln.Policy
+	Min, Max ln.Msat
+}
+
 // ChannelUpdate returns the signed, private statement of what we charge to forward to peer, from
-// which it makes route hints. It sets no limit on amounts, since splices change what fits.
-func ChannelUpdate(ring *keys.Ring, chain chainhash.Hash, alias ln.ShortID, peer ln.NodeID, policy ln.Policy, now time.Time) *lnwire.ChannelUpdate {
+// which it makes route hints.
+func ChannelUpdate(ring *keys.Ring, chain chainhash.Hash, alias ln.ShortID, peer ln.NodeID, terms Terms, now time.Time) *lnwire.ChannelUpdate {
 	u := &lnwire.ChannelUpdate{
 		Chain: chain, ShortID: alias, Timestamp: uint32(now.Unix()),
 		MessageFlags: lnwire.UpdateMustBeOne | lnwire.UpdateDontForward,
-		Policy:       policy, HTLCMinimum: 1, HTLCMaximum: uint64(ln.MaxMoney.Msat()),
+		Policy:       terms.Policy, HTLCMinimum: terms.Min, HTLCMaximum: uint64(terms.Max),
 	}
 	if self := ring.NodeID(); bytes.Compare(self[:], peer[:]) > 0 {
 		u.ChannelFlags = lnwire.UpdateFromSecondNode

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
@@ -12,6 +14,9 @@ import (
 	"harborlane.example/spliced/internal/router"
 	"harborlane.example/spliced/internal/settlement"
 )
+
+// reconnectTime is how long a shard's peers may take to find its new leader.
+const reconnectTime = 10 * time.Second
 
 // inputsChecked is the event that answers a channel's CheckInputs.
 type inputsChecked struct {
@@ -45,6 +50,7 @@ func (s *shard) act(e *entry, event any) {
 	case *op.Pause, *op.Splice:
 		s.observe(ev)
 	case *settlement.Report:
+		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
 		s.box.Send(group.Control, ev)
 	case *channel.NeedCoins:
 		s.box.Send(group.Control, &control.NeedCoins{Channel: e.Alias, Need: *ev})
@@ -63,10 +69,8 @@ func (s *shard) act(e *entry, event any) {
 	case *channel.CheckInputs:
 		env, alias := s.env, e.Alias
 		s.Chain.Outputs(ev.Inputs, func(outputs []chain.Output) { env.Post(&inputsChecked{channel: alias, id: ev.TxID, outputs: outputs}) })
-	case *channel.Ready:
-		if conn := e.remote.conn; conn != nil {
-			conn.Out = append(conn.Out, router.ChannelUpdate(s.Ring, s.shared.Chain, e.Hint.Channel, e.Peer, s.Policy, s.shared.Now))
-		}
+	case *channel.Placed:
+		s.router.Name(ev.ShortID, e.Alias)
 	case *channel.Bumped:
 		var answer any = ev.Err
 		if ev.Err == nil {

@@ -40,7 +40,7 @@ type Config struct {
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
 	Alone  bool
 	Policy ln.Policy
-	// Birth is the height to scan from. Zero means the tip at the first start.
+	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
 	Log      *slog.Logger
@@ -53,6 +53,7 @@ type shard struct {
 	box      *mail.Box
 	follower *follow.Follower
 	router   *router.Router
+	started  time.Time
 
 	peers map[ln.NodeID]*remote
 	// channels is in order of alias, and byAlias finds the same.
@@ -87,11 +88,11 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), follower: follow.Open(env, cfg.Chain, cfg.Birth),
-			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1,
+			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(),
 		}
 		s.shared = channel.Env{
 			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
-			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Now: env.Now(), Height: s.follower.Height(),
+			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
 			Pruner: channel.LoadPruner(env), Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
 		}
 		s.router = router.New(env, s.box, (*links)(s), router.Config{
@@ -101,6 +102,7 @@ func Start(cfg Config) group.Start {
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c)
 		}
+		s.startRecoveries()
 		return s
 	}
 }
@@ -177,6 +179,12 @@ func (s *shard) handle(event any) {
 		s.call(e)
 	case *chain.Block:
 		s.block(e)
+	case *rescanned:
+		s.rescanned(e)
+	case *overheard:
+		if c := s.use(e.channel); c != nil {
+			c.Overheard(e.txs)
+		}
 	case *inputsChecked:
 		if c := s.use(e.channel); c != nil {
 			c.InputsChecked(e.id, e.outputs)
@@ -229,7 +237,7 @@ func (s *shard) wakeDue() {
 func (s *shard) save() {
 	for _, e := range s.touched {
 		e.isTouched = false
-		if e.Save() {
+		if e.Save() && e.Listed() {
 			s.observe(e.View())
 		}
 		if waiting := e.Waiting(); waiting != e.isWaiting {

@@ -1,0 +1,61 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/router"
+)
+
+// told is the last channel_update that we made for the peer.
+type told struct {
+	router.Terms
+	// Round is the last commitment that we had signed. The peer has the update once it holds a later one.
+	Round uint64
+}
+
+// announcePolicy keeps the peer's route hints right. Our failures carry no channel_update, so a
+// payer could never recover from a hint with an old fee.
+func (c *Channel) announcePolicy() {
+	s := c.session
+	most := ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
+	terms := router.Terms{Policy: c.env.Policy, Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
+	if c.Told.Terms != terms {
+		c.Told, s.told = told{Terms: terms, Round: c.latest().Number}, false
+		c.changed()
+	}
+	if !s.told && c.Acked.Number <= c.Told.Round {
+		s.told = true
+		c.send(router.ChannelUpdate(c.env.Ring, c.env.Chain, c.Hint.Channel, c.Peer, terms, c.env.Now))
+	}
+}
+
+// ReceivePolicy takes the peer's channel_update if it is about this channel. The connection vouches
+// for it, so its signature needs no check.
+func (c *Channel) ReceivePolicy(m *lnwire.ChannelUpdate) {
+	self := c.env.Ring.NodeID()
+	peerIsSecond := string(c.Peer[:]) > string(self[:])
+	named := m.ShortID == c.Alias || m.ShortID == c.Hint.Channel || m.ShortID == c.Opening.ShortID || m.ShortID == c.Funding.ShortID
+	if named && (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond && c.Hint.Policy != m.Policy {
+		c.Hint.Policy = m.Policy
+		c.changed()
+	}
+}
+
+// placeCandidates notes where in a block a candidate is, unless the channel goes by its alias alone.
+func (c *Channel) placeCandidates(b *chain.Block) {
+	for _, k := range c.Candidates {
+		if tx := b.Tx(k.OutPoint.Hash); tx != nil && !c.Opening.Aliased {
+			k.ShortID = ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(k.OutPoint.Index))
+			c.changed()
+		}
+	}
+}
+
+// answerTo lets payments name the channel by a place in the chain, from now on. BOLT 2 forbids that
+// when the channel's type has aliases, since it would let anyone probe for the funding output.
+func (c *Channel) answerTo(id ln.ShortID) {
+	if !c.Opening.Aliased {
+		c.raise(&Placed{ShortID: id})
+	}
+}

@@ -1,0 +1,36 @@
+package router
+
+import (
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// naming says which channel a place in the chain stands for. A place does not name its shard as an
+// alias does, so the shard of its hash keeps this, and passes offers on.
+type naming struct {
+	_            struct{} `cbor:",toarray"`
+	Place, Alias ln.ShortID
+}
+
+func nameKey(place ln.ShortID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(namePrefix), uint64(place))
+}
+
+func (r *Router) shardOfPlace(place ln.ShortID) group.Index { return r.shardOf(nameKey(place)) }
+
+// Name lets payments reach a channel by the place of one of its fundings in the chain.
+func (r *Router) Name(place, alias ln.ShortID) {
+	r.deliver(r.shardOfPlace(place), &naming{Place: place, Alias: alias})
+}
+
+func (r *Router) offerByPlace(o Offer) *op.Error {
+	n := load[naming](r.env, nameKey(o.Channel))
+	if n == nil {
+		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)
+	}
+	o.Channel = n.Alias
+	return r.offer(&o)
+}
