@@ -95,3 +95,12 @@ the bitcoind calls have been compared with a running bitcoind.
 
 The faucet pays 50 outputs to a transaction. One large transaction would be stored whole by each wallet
 that it paid, and would not fit the 65,535 bytes of `tx_add_input`.
+
+## A look-up needs a server that is quicker than the blocks
+
+A demo on two badly overloaded cores once left a settlement waiting for 83 s, across a change of leader, and then finished it.
+The coordinator was waiting for `Outputs`, which is answered only from a tip that stays the same from the poll to the end of the
+batch. With a block every 200 ms and a delay added to each call, a look-up took 87 ms at a delay of 20 ms and 200 ms at 40 ms, and had no
+answer after 30 blocks at 60 ms. So the server must answer in about a quarter of the block interval. That fits what was seen, though
+that run's call times were not recorded. We kept the rule, since it is what makes one answer describe one moment; it costs only time, and on
+Bitcoin the margin is minutes.

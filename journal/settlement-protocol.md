@@ -71,3 +71,10 @@ slow one. A step now ends 3 s after the last member that did report, and after 1
 
 Letting the members who have signed keep their candidate for a late one, instead of a new round. Overlapping the next draft with
 the wait for stragglers.
+
+## Found by running it
+
+**A failover looked like nine dropouts.** Killing one hub machine 350 to 650 ms after the order left 9 of 24 well-behaved members out,
+because their shards had new leaders and no connections yet. They would have waited an hour for our fault. A refusal from a shard that is
+under 10 s old now says so, and the coordinator waits 2 s and calls the roll again, up to three times. Waiting whenever a member is offline
+was rejected: with 300 phones, nearly every round would wait.
