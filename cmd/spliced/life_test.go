@@ -107,7 +107,7 @@ func (l *life) checkBalance(m *clitest.Machine, local, wallet int64) {
 		return b.Wallet.PendingSat == 0 && b.Wallet.ReservedSat == 0
 	})
 	c := b.Channels
-	require.Equal(l, []int64{local, wallet}, []int64{c.LocalMsat, b.Wallet.SpendableSat}, m.Dir)
+	require.Equal(l, []int64{local, wallet}, []int64{c.LocalMsat, b.Wallet.SpendableSat + b.Wallet.AnchorReserveSat}, m.Dir)
 	require.Equal(l, make([]int64, 5), []int64{c.InFlightMsat, c.PendingInSat, c.PendingOutSat, c.OpeningMsat, c.ClosingMsat}, m.Dir)
 	require.LessOrEqual(l, c.SpendableMsat, c.LocalMsat)
 }

@@ -91,6 +91,9 @@ func (s *service) RunSettlement(ctx context.Context, r *pb.RunSettlementRequest)
 func (s *service) BumpSettlement(ctx context.Context, r *pb.BumpSettlementRequest) (*pb.BumpSettlementResponse, error) {
 	p := s.parser()
 	request := &op.BumpSettlement{ID: r.SettlementId, FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	if r.Child {
+		request.Method = op.BumpChild
+	}
 	settlement, err := ask(ctx, p, s.node.BumpSettlement, request, settlementView)
 	return &pb.BumpSettlementResponse{Settlement: settlement}, err
 }

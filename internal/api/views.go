@@ -70,7 +70,9 @@ func policyView(p ln.Policy) *pb.Policy {
 }
 
 func walletView(w *op.Wallet) *pb.WalletBalance {
-	return &pb.WalletBalance{SpendableSat: int64(w.Spendable), PendingSat: int64(w.Pending), ReservedSat: int64(w.Reserved)}
+	return &pb.WalletBalance{
+		SpendableSat: int64(w.Spendable), PendingSat: int64(w.Pending), ReservedSat: int64(w.Reserved), AnchorReserveSat: int64(w.AnchorReserve),
+	}
 }
 
 func coinView(c *op.Coin) *pb.Coin {
@@ -96,7 +98,7 @@ func channelView(c *op.Channel) *pb.Channel {
 		SpendableMsat: int64(c.Spendable), ReceivableMsat: int64(c.Receivable), PendingSat: int64(c.Pending),
 		Htlcs: int32(c.HTLCs), LocalCommitmentNumber: c.LocalNumber, RemoteCommitmentNumber: c.RemoteNumber,
 		CommitmentFeeRateSatPerVbyte: c.CommitFeeRate.SatPerVByte(), Candidates: each(c.Candidates, candidateView),
-		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason),
+		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason), RecoveringSat: int64(c.Recovering), Alarm: text(c.Alarm),
 	}
 	if c.Hint.Channel != 0 {
 		view.Hint = &pb.Hint{NodeId: c.Hint.Node.String(), Alias: c.Hint.Channel.String(), Policy: policyView(c.Hint.Policy)}
@@ -163,5 +165,6 @@ func settlementTxView(t *op.SettlementTx) *pb.SettlementTransaction {
 	return &pb.SettlementTransaction{
 		Txid: t.TxID.String(), Members: int32(t.Members), FeeRateSatPerVbyte: t.FeeRate.SatPerVByte(),
 		FeeSat: int64(t.Fee), WeightWu: int64(t.Weight), ReleasedAt: timestamp(t.At),
+		ChildTxid: txid(t.Child), ChildFeeSat: int64(t.ChildFee),
 	}
 }

@@ -40,8 +40,8 @@ type Client struct {
 	genesis chainhash.Hash
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// asked and posted wake the two goroutines.
-	asked, posted chan struct{}
+	// These wake the goroutines that follow, broadcast and look into the mempool.
+	asked, posted, peeked chan struct{}
 
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
@@ -55,6 +55,7 @@ type Client struct {
 	blocks  blockCache
 	waiting map[Cursor][]func(*Block)
 	lookups []lookup
+	peeks   []peek
 	outbox  []*outgoing
 	sending map[chainhash.Hash]*outgoing
 }
@@ -73,7 +74,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		rpc: NewRPC(cfg.URL, cfg.User, cfg.Password), log: cfg.Log, poll: cfg.Poll, fees: fees, feeRate: fees.initial,
-		asked: make(chan struct{}, 1), posted: make(chan struct{}, 1),
+		asked: make(chan struct{}, 1), posted: make(chan struct{}, 1), peeked: make(chan struct{}, 1),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
@@ -91,6 +92,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.running.Go(func() { c.repeat(ctx, "following the chain", c.asked, c.follow) })
 	c.running.Go(func() { c.repeat(ctx, "broadcasting", c.posted, c.send) })
+	c.running.Go(func() { c.repeat(ctx, "looking into the mempool", c.peeked, c.servePeeks) })
 	return c, nil
 }
 

@@ -17,8 +17,8 @@ type Output struct {
 }
 
 // Source is how state machines reach the chain. Nothing blocks. A callback may run on any
-// goroutine, even before the call returns, and must not block: it should only Post. Next and
-// Outputs never refuse, so each caller bounds how many of them it has open.
+// goroutine, even before the call returns, and must not block: it should only Post. Next, Outputs
+// and Mempool never refuse, so each caller bounds how many of them it has open.
 type Source interface {
 	// Tip is the best block known.
 	Tip() Cursor
@@ -32,6 +32,9 @@ type Source interface {
 	// Outputs looks outputs up, trying until it works. The answer is never older than a block
 	// that Next has delivered.
 	Outputs(outpoints []wire.OutPoint, done func([]Output))
+	// Mempool finds the unconfirmed transactions that spend any of the outputs. It tries once, and
+	// finds none if the server cannot say, so nothing may depend on it.
+	Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx))
 	// Broadcast reports nil if the transaction is accepted or already known. done may be nil.
 	Broadcast(tx *wire.MsgTx, done func(error))
 }

@@ -81,8 +81,6 @@ type session struct {
 	batch  *batch
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
-	// overtaken is a replacement that a lock ended while the peer's signature may have been on its way.
-	overtaken chainhash.Hash
 	// told says that our latest channel_update has been sent.
 	told bool
 

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -32,6 +33,8 @@ type closing struct {
 	TxID chainhash.Hash
 	// Progress is the Closer's last word.
 	Progress onchain.Status
+	// Rescan is the last block that a channel from Recover has read. Others have none.
+	Rescan *chain.Cursor
 }
 
 // Close asks for a cooperative close. It waits for HTLCs to end, and for a signed splice to lock.
@@ -44,7 +47,7 @@ func (c *Channel) Close() {
 func (c *Channel) wantClose(reason string) {
 	c.Closing.Wanted, c.Closing.Reason = true, reason
 	c.changed()
-	if c.Part != nil && len(c.Candidates) == 0 {
+	if c.Part != nil {
 		c.leave("the channel is closing", true)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -53,7 +55,11 @@ func (c *Channel) freeze() {
 		c.Closing.AskUntil = c.env.Started + askPatience
 	}
 	c.changed()
-	c.frozen, c.unsaved.frozen = c.snapshot(), true
+	c.startClosing(c.snapshot())
+}
+
+func (c *Channel) startClosing(s *onchain.Snapshot) {
+	c.frozen, c.unsaved.frozen = s, true
 	c.startCloser(nil)
 }
 
@@ -69,13 +75,17 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 	for i, f := range c.lineage() {
 		frozen := onchain.Funding{
 			OutPoint: f.OutPoint, Capacity: f.Capacity, OurKey: f.KeyIndex, TheirKey: f.RemoteKey, ConfirmedAt: f.ConfirmedAt,
-			OurDelta: f.Stake.LocalDelta.Msat(), TheirDelta: f.Stake.RemoteDelta.Msat(), Sigs: c.sigsOn(f),
+			OurDelta: f.Stake.LocalDelta.Msat(), TheirDelta: f.Stake.RemoteDelta.Msat(),
+		}
+		if sigs := c.sigsOn(f); sigs != nil {
+			frozen.Sigs = new(*sigs) // the list is edited in place when a candidate goes
 		}
 		if i > 0 {
 			frozen.Spends = s.Fundings[min(i-1, len(c.Retired))].OutPoint
 		}
 		if k := c.candidate(f.OutPoint.Hash); k != nil {
 			frozen.ConfirmedAt = c.env.Ledger.Fate(f.OutPoint.Hash).ConfirmedAt
+			frozen.Weight, frozen.Fee = c.estimate(k)
 		}
 		s.Fundings = append(s.Fundings, frozen)
 	}
@@ -90,6 +100,20 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 		s.Theirs = append(s.Theirs, c.frozenCommitment(*c.Signed))
 	}
 	return s
+}
+
+// estimate returns about what a candidate's transaction weighs and pays. A member knows neither the
+// other inputs' witnesses nor the hub's bumps, so this errs toward a parent that needs more help.
+func (c *Channel) estimate(k *candidate) (ln.Weight, ln.Sat) {
+	tx := c.env.Ledger.Tx(k.OutPoint.Hash)
+	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(commit.FundingInputWeight-commit.InputWeight)
+	switch {
+	case k.Standard != nil:
+		return weight, k.Standard.FeeRate.Fee(weight)
+	case c.Part != nil:
+		return weight, c.Part.Rate.Fee(weight)
+	}
+	return 0, 0
 }
 
 func (c *Channel) frozenCommitment(at commitment) onchain.Commitment {
@@ -114,7 +138,7 @@ func (c *Channel) loadCloser(kind byte, value []byte) {
 // greetFrozen asks the peer to close too. Our numbers go first, so that a peer with an old disk
 // learns that before our error tempts it to publish.
 func (c *Channel) greetFrozen(conn *Conn) {
-	if c.Closing.Forced && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
+	if c.Closing.Forced && !c.Recovers() && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
 		conn.Out = append(conn.Out, c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))})
 	}
 }

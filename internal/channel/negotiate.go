@@ -87,7 +87,7 @@ func (c *Channel) direct() *request {
 // cannotSplice says why no standard splice, or replacement, can be negotiated now.
 func (c *Channel) cannotSplice(replace bool) error {
 	switch {
-	case c.Closing.Wanted && !replace:
+	case c.Closing.Wanted && (!replace || c.session.shutdownGot):
 		return errors.New("the channel is closing")
 	case c.Part != nil:
 		return errors.New("the channel is in a settlement")
@@ -142,7 +142,7 @@ func (c *Channel) plan() *negotiation {
 func (c *Channel) contribute(n *negotiation, r *request, common ln.Weight) error {
 	share, err := c.share(r, n.rate, common)
 	if err == nil {
-		err = c.checkStake(c.standardStake(share.Delta, 0), c.view(c.Next))
+		err = c.checkOwnDelta(share.Delta)
 	}
 	if err == nil {
 		if n.share = share; r != nil {
@@ -150,6 +150,15 @@ func (c *Channel) contribute(n *negotiation, r *request, common ln.Weight) error
 		}
 	}
 	return err
+}
+
+// checkOwnDelta allows for other nodes, which want the reserve even of a side that adds money.
+func (c *Channel) checkOwnDelta(delta ln.Sat) error {
+	s, v := c.standardStake(delta, 0), c.view(c.Next)
+	if delta > 0 && !c.session.conn.Init.Has(lnwire.Settlements) && v.ours.Sat()+delta < s.LocalReserve {
+		return fmt.Errorf("our balance would still be below its reserve of %d sat", s.LocalReserve)
+	}
+	return c.checkStake(s, v)
 }
 
 // standardStake sets the reserves of a standard splice. Some nodes move them to 1% of the new capacity

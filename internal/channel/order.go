@@ -57,6 +57,11 @@ func (c *Channel) step(o *settlement.Order) {
 	switch {
 	case !c.live():
 		c.raise(Refusal(o, c.Alias, "its peer is offline"))
+	case o.Step == settlement.Call && p.Agreed: // the roll is called again after a failover
+		p.Step = o.Step
+		c.report(&settlement.Report{Part: c.layout()})
+	case c.Closing.Wanted:
+		c.raise(Refusal(o, c.Alias, "it is closing"))
 	case o.Step == settlement.Draft && p.Agreed:
 		p.Step, p.Draft = o.Step, o.TxID
 		c.send(&lnwire.Draft{On: c.on(), Settlement: p.Roll, Tx: o.Tx})

@@ -32,7 +32,7 @@ func (p *pause) deadline() time.Time {
 func (c *Channel) beginPause() *pause {
 	p := &c.session.pause
 	if !p.on() {
-		p.since = c.env.Now
+		p.since, c.session.abortEchoed = c.env.Now, false
 	}
 	return p
 }

@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -13,7 +15,9 @@ import (
 type (
 	// Broadcast hands over transactions to be sent once, in order, by a replica that still leads.
 	Broadcast struct{ Txs []*wire.MsgTx }
-	// Lost names the candidates that can never confirm.
+	// Peek asks the mempool who spends some outputs. Overheard answers it.
+	Peek struct{ Outputs []wire.OutPoint }
+	// Lost names published transactions that another has beaten.
 	Lost struct{ TxIDs []chainhash.Hash }
 	// Spent says that a block has closed the channel.
 	Spent struct {
@@ -23,11 +27,15 @@ type (
 )
 
 // advanceOnChain carries out what the Closer decides.
-func (c *Channel) advanceOnChain() {
+func (c *Channel) advanceOnChain() (wake time.Time) {
 	if c.frozen.Sweep == nil && c.haveScript() {
 		c.frozen.Sweep, c.unsaved.frozen = c.Closing.LocalScript, true
 	}
-	r := c.closer.Act(onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: c.holding()})
+	view := onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: c.holding()}
+	if c.Recovers() {
+		view.Height = c.Closing.Rescan.Height
+	}
+	r := c.closer.Act(view)
 	if r.State != nil {
 		c.unsaved.closer = r.State
 	}
@@ -48,6 +56,33 @@ func (c *Channel) advanceOnChain() {
 		c.raise(&NeedCoins{Need: need, Claims: true})
 	}
 	c.noteProgress(r.Status)
+	return c.peek()
+}
+
+// peekEvery is the time between looks into the mempool, while an HTLC that we offered is on chain.
+const peekEvery = 15 * time.Second
+
+// peek looks for the peer's claim before it is mined. One that pays too little to be mined would
+// keep our timeout out, and its preimage from us, until the incoming HTLC had expired.
+func (c *Channel) peek() (wake time.Time) {
+	outputs := c.closer.Contested()
+	switch {
+	case len(outputs) == 0 || c.peeking:
+	case c.env.Now.Before(c.nextPeek):
+		return c.nextPeek
+	default:
+		c.peeking = true
+		c.raise(&Peek{Outputs: outputs})
+	}
+	return wake
+}
+
+// Overheard answers Peek.
+func (c *Channel) Overheard(txs []*wire.MsgTx) {
+	c.peeking, c.nextPeek = false, c.env.Now.Add(peekEvery)
+	for _, tx := range txs {
+		c.closer.Overhear(tx)
+	}
 }
 
 func (c *Channel) outcome(o onchain.Outcome) Outcome {
@@ -77,6 +112,9 @@ func (c *Channel) noteProgress(s onchain.Status) {
 		if reason := spentReasons[s.Kind]; reason != "" && (!cl.Forced || s.Kind == onchain.Revoked || s.Kind == onchain.Lost) {
 			cl.Reason = reason
 		}
+		if cl.TxID != s.TxID && cl.TxID != (chainhash.Hash{}) && !cl.Forced {
+			c.raise(&Lost{TxIDs: []chainhash.Hash{cl.TxID}})
+		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
 		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
 	}
@@ -91,17 +129,10 @@ func (c *Channel) noteProgress(s onchain.Status) {
 
 // endSplices settles the candidates once the close is final. Ending the request frees its coins.
 func (c *Channel) endSplices(s onchain.Status) {
-	winner, lost := c.candidate(s.Funding.Hash), &Lost{}
-	for _, k := range c.Candidates {
-		if k != winner {
-			lost.TxIDs = append(lost.TxIDs, k.OutPoint.Hash)
-		}
-	}
-	if len(lost.TxIDs) > 0 {
-		c.raise(lost)
-	}
-	if winner != nil {
+	if winner := c.candidate(s.Funding.Hash); winner != nil {
 		c.adopt(winner)
+	} else {
+		c.dropLosers(nil)
 	}
 	switch {
 	case c.Request == nil:

@@ -217,7 +217,7 @@ func (c *Channel) receiveDraft(m *lnwire.Draft) error {
 		return fmt.Errorf("draft: %w", err)
 	}
 	p := c.partOf(m.Settlement)
-	if p == nil || !p.Agreed {
+	if p == nil || !p.Agreed || c.Closing.Wanted {
 		c.send(&lnwire.RollEnd{On: c.on(), Settlement: m.Settlement, Reason: "it has left the settlement"})
 		return nil
 	}

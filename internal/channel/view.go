@@ -73,17 +73,3 @@ func (c *Channel) status() op.ChannelStatus {
 	}
 	return op.ChannelOpening
 }
-
-// Commitments rebuilds our commitments from the stored records alone.
-func (c *Channel) Commitments() *op.Commitments {
-	c.Save()
-	stored := load(c.env, aliasKey(livePrefix, c.Alias))[0]
-	list := &op.Commitments{Channel: *stored.View()}
-	fundings := stored.fundings(func(k *candidate) bool { return stored.sigsOn(&k.funding) != nil })
-	t, on := stored.template(true, stored.Held, fundings)
-	for i, f := range fundings {
-		tx, toLocal := t.Signed(c.env.Curve, on[i], stored.fundingKey(f), stored.sigsOn(f).Commit)
-		list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.output(), Tx: tx, ToLocal: toLocal})
-	}
-	return list
-}

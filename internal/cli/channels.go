@@ -174,6 +174,10 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 	p.field("Pending", change(c.PendingSat))
 	p.field("Closing transaction", c.ClosingTxid)
 	p.field("Close reason", c.CloseReason)
+	if c.RecoveringSat > 0 {
+		p.field("Recovering", sat(c.RecoveringSat))
+	}
+	p.field("Alarm", c.Alarm)
 	showCandidates(p, c)
 }
 

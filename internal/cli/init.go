@@ -31,6 +31,8 @@ type plan struct {
 	chain             config.Chain
 	passwordFile      string
 	settleEvery       string
+	restore           string
+	restoreHeight     int64
 }
 
 func (a *app) initCommand() *cobra.Command {
@@ -52,6 +54,8 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.passwordFile, "chain-password-file", "", "a `file` that holds that user's password")
 	flags.StringVar(&p.chain.Fees, "chain-fees", p.chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
 	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
+	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
+	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default 1)")
 	c.RunE = func(*cobra.Command, []string) error { return a.initialize(&p) }
 	return c
 }
@@ -69,6 +73,11 @@ func (a *app) initialize(p *plan) error {
 		return err
 	}
 	secrets := config.NewSecrets()
+	if p.restore != "" {
+		if secrets.Seed, err = config.ReadSeed(p.restore); err != nil {
+			return op.BadField("--restore", "%v", err)
+		}
+	}
 	made := struct {
 		NodeID string       `json:"node_id"`
 		Dirs   []config.Dir `json:"dirs"`
@@ -143,6 +152,8 @@ func (p *plan) base() (*config.Config, error) {
 		return nil, op.BadField("--mesh", "is only for several --machines")
 	case !p.hub && p.settleEvery != "":
 		return nil, op.BadField("--settle-every", "is only for a --hub")
+	case p.restore == "" && p.restoreHeight != 0:
+		return nil, op.BadField("--restore-height", "is only for --restore")
 	}
 	c := config.Default(config.Phone)
 	if p.hub {
@@ -150,6 +161,9 @@ func (p *plan) base() (*config.Config, error) {
 	}
 	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
+	if p.restore != "" {
+		c.Wallet.RestoreHeight = cmp.Or(p.restoreHeight, 1)
+	}
 	// A password given as a flag would show in the process list and the shell's history.
 	if p.passwordFile != "" {
 		password, err := config.ReadWord(p.passwordFile)

@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
@@ -133,6 +134,7 @@ func (m *machine) startNode(host *replica.Host, source chain.Source) (*node.Node
 	cfg := node.Config{
 		Seed: m.seed, Params: m.cfg.Params(), Host: host, Chain: source, Shards: m.cfg.Shards,
 		Policy: m.cfg.Policy(), PeerAddrs: m.cfg.PeerAddrs(), Observer: logEvents(m.log), Log: m.log,
+		Birth: int32(m.cfg.Wallet.RestoreHeight), AnchorReserve: ln.Sat(m.cfg.Wallet.AnchorReserveSat),
 	}
 	if m.cfg.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, m.cfg.Settlement.Every.Duration(), m.cfg.Settlement.MaxMembers

@@ -16,8 +16,9 @@ import (
 func (a *app) settlementCommand() *cobra.Command {
 	run := a.keyed(command("run", "Settle every waiting request now"))
 	runRate := addFeeRate(run)
-	bump := command("bump ID", "Order a replacement at a higher fee rate, which the hub pays for")
+	bump := command("bump ID", "Order a higher fee rate, which the hub pays for")
 	bumpRate := requireFeeRate(bump)
+	child := bump.Flags().Bool("child", false, "spend the hub's change (CPFP) instead of replacing the transaction; no channel pauses")
 	list := command("list", "List settlements")
 	openOnly := list.Flags().Bool("open", false, "only those that are neither locked nor abandoned")
 
@@ -30,7 +31,7 @@ func (a *app) settlementCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			return node.BumpSettlement(ctx, &pb.BumpSettlementRequest{SettlementId: id, FeeRateSatPerVbyte: *bumpRate})
+			return node.BumpSettlement(ctx, &pb.BumpSettlementRequest{SettlementId: id, FeeRateSatPerVbyte: *bumpRate, Child: *child})
 		}, showSettlement),
 		remote(a, list, func(ctx context.Context, node api.Client, _ []string) (*pb.ListSettlementsResponse, error) {
 			return node.ListSettlements(ctx, &pb.ListSettlementsRequest{OpenOnly: *openOnly})
@@ -78,9 +79,9 @@ func showSettlement[A interface{ GetSettlement() *pb.Settlement }](p *page, answ
 	p.field("Fee rate", feeRate(s.FeeRateSatPerVbyte))
 	p.field("Confirmed", s.ConfirmedTxid)
 	p.field("Confirmations", s.Confirmations)
-	heading := []any{"TRANSACTION", "RELEASED", "MEMBERS", "FEE RATE", "FEE", "WEIGHT"}
+	heading := []any{"TRANSACTION", "RELEASED", "MEMBERS", "FEE RATE", "FEE", "CHILD'S FEE", "WEIGHT"}
 	table(p, s.Transactions, "", heading, func(t *pb.SettlementTransaction) []any {
-		return []any{t.Txid, t.ReleasedAt, t.Members, feeRate(t.FeeRateSatPerVbyte), sat(t.FeeSat), t.WeightWu}
+		return []any{t.Txid, t.ReleasedAt, t.Members, feeRate(t.FeeRateSatPerVbyte), sat(t.FeeSat), sat(t.ChildFeeSat), t.WeightWu}
 	})
 	table(p, s.Members, "", []any{"MEMBER", "PEER", "LEFT OUT"}, func(m *pb.Member) []any {
 		return []any{m.Channel, m.NodeId, m.LeftOut}

@@ -44,10 +44,13 @@ func (a *app) walletCommand() *cobra.Command {
 }
 
 func showWalletBalance(p *page, w *pb.WalletBalance) {
-	p.row("On chain", sat(w.GetSpendableSat()+w.GetPendingSat()+w.GetReservedSat()))
+	p.row("On chain", sat(w.GetSpendableSat()+w.GetPendingSat()+w.GetReservedSat()+w.GetAnchorReserveSat()))
 	p.row("  spendable", sat(w.GetSpendableSat()))
 	p.row("  pending", sat(w.GetPendingSat()))
 	p.row("  reserved", sat(w.GetReservedSat()))
+	if w.GetAnchorReserveSat() > 0 {
+		p.row("  kept for closes", sat(w.GetAnchorReserveSat()))
+	}
 }
 
 func (a *app) withdrawCommand() *cobra.Command {

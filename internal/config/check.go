@@ -22,6 +22,8 @@ const (
 	MaxMachines = 64
 	// minExpiryDelta is the least that BOLT 2 recommends: it is the time to claim on chain.
 	minExpiryDelta = 34
+	// minAnchorReserve keeps each of its coins large enough to pay for something.
+	minAnchorReserve = 80_000
 )
 
 // Check returns an error that names the first setting that is wrong.
@@ -35,6 +37,7 @@ func (c *Config) Check() error {
 		c.API.check(),
 		c.Peer.check(),
 		c.Chain.check(),
+		c.Wallet.check(),
 		within("forwarding.base_fee_msat", c.Forwarding.BaseFeeMsat, 0, math.MaxUint32),
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),
 		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, minExpiryDelta, 1008),
@@ -106,6 +109,14 @@ func (c Chain) check() error {
 		expect(c.Fees == "estimatesmartfee" || c.Fees == "estimatefee" || (rate >= 1 && rate <= 10_000), "chain.fees",
 			`is %q, but must be "estimatesmartfee", "estimatefee" or a rate from "1" to "10000" sat/vB`, c.Fees),
 		c.Poll.check("chain.poll", 10*time.Millisecond),
+	)
+}
+
+func (w Wallet) check() error {
+	return cmp.Or(
+		expect(w.AnchorReserveSat == 0 || w.AnchorReserveSat >= minAnchorReserve && w.AnchorReserveSat <= int64(ln.MaxMoney),
+			"wallet.anchor_reserve_sat", "is %d, but must be 0, or from %d to 21 million bitcoin", w.AnchorReserveSat, minAnchorReserve),
+		within("wallet.restore_height", w.RestoreHeight, 0, math.MaxInt32),
 	)
 }
 

@@ -36,6 +36,7 @@ type Config struct {
 	API        API        `toml:"api"`
 	Peer       Peer       `toml:"peer"`
 	Chain      Chain      `toml:"chain"`
+	Wallet     Wallet     `toml:"wallet"`
 	Forwarding Forwarding `toml:"forwarding"`
 	Settlement Settlement `toml:"settlement"`
 	Cluster    Cluster    `toml:"cluster"`
@@ -60,6 +61,13 @@ type Chain struct {
 	Password string `toml:"password"`
 	Fees     string `toml:"fees"`
 	Poll     Period `toml:"poll"`
+}
+
+// Wallet is about the node's money on chain.
+type Wallet struct {
+	AnchorReserveSat int64 `toml:"anchor_reserve_sat"`
+	// RestoreHeight is 0 unless the node was restored from its seed.
+	RestoreHeight int64 `toml:"restore_height"`
 }
 
 // Forwarding is what the node charges to forward a payment.
@@ -111,6 +119,7 @@ func Default(role Role) *Config {
 	}
 	if role == Hub {
 		c.Shards, c.Peer.Listen = 48, "127.0.0.1:9735"
+		c.Wallet.AnchorReserveSat = 2_000_000
 	}
 	return c
 }

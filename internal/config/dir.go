@@ -154,9 +154,22 @@ func (d Dir) Seed() (keys.Seed, error) {
 	if err != nil {
 		return keys.Seed{}, err
 	}
+	return parseSeed(d.SeedPath(), text)
+}
+
+// ReadSeed reads a copy of a node's seed.
+func ReadSeed(path string) (keys.Seed, error) {
+	text, err := ReadWord(path)
+	if err != nil {
+		return keys.Seed{}, err
+	}
+	return parseSeed(path, text)
+}
+
+func parseSeed(path, text string) (keys.Seed, error) {
 	seed, err := hex.DecodeString(text)
 	if err != nil || len(seed) != len(keys.Seed{}) {
-		return keys.Seed{}, fmt.Errorf("%s must hold 64 hex digits", d.SeedPath())
+		return keys.Seed{}, fmt.Errorf("%s must hold 64 hex digits", path)
 	}
 	return keys.Seed(seed), nil
 }

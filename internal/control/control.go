@@ -32,6 +32,8 @@ type Config struct {
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
 	MaxMembers  int
+	// AnchorReserve is how much of the wallet only the fees of closes may use.
+	AnchorReserve ln.Sat
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -57,7 +59,7 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.follower = follow.Open(env, cfg.Chain, cfg.Birth)
-		c.wallet.Log = cfg.Log
+		c.wallet.Log, c.wallet.AnchorReserve = cfg.Log, cfg.AnchorReserve
 		c.wallet.Resume(c.follower.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,

@@ -49,8 +49,11 @@ type Config struct {
 	MaxMembers int
 	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
 	Policy ln.Policy
-	// Birth is the height to scan the chain from. Zero means the tip at the first start.
+	// Birth is for a node restored from its seed: a height from before its first coin or channel. It
+	// finds its coins from there, and its money in the commitments of each peer that it connects to.
 	Birth int32
+	// AnchorReserve is how much of the wallet only the fees of closes may use.
+	AnchorReserve ln.Sat
 
 	// Listener, if set, accepts peers. The node closes it.
 	Listener net.Listener
@@ -100,7 +103,7 @@ func Start(cfg Config) (*Node, error) {
 	})
 	cfg.Host.Add(n.groupID(group.Control), control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
-		SettleEvery: cfg.SettleEvery, MaxMembers: cfg.MaxMembers, Birth: cfg.Birth,
+		SettleEvery: cfg.SettleEvery, MaxMembers: cfg.MaxMembers, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
 		Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{

@@ -118,8 +118,8 @@ type View struct {
 type Result struct {
 	// State replaces the stored one. It is nil if nothing changed.
 	State []byte
-	// Broadcast goes out in this order. Refusals are normal: we cannot see the mempool, so we offer a
-	// transaction for each thing that may be in it.
+	// Broadcast goes out in this order. Refusals are normal: our mempool need not be the miners',
+	// so we offer a transaction for each thing that may be in theirs.
 	Broadcast []*wire.MsgTx
 	// Outcomes has exactly one entry, over the Closer's life, for each offered HTLC not yet Reported.
 	Outcomes []Outcome

@@ -132,7 +132,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 		}
 		free := slices.IndexFunc(t.state.Coins, func(h heldCoin) bool { return h.Purse.Use == unused && h.SpentAt == 0 })
 		if free < 0 {
-			t.lack(q.id.Purse, wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: maxCoinsPerNeed})
+			t.lack(q.id.Purse, wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: maxCoinsPerNeed, ForClose: true})
 			return coins, total, false
 		}
 		held := &t.state.Coins[free]

@@ -57,6 +57,31 @@ func (c *Closer) watch(tx *chain.Tx, index int, height int32, r role) *output {
 	return &c.state.Outputs[len(c.state.Outputs)-1]
 }
 
+// Contested lists the unspent outputs whose spend by the peer would show a preimage that we lack.
+func (c *Closer) Contested() (outpoints []wire.OutPoint) {
+	for _, o := range c.state.Outputs {
+		if o.SpentAt == 0 && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.state.HTLCs[o.HTLC].Reported {
+			outpoints = append(outpoints, o.OutPoint)
+		}
+	}
+	return outpoints
+}
+
+// Overhear learns the preimages in a transaction that is not in a block.
+func (c *Closer) Overhear(tx *wire.MsgTx) {
+	for _, in := range tx.TxIn {
+		c.overhear(in.Witness)
+	}
+}
+
+func (c *Closer) overhear(witness wire.TxWitness) {
+	for _, item := range witness {
+		if len(item) == len(ln.Preimage{}) {
+			c.Learn(ln.Preimage(item))
+		}
+	}
+}
+
 // spent records the spend of a watched output, and learns what it can from it.
 func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	o.SpentAt, o.Swept = height, 0
@@ -67,11 +92,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 		return
 	}
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
-	for _, item := range tx.TxIn[input].Witness {
-		if len(item) == len(ln.Preimage{}) {
-			c.Learn(ln.Preimage(item))
-		}
-	}
+	c.overhear(tx.TxIn[input].Witness)
 
 	// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 	var next role

@@ -93,12 +93,23 @@ type Settle struct {
 	FeeRate ln.FeeRate
 }
 
-// BumpSettlement orders a replacement and answers at once with the Settlement. Ordering a rate that
+// BumpSettlement orders a higher fee and answers at once with the Settlement. Ordering a rate that
 // has been ordered already changes nothing.
 type BumpSettlement struct {
 	ID      uint64
 	FeeRate ln.FeeRate
+	Method  BumpMethod
 }
+
+// BumpMethod is how a settlement's fee is raised.
+type BumpMethod uint8
+
+const (
+	// BumpReplace makes a new transaction, which pauses each member once more.
+	BumpReplace BumpMethod = iota
+	// BumpChild spends the hub's change, and needs no member.
+	BumpChild
+)
 
 // ListSettlements answers with Settlements, oldest first. A zero ID matches all.
 type ListSettlements struct {
@@ -159,6 +170,9 @@ type SettlementTx struct {
 	Fee     ln.Sat
 	Weight  ln.Weight
 	At      time.Time
+	// Child is the hub's latest transaction that pays for this one, if there is one.
+	Child    chainhash.Hash
+	ChildFee ln.Sat
 }
 
 func init() {

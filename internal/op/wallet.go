@@ -24,7 +24,9 @@ type Wallet struct {
 	// Spendable coins are deep enough to use, Pending ones are not yet, and Reserved ones are
 	// promised to a transaction.
 	Spendable, Pending, Reserved ln.Sat
-	Coins                        []Coin
+	// AnchorReserve is in none of those. Only the fees of a force-close may use it.
+	AnchorReserve ln.Sat
+	Coins         []Coin
 }
 
 // Coin is one unspent output of the wallet.

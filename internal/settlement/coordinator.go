@@ -45,6 +45,8 @@ type head struct {
 	LastID uint64
 	// Due is when the timer next fires. It is stored so that a failover does not put it off.
 	Due time.Time
+	// Mustering says that the timer has fired and its muster has not ended.
+	Mustering bool
 	// Waiting counts each shard's waiting channels.
 	Waiting map[group.Index]int
 }
@@ -56,6 +58,9 @@ func Load(cfg Config) *Coordinator {
 		c.head = *codec.Stored[head](data)
 	}
 	c.loadOpen()
+	if c.head.Mustering {
+		c.startMuster("", 0)
+	}
 	return c
 }
 
@@ -67,13 +72,20 @@ func (c *Coordinator) newID() uint64 {
 	return c.head.LastID
 }
 
-// Event handles what the coordinator posted to itself, and reports whether it was that.
-func (c *Coordinator) Event(event any) bool {
-	checked, ok := event.(*inputsChecked)
-	if ok && slices.Contains(c.open, checked.settlement) {
-		checked.settlement.inputsChecked(checked)
+// Event handles what the coordinator or the wallet posted to the group.
+func (c *Coordinator) Event(event any) {
+	switch e := event.(type) {
+	case *inputsChecked:
+		if slices.Contains(c.open, e.settlement) {
+			e.settlement.inputsChecked(e)
+		}
+	case *mempoolSeen:
+		e.settlement.mempoolSeen(e.txs)
+	case *wallet.Refused:
+		for _, s := range c.open {
+			s.refused(e.TxID)
+		}
 	}
-	return ok
 }
 
 // Letter handles mail from a shard, and reports whether it was the coordinator's.
@@ -128,7 +140,7 @@ func (c *Coordinator) bump(r *op.BumpSettlement) any {
 		}
 		return &op.Error{Code: op.NotFound, Field: "settlement_id", Message: "there is no such settlement"}
 	}
-	if err := s.bump(r.FeeRate); err != nil {
+	if err := s.bump(r.FeeRate, r.Method); err != nil {
 		return err
 	}
 	return s.view()
@@ -189,6 +201,7 @@ func (c *Coordinator) tickTimer() time.Time {
 	next := now.Truncate(c.Every).Add(c.Every)
 	if !c.head.Due.Equal(next) {
 		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
+			c.head.Mustering = true
 			c.startMuster("", 0)
 		}
 		c.head.Due = next

@@ -52,9 +52,14 @@ func (s *settlement) draft() {
 	}
 	if s.Change == nil {
 		s.Change = s.c.Wallet.NewScript(true)
+		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(s.c.Wallet.View().Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
 	}
 	d, short := s.build(present)
 	if short > 0 && len(s.Coins) < 3*MaxCoins && s.reserve(short+short/4, MaxCoins) == nil {
+		d, short = s.build(present)
+	}
+	if short > 0 && s.Anchors > 0 {
+		s.Anchors = 0 // the reserve can wait for the next settlement
 		d, short = s.build(present)
 	}
 	if short > 0 {
@@ -76,7 +81,7 @@ func (s *settlement) draft() {
 // build lays out the hub's coins, each part's inputs and outputs in turn, and the hub's change. The
 // members pay what they were quoted and the hub pays the rest, or says how much it is short.
 func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
-	tx := s.spend()
+	tx := spend(s.Coins)
 	// A member refuses a txid that it still holds, so each round gets its own.
 	tx.TxIn[0].Sequence -= s.Rounds
 	weight := commit.TxBaseWeight + 16 + ln.Weight(len(s.Coins))*commit.KeyInputWeight
@@ -94,15 +99,18 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	}
 
 	pieces := s.changePieces()
-	weight += ln.Weight(pieces) * commit.OutputWeight(s.Change)
+	for range s.Anchors {
+		tx.AddTxOut(wire.NewTxOut(int64(s.AnchorCoin), s.Change))
+	}
+	weight += ln.Weight(s.Anchors+pieces) * commit.OutputWeight(s.Change)
 	fee := max(s.FeeRate.Fee(weight), paid)
 	for _, old := range s.Released {
 		if old.Fate.ConflictAt == 0 {
-			// It may be smaller than the one that it replaces, but must still pay more in all.
-			fee = max(fee, old.Fee+ln.MinFeeRate.Fee(weight), old.Fee*ln.Sat(weight)/ln.Sat(old.Weight)+ln.MinFeeRate.Fee(weight))
+			// It may be smaller than the one that it replaces, but must still pay more than that and its child.
+			fee = max(fee, old.Fee+old.Child.Fee+ln.MinFeeRate.Fee(weight), old.Fee*ln.Sat(weight)/ln.Sat(old.Weight)+ln.MinFeeRate.Fee(weight))
 		}
 	}
-	change := wallet.Sum(s.Coins) + paid - fee
+	change := wallet.Sum(s.Coins) + paid - fee - ln.Sat(s.Anchors)*s.AnchorCoin
 	if least := ln.Sat(pieces) * splice.MinOutput; change < least {
 		return nil, least - change
 	}
@@ -124,10 +132,10 @@ func (s *settlement) changePieces() int {
 	return max(1, min(missing, int(wallet.Sum(s.Coins)/(4*poolCoin))))
 }
 
-// spend starts a transaction with the hub's coins.
-func (s *settlement) spend() *wire.MsgTx {
+// spend starts a transaction with coins of the hub's.
+func spend(coins []wallet.Coin) *wire.MsgTx {
 	tx := &wire.MsgTx{Version: 2}
-	for _, coin := range s.Coins {
+	for _, coin := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: splice.Sequence})
 	}
 	return tx
@@ -142,7 +150,7 @@ func (s *settlement) signCoins(tx *wire.MsgTx) {
 
 // spendCoins pays the hub's coins back to it, which kills every candidate of the settlement.
 func (s *settlement) spendCoins() *wire.MsgTx {
-	tx, total := s.spend(), wallet.Sum(s.Coins)
+	tx, total := spend(s.Coins), wallet.Sum(s.Coins)
 	weight := commit.TxBaseWeight + ln.Weight(len(s.Coins))*commit.KeyInputWeight + commit.OutputWeight(s.Change)
 	fee := min(max(s.FeeRate, s.c.Chain.FeeRate()).Fee(weight), total-splice.MinOutput)
 	tx.AddTxOut(wire.NewTxOut(int64(total-fee), s.Change))

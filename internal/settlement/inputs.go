@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -18,9 +19,10 @@ type inputsChecked struct {
 }
 
 func (s *settlement) checkInputs() {
-	if s.check != nil {
+	if s.check != nil || s.c.Env.Now().Before(s.deadline) {
 		return
 	}
+	s.deadline = time.Time{}
 	check := &inputsChecked{settlement: s, asked: []wire.OutPoint{s.Coins[0].OutPoint}}
 	for _, m := range s.present() {
 		check.asked = append(check.asked, m.Part.Spends)

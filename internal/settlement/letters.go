@@ -72,6 +72,8 @@ type Report struct {
 	// Refusal says why the channel is out of this round. If it is only Offline, it may be in a later one.
 	Refusal string `cbor:",omitempty"`
 	Offline bool   `cbor:",omitempty"`
+	// Failover says that it may be offline only because its shard has just changed leader.
+	Failover bool `cbor:",omitempty"`
 	// Objection answers Draft when the member's chain shows a bad input, which may be anyone's.
 	Objection string `cbor:",omitempty"`
 }

@@ -20,7 +20,7 @@ const (
 )
 
 // muster finds the members for one order to settle. It is not stored: if the leader changes, the
-// caller repeats its request, and the shards' requests are still there for the timer.
+// caller repeats its request, and the next leader repeats the timer's.
 type muster struct {
 	id       uint64
 	key      string
@@ -100,6 +100,9 @@ func (c *Coordinator) finishMuster(m *muster) {
 	}
 	if len(m.calls) > 0 {
 		c.Env.Put(orderKey(m.key), codec.Marshal(ids))
+	} else {
+		c.head.Mustering = false
+		c.saveHead()
 	}
 	answer := c.views(ids)
 	// The shards have yet to report that these channels wait no longer.

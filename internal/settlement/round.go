@@ -10,10 +10,15 @@ const (
 	// A busy hub keeps reporting, so only a member that is slower than all the others is dropped.
 	patience = 3 * time.Second
 	maxWait  = 12 * time.Second
+	// A round waits regroupWait for members to find a shard's new leader, up to maxRegroups times.
+	regroupWait = 2 * time.Second
+	maxRegroups = 3
 	// splitAfter failed rounds, a batch that has released nothing is halved.
 	splitAfter = 3
-	// maxObjections gives our own view of the chain time to catch up with a member's.
+	// A member that objects to inputs that look good to us is dropped at the maxObjections'th time.
+	// After the first we wait before looking again, so that our chain can catch up with its own.
 	maxObjections = 3
+	objectionWait = 2 * time.Second
 )
 
 // stepOf returns the step whose reports a phase waits for, if any.
@@ -47,6 +52,7 @@ func (s *settlement) report(r *Report) {
 	}
 	switch {
 	case r.Refusal != "":
+		m.Failover = r.Failover
 		s.leaveOut(m, r.Refusal, r.Offline)
 	case r.Step == step:
 		m.Done, m.Witnesses, m.Objection = step, r.Witnesses, r.Objection
@@ -83,6 +89,10 @@ func (s *settlement) collect() {
 		s.leaveOut(m, "it did not answer in time", false)
 	}
 	switch {
+	case s.Regroups < maxRegroups && slices.ContainsFunc(s.members, func(m *member) bool { return m.Failover }):
+		s.Regroups++
+		s.abortRound()
+		s.enter(regrouping)
 	case step == Call && len(s.present()) == 0:
 		s.giveUp("no member is left")
 	case step == Call:
@@ -97,6 +107,22 @@ func (s *settlement) collect() {
 	default:
 		s.release()
 	}
+}
+
+// regroup gives members that a failover cut off time to reconnect, and calls the roll again. To go on
+// without them would make a third of the hub's members wait an hour for its own fault.
+func (s *settlement) regroup() {
+	if s.deadline.IsZero() {
+		s.deadline = s.c.Env.Now().Add(regroupWait)
+	}
+	if s.c.Env.Now().Before(s.deadline) {
+		return
+	}
+	for _, m := range s.where(func(m *member) bool { return m.LeftOut == "" || m.Failover }) {
+		m.LeftOut, m.Offline, m.Failover, m.Done = "", false, false, 0
+		s.saveMember(m)
+	}
+	s.enter(calling)
 }
 
 // abortRound drops the draft. Members that have been asked keep it until it dies on chain.
@@ -121,6 +147,9 @@ func (s *settlement) redo() {
 		s.split(present[len(present)/2:])
 	}
 	s.enter(checking)
+	if slices.ContainsFunc(s.present(), func(m *member) bool { return m.Objection != "" && m.Objections > 0 }) {
+		s.deadline = s.c.Env.Now().Add(objectionWait)
+	}
 }
 
 // split moves members to a settlement of their own, so that bad ones hold up only their half. They
@@ -154,8 +183,13 @@ func (s *settlement) release() {
 		s.c.Wallet.Publish(tx)
 		s.order(Sent, present)
 	}
-	d.At = s.c.Env.Now()
+	for _, m := range s.where(func(m *member) bool { return m.Failover }) {
+		m.Failover = false
+		s.saveMember(m)
+	}
+	d.At, s.Regroups = s.c.Env.Now(), 0
 	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""
+	s.ChildDue = s.ChildRate > d.FeeRate
 	s.c.Log.Info("settlement released", "settlement", s.ID, "txid", d.TxID, "members", d.Members, "fee_sat", d.Fee)
 	s.enter(watching)
 }

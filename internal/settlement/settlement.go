@@ -20,6 +20,7 @@ type phase uint8
 
 const (
 	funding    phase = iota // a hub coin
+	regrouping              // members that a failover cut off
 	calling                 // Parts
 	checking                // our own look at the inputs
 	drafting                // the members' look at the draft
@@ -39,10 +40,20 @@ type record struct {
 	// Coins are the hub's. Every round spends them all, so every round conflicts with every other.
 	Coins  []wallet.Coin
 	Change []byte
+	// Each round cuts Anchors coins of AnchorCoin from the change, for the wallet's anchor reserve.
+	Anchors    int
+	AnchorCoin ln.Sat
+	// ChildRate is the highest that has been ordered by child, and ChildDue says that one may be needed.
+	// ChildCoins pay for it when the change cannot.
+	ChildRate  ln.FeeRate
+	ChildDue   bool
+	ChildCoins []wallet.Coin
 	// FundingSince is the height at which the wait for a coin began.
 	FundingSince int32
 	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
 	Rounds, Failures uint32
+	// Regroups counts the waits for cut-off members since the last release.
+	Regroups int
 	// Asked is set once any member may hold a signed candidate.
 	Asked    bool
 	Draft    *draft
@@ -58,9 +69,10 @@ type draft struct {
 	Fee     ln.Sat
 	Weight  ln.Weight
 	// At and Fate are set once it is released.
-	At   time.Time
-	Fate chain.Fate
-	tx   *wire.MsgTx
+	At    time.Time
+	Fate  chain.Fate
+	Child child
+	tx    *wire.MsgTx
 }
 
 // member is the stored state of one channel in a settlement.
@@ -73,6 +85,8 @@ type member struct {
 	// LeftOut says why it is not in this round. It comes back for a later bump if it was only Offline.
 	LeftOut string
 	Offline bool
+	// Failover says that the hub itself may have cut it off, so it is worth waiting for.
+	Failover bool
 	// Objection is its complaint about this draft. Objections counts those that we could not confirm.
 	Objection  string
 	Objections int
@@ -89,7 +103,7 @@ type settlement struct {
 	// deadline ends the wait for members that have not reported, and limit bounds its extensions.
 	deadline, limit time.Time
 	check           *inputsChecked
-	dirty           bool
+	dirty, seeking  bool
 }
 
 // fundingBlocks is how long a settlement waits for the hub to have a free coin.
@@ -156,7 +170,9 @@ func (s *settlement) confirmed() *draft {
 func (s *settlement) newest() *draft { return s.Released[len(s.Released)-1] }
 
 func (s *settlement) block(b *chain.Block) (changed bool) {
-	if s.check != nil && s.check.waitForBlock {
+	// An answer from before this block would hide a spend that no draft is yet watching for.
+	spent := func(o wire.OutPoint) bool { return b.Spender(o) != nil }
+	if s.check != nil && (s.check.waitForBlock || slices.ContainsFunc(s.check.asked, spent)) {
 		s.check = nil
 	}
 	for _, d := range s.drafts() {
@@ -166,17 +182,21 @@ func (s *settlement) block(b *chain.Block) (changed bool) {
 	return changed
 }
 
-func (s *settlement) bump(rate ln.FeeRate) *op.Error {
-	if rate == s.FeeRate {
+func (s *settlement) bump(rate ln.FeeRate, method op.BumpMethod) *op.Error {
+	if rate == s.FeeRate || rate == s.ChildRate && method == op.BumpChild {
 		return nil
 	}
 	if s.confirmed() != nil {
 		return op.Errorf(op.Conflict, "settlement %d is already in a block", s.ID)
 	}
-	if least := splice.ReplacingFeeRate(s.FeeRate); rate < least {
-		return op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
+	if least := splice.ReplacingFeeRate(s.highest()); rate < least {
+		return op.BadField("fee_rate_sat_per_vbyte", "a bump must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
 	}
-	s.FeeRate, s.Reason, s.dirty = rate, "", true
+	if s.dirty = true; method == op.BumpChild {
+		s.ChildRate, s.ChildDue = rate, true
+	} else {
+		s.FeeRate, s.Reason = rate, ""
+	}
 	return nil
 }
 
@@ -194,6 +214,8 @@ func (s *settlement) advance() {
 			s.enter(watching)
 		case s.Phase == funding:
 			s.fund()
+		case s.Phase == regrouping:
+			s.regroup()
 		case s.Phase == checking:
 			s.checkInputs()
 		case s.Phase == watching:
@@ -249,6 +271,7 @@ func (s *settlement) reserve(amount ln.Sat, maxCoins int) *op.Error {
 func (s *settlement) watch() {
 	d := s.newest()
 	if s.confirmed() != nil || s.FeeRate <= d.FeeRate && d.Fate.ConflictAt == 0 {
+		s.seekParent()
 		return
 	}
 	if s.Reason != "" && d.Fate.ConflictAt != 0 {

@@ -103,14 +103,14 @@ func (c *Coordinator) finished() (list []op.Settlement) {
 }
 
 var statusOf = [...]op.SettlementStatus{
-	funding: op.SettlementRollCall, calling: op.SettlementRollCall,
+	funding: op.SettlementRollCall, regrouping: op.SettlementRollCall, calling: op.SettlementRollCall,
 	checking: op.SettlementDrafting, drafting: op.SettlementDrafting,
 	committing: op.SettlementCommitting, asking: op.SettlementSigning,
 	watching: op.SettlementBroadcast, finished: op.SettlementLocked,
 }
 
 func (s *settlement) view() *op.Settlement {
-	v := &op.Settlement{ID: s.ID, Status: statusOf[s.Phase], Created: s.Created, FeeRate: s.FeeRate, Reason: s.Reason}
+	v := &op.Settlement{ID: s.ID, Status: statusOf[s.Phase], Created: s.Created, FeeRate: s.highest(), Reason: s.Reason}
 	if s.Phase == finished && s.Reason != "" {
 		v.Status = op.SettlementAbandoned
 	}
@@ -120,6 +120,7 @@ func (s *settlement) view() *op.Settlement {
 	for _, d := range s.Released {
 		v.Released = append(v.Released, op.SettlementTx{
 			TxID: d.TxID, Members: d.Members, FeeRate: d.FeeRate, Fee: d.Fee, Weight: d.Weight, At: d.At,
+			Child: d.Child.TxID, ChildFee: d.Child.Fee,
 		})
 	}
 	if d := s.confirmed(); d != nil {

@@ -59,7 +59,7 @@ func (s *shard) call(call *group.Call) {
 // onChannel replies with what do returns, unless that is nothing because the answer comes later.
 func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (any, *op.Error)) {
 	e := s.use(alias)
-	if e == nil || !e.Stored() || e.Closed() {
+	if e == nil || !e.Stored() || e.Closed() || e.Recovers() {
 		call.Reply(&op.Error{Code: op.NotFound, Field: "channel", Message: "there is no such channel, or it is closed"})
 	} else if answer, err := do(e); err != nil {
 		call.Reply(err)
@@ -78,7 +78,7 @@ func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
 		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
 			break
 		}
-		if e.Stored() && match(e.Alias, e.ID, e.Peer) {
+		if e.Listed() && match(e.Alias, e.ID, e.Peer) {
 			list = append(list, *e.View())
 		}
 	}

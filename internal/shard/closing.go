@@ -4,12 +4,21 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/control"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 )
+
+// overheard is the event that answers a channel's Peek.
+type overheard struct {
+	channel ln.ShortID
+	txs     []*wire.MsgTx
+}
 
 // actOnClose acts on the events of a channel that is closing on chain.
 func (s *shard) actOnClose(e *entry, event any) {
@@ -27,6 +36,9 @@ func (s *shard) actOnClose(e *entry, event any) {
 				})
 			}
 		})
+	case *channel.Peek:
+		env, alias := s.env, e.Alias
+		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
 	case *channel.Lost:
 		s.box.Send(group.Control, &control.Forget{TxIDs: ev.TxIDs})
 	case *channel.Spent:

@@ -76,6 +76,7 @@ func (s *shard) dial(c *op.Connect) {
 func (s *shard) connect(c *op.Connect, call *group.Call) {
 	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
 	s.dial(c)
+	s.recoverIfRestored(s.peers[c.Peer])
 	if c.Wait {
 		s.connecting = append(s.connecting, &connecting{peer: c.Peer, call: call, deadline: s.shared.Now.Add(connectTimeout)})
 	} else {
@@ -173,7 +174,13 @@ func (s *shard) listPeers() *op.Peers {
 	list := &op.Peers{}
 	for _, id := range s.peerIDs() {
 		r := s.peers[id]
-		list.Peers = append(list.Peers, op.Peer{ID: id, Addrs: r.addrs, Connected: r.link != nil, Channels: len(r.channels)})
+		p := op.Peer{ID: id, Addrs: r.addrs, Connected: r.link != nil}
+		for _, e := range r.channels {
+			if !e.Recovers() && !e.Closed() {
+				p.Channels++
+			}
+		}
+		list.Peers = append(list.Peers, p)
 	}
 	return list
 }

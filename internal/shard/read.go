@@ -102,6 +102,9 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	}
 	e := r.find(m.Channel())
 	if e == nil {
+		if m, ok := m.(*lnwire.ChannelReestablish); ok {
+			s.disown(r, m)
+		}
 		r.refuse(m.Channel(), "unknown channel")
 		return nil
 	}

@@ -68,7 +68,7 @@ func Relays(out wire.TxOut) bool {
 }
 
 // NextFeeRate is the least that a peer may propose for a replacement.
-func NextFeeRate(last ln.FeeRate) ln.FeeRate { return last * 25 / 24 }
+func NextFeeRate(last ln.FeeRate) ln.FeeRate { return max(last*25/24, last+25) }
 
 // ReplacingFeeRate is the least that we propose: every peer accepts it, and so do mempools.
 func ReplacingFeeRate(last ln.FeeRate) ln.FeeRate { return max(NextFeeRate(last), last+ln.MinFeeRate) }

@@ -24,7 +24,8 @@ const (
 var anyKeyScript = commit.KeyOutput(curve.Point{})
 
 // Build reserves coins for owner and returns an unsigned transaction that pays the outputs, in their
-// order. Change comes last, or goes to the fee if it would be dust. coins are in the inputs' order.
+// order. Any coins for the anchor reserve follow. Change comes last, or goes to the fee if it would be
+// dust. coins are in the inputs' order.
 func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx *wire.MsgTx, coins []Coin, fee ln.Sat, err *op.Error) {
 	if rate < ln.MinFeeRate {
 		// One satoshi a virtual byte is a little less than relays once sizes are rounded.
@@ -34,7 +35,7 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	// Miners gain nothing by remining the tip if waiting transactions cannot go in it.
 	tx.LockTime = uint32(w.state.Height)
 	var paid ln.Sat
-	weight := commit.TxBaseWeight + 4*ln.Weight(wire.VarIntSerializeSize(uint64(len(outputs)+1))-1)
+	weight := commit.TxBaseWeight
 	for _, out := range outputs {
 		amount := ln.Sat(out.Value)
 		if dust := commit.DustLimit(out.PkScript); amount < dust || amount > ln.MaxMoney-paid {
@@ -44,6 +45,12 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 		tx.AddTxOut(wire.NewTxOut(out.Value, bytes.Clone(out.PkScript)))
 	}
 	changeWeight, dust := commit.OutputWeight(anyKeyScript), commit.DustLimit(anyKeyScript)
+	anchors := 0
+	if w.AnchorReserve > 0 {
+		anchors = w.AnchorsToAdd(w.View().Spendable - paid - rate.Fee(weight))
+		paid, weight = paid+ln.Sat(anchors)*w.AnchorCoin(), weight+ln.Weight(anchors)*changeWeight
+	}
+	weight += 4 * ln.Weight(wire.VarIntSerializeSize(uint64(len(outputs)+anchors+1))-1)
 	room := int((maxStandardWeight - weight - changeWeight) / commit.KeyInputWeight)
 	if room < 1 {
 		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
@@ -59,6 +66,9 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	for _, c := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: replaceable})
 		fee, weight = fee+c.Amount, weight+commit.KeyInputWeight
+	}
+	for range anchors {
+		tx.AddTxOut(wire.NewTxOut(int64(w.AnchorCoin()), w.NewScript(true)))
 	}
 	if change := fee - rate.Fee(weight+changeWeight); change >= dust {
 		tx.AddTxOut(wire.NewTxOut(int64(change), w.NewScript(true)))

@@ -152,6 +152,19 @@ func (w *Wallet) live() []*published {
 	return live
 }
 
+// expected is live without the children of superseded transactions. Those are still broadcast, since
+// the mempool may have kept their parents, but their money is in the replacement too.
+func (w *Wallet) expected() []*published {
+	live := w.live()
+	superseded := map[chainhash.Hash]bool{}
+	for _, p := range w.published {
+		superseded[p.id] = p.Fate.ConfirmedAt == 0 && !slices.Contains(live, p)
+	}
+	return slices.DeleteFunc(live, func(p *published) bool {
+		return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
+	})
+}
+
 // promised maps each coin that a published transaction could yet spend to the latest such.
 func (w *Wallet) promised() map[wire.OutPoint]*published {
 	promised := map[wire.OutPoint]*published{}
@@ -171,12 +184,16 @@ func (w *Wallet) rebroadcast() {
 	}
 }
 
+// Refused is posted to the wallet's group when the mempool does not take a published transaction.
+type Refused struct{ TxID chainhash.Hash }
+
 func (w *Wallet) broadcast(p *published) {
-	source, log, tx, id := w.source, w.Log, p.tx, p.id
+	env, source, log, tx, id := w.env, w.source, w.Log, p.tx, p.id
 	w.env.After(func() {
 		source.Broadcast(tx, func(err error) {
 			if err != nil {
 				log.Warn("transaction refused; trying again after the next block", "txid", id, "error", err)
+				env.Post(&Refused{id})
 			}
 		})
 	})

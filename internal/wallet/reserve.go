@@ -21,6 +21,8 @@ type Need struct {
 	MaxCoins int
 	// WithPrevTx leaves out coins whose transaction is too large for a tx_add_input message.
 	WithPrevTx bool
+	// ForClose allows the coins of the anchor reserve.
+	ForClose bool
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what
@@ -33,9 +35,10 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 		n.MaxCoins = maxCoins
 	}
 	cost, promised := n.FeeRate.Fee(commit.KeyInputWeight), w.promised()
+	reserve := w.reserve(promised)
 	free := w.coinsWhere(func(c *coin) bool {
 		return c.unspent() && c.ripe(w.state.Height) && c.Owner == "" && promised[c.OutPoint] == nil &&
-			c.Amount > cost && (!n.WithPrevTx || !c.BigParent)
+			c.Amount > cost && (!n.WithPrevTx || !c.BigParent) && (n.ForClose || !reserve[c.OutPoint])
 	})
 	chosen, worth := choose(free, n.Amount, cost, n.MaxCoins)
 	if chosen == nil {

@@ -85,6 +85,8 @@ func txKey(prefix string, id chainhash.Hash) []byte { return append([]byte(prefi
 type Wallet struct {
 	// Log hears of refused broadcasts. It may be replaced after Load.
 	Log *slog.Logger
+	// AnchorReserve is how much to keep for the fees of closes. It may be set after Load.
+	AnchorReserve ln.Sat
 
 	env    group.Env
 	ring   *keys.Ring
@@ -148,6 +150,13 @@ func compareOutPoints(a, b wire.OutPoint) int {
 	return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Index, b.Index))
 }
 
+// OwnCoin returns the Coin for an output, confirmed or not, that pays a script from NewScript.
+func (w *Wallet) OwnCoin(at wire.OutPoint, out *wire.TxOut) Coin {
+	w.lookAhead()
+	a := w.scripts[string(out.PkScript)]
+	return Coin{OutPoint: at, Amount: ln.Sat(out.Value), Path: a.path, Key: a.key}
+}
+
 // PrevTx returns the transaction that made one of the wallet's coins, without witnesses, or nil.
 // The caller must not change it.
 func (w *Wallet) PrevTx(o wire.OutPoint) []byte { return w.env.Get(txKey(parentPrefix, o.Hash)) }
@@ -158,7 +167,7 @@ func (w *Wallet) View() *op.Wallet {
 	view := &op.Wallet{Height: w.state.Height}
 	var incoming []op.Coin
 	leaving := map[wire.OutPoint]bool{}
-	for _, p := range w.live() {
+	for _, p := range w.expected() {
 		w.lookAhead()
 		for _, in := range p.tx.TxIn {
 			leaving[in.PreviousOutPoint] = true
@@ -170,12 +179,17 @@ func (w *Wallet) View() *op.Wallet {
 		}
 	}
 	promised := w.promised()
+	reserve := w.reserve(promised)
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.unspent() && !leaving[c.OutPoint] }) {
 		row := op.Coin{OutPoint: c.OutPoint, Amount: c.Amount, Confirmations: chain.Depth(c.Height, view.Height), ReservedBy: c.Owner}
 		if p := promised[c.OutPoint]; p != nil && c.Owner == "" {
 			row.ReservedBy = "transaction " + p.id.String()
+		} else if reserve[c.OutPoint] {
+			row.ReservedBy = anchorOwner
 		}
 		switch {
+		case row.ReservedBy == anchorOwner:
+			view.AnchorReserve += c.Amount
 		case row.ReservedBy != "":
 			view.Reserved += c.Amount
 		case c.ripe(view.Height):

@@ -57,6 +57,18 @@ func (g *Group) Keys(prefix string) []string { return sortedKeys(g.disk, prefix)
 // Committed returns the committed value of a key, or nil.
 func (g *Group) Committed(key string) []byte { return g.disk[key] }
 
+// Disk is a copy of a group's committed records. The zero value is an empty one.
+type Disk struct{ records map[string][]byte }
+
+// Disk copies the committed records.
+func (g *Group) Disk() Disk { return Disk{maps.Clone(g.disk)} }
+
+// SetDisk replaces the records of a stopped group, and forgets its callers.
+func (g *Group) SetDisk(d Disk) {
+	g.disk, g.calls = map[string][]byte{}, nil
+	maps.Copy(g.disk, d.records)
+}
+
 // Submit queues events for the next Step. A stopped group drops them.
 func (g *Group) Submit(events ...any) {
 	for _, event := range events {

@@ -32,6 +32,9 @@ type Options struct {
 	Hub         bool
 	SettleEvery time.Duration
 	MaxMembers  int
+	// Alone makes it a node of one machine, which doubts its disk after a restart.
+	Alone         bool
+	AnchorReserve ln.Sat
 	// Features is what its peers see in init. The default is all that the node offers.
 	Features lnwire.Features
 }
@@ -78,14 +81,16 @@ func (w *World) Node(name string, o Options) *Node {
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{},
-		Coordinator: o.Hub, Policy: Policy, Observer: n.observe, Log: log,
+		Coordinator: o.Hub, Policy: Policy, Alone: o.Alone, Observer: n.observe, Log: log,
 	}
-	n.Groups = append(n.Groups, n.Mail.Add(group.Control, control.Start(control.Config{
-		Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery,
-		MaxMembers: o.MaxMembers, Observer: n.observe, Log: log,
-	})))
+	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
+		return control.Start(control.Config{
+			Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery,
+			MaxMembers: o.MaxMembers, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Observer: n.observe, Log: log,
+		})(env)
+	}))
 	for i := range o.Shards {
-		n.Groups = append(n.Groups, n.Mail.Add(group.Shard(i), shard.Start(n.shard)))
+		n.Groups = append(n.Groups, n.Mail.Add(group.Shard(i), func(env group.Env) group.App { return shard.Start(n.shard)(env) }))
 	}
 	for _, g := range n.Groups {
 		g.Commit()
@@ -310,6 +315,10 @@ func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 		answer = func(outputs []chain.Output) { pass(outputs, done) }
 	}
 	v.whenSeeing(func() { v.Source.Outputs(outpoints, answer) })
+}
+
+func (v *view) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
+	v.whenSeeing(func() { v.Source.Mempool(outpoints, done) })
 }
 
 func (v *view) Broadcast(tx *wire.MsgTx, done func(error)) {

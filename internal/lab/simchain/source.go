@@ -2,6 +2,7 @@ package simchain
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -45,6 +46,18 @@ func (s source) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 	}
 	s.c.mu.RUnlock()
 	done(outputs)
+}
+
+func (s source) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
+	var txs []*wire.MsgTx
+	for _, o := range outpoints {
+		for _, r := range s.c.Spenders(o) {
+			if r.InMempool && !slices.ContainsFunc(txs, func(tx *wire.MsgTx) bool { return tx.TxHash() == r.ID }) {
+				txs = append(txs, r.Tx)
+			}
+		}
+	}
+	done(txs)
 }
 
 func (s source) Broadcast(tx *wire.MsgTx, done func(error)) {

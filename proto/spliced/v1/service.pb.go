@@ -2851,8 +2851,10 @@ type BumpSettlementRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	SettlementId       uint64                 `protobuf:"varint,1,opt,name=settlement_id,json=settlementId,proto3" json:"settlement_id,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Spend the hub's change (CPFP) instead of replacing the transaction. No channel pauses.
+	Child         bool `protobuf:"varint,3,opt,name=child,proto3" json:"child,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BumpSettlementRequest) Reset() {
@@ -2897,6 +2899,13 @@ func (x *BumpSettlementRequest) GetFeeRateSatPerVbyte() float64 {
 		return x.FeeRateSatPerVbyte
 	}
 	return 0
+}
+
+func (x *BumpSettlementRequest) GetChild() bool {
+	if x != nil {
+		return x.Child
+	}
+	return false
 }
 
 type BumpSettlementResponse struct {
@@ -3298,10 +3307,11 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"k\n" +
 	"\x15RunSettlementResponse\x128\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x16.spliced.v1.SettlementR\vsettlements\x12\x18\n" +
-	"\awaiting\x18\x02 \x01(\x05R\awaiting\"p\n" +
+	"\awaiting\x18\x02 \x01(\x05R\awaiting\"\x86\x01\n" +
 	"\x15BumpSettlementRequest\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\x122\n" +
-	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"P\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12\x14\n" +
+	"\x05child\x18\x03 \x01(\bR\x05child\"P\n" +
 	"\x16BumpSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +

@@ -719,9 +719,11 @@ type WalletBalance struct {
 	// With fewer.
 	PendingSat int64 `protobuf:"varint,2,opt,name=pending_sat,json=pendingSat,proto3" json:"pending_sat,omitempty"`
 	// Promised to a transaction.
-	ReservedSat   int64 `protobuf:"varint,3,opt,name=reserved_sat,json=reservedSat,proto3" json:"reserved_sat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservedSat int64 `protobuf:"varint,3,opt,name=reserved_sat,json=reservedSat,proto3" json:"reserved_sat,omitempty"`
+	// Kept for the fees of force-closes.
+	AnchorReserveSat int64 `protobuf:"varint,4,opt,name=anchor_reserve_sat,json=anchorReserveSat,proto3" json:"anchor_reserve_sat,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WalletBalance) Reset() {
@@ -771,6 +773,13 @@ func (x *WalletBalance) GetPendingSat() int64 {
 func (x *WalletBalance) GetReservedSat() int64 {
 	if x != nil {
 		return x.ReservedSat
+	}
+	return 0
+}
+
+func (x *WalletBalance) GetAnchorReserveSat() int64 {
+	if x != nil {
+		return x.AnchorReserveSat
 	}
 	return 0
 }
@@ -1069,9 +1078,13 @@ type Channel struct {
 	CommitmentFeeRateSatPerVbyte float64      `protobuf:"fixed64,19,opt,name=commitment_fee_rate_sat_per_vbyte,json=commitmentFeeRateSatPerVbyte,proto3" json:"commitment_fee_rate_sat_per_vbyte,omitempty"`
 	Candidates                   []*Candidate `protobuf:"bytes,20,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// How a payer reaches us over this channel. Absent until the peer has said.
-	Hint          *Hint  `protobuf:"bytes,21,opt,name=hint,proto3" json:"hint,omitempty"`
-	ClosingTxid   string `protobuf:"bytes,22,opt,name=closing_txid,json=closingTxid,proto3" json:"closing_txid,omitempty"`
-	CloseReason   string `protobuf:"bytes,23,opt,name=close_reason,json=closeReason,proto3" json:"close_reason,omitempty"`
+	Hint        *Hint  `protobuf:"bytes,21,opt,name=hint,proto3" json:"hint,omitempty"`
+	ClosingTxid string `protobuf:"bytes,22,opt,name=closing_txid,json=closingTxid,proto3" json:"closing_txid,omitempty"`
+	CloseReason string `protobuf:"bytes,23,opt,name=close_reason,json=closeReason,proto3" json:"close_reason,omitempty"`
+	// What a closing channel has yet to bring to the wallet, before fees.
+	RecoveringSat int64 `protobuf:"varint,24,opt,name=recovering_sat,json=recoveringSat,proto3" json:"recovering_sat,omitempty"`
+	// What needs the operator's attention, or empty.
+	Alarm         string `protobuf:"bytes,25,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1276,20 @@ func (x *Channel) GetClosingTxid() string {
 func (x *Channel) GetCloseReason() string {
 	if x != nil {
 		return x.CloseReason
+	}
+	return ""
+}
+
+func (x *Channel) GetRecoveringSat() int64 {
+	if x != nil {
+		return x.RecoveringSat
+	}
+	return 0
+}
+
+func (x *Channel) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
 	}
 	return ""
 }
@@ -1922,8 +1949,11 @@ type SettlementTransaction struct {
 	FeeSat             int64                  `protobuf:"varint,4,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
 	WeightWu           int64                  `protobuf:"varint,5,opt,name=weight_wu,json=weightWu,proto3" json:"weight_wu,omitempty"`
 	ReleasedAt         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The hub's latest transaction that pays for this one, or empty.
+	ChildTxid     string `protobuf:"bytes,7,opt,name=child_txid,json=childTxid,proto3" json:"child_txid,omitempty"`
+	ChildFeeSat   int64  `protobuf:"varint,8,opt,name=child_fee_sat,json=childFeeSat,proto3" json:"child_fee_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettlementTransaction) Reset() {
@@ -1998,6 +2028,20 @@ func (x *SettlementTransaction) GetReleasedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *SettlementTransaction) GetChildTxid() string {
+	if x != nil {
+		return x.ChildTxid
+	}
+	return ""
+}
+
+func (x *SettlementTransaction) GetChildFeeSat() int64 {
+	if x != nil {
+		return x.ChildFeeSat
+	}
+	return 0
+}
+
 var File_spliced_v1_types_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_types_proto_rawDesc = "" +
@@ -2031,12 +2075,13 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x0epending_in_sat\x18\x05 \x01(\x03R\fpendingInSat\x12&\n" +
 	"\x0fpending_out_sat\x18\x06 \x01(\x03R\rpendingOutSat\x12!\n" +
 	"\fopening_msat\x18\a \x01(\x03R\vopeningMsat\x12!\n" +
-	"\fclosing_msat\x18\b \x01(\x03R\vclosingMsat\"x\n" +
+	"\fclosing_msat\x18\b \x01(\x03R\vclosingMsat\"\xa6\x01\n" +
 	"\rWalletBalance\x12#\n" +
 	"\rspendable_sat\x18\x01 \x01(\x03R\fspendableSat\x12\x1f\n" +
 	"\vpending_sat\x18\x02 \x01(\x03R\n" +
 	"pendingSat\x12!\n" +
-	"\freserved_sat\x18\x03 \x01(\x03R\vreservedSat\"\x88\x01\n" +
+	"\freserved_sat\x18\x03 \x01(\x03R\vreservedSat\x12,\n" +
+	"\x12anchor_reserve_sat\x18\x04 \x01(\x03R\x10anchorReserveSat\"\x88\x01\n" +
 	"\x04Coin\x12\x1a\n" +
 	"\boutpoint\x18\x01 \x01(\tR\boutpoint\x12\x1d\n" +
 	"\n" +
@@ -2056,7 +2101,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xeb\x06\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xa8\a\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -2087,7 +2132,9 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"candidates\x12$\n" +
 	"\x04hint\x18\x15 \x01(\v2\x10.spliced.v1.HintR\x04hint\x12!\n" +
 	"\fclosing_txid\x18\x16 \x01(\tR\vclosingTxid\x12!\n" +
-	"\fclose_reason\x18\x17 \x01(\tR\vcloseReason\"\xe8\x02\n" +
+	"\fclose_reason\x18\x17 \x01(\tR\vcloseReason\x12%\n" +
+	"\x0erecovering_sat\x18\x18 \x01(\x03R\rrecoveringSat\x12\x14\n" +
+	"\x05alarm\x18\x19 \x01(\tR\x05alarm\"\xe8\x02\n" +
 	"\tCandidate\x12)\n" +
 	"\x10funding_outpoint\x18\x01 \x01(\tR\x0ffundingOutpoint\x12!\n" +
 	"\fcapacity_sat\x18\x02 \x01(\x03R\vcapacitySat\x12(\n" +
@@ -2156,7 +2203,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x19\n" +
-	"\bleft_out\x18\x03 \x01(\tR\aleftOut\"\xec\x01\n" +
+	"\bleft_out\x18\x03 \x01(\tR\aleftOut\"\xaf\x02\n" +
 	"\x15SettlementTransaction\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\x05R\amembers\x122\n" +
@@ -2164,7 +2211,10 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\afee_sat\x18\x04 \x01(\x03R\x06feeSat\x12\x1b\n" +
 	"\tweight_wu\x18\x05 \x01(\x03R\bweightWu\x12;\n" +
 	"\vreleased_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"releasedAt*\xbd\x01\n" +
+	"releasedAt\x12\x1d\n" +
+	"\n" +
+	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
+	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat*\xbd\x01\n" +
 	"\rChannelStatus\x12\x1e\n" +
 	"\x1aCHANNEL_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_OPENING\x10\x01\x12\x17\n" +

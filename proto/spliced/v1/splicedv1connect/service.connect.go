@@ -157,7 +157,7 @@ type NodeServiceClient interface {
 	ListSplices(context.Context, *v1.ListSplicesRequest) (*v1.ListSplicesResponse, error)
 	// RunSettlement settles every waiting request now. Only a hub has settlements.
 	RunSettlement(context.Context, *v1.RunSettlementRequest) (*v1.RunSettlementResponse, error)
-	// BumpSettlement orders a replacement, and answers at once.
+	// BumpSettlement orders a higher fee, and answers at once.
 	BumpSettlement(context.Context, *v1.BumpSettlementRequest) (*v1.BumpSettlementResponse, error)
 	// ListSettlements lists oldest first, without the members.
 	ListSettlements(context.Context, *v1.ListSettlementsRequest) (*v1.ListSettlementsResponse, error)
@@ -711,7 +711,7 @@ type NodeServiceHandler interface {
 	ListSplices(context.Context, *v1.ListSplicesRequest) (*v1.ListSplicesResponse, error)
 	// RunSettlement settles every waiting request now. Only a hub has settlements.
 	RunSettlement(context.Context, *v1.RunSettlementRequest) (*v1.RunSettlementResponse, error)
-	// BumpSettlement orders a replacement, and answers at once.
+	// BumpSettlement orders a higher fee, and answers at once.
 	BumpSettlement(context.Context, *v1.BumpSettlementRequest) (*v1.BumpSettlementResponse, error)
 	// ListSettlements lists oldest first, without the members.
 	ListSettlements(context.Context, *v1.ListSettlementsRequest) (*v1.ListSettlementsResponse, error)

@@ -1,0 +1,44 @@
+package channel
+
+import (
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Commitments rebuilds our commitments from the stored records alone.
+func (c *Channel) Commitments() *op.Commitments {
+	c.Save()
+	return load(c.env, aliasKey(livePrefix, c.Alias))[0].commitments()
+}
+
+func (c *Channel) commitments() *op.Commitments {
+	list := &op.Commitments{Channel: *c.View()}
+	fundings := c.fundings(func(k *candidate) bool { return c.sigsOn(&k.funding) != nil })
+	t, on := c.template(true, c.Held, fundings)
+	for i, f := range fundings {
+		tx, toLocal := t.Signed(c.env.Curve, on[i], c.fundingKey(f), c.sigsOn(f).Commit)
+		list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.output(), Tx: tx, ToLocal: toLocal})
+	}
+	return list
+}
+
+// Inspect returns what a restart on env's store would hold for a channel, or nil if it is closed or unknown.
+func Inspect(env *Env, alias ln.ShortID) *op.Commitments {
+	for _, c := range load(env, aliasKey(livePrefix, alias)) {
+		if !c.Recovers() {
+			c.forgetSession()
+			return c.commitments()
+		}
+	}
+	return nil
+}
+
+// AliasOfKey returns the channel, if any, whose Inspect a write to that key can change.
+func AliasOfKey(key []byte) (alias ln.ShortID, ok bool) {
+	if key[0] != livePrefix {
+		return 0, false
+	}
+	return ln.ShortID(binary.BigEndian.Uint64(key[1:])), true
+}

@@ -1,0 +1,46 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// Recover returns a stand-in for all the channels with a peer that we have no record of. It knows
+// nothing but the seed, and sweeps what that peer's commitments pay us from the given height on.
+// It reads blocks at its own pace, through Rescan.
+func Recover(env *Env, alias ln.ShortID, peer ln.NodeID, from int32) *Channel {
+	c := &Channel{env: env}
+	c.Alias, c.Peer, c.Stage, c.Funding = alias, peer, onChain, &funding{}
+	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: from - 1}}
+	c.changed()
+	c.startClosing(&onchain.Snapshot{Peer: peer})
+	return c
+}
+
+// Recovers reports whether the channel came from Recover.
+func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
+
+// Rescan gives a channel that Recovers the block after Closing.Rescan.
+func (c *Channel) Rescan(b *chain.Block) {
+	c.closer.Connect(b)
+	*c.Closing.Rescan, c.unsaved.book = b.Cursor, true
+}
+
+// Listed reports whether the operator is shown the channel. A stand-in is once it has found money.
+func (c *Channel) Listed() bool {
+	p := &c.Closing.Progress
+	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)
+}
+
+// Disown answers channel_reestablish for a channel that we do not know, with the oldest numbers that
+// there can be. Some nodes publish their commitment only for those, and not for an error. They are
+// not answered in kind, so two nodes cannot trade them for ever.
+func Disown(env *Env, m *lnwire.ChannelReestablish) []lnwire.Message {
+	if m.NextCommitment == 0 {
+		return nil
+	}
+	return []lnwire.Message{&lnwire.ChannelReestablish{On: m.On, MyCurrentPoint: curve.Point(env.Ring.NodeID())}}
+}

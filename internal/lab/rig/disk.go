@@ -1,0 +1,34 @@
+package rig
+
+import "harborlane.example/spliced/internal/group/grouptest"
+
+// Disk is a copy of all that a node has stored.
+type Disk []grouptest.Disk
+
+// Backup copies the node's committed records.
+func (n *Node) Backup() (d Disk) {
+	for _, g := range n.Groups {
+		d = append(d, g.Disk())
+	}
+	return d
+}
+
+// Restore cuts the node's connections and restarts it from a Backup.
+func (n *Node) Restore(d Disk) {
+	n.Stop()
+	for _, x := range n.world.wires {
+		if x.From(n).from == n {
+			x.Cut()
+		}
+	}
+	for i, g := range n.Groups {
+		g.SetDisk(d[i])
+	}
+	n.Restart()
+}
+
+// RestoreSeed restarts the node with an empty disk, to look for its money from that height.
+func (n *Node) RestoreSeed(birth int32) {
+	n.shard.Birth = birth
+	n.Restore(make(Disk, len(n.Groups)))
+}

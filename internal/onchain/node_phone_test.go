@@ -1,0 +1,218 @@
+package onchain_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// patience is how many blocks a restarted phone waits for its peer's word.
+const patience = 144
+
+func newPhoneTown(t *testing.T) *town { return newTownOf(t, rig.Options{Alone: true}) }
+
+func (w *town) dialHub(e *rig.End) {
+	rig.Ask[op.Done](e.Node, &op.Connect{Peer: w.hub.ID, Addrs: []string{"hub"}})
+}
+
+func TestOldPhoneNeverPublishes(t *testing.T) {
+	for name, provoke := range map[string]func(w *town){
+		"it connects": func(w *town) { w.Heal() },
+		"the operator forces a close first": func(w *town) {
+			w.forceClose(w.payee)
+			w.Mine(patience - 1)
+			require.Contains(w.t, w.payee.View().Alarm, "restarted")
+			w.Heal()
+		},
+		"the hub has failed the channel": func(w *town) {
+			w.forceClose(w.payee.Far)
+			w.Heal()
+		},
+		"the hub sends only an error": func(w *town) {
+			rig.Replace(w.payee.Far.Out, func(m *lnwire.ChannelReestablish) []lnwire.Message {
+				return []lnwire.Message{&lnwire.Error{On: m.On}}
+			})
+			w.payee.Wire.Connect()
+			w.Mine(patience - 1)
+			w.payee.Wire.Reconnect()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newPhoneTown(t)
+			funding, old := w.payee.View().Funding, w.payee.Backup()
+			w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+			w.payee.Restore(old)
+
+			// For as long as the hub's commitment is missing, nothing tempts the phone.
+			w.hub.Mute = true
+			provoke(w)
+			w.Run()
+			w.payee.Crash()
+			w.forceClose(w.payee)
+			w.Mine(2 * patience)
+			require.Contains(t, w.payee.View().CloseReason, "older than the peer's")
+			w.hub.Mute = false
+			w.balance(gains{payer: -stake, payee: stake})
+			require.Empty(t, published(w.payee.Node, funding))
+		})
+	}
+}
+
+func TestOldPhoneIsNotRushedByItsOldHTLCs(t *testing.T) {
+	w := newPhoneTown(t)
+	in, _ := w.hold(stake)
+	out := w.payee.Hold(w.payer, (stake / 2).Msat())
+	w.Run()
+	w.payee.Wire.Cut()
+	in.Settle()
+	w.Run()
+	funding, old := w.payee.View().Funding, w.payee.Backup()
+	out.Settle()
+	w.Heal()
+	w.Mine(300)
+	w.payee.Restore(old)
+	w.Mine(patience - 1)
+	w.Heal()
+	w.balance(gains{payer: -stake / 2, payee: stake / 2})
+	require.Empty(t, published(w.payee.Node, funding))
+
+	// It cannot know what became of its payment, and says so.
+	call := w.payee.Call(out.Request)
+	w.Run()
+	require.Contains(t, rig.Answer[op.Payment](w.World, call).Failure.Message, "may have been made")
+}
+
+func TestOldPhoneThatMissedASplice(t *testing.T) {
+	w := newPhoneTown(t)
+	old := w.payee.Backup()
+	w.spliceIn(op.SpliceAuto)
+	w.Mine(5)
+	w.payee.Restore(old)
+	w.Run()
+	w.Heal()
+	w.balance(gains{})
+	require.Equal(t, w.closedBy(w.payee.Far).TxIn[0].PreviousOutPoint, w.payee.Far.View().Funding)
+}
+
+func TestRestartedPhoneAsksFirst(t *testing.T) {
+	t.Run("and publishes once its peer has answered", func(t *testing.T) {
+		w := newPhoneTown(t)
+		funding := w.payee.View().Funding
+		w.payee.Crash()
+		w.forceClose(w.payee)
+		require.Empty(t, published(w.payee.Node, funding))
+		w.hub.Mute = true
+		w.Heal()
+		require.NotEmpty(t, published(w.payee.Node, funding))
+	})
+	t.Run("but not for ever", func(t *testing.T) {
+		w := newPhoneTown(t)
+		funding := w.payee.View().Funding
+		w.payee.Crash()
+		w.forceClose(w.payee)
+		w.Mine(patience - 1)
+		w.payee.Crash()
+		w.Run()
+		require.Empty(t, published(w.payee.Node, funding))
+		w.Mine(1)
+		require.NotEmpty(t, published(w.payee.Node, funding))
+		w.balance(gains{})
+	})
+	t.Run("and briefly when an HTLC is about to be lost", func(t *testing.T) {
+		w := newPhoneTown(t)
+		p, expiry := w.hold(stake)
+		w.payee.Wire.Cut()
+		p.Settle()
+		w.Run()
+		w.payee.Stop()
+		w.Mine(int(expiry - 7 - w.height()))
+		w.payee.Restart()
+		w.Mine(1)
+		require.Equal(t, op.ChannelOpen, w.payee.View().Status)
+		w.Mine(3)
+		p.Succeeds()
+		w.balance(gains{payer: -stake, payee: stake})
+	})
+	t.Run("and keeps a channel whose payment expired in its sleep", func(t *testing.T) {
+		w := newPhoneTown(t)
+		p, _ := w.hold(stake)
+		w.payer.Stop()
+		w.payer.Wire.Cut()
+		p.Cancel()
+		w.Mine(400)
+		w.payer.Restart()
+		w.Mine(2)
+		w.Heal()
+		require.NotNil(t, p.Failure())
+		w.Mine(2)
+		w.payer.Agree(0)
+	})
+}
+
+func TestPhoneWithOnlyItsSeed(t *testing.T) {
+	for name, closedBefore := range map[string]bool{"gets the hub to close": false, "finds a close that it missed": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newPhoneTown(t)
+			w.spliceIn(op.SpliceAuto)
+			w.Mine(3)
+			w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+			w.payee.RestoreSeed(1)
+			if closedBefore {
+				w.forceClose(w.payee.Far)
+				w.Mine(delay + 120)
+			}
+			w.dialHub(w.payee)
+			require.Empty(t, slices.DeleteFunc(w.payee.Channels(), func(c op.Channel) bool { return c.Recovering > 0 }))
+			w.Heal()
+			w.payee.Crash()
+			w.Mine(1)
+			w.balance(gains{payer: -stake, payee: stake})
+			require.Equal(t, "recovered from the seed", w.payee.Channels()[0].CloseReason)
+
+			// The same peer can have a new channel, which the recovery leaves alone.
+			again := w.Open(w.payee.Node, rig.Capacity, 0, w.hub)[0]
+			again.Wire.Reconnect()
+			w.Run()
+			again.Pay(again.Far, 1000).Succeeds()
+			again.Agree(0)
+		})
+	}
+}
+
+func TestOldPhoneThatMissedAWholeChannel(t *testing.T) {
+	w := newPhoneTown(t)
+	w.dialHub(w.payee)
+	old := w.payee.Backup()
+	w.Open(w.hub, rig.Capacity, stake.Msat(), w.payee.Node)
+	w.payee.Restore(old)
+	w.Heal()
+	w.balance(gains{hub: -stake, payee: stake})
+	w.payee.Agree(0)
+}
+
+func TestUnknownChannelsCostNoState(t *testing.T) {
+	w := newPhoneTown(t)
+	w.dialHub(w.payee)
+	for _, from := range []*rig.End{w.payee, w.payee.Far} {
+		claim := func(first, n int) int {
+			for i := range n {
+				from.Out.Inject(&lnwire.ChannelReestablish{On: lnwire.On{ID: ln.ChannelID{1, byte(first + i)}}, NextCommitment: 5})
+			}
+			w.Run()
+			return len(from.Far.Shard().Keys(""))
+		}
+		before, first := len(from.Far.Shard().Keys("")), claim(0, 1)
+		require.Equal(t, first, claim(1, 200))
+		if from == w.payee {
+			require.Equal(t, before, first, "the hub keeps nothing for a peer that it does not dial")
+		}
+	}
+	require.Len(t, w.payee.Channels(), 1)
+	w.payee.Agree(0)
+}

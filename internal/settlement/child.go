@@ -1,0 +1,100 @@
+package settlement
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// child is the hub's latest spend of a released transaction's change, which pays for both.
+type child struct {
+	TxID chainhash.Hash
+	// FeeRate is that of the two together.
+	FeeRate ln.FeeRate
+	Fee     ln.Sat
+}
+
+// mempoolSeen is the event that says which of a settlement's transactions the mempool holds.
+type mempoolSeen struct {
+	settlement *settlement
+	txs        []*wire.MsgTx
+}
+
+// highest is the highest rate that has been ordered, by either method.
+func (s *settlement) highest() ln.FeeRate { return max(s.FeeRate, s.ChildRate) }
+
+// refused hears that the mempool did not take a transaction. If that was a replacement, others may
+// have hung more on the transaction that it replaces than it can outbid.
+func (s *settlement) refused(id chainhash.Hash) {
+	if len(s.Released) > 1 && s.newest().TxID == id && !s.ChildDue {
+		s.ChildDue, s.dirty = true, true
+	}
+}
+
+// seekParent asks which transaction a child must spend. They all spend the hub's first coin.
+func (s *settlement) seekParent() {
+	if s.ChildDue && !s.seeking {
+		s.seeking = true
+		env := s.c.Env
+		s.c.Chain.Mempool([]wire.OutPoint{s.Coins[0].OutPoint}, func(txs []*wire.MsgTx) { env.Post(&mempoolSeen{s, txs}) })
+	}
+}
+
+// mempoolSeen brings the transaction that is in the mempool up to the highest rate ordered.
+func (s *settlement) mempoolSeen(txs []*wire.MsgTx) {
+	// A round that is under way has set its fee by the children that there are.
+	if s.seeking = false; s.Phase != watching {
+		return
+	}
+	s.ChildDue, s.dirty = false, true
+	parent := s.newest()
+	for _, tx := range txs {
+		id := tx.TxHash()
+		if i := slices.IndexFunc(s.Released, func(d *draft) bool { return d.TxID == id }); i >= 0 {
+			parent = s.Released[i]
+		}
+	}
+	if s.confirmed() == nil && parent.Fate.ConflictAt == 0 && s.highest() > max(parent.FeeRate, parent.Child.FeeRate) {
+		s.payFor(parent)
+	}
+}
+
+func (s *settlement) payFor(parent *draft) {
+	tx, coins, fee, short := s.buildChild(parent)
+	if short > 0 {
+		more, _ := s.c.Wallet.Reserve(s.owner(), wallet.Need{Amount: short + short/4, FeeRate: s.highest(), MaxCoins: MaxCoins})
+		s.ChildCoins = append(s.ChildCoins, more...)
+		tx, coins, fee, short = s.buildChild(parent)
+	}
+	if short > 0 {
+		s.c.Log.Warn("the hub's wallet cannot pay for a settlement's child", "settlement", s.ID, "short_sat", short)
+		s.ChildRate = parent.Child.FeeRate
+		return
+	}
+	s.c.Wallet.SignBuilt(tx, coins)
+	s.c.Wallet.Publish(tx)
+	parent.Child = child{TxID: tx.TxHash(), FeeRate: s.highest(), Fee: fee}
+	s.c.Log.Info("settlement bumped by a child", "settlement", s.ID, "parent", parent.TxID, "txid", parent.Child.TxID, "fee_sat", fee)
+}
+
+// buildChild spends the parent's last output, which is the hub's change, or says how much it is short.
+func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.Coin, fee, short ln.Sat) {
+	last := len(parent.tx.TxOut) - 1
+	coins = append(coins, s.c.Wallet.OwnCoin(wire.OutPoint{Hash: parent.TxID, Index: uint32(last)}, parent.tx.TxOut[last]))
+	coins = append(coins, s.ChildCoins...)
+	weight := commit.TxBaseWeight + ln.Weight(len(coins))*commit.KeyInputWeight + commit.OutputWeight(s.Change)
+	fee = max(s.highest().Fee(parent.Weight+weight)-parent.Fee, parent.Child.Fee+ln.MinFeeRate.Fee(weight))
+	change := wallet.Sum(coins) - fee
+	if change < splice.MinOutput {
+		return nil, nil, 0, splice.MinOutput - change
+	}
+	tx = spend(coins)
+	tx.AddTxOut(wire.NewTxOut(int64(change), s.Change))
+	return tx, coins, fee, 0
+}
