@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -19,7 +20,7 @@ func (n *Node) Pay(ctx context.Context, request *op.Pay) (*op.Payment, error) {
 	r.Bind = nil
 	if r.Key == "" {
 		r.Key = NewKey()
-		return call[op.Payment](ctx, n, to, &r)
+		return n.attempt(ctx, to, r)
 	}
 	// The key stands for who gets how much. A retry may bring new hints or another fee limit.
 	b := binding(r.Key, &op.Pay{Payee: r.Payee, Hash: r.Hash, Amount: r.Amount})
@@ -28,7 +29,18 @@ func (n *Node) Pay(ctx context.Context, request *op.Pay) (*op.Payment, error) {
 	} else if err := n.storeBinding(ctx, b); err != nil {
 		return nil, err
 	}
-	return call[op.Payment](ctx, n, to, &r)
+	return n.attempt(ctx, to, r)
+}
+
+// attempt pays under the first attempt number that has not been used.
+func (n *Node) attempt(ctx context.Context, to group.Index, r op.Pay) (*op.Payment, error) {
+	for r.Attempt = 1; ; {
+		p, err := call[op.Payment](ctx, n, to, new(r))
+		if err != nil || !p.Earlier {
+			return p, err
+		}
+		r.Attempt = p.Attempts + 1
+	}
 }
 
 // checkPay leaves the keys along the route to the router, which finds a bad one for free when it

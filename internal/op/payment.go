@@ -35,6 +35,9 @@ type Pay struct {
 	FeeLimit ln.Msat
 	// Channel, if set, is the only one of ours to use.
 	Channel ln.ShortID
+	// Attempt, if set, is the only attempt that this request may begin. A copy of it that comes late,
+	// after its payer has been told of a failure, then cannot pay.
+	Attempt int
 }
 
 // GetPayment answers with the Payment as it is now.
@@ -61,6 +64,9 @@ type Payment struct {
 	Failure     *Error
 	Attempts    int
 	Created     time.Time
+	// Earlier marks a retryable failure that the request did not try to mend, because its Attempt has
+	// been made already. A payer that is still waiting repeats it with the next.
+	Earlier bool
 }
 
 // AddInvoice goes to the shard of Hash, and answers with the Invoice.

@@ -21,14 +21,19 @@ type Call struct {
 	// Answer is called at most once, and must not block.
 	Answer func(answer any)
 
-	id     uint64
-	waited int // ticks since it was sent
+	// id names the one sending that counts, and term is that of the leader that it went to.
+	id, term uint64
+	waited   int // ticks since it was sent
 }
 
-// remoteCall names a call that another machine made.
-type remoteCall struct {
-	machine int
-	id      uint64
+// caller is what a leader knows of the calls from one life of another machine.
+//
+// A request that was refused may succeed later, so a late copy of a call must never be carried out:
+// its caller may have been told that nothing happened. A leader therefore takes only calls that were
+// sent in its own term, each with a higher id than any before it.
+type caller struct {
+	highest uint64
+	held    map[uint64]struct{}
 }
 
 func errBusy() *op.Error { return op.Errorf(op.Busy, "too many requests are waiting") }
@@ -43,23 +48,32 @@ func (call *Call) Enter(c *Core) {
 	if r.calls == nil {
 		r.calls = map[uint64]*Call{}
 	}
-	c.lastCall++
-	call.id = c.lastCall
-	r.calls[call.id] = call
+	r.renumber(call)
 	r.dispatch(call)
+}
+
+// renumber makes the call a new one, so that no answer to what was sent before is taken.
+func (r *replica) renumber(call *Call) {
+	delete(r.calls, call.id)
+	r.core.lastCall++
+	call.id, call.term = r.core.lastCall, r.leaderTerm
+	r.calls[call.id] = call
 }
 
 // Cancel stops repeating a call. The App may act on it all the same.
 func (c *Core) Cancel(call *Call) { delete(c.group(call.Group).calls, call.id) }
 
 func (r *replica) dispatch(call *Call) {
-	call.waited = 0
-	switch r.leader {
-	case Nobody:
-	case r.core.Self:
-		r.reign.serve(call.Request, func(answer any) { r.answered(call.id, answer) })
-	default:
-		r.send(r.leader, callPacket, &exchange{ID: call.id, Body: codec.Pack(call.Request)})
+	if call.waited = 0; r.leader == Nobody {
+		return
+	}
+	if call.term != r.leaderTerm {
+		r.renumber(call)
+	}
+	if id := call.id; r.leader == r.core.Self {
+		r.reign.serve(call.Request, func(answer any) { r.answered(id, answer) })
+	} else {
+		r.send(r.leader, callPacket, &exchange{Life: r.core.life, Term: call.term, ID: id, Body: codec.Pack(call.Request)})
 	}
 }
 
@@ -95,16 +109,27 @@ func (g *reign) serve(request any, respond func(answer any)) {
 	}})
 }
 
-func (g *reign) serveRemote(call remoteCall, request any) {
-	if _, held := g.serving[call]; held {
+func (g *reign) serveRemote(machine int, e *exchange, request any) {
+	c := g.callers[e.Life]
+	if c == nil {
+		if g.callers == nil {
+			g.callers = map[uint64]*caller{}
+		}
+		c = &caller{held: map[uint64]struct{}{}}
+		g.callers[e.Life] = c
+	}
+	id := e.ID
+	if _, held := c.held[id]; held {
 		return
 	}
-	if g.serving == nil {
-		g.serving = map[remoteCall]struct{}{}
+	if id <= c.highest {
+		// It was answered, or overtaken. If its caller still waits, it sends it anew.
+		g.replica.send(machine, answerPacket, &exchange{ID: id})
+		return
 	}
-	g.serving[call] = struct{}{}
+	c.highest, c.held[id] = id, struct{}{}
 	g.serve(request, func(answer any) {
-		delete(g.serving, call)
-		g.replica.send(call.machine, answerPacket, &exchange{ID: call.id, Body: codec.Pack(answer)})
+		delete(c.held, id)
+		g.replica.send(machine, answerPacket, &exchange{ID: id, Body: codec.Pack(answer)})
 	})
 }

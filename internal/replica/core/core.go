@@ -98,6 +98,7 @@ type Core struct {
 	stalled   []*replica // would be runnable, but for maxUnflushed
 	gathering []*replica // would be runnable, but for gatherFor
 	alarms    alarms
+	life      uint64 // tells this Core's calls from all others
 	lastCall  uint64
 
 	unflushed int
@@ -117,6 +118,7 @@ type write struct {
 func New(cfg Config) *Core {
 	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), curve: curve.NewBatch(), groups: map[GroupID]*replica{}}
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
+	c.life = c.lastCall
 	return c
 }
 

@@ -35,10 +35,12 @@ type letter struct {
 	Body []byte
 }
 
+// exchange is a call, or its answer. An answer has no Life or Term, and without a Body it says that
+// the call will not be served under that ID.
 type exchange struct {
-	_    struct{} `cbor:",toarray"`
-	ID   uint64
-	Body []byte
+	_              struct{} `cbor:",toarray"`
+	Life, Term, ID uint64
+	Body           []byte
 }
 
 func head(kind packetKind, id GroupID, bodySize int) []byte {
@@ -151,13 +153,20 @@ func (r *replica) onLetter(_ int, l *letter) error {
 
 func (r *replica) onCall(from int, e *exchange) error {
 	request, err := codec.Unpack(e.Body)
-	if err == nil && r.reign != nil {
-		r.reign.serveRemote(remoteCall{from, e.ID}, request)
+	if err == nil && r.reign != nil && r.reign.term == e.Term {
+		r.reign.serveRemote(from, e, request)
 	}
 	return err
 }
 
 func (r *replica) onAnswer(_ int, e *exchange) error {
+	if len(e.Body) == 0 {
+		if call := r.calls[e.ID]; call != nil {
+			r.renumber(call)
+			r.dispatch(call)
+		}
+		return nil
+	}
 	answer, err := codec.Unpack(e.Body)
 	if err == nil {
 		r.answered(e.ID, answer)

@@ -23,10 +23,10 @@ type reign struct {
 	app   group.App
 
 	inbox   []any
-	due     bool      // wants a Step even without events
-	wake    time.Time // zero unless it is in Core.alarms
-	alarm   int       // its place there
-	serving map[remoteCall]struct{}
+	due     bool               // wants a Step even without events
+	wake    time.Time          // zero unless it is in Core.alarms
+	alarm   int                // its place there
+	callers map[uint64]*caller // by life
 
 	// What the running Step has done.
 	effects []func()
