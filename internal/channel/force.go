@@ -162,7 +162,7 @@ func (c *Channel) weigh(err error) {
 		if c.closer != nil {
 			c.closer.MarkBehind()
 		}
-	case errors.Is(err, errWrongSecret):
+	case errors.Is(err, errWrongSecret), errors.Is(err, errUnsigned): // neither says that our state is current
 	case c.Closing.AskUntil != 0:
 		c.Closing.AskUntil = 0
 		c.changed()

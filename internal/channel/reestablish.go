@@ -3,7 +3,6 @@ package channel
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -87,6 +86,9 @@ func (c *Channel) forgetSession() {
 // errBehind is returned when the peer proves that we have lost state.
 var errBehind = errors.New("our state is older than the peer's: waiting for the peer to close")
 
+// errUnsigned is what an old disk looks like before the peer has a revocation to prove it with.
+var errUnsigned = errors.New("the peer claims a commitment that we have no record of signing")
+
 var errWrongSecret = errors.New("channel_reestablish has the wrong per-commitment secret")
 
 // checkNumbers compares histories. After an error the two sides can never agree again.
@@ -104,10 +106,10 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 		return errWrongSecret
 	case m.NextRevocation > c.Held.Number:
 		return errBehind
+	case m.NextCommitment > c.latest().Number+1:
+		return errUnsigned
 	case m.NextRevocation+1 < c.Held.Number || m.NextCommitment < least:
 		return errors.New("the peer's state is older than ours")
-	case m.NextCommitment > c.latest().Number+1:
-		return fmt.Errorf("the peer claims commitment %d, which we have no record of signing", m.NextCommitment-1)
 	}
 	return nil
 }
