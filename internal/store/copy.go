@@ -57,7 +57,7 @@ func (r *Replacement) Write(record []byte) error {
 			r.started, err = true, r.old.next().erase(b) // An earlier copy may have broken off.
 		}
 		var stored []byte
-		malformed := eachWrite(record, func(key, value []byte) {
+		malformed := EachWrite(record, func(key, value []byte) {
 			stored = r.old.next().key(stored[:0], key)
 			err = errors.Join(err, b.Set(stored, value, nil))
 		})

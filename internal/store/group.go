@@ -60,7 +60,7 @@ func (g *Group) Apply(record []byte) error {
 	if g.dirty == nil {
 		g.dirty = &table{cells: map[string]*cell{}}
 	}
-	return eachWrite(record, g.dirty.set)
+	return EachWrite(record, g.dirty.set)
 }
 
 // Get returns nil if there is no such key.

@@ -74,7 +74,8 @@ func cutField(record []byte) (field, rest []byte, ok bool) {
 	return record[k:][:n:n], record[k:][n:], true
 }
 
-func eachWrite(record []byte, visit func(key, value []byte)) error {
+// EachWrite visits a record's writes in order. A nil value deletes its key.
+func EachWrite(record []byte, visit func(key, value []byte)) error {
 	for len(record) > 0 {
 		key, rest, _ := cutField(record)
 		value, rest, ok := cutField(rest)

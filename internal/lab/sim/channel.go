@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// channel is what an onlooker knows of one channel.
+type channel struct {
+	*world
+	id   ln.ChannelID
+	ends [2]*end // the opener's first
+	// proposal gives the terms, which both ends share since they run the same code.
+	proposal *lnwire.OpenChannel
+	first    *funding
+	fundings map[chainhash.Hash]*funding
+	// funded says that its first funding has been broadcast.
+	funded bool
+	// closing and forcing say that an operator has asked for that kind of close.
+	closing, forcing bool
+}
+
+// funding is an output that a channel's commitments spend.
+type funding struct {
+	at     wire.OutPoint
+	parent *funding
+	// balances are what the sides would own if no payment had ever been made.
+	balances [2]ln.Msat
+	dead     bool
+}
+
+// end is one side of a channel.
+type end struct {
+	*channel
+	node  *node
+	side  int
+	alias ln.ShortID
+	// stored is what a restart would find, or nil.
+	stored   *op.Commitments
+	contents map[uint64]content
+	// revoked counts the revocations that it has sent, and numbers gives each commitment that it has held.
+	revoked uint64
+	numbers map[chainhash.Hash]uint64
+	// old holds those commitments to cheat with, and revokedTx is the one that it has used.
+	old       []*wire.MsgTx
+	revokedTx *wire.MsgTx
+	// held has the fundings on which it has ever stored a commitment, and owed those on which it must.
+	held map[*funding]bool
+	owed []*funding
+	// heard has the locks that the peer has announced to it.
+	heard map[chainhash.Hash]bool
+}
+
+func (c *channel) String() string { return "channel " + short(c.id) }
+
+func (e *end) String() string { return fmt.Sprintf("%v on %v", e.node, e.channel) }
+
+func (e *end) other() *end { return e.ends[1-e.side] }
+
+// sound reports whether both ends are honest and remember all that they have stored.
+func (c *channel) sound() bool { return c.ends[0].node.sound() && c.ends[1].node.sound() }
+
+func (c *channel) endOf(n *node) *end {
+	for _, e := range c.ends {
+		if e.node == n {
+			return e
+		}
+	}
+	return nil
+}
+
+func (e *end) status() op.ChannelStatus {
+	if e.stored == nil {
+		return ""
+	}
+	return e.stored.Channel.Status
+}
+
+func (e *end) shard() group.Index { return e.node.shardOfPeer(e.other().node) }
+
+// view asks the running node, and returns nil if it does not have the channel.
+func (e *end) view() *op.Channel {
+	if list := ask[op.Channels](e.node, e.shard(), &op.ListChannels{ID: e.id}); len(list.Channels) > 0 {
+		return &list.Channels[0]
+	}
+	return nil
+}
+
+// openEnds lists the ends that take payments and requests.
+func (w *world) openEnds() (ends []*end) {
+	for _, c := range w.channels {
+		ends = append(ends, where(c.ends[:], func(e *end) bool { return e.status() == op.ChannelOpen && !e.node.gone })...)
+	}
+	return ends
+}
+
+func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *channel {
+	first := &funding{at: at, balances: [2]ln.Msat{proposal.Funding.Msat() - proposal.Push, proposal.Push}}
+	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
+	for side, n := range []*node{k.node, k.other.node} {
+		c.ends[side] = &end{
+			channel: c, node: n, side: side, contents: map[uint64]content{0: {}}, numbers: map[chainhash.Hash]uint64{},
+			held: map[*funding]bool{}, heard: map[chainhash.Hash]bool{},
+		}
+	}
+	k.channels, k.byID[c.id], k.byFunding[at] = append(k.channels, c), c, c
+	return c
+}
+
+// depth is that of a transaction in the best chain, or 0.
+func (w *world) depth(id chainhash.Hash) int {
+	r, _ := w.chain.Lookup(id)
+	return chain.Depth(r.Height, w.chain.Tip().Height)
+}
+
+// beaten reports whether a rival of the funding's transaction is past any reorg.
+func (w *world) beaten(f *funding) bool {
+	var inputs []wire.OutPoint
+	if f.parent != nil {
+		inputs = append(inputs, f.parent.at)
+	}
+	if tx := w.txs[f.at.Hash]; tx != nil {
+		for _, in := range tx.TxIn {
+			inputs = append(inputs, in.PreviousOutPoint)
+		}
+	}
+	for _, o := range inputs {
+		if tx, depth := w.spender(o); depth >= chain.FinalDepth && tx.TxHash() != f.at.Hash {
+			return true
+		}
+	}
+	return false
+}
+
+// over reports whether no commitment on the funding can ever be needed again.
+func (w *world) over(f *funding) bool {
+	_, depth := w.spender(f.at)
+	return depth >= chain.FinalDepth || w.beaten(f)
+}
+
+// current returns the newest funding that is in the chain, and the transaction that closed it, if any.
+func (c *channel) current() (f *funding, closedBy *wire.MsgTx) {
+	for f = c.first; ; {
+		tx, _ := c.spender(f.at)
+		if tx == nil || c.fundings[tx.TxHash()] == nil {
+			return f, tx
+		}
+		f = c.fundings[tx.TxHash()]
+	}
+}

@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// convergeWithin is the fourth promise.
+const convergeWithin = 60 * time.Second
+
+// end heals the world, waits for it to agree, winds everything up and counts the money.
+func (w *world) end() {
+	w.heal()
+	w.miner.gap, w.miner.lag = func() time.Duration { return 2 * time.Second }, 20*ms
+	apart := w.live()
+	w.await(convergeWithin, "both ends must agree", func() (why string) {
+		apart = slices.DeleteFunc(apart, func(c *channel) bool {
+			disagreement := c.disagreement()
+			why = max(why, disagreement)
+			return disagreement == ""
+		})
+		return why
+	})
+
+	w.say("script", "DRAINING")
+	w.miner.gap = func() time.Duration { return 700 * ms }
+	w.await(5*time.Minute, "every payment must end", w.unansweredPayment)
+	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
+	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
+	for _, c := range w.live() {
+		c.checkBalances()
+	}
+
+	w.say("script", "CLOSING EVERY CHANNEL")
+	w.miner.gap = w.hurry
+	w.await(10*time.Minute, "every channel must close", w.unclosed)
+	w.say("script", "THE VANISHED RETURN")
+	for _, n := range w.peers() {
+		if n.gone && !n.liar {
+			n.gone = false
+			n.machines[0].start()
+		}
+	}
+	w.await(5*time.Minute, "every payment must end", w.unansweredPayment)
+	w.await(10*time.Minute, "every channel must close", w.unclosed)
+	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
+	for _, p := range w.payments {
+		if p.tries > 0 {
+			p.checkOutcome()
+		}
+	}
+	w.countMoney()
+	w.sleep(0)
+}
+
+// live lists the funded channels between sound nodes that nobody has begun to close.
+func (w *world) live() []*channel {
+	return where(w.channels, func(c *channel) bool {
+		return c.funded && c.sound() && !c.closing && !c.ends[0].node.gone && !c.ends[1].node.gone && !w.beaten(c.first)
+	})
+}
+
+func (c *channel) disagreement() string {
+	a, b := c.ends[0].view(), c.ends[1].view()
+	candidates := func(v *op.Channel) (all []wire.OutPoint) {
+		for _, k := range v.Candidates {
+			all = append(all, k.Funding)
+		}
+		return all
+	}
+	switch {
+	case a == nil || b == nil:
+		return fmt.Sprintf("an end has forgotten %v", c)
+	case !a.Online || !b.Online || a.Status != b.Status || a.Status == op.ChannelOpen && (!a.Synced || !b.Synced):
+		return fmt.Sprintf("%v is not online and in step", c)
+	case a.Paused || b.Paused:
+		return fmt.Sprintf("%v is paused", c)
+	case a.LocalNumber != b.RemoteNumber || a.RemoteNumber != b.LocalNumber || !a.Settled || !b.Settled:
+		return fmt.Sprintf("%v is at commitments %d and %d, and %d and %d", c, a.LocalNumber, a.RemoteNumber, b.RemoteNumber, b.LocalNumber)
+	case a.Funding != b.Funding || !slices.Equal(candidates(a), candidates(b)):
+		return fmt.Sprintf("%v is on %v and %v, and on %v and %v", c, a.Funding, candidates(a), b.Funding, candidates(b))
+	}
+	return ""
+}
+
+func (w *world) unansweredPayment() string {
+	for _, p := range w.payments {
+		if p.answer == nil && p.tries > 0 && p.from.node.sound() && !p.from.node.gone {
+			return fmt.Sprintf("%v has no answer", p)
+		}
+	}
+	return ""
+}
+
+// openSplice cancels the requests that are left. A standard splice with a coin that has been spent
+// elsewhere stays open for ever, since BOLT 2 has no way to drop it.
+func (w *world) openSplice() (why string) {
+	for _, c := range w.live() {
+		for _, e := range c.ends {
+			if e.status() != op.ChannelOpen {
+				why = fmt.Sprintf("%v is %s", e, e.status())
+			} else if e.stuck() {
+				break
+			} else if refusal, _ := e.node.try(e.shard(), &op.CancelSplice{Channel: e.alias}).(*op.Error); refusal != nil && refusal.Code != op.NotFound {
+				why = fmt.Sprintf("%v: %v", e, refusal)
+			} else if v := e.view(); len(v.Candidates) > 0 || v.HTLCs > 0 && !w.anyUnsound() || !v.Settled {
+				why = fmt.Sprintf("%v has %d candidates and %d HTLCs", e, len(v.Candidates), v.HTLCs)
+			}
+		}
+	}
+	return why
+}
+
+func (w *world) anyUnsound() bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.sound() || n.gone })
+}
+
+// stuck reports whether the end has standard candidates, and none that miners have or could take.
+func (e *end) stuck() bool {
+	if e.stored == nil {
+		return false
+	}
+	candidates := e.stored.Channel.Candidates
+	return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(k op.Candidate) bool {
+		return k.Settlement != 0 || !e.beaten(e.fundings[k.Funding.Hash])
+	})
+}
+
+// reservedCoin looks at the nodes whose channels are all at rest.
+func (w *world) reservedCoin() string {
+	live := w.live()
+	for _, n := range w.nodes {
+		busy := slices.ContainsFunc(w.channels, func(c *channel) bool {
+			return c.funded && c.endOf(n) != nil && (!slices.Contains(live, c) || c.endOf(n).stuck())
+		})
+		if !busy && n.sound() && !n.gone {
+			for _, coin := range n.wallet().Coins {
+				if coin.ReservedBy != "" {
+					return fmt.Sprintf("%v holds %v for %s", n, coin.OutPoint, coin.ReservedBy)
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// hurry is a miner's gap that gets through a time lock quickly while nothing else is going on.
+func (w *world) hurry() time.Duration {
+	busy := len(w.chain.Mempool()) > 0 || len(w.chain.Block(w.chain.Tip().Height).Txs) > 1 || slices.ContainsFunc(w.channels, func(c *channel) bool {
+		return slices.ContainsFunc(c.ends[:], func(e *end) bool {
+			status := e.status()
+			return c.funded && e.node.sound() && !e.node.gone && (status == op.ChannelOpen || status == op.ChannelClosing || status == op.ChannelOpening)
+		})
+	})
+	if busy {
+		w.miner.idle = 0
+	}
+	if w.miner.idle++; w.miner.idle < 5 {
+		return 400 * ms
+	}
+	return 25 * ms
+}
+
+// unclosed closes what is open, by force only where there is no other way or by chance.
+func (w *world) unclosed() (why string) {
+	for _, c := range w.channels {
+		if !c.funded || w.beaten(c.first) {
+			continue
+		}
+		for _, e := range c.ends {
+			if e.node.gone || e.node.liar {
+				continue
+			}
+			v := e.view()
+			if v == nil || v.Status == op.ChannelClosed {
+				continue
+			}
+			why = fmt.Sprintf("%v is %s: %s %s", e, v.Status, v.CloseReason, v.Alarm)
+			force := !c.sound() || e.other().node.gone || e.stuck() || c.forcing
+			if v.Status != op.ChannelForceClosing && !e.node.amnesiac && (force || !c.closing) {
+				e.close(force || w.oneIn(40))
+			}
+		}
+	}
+	return why
+}
+
+func (w *world) restlessWallet() string {
+	for _, n := range w.nodes {
+		if n.sound() && !n.gone {
+			if wallet := n.wallet(); wallet.Pending+wallet.Reserved > 0 {
+				return fmt.Sprintf("%v has %d sat pending and %d reserved: %+v", n, wallet.Pending, wallet.Reserved,
+					where(wallet.Coins, func(c op.Coin) bool { return c.ReservedBy != "" || c.Confirmations == 0 }))
+			}
+		}
+	}
+	if open := ask[op.Settlements](w.hub, group.Control, &op.ListSettlements{OpenOnly: true}).Settlements; len(open) > 0 {
+		return fmt.Sprintf("settlement %d is %s", open[0].ID, open[0].Status)
+	}
+	return ""
+}

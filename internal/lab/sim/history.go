@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+
+	lnchannel "harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/store"
+)
+
+// position names an entry of a group's log.
+type position struct{ term, index uint64 }
+
+type entry struct {
+	before position
+	record []byte
+}
+
+// history is what one group has made durable, worked out from the writes to its disks alone. It does
+// not ask Raft or the gate, so it can judge them.
+type history struct {
+	*node
+	entries map[position]entry
+	// reached says how far each disk has flushed the entries of a term, while in that term.
+	reached map[uint64]*[3]uint64
+	// state has applied the entries up to at, which a majority of disks have flushed.
+	state store.Group
+	at    position
+	terms []uint64 // of those entries
+}
+
+func newHistory(n *node) *history {
+	return &history{node: n, entries: map[position]entry{}, reached: map[uint64]*[3]uint64{}}
+}
+
+func (h *history) proposed(change *core.Change) {
+	at := position{change.After.Term, change.After.Index}
+	for _, e := range change.Entries {
+		next := position{e.Term, at.index + 1}
+		h.entries[next], at = entry{at, e.Data}, next
+	}
+}
+
+func (h *history) flushed(machine int, change *core.Change) {
+	last := position{change.After.Term, change.After.Index + uint64(len(change.Entries))}
+	if n := len(change.Entries); n > 0 {
+		last.term = change.Entries[n-1].Term
+	}
+	if last.term != change.Term {
+		return
+	}
+	if h.reached[last.term] == nil {
+		h.reached[last.term] = new([3]uint64)
+	}
+	h.reached[last.term][machine] = max(h.reached[last.term][machine], last.index)
+}
+
+// readDisks brings the histories of the groups that lead here up to date.
+func (l *life) readDisks() {
+	for index, h := range l.histories {
+		if l.alive() && !l.amnesiac && l.leads(group.Index(index)) {
+			h.advance(l.terms[group.Index(index)])
+		}
+	}
+}
+
+func (h *history) advance(term uint64) {
+	if h.reached[term] == nil {
+		return
+	}
+	reached := *h.reached[term]
+	slices.Sort(reached[:])
+	at := position{term, reached[len(reached)-1-len(h.machines)/2]}
+	var fresh []position
+	for ; at.index > h.at.index; at = h.entries[at].before {
+		fresh = append(fresh, at)
+	}
+	if at.index > 0 && h.terms[at.index-1] != at.term || len(fresh) > 0 && at != h.at {
+		h.fail("%v's leader in term %d has gone on without a record that was durable", h.node, term)
+		return
+	}
+	for _, next := range slices.Backward(fresh) {
+		h.at, h.terms = next, append(h.terms, next.term)
+		h.apply(h.entries[next].record)
+	}
+}
+
+// apply checks the channels that a record changes, since a crash could leave just this state.
+func (h *history) apply(record []byte) {
+	h.must(h.state.Apply(record))
+	if h == h.histories[group.Control] {
+		return
+	}
+	var changed []ln.ShortID
+	h.must(store.EachWrite(record, func(key, _ []byte) {
+		if alias, ok := lnchannel.AliasOfKey(key); ok && !slices.Contains(changed, alias) {
+			changed = append(changed, alias)
+		}
+	}))
+	for _, alias := range changed {
+		draft := store.NewDraft(&h.state)
+		stored := lnchannel.Inspect(&lnchannel.Env{
+			Store: draft, Curve: h.curve, Ring: h.ring, Ledger: lnchannel.LoadLedger(draft),
+			Coordinator: h.node == h.hub, Height: h.chain.Tip().Height,
+		}, alias)
+		h.checkStored(alias, stored)
+	}
+}

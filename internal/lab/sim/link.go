@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// conn is a connection between a peer and one of the hub's machines.
+type conn struct {
+	ends [2]*link
+	// severed loses whatever is still on its way.
+	severed bool
+	// proposals holds each open_channel until its funding is known.
+	proposals map[ln.ChannelID]*lnwire.OpenChannel
+}
+
+// link is one end of a conn, and implements peer.Link.
+type link struct {
+	*life
+	conn  *conn
+	other *link
+	// closed stops its writes, and down says that its shard has been told.
+	closed, down bool
+	// busy is when the last thing sent will arrive. Nothing overtakes it.
+	busy  time.Duration
+	talks map[*channel]*talk
+	sent  [][]byte // by a liar, to repeat out of place
+}
+
+func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
+
+func (k *link) Init() *lnwire.Init {
+	features := lnwire.Offered()
+	if k.standard || k.other.standard {
+		features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
+	}
+	return &lnwire.Init{Features: features, Coordinator: k.other.node == k.hub}
+}
+
+// Send is where messages leave a node, and so where they are checked and where faults lie in wait.
+func (k *link) Send(messages ...lnwire.Message) {
+	var batch [][]byte
+	for _, m := range messages {
+		if k.closed || !k.alive() {
+			break
+		}
+		data := lnwire.Encode(nil, m)
+		k.note(data)
+		k.describe(k, "> "+k.other.name, m)
+		k.readDisks()
+		k.checkSent(m)
+		batch = append(batch, k.tamper(m, data)...)
+		k.trip(k, m)
+		// The network may split one write into several reads.
+		if k.oneIn(8) {
+			k.transmit(batch)
+			batch = nil
+		}
+	}
+	k.transmit(batch)
+}
+
+func (k *link) transmit(batch [][]byte) {
+	if len(batch) > 0 {
+		k.travel(func() { k.other.receive(batch) })
+	}
+}
+
+func (k *link) travel(arrive func()) {
+	latency := k.latency + k.other.latency
+	k.busy = max(k.busy, k.cutOff, k.other.cutOff, k.now+latency) + k.upTo(latency/8)
+	k.after(k.busy-k.now, func() {
+		if !k.conn.severed {
+			arrive()
+		}
+	})
+}
+
+func (k *link) receive(batch [][]byte) {
+	var messages []lnwire.Message
+	for _, data := range batch {
+		if k.down || !k.alive() {
+			return
+		}
+		m, err := lnwire.Decode(slices.Clone(data))
+		if err != nil {
+			if !k.other.liar {
+				k.fail("%v sent a message that does not decode: %v", k.other, err)
+			}
+			defer k.Close()
+			break
+		}
+		if _, ours := m.(lnwire.ChannelMessage); ours || m.Type() == lnwire.TypeChannelUpdate {
+			k.noteReceived(m)
+			messages = append(messages, m)
+		}
+	}
+	if len(messages) > 0 {
+		k.deliver(&peer.Received{Link: k, Messages: messages, Done: func() {}})
+	}
+}
+
+func (k *link) deliver(event any) { k.Submit(core.GroupID{Index: k.shardOfPeer(k.other.node)}, event) }
+
+func (k *link) Close() {
+	if !k.closed && k.alive() {
+		k.say(k, "hangs up on %v", k.other)
+		k.travel(k.other.goDown)
+		k.goDown()
+	}
+}
+
+func (k *link) goDown() {
+	if k.down {
+		return
+	}
+	k.closed, k.down = true, true
+	k.conns = slices.DeleteFunc(k.conns, func(c *conn) bool { return c == k.conn && k.other.down })
+	if peerNode := k.other.node; k.alive() && k.links[peerNode] == k {
+		k.say(k, "loses its link to %v", k.other)
+		delete(k.links, peerNode)
+		k.deliver(&peer.Down{Link: k})
+		k.redial(peerNode)
+	}
+}
+
+// sever breaks a connection. Each end finds out in its own time: by a reset, or by an unanswered ping.
+func (w *world) sever(c *conn) {
+	if !c.severed {
+		c.severed = true
+		for _, k := range c.ends {
+			w.after(w.upTo(pick(w, 50*ms, 50*ms, 4*time.Second)), k.goDown)
+		}
+	}
+}
+
+func (l *life) severAll() {
+	for _, c := range l.conns {
+		if c.ends[0].life == l || c.ends[1].life == l {
+			l.sever(c)
+		}
+	}
+}
+
+// Keep implements peer.Dialer.
+func (l *life) Keep(id ln.NodeID, _ []string) {
+	if n := l.nodeByID(id); !l.keeps[n] {
+		l.keeps[n] = true
+		l.redial(n)
+	}
+}
+
+// Forget implements peer.Dialer.
+func (l *life) Forget(id ln.NodeID) { delete(l.keeps, l.nodeByID(id)) }
+
+func (l *life) redial(to *node) {
+	l.later(l.between(20*ms, 600*ms), func() {
+		if l.keeps[to] && l.links[to] == nil && !l.dial(to) {
+			l.redial(to)
+		}
+	})
+}
+
+// dial reaches any machine that believes that it leads our shard, which a deposed leader may.
+func (l *life) dial(to *node) bool {
+	m := pick(l.world, where(to.machines, func(m *machine) bool {
+		return m.life != nil && m.life.leads(to.shardOfPeer(l.node)) && l.now >= max(m.frozen, l.cutOff)
+	})...)
+	if m == nil || l.now < m.cutOff {
+		return false
+	}
+	l.say(l, "connects to %v", m)
+	c := &conn{proposals: map[ln.ChannelID]*lnwire.OpenChannel{}}
+	c.ends = [2]*link{{life: l, conn: c}, {life: m.life, conn: c}}
+	c.ends[0].other, c.ends[1].other = c.ends[1], c.ends[0]
+	l.conns = append(l.conns, c)
+	for _, k := range c.ends {
+		if old := k.links[k.other.node]; old != nil {
+			old.Close()
+		}
+		k.links[k.other.node], k.talks = k, map[*channel]*talk{}
+		k.deliver(&peer.Up{Link: k})
+	}
+	return true
+}

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// checkBalances holds a channel at rest against its transcript to the millisatoshi, and each splice in
+// the chain against the request behind it.
+func (c *channel) checkBalances() {
+	for _, e := range c.ends {
+		v := e.view()
+		f := c.fundings[v.Funding.Hash]
+		want := e.contents[v.LocalNumber].sheet(f.balances, 0).balances
+		if v.Settled && (v.Local != want[e.side] || v.Remote != want[1-e.side]) {
+			c.fail("%v shows balances of %d and %d msat, not %d and %d", e, v.Local, v.Remote, want[e.side], want[1-e.side])
+		}
+		locked := where(ask[op.Splices](e.node, e.shard(), &op.ListSplices{Channel: e.alias}).Splices, func(s op.Splice) bool {
+			return s.Status == op.SpliceLocked
+		})
+		for ; f.parent != nil; f = f.parent {
+			moved := (f.balances[e.side] - f.parent.balances[e.side]).Sat()
+			r, _ := c.chain.Lookup(f.at.Hash)
+			// Whoever replaces the other's splice pays for that, and asks for nothing.
+			asked := -r.Fee <= moved && moved <= 0
+			if i := slices.IndexFunc(locked, func(s op.Splice) bool { return s.TxID == f.at.Hash }); i >= 0 {
+				s := locked[i]
+				asked = s.Fee <= feeLimit && (s.Amount > 0 && moved == s.Amount || s.Amount < 0 && moved == s.Amount-s.Fee)
+				locked = slices.Delete(locked, i, i+1)
+			}
+			if !asked {
+				c.fail("splice %v moved %d sat for %v, which is not what it asked for", f.at.Hash, moved, e)
+			}
+		}
+		if len(locked) > 0 {
+			c.fail("%v reports request %s locked, and the chain has no such splice", e, locked[0].Key)
+		}
+	}
+}
+
+// uneconomic is the most that an output can hold and yet cost more to claim than it brings.
+const uneconomic ln.Sat = 3000
+
+// countMoney checks, once every channel is closed, that each sound node's wallet holds what it began
+// with, plus what it was paid, less what it paid and the fees of its own transactions. No money is
+// made on a chain, so nobody can have more either, beyond the fees that others paid for it.
+func (w *world) countMoney() {
+	due := map[*node]ln.Msat{}
+	for _, p := range w.payments {
+		amount := p.order.Amount
+		if p.sent {
+			if due[p.from.node] -= amount; len(p.order.Hints) > 0 {
+				due[p.from.node] -= policy.Fee(amount)
+			}
+		}
+		if p.received {
+			due[p.to.node] += amount
+		}
+	}
+	for _, c := range w.channels {
+		if w.depth(c.first.at.Hash) > 0 {
+			due[c.ends[0].node] -= c.proposal.Push
+			due[c.ends[1].node] += c.proposal.Push
+			c.chargeClose(due)
+		}
+	}
+	for height := int32(simchain.StartHeight); height <= w.chain.Tip().Height; height++ {
+		for _, tx := range w.chain.Block(height).Txs[1:] {
+			r, _ := w.chain.Lookup(tx.ID)
+			for _, n := range w.nodes {
+				due[n] -= w.feeShare(n, r).Msat()
+			}
+		}
+	}
+	for _, n := range w.nodes {
+		if !n.sound() {
+			continue
+		}
+		wallet := n.wallet()
+		for _, coin := range wallet.Coins {
+			if out := w.chain.Output(coin.OutPoint); out.Amount != coin.Amount {
+				w.fail("%v counts %d sat in %v, where the chain has %d", n, coin.Amount, coin.OutPoint, out.Amount)
+			}
+		}
+		if want := n.deposited + due[n].Sat(); wallet.Spendable < want {
+			w.fail("%v ends with %d sat, which is %d less than its due", n, wallet.Spendable, want-wallet.Spendable)
+		}
+	}
+}
+
+// feeShare is the most that a node can have paid of a transaction's fee.
+func (w *world) feeShare(n *node, r simchain.Record) (fee ln.Sat) {
+	if slices.Contains(w.publishers[r.ID], n) {
+		return r.Fee
+	}
+	for _, in := range r.Tx.TxIn {
+		if c := w.byFunding[in.PreviousOutPoint]; c != nil && c.endOf(n) != nil {
+			if c.fundings[r.ID] == nil {
+				return r.Fee
+			}
+			fee += feeLimit
+		}
+	}
+	return min(fee, r.Fee)
+}
+
+// chargeClose checks that nothing of worth is left in a channel's last transaction, and allows for the rest.
+func (c *channel) chargeClose(due map[*node]ln.Msat) {
+	f, tx := c.current()
+	if tx == nil {
+		c.fail("%v is reported closed, and its funding is unspent", c)
+		return
+	}
+	if !isCommitment(tx) {
+		c.count("cooperative closes")
+		return
+	}
+	c.count("forced closes")
+	id := tx.TxHash()
+	cheat := slices.IndexFunc(c.ends[:], func(e *end) bool { return e.revokedTx != nil && e.revokedTx.TxHash() == id })
+	if cheat >= 0 {
+		c.count("penalties")
+	}
+	// owed is what the hub's own commitment, if that is the one, holds for the peer.
+	var owed ln.Sat
+	hub := c.endOf(c.hub)
+	if number, own := hub.numbers[id]; own {
+		peer, s := hub.other(), hub.contents[number].sheet(f.balances, c.proposal.FeeRate)
+		_, owed = s.outputs(peer.side, c.proposal.DustLimit)
+		for _, u := range s.open[hub.side] {
+			if peer.node.wasGone { // for longer than the HTLC lasted
+				due[peer.node] -= u.amount
+			}
+		}
+	}
+	for i, out := range tx.TxOut {
+		amount := ln.Sat(out.Value)
+		switch left := c.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent; {
+		case amount <= uneconomic:
+			due[c.ends[0].node] -= amount.Msat()
+			due[c.ends[1].node] -= amount.Msat()
+		case !left:
+		// A peer that has lost its state may lose HTLCs, but its seed alone must find its balance.
+		case c.sound() || cheat >= 0 || amount == owed && !hub.other().node.liar:
+			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
+		}
+	}
+}

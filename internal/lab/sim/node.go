@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/control"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/shard"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+var policy = ln.Policy{BaseFee: 1001, FeePPM: 500, ExpiryDelta: 80}
+
+// node is the hub or one of its peers.
+type node struct {
+	*world
+	name      string
+	ring      *keys.Ring
+	shards    int
+	machines  []*machine
+	histories []*history // by group
+
+	// standard makes it a peer that knows only BOLT 2's splices.
+	standard    bool
+	settleEvery time.Duration
+	maxMembers  int
+	latency     time.Duration // one way, to the hub
+	sluggish    time.Duration // the longest that an input waits for a turn
+	deposited   ln.Sat
+	birth       int32                  // set once it is restored from its seed
+	addresses   map[string]wallet.Coin // by script, derived when it first double-spends
+
+	// A liar's node is the real one, with its messages changed on their way. An amnesiac has lost
+	// flushed writes. The promises are made to neither.
+	liar, amnesiac bool
+	// gone keeps it down until the run is nearly over.
+	gone, wasGone bool
+	// hasty is sabotage: its disks report a flush before they make it.
+	hasty bool
+}
+
+func (n *node) String() string { return n.name }
+
+func (n *node) sound() bool { return !n.liar && !n.amnesiac }
+
+func (n *node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.shards)) }
+
+func (n *node) shardOfPeer(peer *node) group.Index {
+	id := peer.ring.NodeID()
+	return n.shardOf(id[:])
+}
+
+func (w *world) peers() []*node { return w.nodes[1:] }
+
+func (w *world) nodeByID(id ln.NodeID) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.ring.NodeID() == id })]
+}
+
+// populate draws the nodes, and starts them.
+func (w *world) populate() {
+	w.hub = w.addNode("hub", 3, 2+w.rand.IntN(2))
+	w.hub.settleEvery, w.hub.maxMembers = pick(w, 0, 0, 9*time.Second), pick(w, 0, 0, 2)
+	for i := range 3 + w.rand.IntN(2) {
+		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
+		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
+	}
+}
+
+func (w *world) addNode(name string, machines, shards int) *node {
+	n := &node{world: w, name: name, ring: keys.NewRing(w.secret()), shards: shards, sluggish: pick(w, ms/10, ms, 4*ms)}
+	w.nodes = append(w.nodes, n)
+	for range shards + 1 {
+		n.histories = append(n.histories, newHistory(n))
+	}
+	for number := range machines {
+		m := &machine{node: n, number: number, flush: pick(w, ms, 4*ms, 4*ms, 40*ms), skew: w.upTo(time.Minute)}
+		m.mount(disk{fs: vfs.NewCrashableMem(), founder: true})
+		n.machines = append(n.machines, m)
+		w.after(w.upTo(100*ms), m.start)
+	}
+	return n
+}
+
+// app is what package node assembles, with simulated links and a simulated chain source.
+func (l *life) app(index group.Index) group.Start {
+	log, hub := slog.New(logger{l}), l.node == l.hub
+	if index == group.Control {
+		return control.Start(control.Config{
+			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, SettleEvery: l.settleEvery,
+			MaxMembers: l.maxMembers, Birth: l.birth, Observer: l.observe, Log: log,
+		})
+	}
+	return shard.Start(shard.Config{
+		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
+		Coordinator: hub, Alone: !hub, Policy: policy, Birth: l.birth, Observer: l.observe, Log: log,
+	})
+}
+
+// request is a client's call. The client repeats it at another machine if the one that it asked dies.
+type request struct {
+	to     group.Index
+	body   any
+	answer func(any)
+	done   bool
+}
+
+// call returns at once. answer may be nil.
+func (n *node) call(to group.Index, body any, answer func(any)) {
+	n.send(&request{to: to, body: body, answer: answer})
+}
+
+func (n *node) send(r *request) {
+	l := pick(n.world, n.machines...).life
+	if l == nil {
+		n.repeat(r)
+		return
+	}
+	n.describe(l, "is asked", r.body)
+	l.asked = append(l.asked, r)
+	l.Resume(&core.Call{Group: core.GroupID{Index: r.to}, Request: r.body, Answer: func(answer any) {
+		if !l.alive() {
+			return
+		}
+		if r.done {
+			n.fail("%v answered %T twice", l, r.body)
+		}
+		r.done, l.asked = true, slices.DeleteFunc(l.asked, func(other *request) bool { return other == r })
+		n.describe(l, "answers", answer)
+		if r.answer != nil {
+			n.after(0, func() { r.answer(answer) })
+		}
+	}})
+}
+
+func (n *node) repeat(r *request) { n.after(n.between(100*ms, 900*ms), func() { n.send(r) }) }
+
+// try lets time pass until the node answers.
+func (n *node) try(to group.Index, body any) (answer any) {
+	n.call(to, body, func(a any) { answer = a })
+	if !n.until(time.Minute, func() bool { return answer != nil }) {
+		n.must(fmt.Errorf("%v did not answer %T within a minute", n, body))
+	}
+	return answer
+}
+
+// ask is try for a request that must succeed.
+func ask[A any](n *node, to group.Index, body any) *A {
+	got := n.try(to, body)
+	answer, ok := got.(*A)
+	if !ok {
+		n.must(fmt.Errorf("%v answered %T with: %v", n, body, got))
+	}
+	return answer
+}
+
+func (n *node) wallet() *op.Wallet { return ask[op.Wallet](n, group.Control, &op.GetWallet{}) }
+
+// logger puts a machine's log in the trace. An error in it fails the run.
+type logger struct{ *life }
+
+func (l logger) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+func (l logger) WithAttrs([]slog.Attr) slog.Handler               { return l }
+func (l logger) WithGroup(string) slog.Handler                    { return l }
+
+func (l logger) Handle(_ context.Context, r slog.Record) error {
+	if !l.alive() {
+		return nil
+	}
+	if name, ok := countedLogs[r.Message]; ok {
+		l.count(name)
+	}
+	if l.Trace == nil && r.Level < slog.LevelError {
+		return nil
+	}
+	text := r.Message
+	r.Attrs(func(a slog.Attr) bool {
+		text += " " + a.String()
+		return true
+	})
+	l.say(l, "logs: %s", text)
+	// The alarm for a revoked commitment is due, and checkMined knows whether anyone has cheated.
+	if r.Level >= slog.LevelError && l.sound() && r.Message != "channel closed on chain" {
+		l.fail("%v logged an error: %s", l, text)
+	}
+	return nil
+}
+
+var countedLogs = map[string]string{
+	"leading":                         "elections",
+	"copied a group's state":          "snapshots copied",
+	"settlement released":             "settlement transactions",
+	"settlement abandoned":            "settlements abandoned",
+	"member left out of a settlement": "members left out",
+}

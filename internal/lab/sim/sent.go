@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// endFor returns this node's end of the channel that a message names, or nil.
+func (k *link) endFor(message lnwire.Message) *end {
+	if m, ok := message.(lnwire.ChannelMessage); ok {
+		if c := k.byID[m.Channel()]; c != nil && c.endOf(k.other.node) != nil {
+			return c.endOf(k.node)
+		}
+	}
+	return nil
+}
+
+// checkSent judges a message as it leaves, against what the sender's disks hold at that moment.
+func (k *link) checkSent(message lnwire.Message) {
+	switch m := message.(type) {
+	case *lnwire.OpenChannel:
+		k.conn.proposals[m.ID] = m
+	case *lnwire.FundingCreated:
+		c := k.addChannel(k.conn.proposals[m.ID], wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)})
+		k.talk(c).resumed, k.other.talk(c).resumed = true, true
+	case *lnwire.Draft:
+		tx, err := chain.DecodeTx(m.Tx)
+		k.must(err)
+		k.txs[tx.TxHash()] = tx
+	case *lnwire.TxAbort, *lnwire.AttemptAbort:
+		k.count("aborts")
+	case *lnwire.Warning:
+		if k.sound() && k.other.sound() {
+			k.fail("%v accuses %v, and both are honest: %s", k, k.other, m.Data)
+		}
+	}
+	e := k.endFor(message)
+	if e == nil {
+		return
+	}
+	k.transcribe(e, message)
+	if !k.sound() {
+		return
+	}
+	switch m := message.(type) {
+	case *lnwire.FundingSigned:
+		e.checkSigned(e.first.at.Hash)
+	case *lnwire.TxSignatures:
+		e.checkSigned(m.TxID)
+	case *lnwire.SpliceLocked:
+		e.checkLock(m.TxID)
+	case *lnwire.ChannelReestablish:
+		if m.FundingLocked != nil {
+			e.checkLock(m.FundingLocked.TxID)
+		}
+	case *lnwire.CandidateDead:
+		if f := e.fundings[m.TxID]; f != nil && !e.beaten(f) {
+			e.fail("%v calls %v dead, and it can still confirm", e, m.TxID)
+		}
+	}
+}
+
+func (k *link) noteReceived(message lnwire.Message) {
+	e := k.endFor(message)
+	if e == nil {
+		return
+	}
+	switch m := message.(type) {
+	case *lnwire.SpliceLocked:
+		e.heard[m.TxID] = true
+	case *lnwire.ChannelReestablish:
+		k.resumeTalk(e, m)
+		if m.FundingLocked != nil {
+			e.heard[m.FundingLocked.TxID] = true
+		}
+	}
+}
+
+// checkSigned is the second promise: no signature that can make a funding real leaves before a
+// commitment on that funding is stored.
+func (e *end) checkSigned(id chainhash.Hash) {
+	f := e.fundings[id]
+	switch {
+	case !e.node.sound():
+	case !e.held[f]:
+		e.fail("%v let a signature for %v go before it had stored a commitment on it", e, id)
+	case f != e.first || e.funded:
+		e.owe(f)
+		e.checkOwed()
+	}
+}
+
+func (e *end) checkLock(id chainhash.Hash) {
+	if depth := e.depth(id); depth < chain.FinalDepth {
+		e.fail("%v announces %v locked at depth %d", e, id, depth)
+	}
+}
+
+// checkRevocation takes the revocation of every commitment below number.
+func (e *end) checkRevocation(number uint64) {
+	e.revoked = max(e.revoked, number)
+	if e.sound() && e.stored != nil && e.stored.Channel.LocalNumber < number {
+		e.fail("%v revoked commitment %d before the next was on its disk", e, number-1)
+	}
+}
+
+// checkBroadcast judges a transaction as it leaves a node.
+func (l *life) checkBroadcast(tx *wire.MsgTx) {
+	id := tx.TxHash()
+	if slices.Contains(l.publishers[id], l.node) {
+		return
+	}
+	l.txs[id], l.publishers[id] = tx, append(l.publishers[id], l.node)
+	l.describe(l, "broadcasts", tx)
+	for _, c := range l.channels {
+		spends := slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return l.byFunding[in.PreviousOutPoint] == c })
+		switch e := c.endOf(l.node); {
+		case id == c.first.at.Hash || spends && !isCommitment(tx) && !isClosing(tx):
+			c.funded = true
+			c.ends[0].checkSigned(id)
+			c.ends[1].checkSigned(id)
+		case spends && e != nil && !l.liar:
+			if number, own := e.numbers[id]; own && number < e.revoked {
+				l.fail("%v broadcast commitment %d, which it has revoked", e, number)
+			}
+		}
+	}
+}
+
+func (w *world) checkMined(tx *chain.Tx) {
+	if c := w.byFunding[tx.TxIn[0].PreviousOutPoint]; c != nil && c.sound() && !c.forcing && isCommitment(tx.MsgTx) {
+		w.fail("%v was closed by force, and nobody asked for that", c)
+	}
+}
+
+// maxPause is the fifth promise.
+const maxPause = 2 * time.Second
+
+// observe is the node's op.Observer.
+func (l *life) observe(event any) {
+	if !l.alive() {
+		return
+	}
+	switch e := event.(type) {
+	case *op.Pause:
+		l.count("pauses")
+		length := e.End.Sub(e.Start)
+		l.say(l, "paused channel %s for %v", short(e.Channel), length)
+		if ended := e.End.Sub(epoch) - l.skew; length > maxPause && l.upset < ended-length {
+			l.fail("%v paused channel %s for %v", l, short(e.Channel), length)
+		}
+	case *op.Splice, *op.Settlement:
+		l.describe(l, "reports", e)
+	}
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+func TestSeedsKeepThePromises(t *testing.T) {
+	seeds := uint64(200)
+	if testing.Short() || raceEnabled {
+		seeds = 12
+	}
+	reached := map[string]int{}
+	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{}, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("splicelab sim --seed %d --trace: %v", r.Seed, r.Err)
+		}
+		for name, n := range r.Counts {
+			reached[name] += n
+		}
+	})
+	// A simulator that no longer reaches the hard cases would pass too.
+	want := []string{"locks", "aborts", "crashes", "reorgs", "payments made", "payments refused in a pause", "cooperative closes"}
+	if seeds >= 200 {
+		want = append(want, "dead candidates", "penalties", "forced closes", "lies", "double spends", "replaced candidates mined",
+			"third or later candidates", "writes lost in crashes", "snapshots copied",
+			"hub disks rolled back", "hub disks wiped", "peer disks rolled back", "peer disks wiped")
+	}
+	for _, name := range want {
+		require.Positive(t, reached[name], name)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := range uint64(3) {
+		var first, second bytes.Buffer
+		traced := Run(seed, Options{Trace: &first})
+		require.Equal(t, traced, Run(seed, Options{Trace: &second}))
+		require.True(t, bytes.Equal(first.Bytes(), second.Bytes()), "the traces of seed %d differ", seed)
+		require.Equal(t, traced, Run(seed, Options{}), "tracing has changed the run")
+		require.Contains(t, first.String(), "> hub CommitmentSigned{")
+		digests[traced.Digest] = true
+	}
+	require.Len(t, digests, 3)
+}
+
+func TestFaultsCanBeLeftOut(t *testing.T) {
+	r := Run(1, Options{Without: Faults()})
+	require.NoError(t, r.Err)
+	require.Zero(t, r.Counts["crashes"]+r.Counts["reorgs"]+r.Counts["disconnections"])
+	require.Positive(t, r.Counts["payments made"])
+}
+
+// Each of these breaks an assumption behind the promises, and a check must say so.
+func TestTheChecksCanFail(t *testing.T) {
+	for name, c := range map[string]struct {
+		sabotage func(*world)
+		want     string
+	}{
+		"a peer's disk reports flushes early": {
+			func(w *world) { w.nodes[1].hasty = true }, "before",
+		},
+		"the hub's disks report flushes early": {
+			func(w *world) { w.hub.hasty = true }, "before",
+		},
+		"an error comes that no honest node sent": {
+			func(w *world) {
+				w.tripwires = append(w.tripwires, &tripwire{types: []lnwire.Type{lnwire.TypeRevokeAndAck}, strike: func(k *link) {
+					for _, c := range w.channels {
+						k.transmit([][]byte{lnwire.Encode(nil, &lnwire.Error{On: lnwire.On{ID: c.id}})})
+					}
+				}})
+			}, "nobody asked for that",
+		},
+		"a deposit is smaller than the books say": {
+			func(w *world) { w.nodes[1].deposited += 500_000 }, "less than its due",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.ErrorContains(t, Run(1, Options{Without: Faults(), sabotage: c.sabotage}).Err, c.want)
+		})
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(seed, Options{})
+	}
+}

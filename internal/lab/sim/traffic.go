@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	stormLength = 30 * time.Second
+	// feeLimit is what every splice request is willing to pay.
+	feeLimit ln.Sat = 12_000
+)
+
+// setUp funds the wallets and opens a channel to every peer, without faults.
+func (w *world) setUp() {
+	w.miner = miner{gap: func() time.Duration { return 250 * ms }, lag: 20 * ms}
+	for _, n := range w.nodes {
+		script := ask[op.Address](n, group.Control, &op.NewAddress{}).Script
+		var coins []*wire.TxOut
+		for range 4 * len(n.machines) {
+			coins = append(coins, wire.NewTxOut(pick[int64](w, 150_000, 2_000_000, 2_000_000, 9_000_000), script))
+		}
+		coins[0].Value = 20_000_000
+		for _, coin := range coins {
+			n.deposited += ln.Sat(coin.Value)
+		}
+		_, err := w.chain.Fund(coins...)
+		w.must(err)
+	}
+	for range chain.FinalDepth {
+		w.chain.Mine(epoch)
+	}
+	w.mine()
+	for _, n := range w.peers() {
+		ask[op.Done](n, n.shardOfPeer(w.hub), &op.Connect{Peer: w.hub.ring.NodeID(), Addrs: []string{"hub"}, Wait: true})
+	}
+	batch := &op.Open{Key: w.newKey()}
+	for i, n := range w.peers() {
+		if i == 0 || !w.oneIn(3) {
+			batch.Channels = append(batch.Channels, w.newChannel(n))
+		} else {
+			w.open(n, w.hub)
+		}
+	}
+	ask[op.Opened](w.hub, group.Control, batch)
+	w.await(20*time.Second, "the channels must open", func() string {
+		if len(where(w.openEnds(), func(e *end) bool { return e.stored.Channel.Hint.Channel != 0 })) < 2*len(w.peers()) {
+			return "some have not"
+		}
+		return ""
+	})
+}
+
+func (w *world) newChannel(to *node) op.NewChannel {
+	capacity := pick[ln.Sat](w, 300_000, 1_000_000, 3_000_000)
+	return op.NewChannel{Peer: to.ring.NodeID(), Capacity: capacity, Push: pick(w, 0, capacity.Msat()/3+1, capacity.Msat()/2, capacity.Msat()/2)}
+}
+
+func (w *world) open(from, to *node) {
+	from.call(group.Control, &op.Open{Key: w.newKey(), Channels: []op.NewChannel{w.newChannel(to)}}, nil)
+}
+
+// storm runs traffic and faults. Each seed has its own mix, since a kind of event that is always
+// frequent hides what only shows without it.
+func (w *world) storm() {
+	w.say("script", "THE STORM BEGINS")
+	w.storming = true
+	blocks := pick(w, time.Second, 2*time.Second, 4*time.Second)
+	w.miner = miner{gap: func() time.Duration { return blocks/4 + w.around(blocks*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
+	for _, t := range []struct {
+		every time.Duration
+		do    func()
+	}{
+		{1200 * ms, w.payBurst},
+		{1500 * ms, w.requestSplice},
+		{4 * time.Second, w.settle},
+		{2 * time.Second, w.bump},
+		{8 * time.Second, w.cancelSplice},
+		{6 * time.Second, w.holdFundings},
+		{6 * time.Second, w.pickWinner},
+		{15 * time.Second, w.moveMarket},
+		{25 * time.Second, w.openAnother},
+		{60 * time.Second, func() { w.closeAny(false) }},
+		{150 * time.Second, func() { w.closeAny(true) }},
+	} {
+		w.repeatedly(t.every, t.do)
+	}
+	for _, f := range faults {
+		if !slices.Contains(w.Without, f.name) && !w.oneIn(3) {
+			w.repeatedly(f.every, func() { f.strike(w) })
+		}
+	}
+	w.sleep(stormLength)
+	w.storming = false
+}
+
+// repeatedly does something at random times during the storm, at half to twice the usual rate.
+func (w *world) repeatedly(every time.Duration, do func()) {
+	every = pick(w, every/2, every, 2*every)
+	var again func()
+	again = func() {
+		w.after(w.around(every), func() {
+			if w.storming {
+				do()
+				again()
+			}
+		})
+	}
+	again()
+}
+
+func (w *world) openAnother() {
+	if n := pick(w, w.peers()...); w.oneIn(2) {
+		w.open(n, w.hub)
+	} else {
+		w.open(w.hub, n)
+	}
+}
+
+func (w *world) feeRate() ln.FeeRate { return pick[ln.FeeRate](w, 0, 0, 300, 2000) }
+
+func (w *world) requestSplice() {
+	e := pick(w, w.openEnds()...)
+	if e == nil {
+		return
+	}
+	if e.node == w.hub && w.oneIn(2) && e.other().stored != nil {
+		e = e.other()
+	}
+	amount := ln.Sat(25_000 + w.rand.IntN(300_000))
+	switch w.rand.IntN(8) {
+	case 0, 1, 2:
+		amount = -amount / 2
+	case 3: // nearly all that it has, so that payments can make it too much
+		amount = -max(e.stored.Channel.Spendable.Sat()-ln.Sat(w.rand.IntN(8000)), 2000)
+	}
+	mode := pick(w, op.SpliceAuto, op.SpliceAuto, op.SpliceAuto, op.SpliceAuto, op.SpliceNow, op.SpliceNow, op.SpliceJoin)
+	e.node.call(e.shard(), &op.RequestSplice{Key: w.newKey(), Channel: e.alias, Amount: amount, FeeLimit: feeLimit, FeeRate: w.feeRate(), Mode: mode}, nil)
+}
+
+func (w *world) cancelSplice() {
+	if e := pick(w, w.openEnds()...); e != nil {
+		e.node.call(e.shard(), &op.CancelSplice{Channel: e.alias}, nil)
+	}
+}
+
+func (w *world) settle() {
+	w.hub.call(group.Control, &op.Settle{Key: w.newKey(), FeeRate: w.feeRate()}, nil)
+}
+
+// splicing lists the ends that have a candidate.
+func (w *world) splicing() []*end {
+	return where(w.openEnds(), func(e *end) bool { return len(e.stored.Channel.Candidates) > 0 })
+}
+
+func (w *world) bump() {
+	e := pick(w, w.splicing()...)
+	if e == nil {
+		return
+	}
+	if candidates := e.stored.Channel.Candidates; candidates[0].Settlement == 0 {
+		rate := ln.FeeRate(1300 + 700*len(candidates) + w.rand.IntN(700))
+		e.node.call(e.shard(), &op.BumpSplice{Channel: e.alias, FeeRate: rate}, nil)
+		return
+	}
+	w.hub.call(group.Control, &op.ListSettlements{OpenOnly: true}, func(answer any) {
+		if s := pick(w, answer.(*op.Settlements).Settlements...); s.ID != 0 {
+			w.hub.call(group.Control, &op.BumpSettlement{ID: s.ID, FeeRate: s.FeeRate + 300}, nil)
+		}
+	})
+}
+
+// holdFundings has miners pass over a channel's splices for a while.
+func (w *world) holdFundings() {
+	if e := pick(w, w.openEnds()...); e != nil {
+		at := e.stored.Channel.Funding
+		w.chain.Hold(at)
+		w.miner.held = append(w.miner.held, at)
+		w.after(w.upTo(12*time.Second), func() { w.chain.Release(at) })
+	}
+}
+
+// rival returns any splice of any channel that was ever broadcast and is not in a block, or nil.
+func (w *world) rival() *wire.MsgTx {
+	var rivals []*wire.MsgTx
+	for _, c := range w.channels {
+		if e := c.endOf(w.hub); e.stored != nil {
+			for _, k := range e.stored.Channel.Candidates {
+				if r, known := w.chain.Lookup(k.Funding.Hash); known && r.Height == 0 && !r.InMempool {
+					rivals = append(rivals, r.Tx)
+				}
+			}
+		}
+	}
+	return pick(w, rivals...)
+}
+
+// pickWinner has a miner take a candidate that has been replaced.
+func (w *world) pickWinner() {
+	if tx := w.rival(); tx != nil && w.chain.Force(tx) == nil {
+		w.say("chain", "a miner picks %s", short(tx.TxHash()))
+		w.count("replaced candidates mined")
+	}
+}
+
+func (w *world) moveMarket() {
+	rate := pick[ln.FeeRate](w, 253, 500, 1250, 3000)
+	w.say("chain", "the market moves to %d sat/kw", rate)
+	w.chain.SetFeeRate(rate)
+}
+
+func (w *world) closeAny(force bool) {
+	if e := pick(w, w.openEnds()...); e != nil {
+		e.close(force)
+	}
+}
+
+func (e *end) close(force bool) {
+	if force {
+		e.forcing = true
+	}
+	e.closing = true
+	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force}, nil)
+}
