@@ -1,13 +1,8 @@
 package chain_test
 
 import (
-	"bufio"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -17,42 +12,8 @@ import (
 	"harborlane.example/spliced/internal/chain/chaintest"
 )
 
-// startBtcd builds the btcd that this module depends on, and runs it alone on regtest.
-func startBtcd(t *testing.T) chain.Config {
-	if testing.Short() {
-		t.Skip("skipped: -short leaves out building btcd")
-	}
-	dir := t.TempDir()
-	program := filepath.Join(dir, "btcd")
-	output, err := exec.Command("go", "build", "-o", program, "github.com/btcsuite/btcd").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	miner, err := address.NewAddressWitnessScriptHash(chaintest.Anyone[2:], &chaincfg.RegressionNetParams)
-	require.NoError(t, err)
-
-	cmd := exec.CommandContext(t.Context(), program, "--regtest", "--nolisten", "--nodnsseed", "--rejectnonstd",
-		"--notls", "--rpclisten=127.0.0.1:0", "--rpcuser=u", "--rpcpass=p", "--utxocachemaxsize=1",
-		"--datadir="+dir, "--logdir="+dir, "--miningaddr="+miner.String())
-	cmd.Env = []string{"HOME=" + dir}
-	stdout, err := cmd.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // the context kills it
-	found, addr := callback[string](2)
-	go func() {
-		for lines := bufio.NewScanner(stdout); lines.Scan(); {
-			if _, listening, ok := strings.Cut(lines.Text(), "RPC server listening on "); ok {
-				found(listening)
-			}
-		}
-		found("btcd has exited")
-	}()
-	listening := await(t, addr)
-	require.Contains(t, listening, "127.0.0.1:")
-	return chain.Config{URL: "http://" + listening, User: "u", Password: "p"}
-}
-
 func TestBtcdClient(t *testing.T) {
-	cfg := startBtcd(t)
+	cfg := chaintest.StartBtcd(t)
 	rpc := chain.NewRPC(cfg.URL, cfg.User, cfg.Password)
 	mine := func(n int) chainhash.Hash {
 		var hashes []chainhash.Hash
@@ -81,6 +42,7 @@ func TestBtcdClient(t *testing.T) {
 	require.NoError(t, broadcast(t, c, bump))
 	require.Error(t, broadcast(t, c, first), "replaced")
 	made := chaintest.Out(bump, 0)[0]
+	require.Equal(t, []chainhash.Hash{bump.TxHash()}, mempool(t, c, made, coin[0]))
 	require.Equal(t, []chain.Output{mature, {}, {}, {}, {}}, outputs(t, c, coin[0], made,
 		wire.OutPoint{Hash: coin[0].Hash, Index: 9}, wire.OutPoint{Hash: coin[0].Hash, Index: wire.MaxPrevOutIndex}, wire.OutPoint{}))
 

@@ -1,4 +1,4 @@
-// Package chaintest makes coins that tests can spend without keys.
+// Package chaintest makes coins that tests can spend without keys, and runs btcd for them.
 package chaintest
 
 import (

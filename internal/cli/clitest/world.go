@@ -29,6 +29,9 @@ import (
 // Patience bounds every wait. It only turns a hang into a failure.
 const Patience = time.Minute
 
+// Password is the simulated chain's. It needs quoting in a settings file.
+const Password = `pass "word`
+
 // Miner moves a chain. It moves only when told, so that what is pending stays so, and payments do
 // not age, however slow the host.
 type Miner interface {
@@ -64,7 +67,7 @@ func (s simMiner) Fund(outputs ...*wire.TxOut) error {
 
 // NewWorld makes a World on the simulated chain.
 func NewWorld(t *testing.T) *World {
-	sim, cfg := simchain.New(time.Now()), chain.Config{User: "user", Password: `pass "word`, Fees: "estimatesmartfee"}
+	sim, cfg := simchain.New(time.Now()), chain.Config{User: "user", Password: Password, Fees: "estimatesmartfee"}
 	server := httptest.NewServer(simchain.NewServer(sim, simchain.ServerConfig{User: cfg.User, Password: cfg.Password}))
 	t.Cleanup(server.Close)
 	cfg.URL = server.URL

@@ -1,0 +1,331 @@
+package interop
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// btcd is a hub and its phones, with btcd as their chain. A transaction gets into its blocks only
+// through its mempool, so whatever is mined has passed its rules on standardness.
+type btcd struct {
+	*clitest.World
+	hub    *clitest.Machine
+	phones []*clitest.Machine
+	// faucet is the change of the first block's coinbase, which holds left.
+	faucet []wire.OutPoint
+	left   int64
+}
+
+// btcdMiner is btcd as the World's Miner.
+type btcdMiner struct{ *btcd }
+
+func (b btcdMiner) Mine(blocks int) error {
+	clitest.Ask[any](b.World, "generate", blocks)
+	return nil
+}
+
+func (b btcdMiner) Fund(outputs ...*wire.TxOut) error {
+	tx := chaintest.Spend(b.faucet, b.left-100_000)
+	for _, out := range outputs {
+		tx.AddTxOut(out)
+		tx.TxOut[0].Value -= out.Value
+	}
+	b.faucet, b.left = chaintest.Out(tx, 0), tx.TxOut[0].Value
+	clitest.Ask[any](b.World, "sendrawtransaction", chain.Hex(chain.EncodeTx(tx)))
+	return nil
+}
+
+func onBtcd(t *testing.T, fees string, phones int) *btcd {
+	t.Parallel()
+	server, b := chaintest.StartBtcd(t), &btcd{}
+	server.Fees = fees
+	b.World = clitest.NewWorldOn(t, server, btcdMiner{b})
+	b.Mine(101)
+	coinbase := b.block(1).Transactions[0]
+	b.faucet, b.left = chaintest.Out(coinbase, 0), coinbase.TxOut[0].Value
+
+	b.hub = b.InitNode("hub", 1, "--hub", "--listen", clitest.FreeAddrs(1), "--shards", fmt.Sprint(shards), "--settle-every", "never")[0]
+	for i := range phones {
+		b.phones = append(b.phones, b.InitNode(fmt.Sprint("phone", i), 1)[0])
+	}
+	clitest.Start(append(b.phones, b.hub)...)
+	b.hub.Fund(4e8, 5e6, 5e6, 5e6, 5e6, 5e6)
+	for _, p := range b.phones {
+		p.Fund(slices.Repeat([]int64{500_000}, coinsEach)...)
+		b.connect(p)
+	}
+	b.confirm()
+	return b
+}
+
+const (
+	coinsEach = 5
+	// Each channel begins with half of this on either side.
+	capacity = 1_000_000
+)
+
+func (b *btcd) block(height int32) *wire.MsgBlock {
+	raw, block := clitest.Ask[chain.Hex](b.World, "getblock", clitest.Ask[string](b.World, "getblockhash", height), 0), &wire.MsgBlock{}
+	require.NoError(b, block.Deserialize(bytes.NewReader(raw)))
+	return block
+}
+
+func (b *btcd) connect(phone *clitest.Machine) {
+	phone.Text("connect", b.hub.ID+"@"+clitest.Answer[pb.GetInfoResponse](b.hub, "info").Addresses[0])
+}
+
+func (b *btcd) confirm() { b.Mine(3, append(b.phones, b.hub)...) }
+
+func channelsOf(m *clitest.Machine) []*pb.Channel {
+	return clitest.Answer[pb.ListChannelsResponse](m, "channels").Channels
+}
+
+// open gives every phone that many channels, in one transaction.
+func (b *btcd) open(each int) {
+	args := []string{"open", "--push", sat(capacity / 2)}
+	for _, p := range b.phones {
+		args = append(args, slices.Repeat([]string{p.ID, sat(capacity)}, each)...)
+	}
+	b.Broadcast(clitest.Answer[pb.OpenChannelsResponse](b.hub, args...).Txid)
+	b.confirm()
+	b.rest()
+}
+
+func (b *btcd) rest() {
+	b.Helper()
+	for _, m := range append(b.phones, b.hub) {
+		b.Until(m.Dir+" is at rest", func() bool {
+			return !slices.ContainsFunc(channelsOf(m), func(c *pb.Channel) bool { return !clitest.AtRest(c) })
+		})
+	}
+}
+
+func (b *btcd) requireMined(txid string) {
+	b.Helper()
+	require.Positive(b, clitest.Ask[struct{ Confirmations int }](b.World, "getrawtransaction", txid, 1).Confirmations)
+}
+
+func TestBtcdSettlement(t *testing.T) {
+	const phones, each = 6, 50
+	b := onBtcd(t, "estimatefee", phones)
+	b.open(each)
+	for _, p := range b.phones {
+		var asked []func() clitest.Result
+		for i, c := range channelsOf(p) {
+			asked = append(asked, p.Background("splice", map[bool]string{true: "in", false: "out"}[i < coinsEach], c.Alias, "100000sat"))
+		}
+		for _, wait := range asked {
+			r := wait()
+			require.Zero(t, r.Status, r.Stderr)
+		}
+	}
+	b.Until("all are waiting", func() bool {
+		return clitest.Answer[pb.ListSettlementsResponse](b.hub, "settlement", "list").Waiting == phones*each
+	})
+	begun := clitest.Answer[pb.RunSettlementResponse](b.hub, "settlement", "run", "--sat-per-vbyte", "5").Settlements
+	require.Len(t, begun, 1)
+	id := fmt.Sprint(begun[0].SettlementId)
+	var s *pb.Settlement
+	await := func(what string, done func() bool) {
+		b.Until(what, func() bool {
+			s = clitest.Answer[pb.GetSettlementResponse](b.hub, "settlement", "show", id).Settlement
+			return done()
+		})
+	}
+
+	for i, rate := range []string{"", "10"} {
+		if rate != "" {
+			b.hub.Text("settlement", "bump", id, "--sat-per-vbyte", rate)
+		}
+		await("a transaction is released", func() bool { return len(s.Transactions) > i })
+		require.EqualValues(t, phones*each, s.Transactions[i].Members, s.Members)
+		require.Equal(t, s.Transactions[i].FeeSat, b.Broadcast(s.Transactions[i].Txid))
+	}
+	require.NotContains(t, b.Mempool(), s.Transactions[0].Txid)
+	b.hub.Text("settlement", "bump", id, "--sat-per-vbyte", "20", "--child")
+	await("it has a child", func() bool { return s.Transactions[1].ChildTxid != "" })
+	winner := s.Transactions[1]
+	require.Equal(t, winner.ChildFeeSat, b.Broadcast(winner.ChildTxid))
+
+	b.confirm()
+	b.requireMined(winner.ChildTxid)
+	await("it is locked", func() bool { return s.Status == pb.SettlementStatus_SETTLEMENT_STATUS_LOCKED })
+	b.rest()
+	for _, c := range channelsOf(b.hub) {
+		require.Equal(t, winner.Txid, txidOf(c.FundingOutpoint))
+	}
+}
+
+func TestBtcdSpliceAndClose(t *testing.T) {
+	b := onBtcd(t, "estimatefee", 1)
+	b.open(1)
+	phone := b.phones[0]
+	id := channelsOf(phone)[0].ChannelId
+	phone.Text("splice", "in", id, "200000sat", "--mode", "now", "--sat-per-vbyte", "2")
+	b.Broadcast(phone.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
+	bumped := clitest.Answer[pb.BumpSpliceResponse](phone, "splice", "bump", id, "--sat-per-vbyte", "6").Channel
+	txid := txidOf(bumped.Candidates[1].FundingOutpoint)
+	fees := b.Broadcast(txid)
+	b.confirm()
+	require.Equal(t, txid, phone.LastSplice(pb.SpliceStatus_SPLICE_STATUS_LOCKED).Txid)
+
+	phone.Text("close", id)
+	b.Until("the close is signed", func() bool { return phone.Channel(id).ClosingTxid != "" })
+	b.Broadcast(phone.Channel(id).ClosingTxid)
+	b.confirm()
+	b.awaitClosed(id, phone, b.hub)
+	sent := clitest.Answer[pb.WithdrawResponse](phone, "withdraw", b.hub.Text("address"), "900000sat")
+	fees += b.Broadcast(sent.Txid)
+	b.confirm()
+	require.Equal(t, coinsEach*500_000+capacity/2-900_000-fees, walletOf(phone))
+}
+
+// awaitClosed mines until every output of a channel is swept.
+func (b *btcd) awaitClosed(id string, ends ...*clitest.Machine) {
+	b.Helper()
+	for _, m := range ends {
+		b.Until(m.Dir+" has closed the channel", func() bool {
+			b.Mine(25, ends...)
+			return m.Channel(id).Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSED
+		})
+	}
+}
+
+// hold has a payment held, and returns its preimage.
+func (b *btcd) hold(from, to *clitest.Machine, amount int64) (preimage string) {
+	secret := ln.Preimage{byte(amount / 10_000)}
+	hash := secret.Hash().String()
+	from.Background("pay", clitest.Answer[pb.CreateInvoiceResponse](to, "invoice", "hold", hash, sat(amount)).Invoice.Text)
+	b.Until("the payment is held", func() bool { return strings.Contains(to.Text("invoice", "show", hash), "held") })
+	return fmt.Sprintf("%x", secret[:])
+}
+
+func (b *btcd) disconnect(phone *clitest.Machine, id string) {
+	phone.Text("disconnect", b.hub.ID)
+	b.Until("the phone is offline", func() bool { return !b.hub.Channel(id).Online })
+}
+
+// spends names the ways in which the chain's transactions have spent the outputs of BOLT 3.
+func (b *btcd) spends() []string {
+	seen := map[string]bool{}
+	for height := range b.Height() + 1 {
+		for _, tx := range b.block(height).Transactions {
+			for _, in := range tx.TxIn {
+				seen[spendKind(in.Witness)] = true
+			}
+		}
+	}
+	delete(seen, "")
+	return slices.Collect(maps.Keys(seen))
+}
+
+func spendKind(w wire.TxWitness) string {
+	if len(w) < 2 {
+		return ""
+	}
+	switch script, branch := w[len(w)-1], len(w[len(w)-2]); {
+	case len(script) == 40:
+		return "anchor"
+	case len(script) == 37:
+		return "to_remote"
+	case script[0] == txscript.OP_IF:
+		return map[int]string{0: "to_local", 1: "penalty of to_local"}[branch]
+	case len(w) == 5:
+		return map[int]string{0: "HTLC-timeout", 32: "HTLC-success"}[branch]
+	case len(w) == 3:
+		return map[int]string{0: "HTLC by expiry", 32: "HTLC by preimage", 33: "penalty of an HTLC"}[branch]
+	}
+	return ""
+}
+
+func TestBtcdForceClose(t *testing.T) {
+	// The market is above what a commitment pays, so it needs a child.
+	b := onBtcd(t, "12", 1)
+	b.open(1)
+	phone := b.phones[0]
+	id := channelsOf(phone)[0].ChannelId
+	toPhone, toHub := b.hold(b.hub, phone, 50_000), b.hold(phone, b.hub, 100_000)
+	b.hold(b.hub, phone, 70_000)
+	b.hold(phone, b.hub, 130_000)
+	b.disconnect(phone, id)
+	phone.Text("invoice", "settle", toPhone)
+	b.hub.Text("invoice", "settle", toHub)
+	hubHad, phoneHad, height := walletOf(b.hub), walletOf(phone), b.Height()
+
+	b.hub.Text("close", id, "--force")
+	b.Until("the commitment and its child are published", func() bool { return len(b.Mempool()) == 2 })
+	b.Mine(1, b.hub, phone)
+	b.Until("both preimages are published", func() bool {
+		kinds := map[string]bool{}
+		for _, txid := range b.Mempool() {
+			for _, in := range b.Tx(txid).TxIn {
+				kinds[spendKind(in.Witness)] = true
+			}
+		}
+		return kinds["HTLC-success"] && kinds["HTLC by preimage"]
+	})
+	b.awaitClosed(id, phone, b.hub)
+	require.ElementsMatch(t, []string{"anchor", "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry"}, b.spends())
+	hubGot, phoneGot, fees := walletOf(b.hub)-hubHad, walletOf(phone)-phoneHad, b.feesSince(height)
+	require.Equal(t, capacity-int64(commit.AnchorAmount), hubGot+phoneGot+fees, "only the phone's anchor is left")
+	require.Less(t, fees, int64(50_000), "so a lost HTLC cannot pass for fees")
+	require.Less(t, hubGot, int64(capacity/2+50_000))
+	require.Less(t, phoneGot, int64(capacity/2-50_000))
+}
+
+func (b *btcd) feesSince(height int32) (fees int64) {
+	for tip := b.Height(); height < tip; height++ {
+		for _, tx := range b.block(height + 1).Transactions[1:] {
+			fees += b.Fee(tx)
+		}
+	}
+	return fees
+}
+
+func TestBtcdPenalty(t *testing.T) {
+	b := onBtcd(t, "estimatefee", 1)
+	b.open(1)
+	phone := b.phones[0]
+	id := channelsOf(phone)[0].ChannelId
+	preimage := b.hold(phone, b.hub, 100_000)
+	b.disconnect(phone, id)
+	phone.Kill()
+	data, backup := filepath.Join(phone.Dir, "data"), filepath.Join(b.Root, "backup")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(data)))
+	clitest.Start(phone)
+	b.connect(phone)
+	b.hub.Text("invoice", "settle", preimage)
+	b.rest()
+	phone.Kill()
+	had := walletOf(b.hub)
+
+	// With its old disk, the phone publishes once it has waited a day for the hub's word.
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.Rename(backup, data))
+	clitest.Start(phone)
+	phone.Text("close", id, "--force")
+	b.Mine(150, phone, b.hub)
+	b.Until("the revoked commitment is published", func() bool { return len(b.Mempool()) > 0 || b.hub.Channel(id).ClosingTxid != "" })
+	phone.Kill()
+	b.awaitClosed(id, b.hub)
+	require.Contains(t, b.hub.Channel(id).CloseReason, "revoked")
+	require.Subset(t, b.spends(), []string{"penalty of to_local", "to_remote"})
+	require.InDelta(t, capacity, walletOf(b.hub)-had, chainCosts)
+}

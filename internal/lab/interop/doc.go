@@ -1,0 +1,6 @@
+// Package interop tests spliced against software that others wrote: btcd as its chain, and Core
+// Lightning and lnd as peers of a three-machine hub.
+//
+// The btcd is this module's own dependency. SPLICED_CLN names a lightningd and SPLICED_LND an lnd;
+// without them their tests are skipped. Everything runs on regtest and loopback.
+package interop
