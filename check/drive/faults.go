@@ -186,6 +186,9 @@ func (c client) harmPhones(round context.Context, phones []*rig.Node) {
 
 // blackout kills the hub and every phone at once, and starts them again.
 func (c client) blackout() {
+	if c.ctx.Err() != nil { // leave the disks of a stopped run as they were
+		return
+	}
 	var kills []func()
 	for _, n := range c.rig.Nodes() {
 		for i := range n.Machines {

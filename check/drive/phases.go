@@ -40,6 +40,14 @@ func (c client) channels(n *rig.Node) []*pb.Channel {
 	return answer[*pb.ListChannelsResponse](c.need(n, &pb.ListChannelsRequest{})).GetChannels()
 }
 
+func (c client) splices(n *rig.Node) []*pb.Splice {
+	return answer[*pb.ListSplicesResponse](c.need(n, &pb.ListSplicesRequest{})).GetSplices()
+}
+
+func (c client) openSettlements() []*pb.Settlement {
+	return answer[*pb.ListSettlementsResponse](c.need(c.rig.Hub, &pb.ListSettlementsRequest{OpenOnly: true})).GetSettlements()
+}
+
 func (c client) wallet(n *rig.Node) *pb.WalletBalance {
 	return answer[*pb.GetWalletResponse](c.need(n, &pb.GetWalletRequest{})).GetBalance()
 }
@@ -192,12 +200,15 @@ func (c client) agreed() bool {
 
 // drain lets every transaction confirm, and waits until no node has anything unfinished.
 func (c client) drain() {
+	if c.ctx.Err() != nil {
+		return
+	}
 	c.must(c.rig.Chain.Command("feerate", 1))
 	c.await("splices, opens and closes to finish", 2*time.Minute, func() bool {
 		c.must(c.rig.Chain.Command("mine", 1))
 		one := c.fork(c.name("settle"))
 		one.insist(c.rig.Hub, &pb.RunSettlementRequest{IdempotencyKey: one.op})
-		busy := len(answer[*pb.ListSettlementsResponse](c.need(c.rig.Hub, &pb.ListSettlementsRequest{OpenOnly: true})).GetSettlements()) > 0
+		busy := len(c.openSettlements()) > 0
 		for _, n := range c.rig.Nodes() {
 			busy = c.unfinished(n) || busy
 		}
@@ -208,7 +219,7 @@ func (c client) drain() {
 // unfinished reports whether a node waits for anything. It cancels the splices that wait to join
 // another, since none will come.
 func (c client) unfinished(n *rig.Node) (busy bool) {
-	for _, s := range answer[*pb.ListSplicesResponse](c.need(n, &pb.ListSplicesRequest{})).GetSplices() {
+	for _, s := range c.splices(n) {
 		busy = busy || judge.Unfinished(s)
 		if _, joins := c.joining.Load(s.IdempotencyKey); joins && s.Status == pb.SpliceStatus_SPLICE_STATUS_QUEUED {
 			c.insist(n, &pb.CancelSpliceRequest{Channel: s.Channel})

@@ -73,6 +73,8 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		return nil, fmt.Errorf("setting up: %w", context.Cause(r.ctx))
 	}
 	c.play()
+	c.say("force-closing every channel in the middle of a splice")
+	c.reclaim()
 	if r.ctx.Err() != nil {
 		r.record.Stopped = context.Cause(r.ctx).Error()
 	}

@@ -44,7 +44,7 @@ func (j *judge) checkBooks() {
 				node, wallet, local, due.wallet, due.channels, off, due.closes)
 		}
 		balance := final[*pb.GetBalanceResponse](j, node)
-		if b := balance.GetChannels(); b.GetLocalMsat() != local || balance.GetWallet().GetSpendableSat() != wallet ||
+		if b := balance.GetChannels(); b.GetLocalMsat() != local || atRest(balance.GetWallet()) != wallet ||
 			b.GetInFlightMsat()|b.GetPendingInSat()|b.GetPendingOutSat()|b.GetOpeningMsat()|b.GetClosingMsat() != 0 {
 			j.breach(Books, "%s has %d sat in coins and %d msat in channels, but its balance is {%v}", node, wallet, local, balance)
 		}
@@ -54,11 +54,15 @@ func (j *judge) checkBooks() {
 	}
 }
 
-// walletOf adds up a node's coins, which must all be free and on the chain.
+// walletOf adds up a node's coins, which must all be on the chain, and free or in the anchor reserve.
 func (j *judge) walletOf(node string) (sat int64) {
-	for _, coin := range final[*pb.GetWalletResponse](j, node).GetCoins() {
+	wallet := final[*pb.GetWalletResponse](j, node)
+	reserve := wallet.GetBalance().GetAnchorReserveSat()
+	for _, coin := range wallet.GetCoins() {
 		sat += coin.AmountSat
-		if coin.ReservedBy != "" {
+		if coin.ReservedBy == "anchor reserve" && coin.AmountSat <= reserve {
+			reserve -= coin.AmountSat
+		} else if coin.ReservedBy != "" {
 			j.breach(CoinsComeBack, "%s still reserves {%v}", node, coin)
 		}
 		if !j.chain.unspent(coin.Outpoint, coin.AmountSat) {
@@ -67,6 +71,9 @@ func (j *judge) walletOf(node string) (sat int64) {
 	}
 	return sat
 }
+
+// atRest is what a wallet holds that waits for nothing.
+func atRest(w *pb.WalletBalance) int64 { return w.GetSpendableSat() + w.GetAnchorReserveSat() }
 
 // shareOf adds up a node's share of its open channels.
 func (j *judge) shareOf(node string, channels []*pb.Channel) (msat int64) {

@@ -19,6 +19,12 @@ func Changing(ch *pb.Channel) bool {
 	return ch.Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED && (ch.Status != open || len(ch.Candidates) > 0)
 }
 
+// live reports whether a channel's commitments and candidates still count. A close has to wait for
+// a splice to lock before it tells the peer (BOLT 2), so until then one end is closing and the other open.
+func live(ch *pb.Channel) bool {
+	return ch.GetStatus() == open || ch.GetStatus() == pb.ChannelStatus_CHANNEL_STATUS_CLOSING && len(ch.Candidates) > 0
+}
+
 func (j *judge) checkChannels() {
 	for at, views := range sorted(j.views) {
 		// One breach of each kind is enough for an end: the same one would show in every later view.
@@ -52,7 +58,7 @@ func (j *judge) checkChannels() {
 
 func (j *judge) addsUp(at end, v view) bool {
 	onChain := j.chain.outputs[v.FundingOutpoint].Sat
-	if v.Status == open && (v.CapacitySat != onChain || v.LocalMsat+v.RemoteMsat+v.InFlightMsat != onChain*1000) {
+	if live(v.Channel) && (v.CapacitySat != onChain || v.LocalMsat+v.RemoteMsat+v.InFlightMsat != onChain*1000) {
 		j.breach(Books, "%v does not add up to the %d sat on chain in %v: %v", at, onChain, v.call, v.Channel)
 		return false
 	}
@@ -60,21 +66,21 @@ func (j *judge) addsUp(at end, v view) bool {
 }
 
 func (j *judge) countsOnlyWhatIsFinal(at end, v view) bool {
-	if v.Status != open {
+	if !live(v.Channel) {
 		return true
 	}
 	wrong := ""
 	if j.depth(txid(v.FundingOutpoint), v.call) < finalDepth {
 		wrong = "counts a funding that is not 3 deep"
 	}
-	live, shown := false, v.PendingSat == 0
+	shown := v.PendingSat == 0
 	for _, c := range v.Candidates {
 		depth := j.depth(txid(c.FundingOutpoint), v.call)
 		if c.Confirmations > depth || (c.LockSent || c.LockReceived) && depth < finalDepth {
 			wrong = fmt.Sprintf("is ahead of the chain, where %s is %d deep", c.FundingOutpoint, depth)
 		}
-		if c.Signed && !c.Dead && !live {
-			live, shown = true, false
+		if c.Signed && !c.Dead {
+			shown = false
 		}
 	}
 	if !shown && !slices.ContainsFunc(v.Candidates, func(c *pb.Candidate) bool { return c.LocalChangeSat == v.PendingSat }) {
@@ -120,7 +126,7 @@ func (j *judge) checkSignedKept(at end, views []view) {
 				if later.call.Start <= first.call.End {
 					continue
 				}
-				if later.Status != open || later.FundingOutpoint != first.FundingOutpoint {
+				if later.Status > pb.ChannelStatus_CHANNEL_STATUS_CLOSING || later.FundingOutpoint != first.FundingOutpoint {
 					break
 				}
 				if !candidate(later.Channel, c.FundingOutpoint).GetSigned() && !j.mayBeDead(c, later.call) {
@@ -139,7 +145,7 @@ func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
 	if c.SettlementId == 0 || j.chain.txs[txid(c.FundingOutpoint)] != nil {
 		return false
 	}
-	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Stopped != "") ||
+	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Recovery == 0) ||
 		j.depth(s.GetConfirmedTxid(), by) >= finalDepth
 }
 
@@ -153,7 +159,7 @@ func (j *judge) checkBothLocked(at end, views []view) {
 		}
 		counted[v.FundingOutpoint] = true
 		i, _ := slices.BinarySearchFunc(other, v.call.End, func(o view, t float64) int { return cmp.Compare(o.call.Start, t) })
-		if i == len(other) || other[i].Status != open {
+		if i == len(other) || !live(other[i].Channel) {
 			continue
 		}
 		o := other[i]
@@ -182,75 +188,6 @@ func (j *judge) checkPauses(at end, views []view) {
 		if last.Start-first.End > pauseLimit {
 			j.breach(Pause, "%v was paused in every view from %v to %v", at, first, last)
 			return
-		}
-	}
-}
-
-// Disagreement says why the hub's channels and the phones' have not converged, or returns "".
-func Disagreement(hub, phones []*pb.Channel) string {
-	ends := map[string][2]*pb.Channel{}
-	for side, channels := range [][]*pb.Channel{hub, phones} {
-		for _, ch := range channels {
-			both := ends[ch.ChannelId]
-			both[side] = ch
-			ends[ch.ChannelId] = both
-		}
-	}
-	for id, both := range sorted(ends) {
-		if !agree(both[0], both[1]) {
-			return fmt.Sprintf("channel %s is {%v} at the hub and {%v} at the phone", id, both[0], both[1])
-		}
-	}
-	return ""
-}
-
-// agree reports whether two ends of a channel have converged. Either is nil if it does not list it.
-func agree(a, b *pb.Channel) bool {
-	if a.GetStatus() != open && b.GetStatus() != open {
-		return a.GetStatus() == b.GetStatus() || a == nil || b == nil
-	}
-	for _, ch := range []*pb.Channel{a, b} {
-		if ch.GetStatus() != open || !ch.Online || ch.Paused || ch.Htlcs > 0 || ch.InFlightMsat > 0 {
-			return false
-		}
-	}
-	for _, c := range a.Candidates {
-		if twin := candidate(b, c.FundingOutpoint); !c.Signed || !twin.GetSigned() || c.LocalChangeSat != twin.RemoteChangeSat {
-			return false
-		}
-	}
-	return a.FundingOutpoint == b.FundingOutpoint && len(a.Candidates) == len(b.Candidates) && a.LocalMsat == b.RemoteMsat &&
-		a.LocalCommitmentNumber == b.RemoteCommitmentNumber && a.RemoteCommitmentNumber == b.LocalCommitmentNumber
-}
-
-// checkConvergence looks, after each calm, for a moment at which each phone agreed with the hub.
-func (j *judge) checkConvergence() {
-	listings := calling(j.Calls, "ListChannels")
-	for _, calm := range j.Calms {
-		latest, waiting := map[string]*record.Call{}, map[string]string{}
-		for name := range j.Nodes {
-			if name != record.Hub {
-				waiting[name] = "it or the hub gave no listing"
-			}
-		}
-		for _, c := range listings {
-			if !c.OK() || c.Start < calm || c.End > calm+convergeWithin || len(waiting) == 0 {
-				continue
-			}
-			latest[c.Node] = c
-			for phone := range waiting {
-				if latest[record.Hub] == nil || latest[phone] == nil {
-					continue
-				}
-				shared := slices.DeleteFunc(slices.Clone(channelsIn(latest[record.Hub])), func(ch *pb.Channel) bool { return ch.NodeId != j.Nodes[phone] })
-				if waiting[phone] = Disagreement(shared, channelsIn(latest[phone])); waiting[phone] == "" {
-					j.SlowestConvergence = max(j.SlowestConvergence, c.End-calm)
-					delete(waiting, phone)
-				}
-			}
-		}
-		for phone, why := range sorted(waiting) {
-			j.breach(Converges, "%s had not converged 60 s after the calm at %.3f: %s", phone, calm, why)
 		}
 	}
 }

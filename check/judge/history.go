@@ -40,7 +40,7 @@ func (j *judge) checkNeverBack() {
 	for at, views := range j.views {
 		for _, v := range views {
 			h.add(v.call, "channel", at.channel, uint64(v.Status), false, v.Status)
-			if v.Status != pb.ChannelStatus_CHANNEL_STATUS_OPEN {
+			if !live(v.Channel) {
 				continue
 			}
 			h.add(v.call, "local commitment", at.channel, v.LocalCommitmentNumber, false, v.LocalCommitmentNumber)

@@ -34,6 +34,7 @@ const (
 	NoClose       Promise = "no-close-unasked"
 	Books         Promise = "books"
 	CoinsComeBack Promise = "coins-come-back"
+	Recoverable   Promise = "recoverable"
 	KeepsRunning  Promise = "keeps-running"
 )
 
@@ -84,7 +85,8 @@ type view struct {
 }
 
 // Judge checks a record.
-func Judge(r *record.Record) Verdict {
+func Judge(whole *record.Record) Verdict {
+	r := beforeRecovery(whole)
 	j := &judge{
 		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
 		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
@@ -115,9 +117,10 @@ func Judge(r *record.Record) Verdict {
 	j.checkNeverBack()
 	j.checkChannels()
 	j.checkConvergence()
-	if r.Stopped == "" { // the rest needs the final reads
+	if r.Recovery > 0 { // the rest needs the final reads
 		j.checkOperations()
 		j.checkBooks()
+		j.checkRecovery(whole)
 	}
 	return j.Verdict
 }

@@ -31,8 +31,9 @@ type Record struct {
 	Exits  []Exit
 	// Calms are the moments from which every fault was repaired and no new work was begun.
 	Calms []float64
-	// Audit is when the final reads began. Nothing else was asked of the nodes after it.
-	Audit float64
+	// Audit is when the final reads began, and Recovery when they had ended and the force closes
+	// began. Each is 0 if the run did not get that far.
+	Audit, Recovery float64
 	// Stopped says why the run ended early, if it did.
 	Stopped string
 	Tips    []Tip

@@ -1,0 +1,94 @@
+package drive
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/check/record"
+	"harborlane.example/spliced/check/rig"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// reclaim shows that the nodes' stored commitments are worth what the API says. It leaves each
+// first channel with two candidates and a payment made since, kills everything, and force-closes
+// from either end: some channels while the candidates wait, and the rest once one is in a block.
+func (c client) reclaim() {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.note(func(r *record.Record) { r.Recovery = c.now() })
+	_, err := c.sampleTip()
+	c.must(err)
+	defer c.deadline("every channel to be force-closed and swept", 5*time.Minute)()
+	c.leaveMidSplice()
+	c.blackout()
+	c.await("the channels to converge", time.Minute, c.agreed)
+
+	// The members of the settlement share one fate, so they are closed together.
+	settlementFirst := c.chance(0.3)
+	var first, second []*rig.Node
+	for i, phone := range c.rig.Phones {
+		if i%4 == 1 || i%2 == 0 && settlementFirst {
+			first = append(first, phone)
+		} else {
+			second = append(second, phone)
+		}
+	}
+	c.each(first, client.forceClose)
+	sleep(c.ctx, rig.BlockEvery) // for the commitments to outbid the candidates, if they can
+	c.must(c.rig.Chain.Command("feerate", 1))
+	c.must(c.rig.Chain.Command("mine", 1))
+	c.each(second, client.forceClose)
+
+	for swept := false; !swept && sleep(c.ctx, 100*time.Millisecond); {
+		c.must(c.rig.Chain.Command("mine", 40))
+		height, err := c.sampleTip()
+		c.must(err)
+		swept = true
+		for _, n := range c.rig.Nodes() {
+			c.await("a node to follow the chain", time.Minute, func() bool {
+				return answer[*pb.GetWalletResponse](c.need(n, &pb.GetWalletRequest{})).GetBlockHeight() >= height
+			})
+			swept = swept && !c.unfinished(n)
+		}
+	}
+}
+
+// leaveMidSplice puts every other phone in a settlement and the rest in a standard splice, below
+// the market's rate. The hub's timer may settle at the market's rate first; that only tests less.
+func (c client) leaveMidSplice() {
+	c.must(c.rig.Chain.Command("feerate", 8))
+	c.each(c.rig.Phones, func(c client, phone *rig.Node) {
+		request := &pb.SpliceInRequest{
+			IdempotencyKey: c.name("splice"), Channel: c.first[phone].ChannelId, AmountSat: 200_000,
+			FeeLimitSat: spliceFeeLimit, FeeRateSatPerVbyte: lowRate,
+		}
+		if slices.Index(c.rig.Phones, phone)%2 == 1 {
+			request.Mode = pb.SpliceMode_SPLICE_MODE_NOW
+		}
+		c.need(phone, request)
+	})
+	c.await("the splices to be signed", time.Minute, func() bool {
+		c.need(c.rig.Hub, &pb.RunSettlementRequest{IdempotencyKey: c.name("settle"), FeeRateSatPerVbyte: lowRate})
+		return !slices.ContainsFunc(c.rig.Phones, func(phone *rig.Node) bool {
+			return slices.ContainsFunc(c.splices(phone), func(s *pb.Splice) bool { return s.Status < pb.SpliceStatus_SPLICE_STATUS_PENDING })
+		})
+	})
+	for _, s := range c.openSettlements() {
+		c.insist(c.rig.Hub, &pb.BumpSettlementRequest{SettlementId: s.SettlementId, FeeRateSatPerVbyte: 2 * lowRate})
+	}
+	c.each(c.rig.Phones, func(c client, phone *rig.Node) {
+		if slices.Index(c.rig.Phones, phone)%2 == 1 {
+			c.insist(phone, &pb.BumpSpliceRequest{Channel: c.first[phone].ChannelId, FeeRateSatPerVbyte: 2 * lowRate})
+		}
+		c.need(c.rig.Hub, &pb.KeysendRequest{IdempotencyKey: c.name("pay"), NodeId: c.ids[phone.Name], AmountMsat: 100_000_000})
+	})
+}
+
+func (c client) forceClose(phone *rig.Node) {
+	for _, ch := range c.channels(phone) {
+		if ch.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN {
+			c.need(pick(c, []*rig.Node{phone, c.rig.Hub}), &pb.CloseChannelRequest{Channel: ch.ChannelId, Force: true})
+		}
+	}
+}

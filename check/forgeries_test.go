@@ -1,0 +1,287 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/check/judge"
+	"harborlane.example/spliced/check/record"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// forger edits a copy of a record. The calls are shared with other copies until they are edited.
+type forger struct {
+	t *testing.T
+	record.Record
+}
+
+func clone(c *record.Call) *record.Call {
+	copied := *c
+	copied.Request, copied.Response = proto.Clone(c.Request), proto.Clone(c.Response)
+	return &copied
+}
+
+// edit offers a copy of each answer of type T to change, keeps those it wants, and fails if it wants none.
+func edit[T proto.Message](f *forger, change func(c *record.Call, answer T) (wanted bool)) {
+	edited := false
+	for i, c := range f.Calls {
+		if _, ok := c.Response.(T); ok {
+			if copied := clone(c); change(copied, copied.Response.(T)) {
+				f.Calls[i], edited = copied, true
+			}
+		}
+	}
+	if !edited {
+		f.t.Fatalf("the run has no %T to doctor", *new(T))
+	}
+}
+
+// editOne is edit for the first such answer alone.
+func editOne[T proto.Message](f *forger, change func(c *record.Call, answer T) bool) {
+	done := false
+	edit(f, func(c *record.Call, answer T) bool {
+		if done {
+			return false
+		}
+		done = change(c, answer)
+		return done
+	})
+}
+
+// editLast changes what a phone that closes no channel says in the final reads.
+func editLast[T proto.Message](f *forger, change func(T)) {
+	edit(f, func(c *record.Call, answer T) bool {
+		change(answer)
+		return c.Node == "phone1" && f.final(c)
+	})
+}
+
+// repeat adds a changed copy of the first answer of type T, as if asked for just before the final reads.
+func repeat[T proto.Message](f *forger, change func(c *record.Call, answer T) bool) {
+	for _, c := range f.Calls {
+		if _, ok := c.Response.(T); ok {
+			if copied := clone(c); change(copied, copied.Response.(T)) {
+				copied.Start, copied.End = f.Audit-2e-6, f.Audit-1e-6
+				f.add(copied)
+				return
+			}
+		}
+	}
+	f.t.Fatalf("the run has no %T to repeat", *new(T))
+}
+
+func (f *forger) add(c *record.Call) {
+	f.Calls = append(f.Calls, c)
+	slices.SortStableFunc(f.Calls, func(a, b *record.Call) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+func (f *forger) final(c *record.Call) bool { return c.Start >= f.Audit && c.Start < f.Recovery }
+
+func refuse(c *record.Call, code string, retryable bool) bool {
+	c.Result, c.Retryable, c.Response = code, retryable, nil
+	return true
+}
+
+func paid(a *pb.GetInvoiceResponse) bool {
+	return a.Invoice.Status == pb.InvoiceStatus_INVOICE_STATUS_PAID
+}
+
+// afterLastCalm changes the one channel of a phone in every listing since the last calm.
+func afterLastCalm(change func(*pb.Channel)) func(*forger) {
+	return func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			if c.Node != "phone1" || c.Start < f.Calms[len(f.Calms)-1] || c.Start > f.Recovery {
+				return false
+			}
+			change(a.Channels[0])
+			return true
+		})
+	}
+}
+
+var forgeries = []struct {
+	name   string
+	breaks judge.Promise
+	forge  func(*forger)
+}{
+	{"the payee was not paid", judge.OneOutcome, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.GetInvoiceResponse) bool {
+			return f.final(c) && paid(a) && refuse(c, "not_found", false)
+		})
+	}},
+	{"a payment stays pending", judge.OneOutcome, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.GetPaymentResponse) bool {
+			failed := a.Payment.Status == pb.PaymentStatus_PAYMENT_STATUS_FAILED
+			a.Payment.Status = pb.PaymentStatus_PAYMENT_STATUS_PENDING
+			return f.final(c) && failed
+		})
+	}},
+	{"a false preimage", judge.OneOutcome, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.GetPaymentResponse) bool {
+			had := a.Payment.Preimage != ""
+			a.Payment.Preimage = strings.Repeat("00", 32)
+			return f.final(c) && had
+		})
+	}},
+	{"an invoice is paid twice", judge.PaidOnce, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.GetInvoiceResponse) bool {
+			a.Invoice.ReceivedMsat *= 2
+			return f.final(c) && paid(a)
+		})
+	}},
+	{"two keys pay one invoice", judge.PaidOnce, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.PayInvoiceResponse) bool {
+			c.Request.(*pb.PayInvoiceRequest).IdempotencyKey = "another"
+			return true
+		})
+	}},
+	{"a withdrawal is made twice", judge.PaidOnce, func(f *forger) {
+		editOne(f, func(c *record.Call, _ *pb.WithdrawResponse) bool {
+			request := c.Request.(*pb.WithdrawRequest)
+			f.Txs = append(f.Txs, record.Tx{ID: "again", Inputs: []string{"coin:0"}, Outputs: []record.Output{{Sat: request.AmountSat, Address: request.Address}}})
+			return true
+		})
+	}},
+	{"a key pays another amount", judge.Keys, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.KeysendResponse) bool {
+			c.Request.(*pb.KeysendRequest).AmountMsat++
+			return true
+		})
+	}},
+	{"a repeated open has another transaction", judge.Keys, func(f *forger) {
+		repeat(f, func(_ *record.Call, a *pb.OpenChannelsResponse) bool { a.Txid = "another"; return true })
+	}},
+	{"a refused payment is paid", judge.Refusals, func(f *forger) {
+		edit(f, func(c *record.Call, _ *pb.KeysendResponse) bool { return refuse(c, "paused", true) })
+	}},
+	{"a payment is refused for good without cause", judge.Refusals, func(f *forger) {
+		editOne(f, func(c *record.Call, _ *pb.KeysendResponse) bool {
+			return c.Request.(*pb.KeysendRequest).Channel == "" && refuse(c, "no_route", false)
+		})
+	}},
+	{"a pause is not retryable", judge.Errors, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.KeysendResponse) bool { return refuse(c, "paused", false) })
+	}},
+	{"an old machine has not heard of an invoice", judge.NeverBack, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.GetInvoiceResponse) bool { return refuse(c, "not_found", false) })
+	}},
+	{"an old machine repeats an old listing", judge.NeverBack, func(f *forger) {
+		repeat(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			return c.Node == record.Hub && len(a.Channels) > 0 && a.Channels[0].Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN
+		})
+	}},
+	{"a channel is forgotten", judge.NeverBack, func(f *forger) {
+		editLast(f, func(a *pb.ListChannelsResponse) { a.Channels = nil })
+	}},
+	{"a splice is forgotten", judge.NeverBack, func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListSplicesResponse) bool { a.Splices = nil; return f.final(c) })
+	}},
+	{"a machine answers alone", judge.Majority, func(f *forger) {
+		f.Faults = append(f.Faults, record.Fault{End: f.Audit, Kind: record.Isolate, Node: record.Hub})
+	}},
+	{"a splice is made twice", judge.SplicedOnce, func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListSplicesResponse) bool {
+			a.Splices = append(a.Splices, a.Splices...)
+			return f.final(c)
+		})
+	}},
+	{"splices count a block early", judge.Pending, func(f *forger) {
+		for i := range f.Txs {
+			f.Txs[i].Height++
+		}
+	}},
+	{"a candidate's change is not shown", judge.Pending, func(f *forger) {
+		edit(f, func(_ *record.Call, a *pb.ListChannelsResponse) bool {
+			for _, ch := range a.Channels {
+				ch.PendingSat = 0
+			}
+			return true
+		})
+	}},
+	{"a signed candidate is dropped", judge.SignedKept, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			if len(a.Channels) == 0 || c.Start < f.Calms[len(f.Calms)-1] {
+				return false
+			}
+			a.Channels[0].Candidates = []*pb.Candidate{{FundingOutpoint: "dropped:0", Signed: true}}
+			return c.Node == "phone1"
+		})
+	}},
+	{"a pause of over 2 s", judge.Pause, func(f *forger) {
+		for i := range 23 {
+			at := float64(i) / 10
+			f.add(&record.Call{
+				Start: at, End: at + 0.01, Node: "phone1", Method: "GetChannel", Result: record.OK, Request: &pb.GetChannelRequest{},
+				Response: &pb.GetChannelResponse{Channel: &pb.Channel{ChannelId: "slow", Paused: true}},
+			})
+		}
+	}},
+	{"the ends differ by a commitment", judge.Converges, afterLastCalm(func(ch *pb.Channel) { ch.LocalCommitmentNumber++ })},
+	{"the ends differ by a candidate", judge.Converges, afterLastCalm(func(ch *pb.Channel) {
+		ch.Candidates = append(ch.Candidates, &pb.Candidate{FundingOutpoint: "extra:0", Signed: true})
+	})},
+	{"one end stays closing with nothing to wait for", judge.Converges, afterLastCalm(func(ch *pb.Channel) {
+		ch.Status = pb.ChannelStatus_CHANNEL_STATUS_CLOSING
+	})},
+	{"a closing end has a candidate that the other lacks", judge.Converges, afterLastCalm(func(ch *pb.Channel) {
+		ch.Status, ch.Candidates = pb.ChannelStatus_CHANNEL_STATUS_CLOSING, []*pb.Candidate{{FundingOutpoint: "extra:0", Signed: true}}
+	})},
+	{"a payment gets no answer for a minute", judge.Converges, func(f *forger) {
+		editOne(f, func(c *record.Call, _ *pb.KeysendResponse) bool { c.End = f.Calms[0] + 61; return true })
+	}},
+	{"a channel closes by itself", judge.NoClose, func(f *forger) {
+		editLast(f, func(a *pb.ListChannelsResponse) {
+			for _, ch := range a.Channels {
+				ch.Status = pb.ChannelStatus_CHANNEL_STATUS_FORCE_CLOSING
+			}
+		})
+	}},
+	{"a funding is spent in silence", judge.NoClose, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			if f.final(c) && c.Node == "phone1" {
+				f.Txs = append(f.Txs, record.Tx{ID: "theft", Inputs: []string{a.Channels[0].FundingOutpoint}})
+			}
+			return f.final(c) && c.Node == "phone1"
+		})
+	}},
+	{"both ends agree on a wrong millisatoshi", judge.Books, func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			for _, ch := range a.Channels {
+				if c.Node == "phone1" {
+					ch.LocalMsat, ch.RemoteMsat = ch.LocalMsat-1, ch.RemoteMsat+1
+				} else if ch.NodeId == f.Nodes["phone1"] {
+					ch.LocalMsat, ch.RemoteMsat = ch.LocalMsat+1, ch.RemoteMsat-1
+				}
+			}
+			return true
+		})
+		editLast(f, func(a *pb.GetBalanceResponse) { a.Channels.LocalMsat-- })
+	}},
+	{"a coin is missing", judge.Books, func(f *forger) {
+		editLast(f, func(a *pb.GetWalletResponse) { a.Coins = a.Coins[min(1, len(a.Coins)):] })
+	}},
+	{"a coin stays reserved", judge.CoinsComeBack, func(f *forger) {
+		editLast(f, func(a *pb.GetWalletResponse) {
+			for _, coin := range a.Coins {
+				coin.ReservedBy = "a splice"
+			}
+		})
+	}},
+	{"a force close pays nothing", judge.Recoverable, func(f *forger) {
+		var before []*pb.Coin
+		edit(f, func(c *record.Call, a *pb.GetWalletResponse) bool {
+			if c.Node == "phone1" && f.final(c) {
+				before = a.Coins
+			}
+			a.Coins = before
+			return c.Node == "phone1" && c.Start > f.Recovery
+		})
+	}},
+	{"a process crashes", judge.KeepsRunning, func(f *forger) {
+		f.Exits = []record.Exit{{Process: "hub0", Status: "exit status 2"}}
+	}},
+}
