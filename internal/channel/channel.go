@@ -218,6 +218,7 @@ func (c *Channel) Receive(m lnwire.Message) error {
 	if c.Stage != active {
 		return fmt.Errorf("%v before channel_ready", m.Type())
 	}
+	c.lockIfDue()
 	return c.receiveActive(m)
 }
 

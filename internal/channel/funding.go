@@ -129,10 +129,22 @@ func (c *Channel) drop(match func(*candidate) bool) {
 		if c.LockGot == id {
 			c.LockGot = chainhash.Hash{}
 		}
+		c.withhold(id)
 		c.unsaved.sigs = true
 		c.changed()
 		return true
 	})
+}
+
+// withhold takes back input signatures that this Step was about to send, since the record that they
+// wait for will no longer hold their commitment.
+func (c *Channel) withhold(id chainhash.Hash) {
+	if s := c.session; s != nil {
+		s.conn.Out = slices.DeleteFunc(s.conn.Out, func(m lnwire.Message) bool {
+			signatures, ok := m.(*lnwire.TxSignatures)
+			return ok && signatures.ID == c.ID && signatures.TxID == id
+		})
+	}
 }
 
 // final reports whether something mined at that height is past any reorg that we allow for.
@@ -191,7 +203,15 @@ func (c *Channel) receiveLock(id chainhash.Hash) {
 	if c.candidate(id) != nil && c.LockGot != id {
 		c.LockGot = id
 		c.changed()
-		c.promote()
+	}
+	c.lockIfDue()
+}
+
+// lockIfDue completes a lock that only our own announcement was missing from, before another message
+// of a dead round is answered.
+func (c *Channel) lockIfDue() {
+	if c.LockGot != (chainhash.Hash{}) {
+		c.announceFates()
 	}
 }
 

@@ -16,11 +16,12 @@ const (
 	maxDustLimit        = splice.MinOutput
 	// The reserve is 1% of the capacity, up to maxReserve. Past that, a cheat already has enough to
 	// lose, and 1% of a lopsided channel could be more than the smaller side owns.
-	maxReserve   ln.Sat = 100_000
-	maxHTLCs            = 483
-	selfDelay           = 720
-	maxSelfDelay        = 2016
-	maxDepth            = 144
+	maxReserve ln.Sat = 100_000
+
+	maxHTLCs     = 483
+	selfDelay    = 720
+	maxSelfDelay = 2016
+	maxDepth     = 144
 	// forgetAfter blocks without its funding, a channel that the peer opened is dropped.
 	forgetAfter = 2016
 )

@@ -67,7 +67,7 @@ func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigne
 		// The peer may have signed inputs, but without ours the transaction can never confirm.
 		c.drop(func(other *candidate) bool { return other == k })
 		c.sendAbort("commitment_signed for the splice: " + err.Error())
-		return nil
+		return nil //nolint:nilerr // the abort answers it, and the connection stays
 	}
 	k.Got = true
 	c.changed()

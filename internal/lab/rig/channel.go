@@ -194,7 +194,12 @@ func (e *End) Commitments() []op.Commitment {
 	e.world.T.Helper()
 	list := Ask[op.Commitments](e.Node, &op.ReadCommitments{Channel: e.Alias}).Commitments
 	for _, c := range list {
-		out := c.FundingOutput
+		// The same bytes need no second run.
+		id, out := c.Tx.WitnessHash(), c.FundingOutput
+		if e.world.checked[id] {
+			continue
+		}
+		e.world.checked[id] = true
 		spent := txscript.NewCannedPrevOutputFetcher(out.PkScript, out.Value)
 		engine, err := txscript.NewEngine(out.PkScript, c.Tx, 0, txscript.StandardVerifyFlags, nil, txscript.NewTxSigHashes(c.Tx, spent), out.Value, spent)
 		if err == nil {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/group/grouptest"
@@ -40,11 +41,13 @@ type World struct {
 	nodes []*Node
 	wires []*Wire
 	keys  int
+	// checked holds the commitments whose scripts have run.
+	checked map[chainhash.Hash]bool
 }
 
 // New returns a World with no nodes. If the test fails, it logs the last messages and log lines.
 func New(t testing.TB, seed uint64) *World {
-	w := &World{T: t, Sim: grouptest.New(seed)}
+	w := &World{T: t, Sim: grouptest.New(seed), checked: map[chainhash.Hash]bool{}}
 	w.Chain = simchain.New(w.Now())
 	t.Cleanup(func() {
 		if t.Failed() && len(w.nodes) < 10 {

@@ -1,0 +1,208 @@
+package channel_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestHazard19AnyCandidateCanWin(t *testing.T) {
+	t.Parallel()
+	for winner := range 3 {
+		w, alice, bob := standardPair(t)
+		aliceHad, bobHad := worth(alice), worth(bob)
+		// The last replacement needs a second coin.
+		ids := []chainhash.Hash{spliceNow(w, bob, rig.Coin-3000), bumpNow(w, alice, 2*market), bumpNow(w, bob, 6*market)}
+		rig.Equal(w, "the mempool", w.Chain.Mempool(), ids[2:])
+		alice.Pay(bob, some).Succeeds()
+		alice.Agree(3)
+		want := alice.View().Candidates[winner]
+
+		confirm(w, ids[winner])
+		alice.Agree(0)
+		alice.Owns(half - some + want.LocalDelta.Msat())
+		bob.Owns(half + some + (rig.Coin - 3000).Msat())
+		record, _ := w.Chain.Lookup(ids[winner])
+		s := bob.Splice()
+		w.Must(s.Status == op.SpliceLocked && s.TxID == ids[winner] && s.Fee == record.Fee+want.LocalDelta, "the request names the winner", s)
+		rig.Equal(w, "worth of both", worth(alice)+worth(bob), aliceHad+bobHad-record.Fee)
+		rig.Equal(w, "reserved coins", bob.Wallet().Reserved, 0)
+		rig.Ask[op.Withdrawn](bob.Node, &op.Withdraw{Key: "rest", Script: chaintest.Anyone, Amount: 2*rig.Coin - 20_000})
+		paysBothWays(alice)
+	}
+}
+
+func TestHazard58AReplacementSurvivesAMishapAnywhere(t *testing.T) {
+	everywhere(t, 16, func(t *testing.T, strike func(*rig.World, *rig.End)) {
+		w, alice, bob := standardPair(t)
+		p := alice.Hold(bob, some)
+		spliceNow(w, alice, 300_000)
+		strike(w, alice)
+		orderBump(bob, 2*market)
+		w.Advance(rest)
+		alice.Safe()
+		p.Settle()
+		calm(w)
+		bumpNow(w, bob, 2*market)
+		p.Succeeds()
+		alice.Agree(2)
+		alice.Wire.Civil()
+	})
+}
+
+func TestHazard17OurContributionFollowsABumpOrWeRefuse(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	rig.Ask[op.Splice](bob.Node, &op.RequestSplice{Key: "in", Channel: bob.Alias, Amount: 200_000, Mode: op.SpliceJoin, FeeLimit: 1500})
+	spliceNow(w, alice, 300_000)
+	bumpNow(w, alice, 2*market)
+	rig.Equal(w, "bob's share of the replacement", bob.View().Candidates[1].LocalDelta, 200_000)
+
+	over := orderBump(alice, 4*market)
+	w.Advance(rest)
+	_ = rig.Answer[op.Error](w, over)
+	alice.Agree(2)
+}
+
+func TestHazard17AQueuedBumpEndsWithTheLock(t *testing.T) {
+	w, alice, _ := standardPair(t)
+	alice.Request(-300_000, op.SpliceNow)
+	w.Run()
+	queued := orderBump(alice, 2*market) // it waits for the gap between pauses
+	w.Run()
+	w.Mine(3)
+	w.Advance(time.Minute)
+	_ = rig.Answer[op.Error](w, queued)
+	alice.Agree(0)
+	rig.Equal(w, "capacity", alice.View().Capacity, rig.Capacity-300_000-alice.Splice().Fee)
+}
+
+// The first candidate reaches depth at each message of a replacement: for both ends at once, or for
+// one end some messages before the other.
+func TestHazard18AnEarlierCandidateLocksDuringAReplacement(t *testing.T) {
+	t.Parallel()
+	for _, late := range []string{"neither", "alice", "bob"} {
+		for lag := range 3 {
+			t.Run(late, func(t *testing.T) {
+				t.Parallel()
+				rig.Sweep(t, 16, func(t *testing.T, n int) bool { return lockDuringReplacement(t, n, late, lag) })
+			})
+		}
+	}
+}
+
+func lockDuringReplacement(t *testing.T, n int, late string, lag int) bool {
+	w, alice, bob := standardPair(t)
+	first := spliceNow(w, alice, 300_000)
+	alice.Blind()
+	bob.Blind()
+	confirm(w, first)
+	struck := w.AtMessage(n, func() {
+		for _, e := range []*rig.End{alice, bob} {
+			if e.Name != late {
+				e.See()
+			}
+		}
+		w.AtMessage(lag, func() { alice.See(); bob.See() })
+	})
+	bump := orderBump(alice, 2*market)
+	w.Run()
+	alice.See()
+	bob.See()
+	w.Run()
+	w.Must(bump.Answer != nil, "the bump is answered")
+	alice.Wire.Civil()
+	alice.Agree(0)
+	rig.Equal(w, "funding", alice.View().Funding.Hash, first)
+	paysBothWays(alice)
+	spliceNow(w, bob, 100_000)
+	return *struck
+}
+
+func TestHazard20EndlessBumpsAreRefused(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	spliceNow(w, alice, 300_000)
+	for rate := market + 300; rate < market+25*300; rate += 300 {
+		orderBump(bob, rate)
+		w.Advance(rest)
+	}
+	open := len(alice.View().Candidates)
+	w.Must(open >= 10 && open < 20, "a batch holds them all", open)
+	paysBothWays(alice)
+	alice.Agree(open)
+	rig.Equal(w, "attempts that spend the funding", len(w.Chain.Spenders(alice.View().Funding)), open)
+	w.Must(!answersRBF(w, bob, 100*market), "one more is refused")
+}
+
+// answersRBF makes e propose a replacement that its own node knows nothing of, and reports whether the
+// peer accepts.
+func answersRBF(w *rig.World, e *rig.End, rate ln.FeeRate) bool {
+	e.Wire.Sent = nil
+	e.Far.Out.Hold()
+	e.Out.Inject(&lnwire.Stfu{On: e.On, Initiator: true}, &lnwire.TxInitRBF{On: e.On, FeeRate: rate, Contribution: new(ln.Sat(-5000))})
+	w.Run()
+	accepted := len(rig.Sent[*lnwire.TxAckRBF](e.Far.Out)) > 0
+	w.Must(accepted || len(rig.Sent[*lnwire.TxAbort](e.Far.Out)) > 0, "the peer answers")
+	return accepted
+}
+
+func TestHazard20NoBumpAfterALockOrShutdown(t *testing.T) {
+	for name, before := range map[string]func(e *rig.End, id chainhash.Hash){
+		"nothing": func(*rig.End, chainhash.Hash) {},
+		"lock":    func(e *rig.End, id chainhash.Hash) { e.Out.Inject(&lnwire.SpliceLocked{On: e.On, TxID: id}) },
+		"shutdown": func(e *rig.End, _ chainhash.Hash) {
+			e.Out.Inject(&lnwire.Shutdown{On: e.On, Script: chaintest.Anyone})
+		},
+	} {
+		w, alice, _ := standardPair(t)
+		before(alice, spliceNow(w, alice, 300_000))
+		rig.Equal(w, "accepted after "+name, answersRBF(w, alice, 2*market), name == "nothing")
+	}
+}
+
+func TestHazard51TheLeastFeeRateOfAReplacement(t *testing.T) {
+	for _, c := range []struct {
+		last, next ln.FeeRate
+		accepted   bool
+	}{{253, 263, false}, {253, 277, false}, {253, 278, true}, {2400, 2499, false}, {2400, 2500, true}} {
+		w, alice, _ := standardPair(t)
+		w.Chain.SetFeeRate(c.last)
+		spliceNow(w, alice, 300_000)
+		if !c.accepted {
+			_ = rig.Ask[op.Error](alice.Node, &op.BumpSplice{Channel: alice.Alias, FeeRate: c.next})
+		}
+		w.Must(answersRBF(w, alice, c.next) == c.accepted, "the peer's rate is judged by the larger step", c)
+	}
+}
+
+// Bob would sign, or sign again, in the very Step in which the lock removes the replacement.
+func TestHazard18NoInputSignatureLeavesWithTheLock(t *testing.T) {
+	for _, path := range []string{"retransmission", "the first signing"} {
+		w, alice, bob := standardPair(t)
+		w.Burst = true
+		first := spliceNow(w, alice, 300_000)
+		if path == "retransmission" {
+			bob.Out.HoldAt(lnwire.TypeTxSignatures)
+		} else {
+			alice.Out.HoldAt(lnwire.TypeCommitmentSigned)
+		}
+		orderBump(alice, 2*market)
+		w.Advance(rest / 2)
+		alice.Wire.Sent = nil
+		if path == "retransmission" {
+			alice.Wire.Cut()
+		}
+		confirm(w, first)
+		w.Heal()
+		rig.Equal(w, "bob's input signatures with "+path, len(rig.Sent[*lnwire.TxSignatures](bob.Out)), 0)
+		alice.Agree(0)
+		alice.Wire.Civil()
+	}
+}

@@ -1,0 +1,99 @@
+package follow_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/follow"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/lab/simchain"
+)
+
+const start = simchain.StartHeight
+
+// reader is a group that notes the heights that it is given, and 0 for any other event.
+type reader struct {
+	*grouptest.Group
+	t     *testing.T
+	world *grouptest.World
+	chain *simchain.Chain
+	seen  []int32
+	// matters is the height of a block that changes something.
+	matters int32
+}
+
+func newReader(t *testing.T, birth int32) *reader {
+	r := &reader{t: t, world: grouptest.New(1)}
+	r.chain = simchain.New(r.world.Now())
+	r.Group = r.world.NewNode().Add(0, func(env group.Env) group.App {
+		f := follow.Open(env, r.chain.Source(), birth)
+		return grouptest.Func(func(events []any) time.Time {
+			f.Deliver(events, func(event any) {
+				if b, ok := event.(*chain.Block); ok {
+					r.seen = append(r.seen, b.Height)
+					f.Done(b, b.Height == r.matters)
+				} else {
+					r.seen = append(r.seen, 0)
+				}
+			})
+			return time.Time{}
+		})
+	})
+	return r
+}
+
+func (r *reader) mine(n int) {
+	for range n {
+		r.chain.Mine(r.world.Now())
+	}
+}
+
+func (r *reader) sees(want ...int32) {
+	r.t.Helper()
+	if r.world.Run(); !slices.Equal(r.seen, want) {
+		r.t.Fatalf("saw %v, want %v", r.seen, want)
+	}
+	r.seen = nil
+}
+
+func TestOtherEventsWaitUntilTheGroupHasCaughtUp(t *testing.T) {
+	r := newReader(t, start-2)
+	r.Submit("request")
+	r.sees(start-2, start-1, start, 0)
+}
+
+func TestARestartReplaysOnlyBlocksThatChangedNothing(t *testing.T) {
+	r := newReader(t, 0)
+	r.matters = start + 2
+	r.mine(4)
+	r.sees(start+1, start+2, start+3, start+4)
+	r.Crash()
+	r.sees(start+3, start+4)
+}
+
+func TestHazard35QuietBlocksCostFewWrites(t *testing.T) {
+	r := newReader(t, 0)
+	r.mine(100)
+	r.world.Run()
+	r.seen = nil
+	r.Crash()
+	if r.world.Run(); r.Records > 10 || len(r.seen) > 16 {
+		t.Errorf("%d records, and %d blocks replayed", r.Records, len(r.seen))
+	}
+}
+
+func TestAReorgWhileStoppedIsReadFromTheFork(t *testing.T) {
+	r := newReader(t, 0)
+	r.matters = start + 2
+	r.mine(2)
+	r.sees(start+1, start+2)
+	r.Stop()
+	if err := r.chain.Reorg(r.world.Now(), 2); err != nil {
+		t.Fatal(err)
+	}
+	r.Restart()
+	r.sees(start+1, start+2, start+3)
+}
