@@ -173,7 +173,7 @@ func (c client) harmHub(round context.Context) {
 	}
 }
 
-// harmPhones does one fault after another to some phones. A phone's disk is never harmed: it has no replica.
+// harmPhones does one fault after another to some phones. Their disks are left alone, since a bad one ends the channel.
 func (c client) harmPhones(round context.Context, phones []*rig.Node) {
 	faults := []func(victim){
 		victim.kill, victim.bounce, victim.bounce, victim.restart, victim.freeze, victim.freeze,

@@ -12,6 +12,7 @@ import (
 // reclaim shows that the nodes' stored commitments are worth what the API says. It leaves each
 // first channel with two candidates and a payment made since, kills everything, and force-closes
 // from either end: some channels while the candidates wait, and the rest once one is in a block.
+// One phone gets an old disk first, and another loses all but its seed.
 func (c client) reclaim() {
 	if c.ctx.Err() != nil {
 		return
@@ -20,22 +21,39 @@ func (c client) reclaim() {
 	_, err := c.sampleTip()
 	c.must(err)
 	defer c.deadline("every channel to be force-closed and swept", 5*time.Minute)()
+	two := c.Perm(len(c.rig.Phones))
+	old, lost := victim{c, c.rig.Phones[two[0]], 0}, victim{c, c.rig.Phones[two[1]], 0}
+	backup := old.backup("unspliced")
 	c.leaveMidSplice()
+	if c.chance(0.5) {
+		backup = old.backup("unpaid")
+	}
+	c.each(c.rig.Phones, func(c client, phone *rig.Node) {
+		c.need(c.rig.Hub, &pb.KeysendRequest{IdempotencyKey: c.name("pay"), NodeId: c.ids[phone.Name], AmountMsat: 100_000_000})
+	})
+	c.await("the payments to be settled", time.Minute, c.agreed)
 	c.blackout()
 	c.await("the channels to converge", time.Minute, c.agreed)
+
+	// Nobody orders these two to close: they must get the hub to do it.
+	old.replaceDisk("roll back", backup)
+	lost.during("restore from seed", func() { c.must(c.rig.Restore(lost.node)) })
+	c.need(lost.node, &pb.ConnectPeerRequest{NodeId: c.ids[record.Hub], Addresses: c.rig.Hub.Addresses})
 
 	// The members of the settlement share one fate, so they are closed together.
 	settlementFirst := c.chance(0.3)
 	var first, second []*rig.Node
 	for i, phone := range c.rig.Phones {
-		if i%4 == 1 || i%2 == 0 && settlementFirst {
+		switch {
+		case phone == old.node || phone == lost.node:
+		case i%4 == 1 || i%2 == 0 && settlementFirst:
 			first = append(first, phone)
-		} else {
+		default:
 			second = append(second, phone)
 		}
 	}
 	c.each(first, client.forceClose)
-	sleep(c.ctx, rig.BlockEvery) // for the commitments to outbid the candidates, if they can
+	sleep(c.ctx, rig.BlockEvery) // for the commitments to reach the mempool
 	c.must(c.rig.Chain.Command("feerate", 1))
 	c.must(c.rig.Chain.Command("mine", 1))
 	c.each(second, client.forceClose)
@@ -81,7 +99,6 @@ func (c client) leaveMidSplice() {
 		if slices.Index(c.rig.Phones, phone)%2 == 1 {
 			c.insist(phone, &pb.BumpSpliceRequest{Channel: c.first[phone].ChannelId, FeeRateSatPerVbyte: 2 * lowRate})
 		}
-		c.need(c.rig.Hub, &pb.KeysendRequest{IdempotencyKey: c.name("pay"), NodeId: c.ids[phone.Name], AmountMsat: 100_000_000})
 	})
 }
 

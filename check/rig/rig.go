@@ -32,6 +32,7 @@ type Node struct {
 	Name, Token string
 	Machines    []*Process
 	Addresses   []string // where peers reach it
+	listen      string   // a phone's own port for peers
 }
 
 // Rig is the processes of one run.
@@ -167,16 +168,32 @@ func (r *Rig) layHub(api, peer, mesh []string) error {
 }
 
 func (r *Rig) layPhone(name, api, peer string) error {
-	dir := filepath.Join(r.config.Dir, name)
-	if err := run(filepath.Join(r.config.Bin, "spliced"), "init", "--dir", dir, "--api", api, "--listen", peer); err != nil {
+	phone := &Node{Name: name, listen: peer}
+	r.Phones = append(r.Phones, phone)
+	return r.initPhone(phone, filepath.Join(r.config.Dir, name), api)
+}
+
+func (r *Rig) initPhone(phone *Node, dir, api string, flags ...string) error {
+	args := append([]string{"init", "--dir", dir, "--api", api, "--listen", phone.listen}, flags...)
+	if err := run(filepath.Join(r.config.Bin, "spliced"), args...); err != nil {
 		return err
 	}
-	phone := &Node{Name: name}
-	r.Phones = append(r.Phones, phone)
-	if err := r.addMachine(phone, name, dir, api, peer); err != nil {
+	if err := r.addMachine(phone, phone.Name, dir, api, phone.listen); err != nil {
 		return err
 	}
 	return r.configure(phone.Machines[0], nil)
+}
+
+// Restore kills a phone, and starts in its place a new one that has only its seed.
+func (r *Rig) Restore(phone *Node) error {
+	lost := phone.Machines[0]
+	lost.Kill()
+	phone.Machines, phone.Addresses = nil, nil
+	if err := r.initPhone(phone, lost.Dir+"-restored", lost.API, "--restore", filepath.Join(lost.Dir, "seed")); err != nil {
+		phone.Machines = []*Process{lost}
+		return err
+	}
+	return phone.Machines[0].Start()
 }
 
 // configure points a machine's settings at its proxies.
