@@ -35,9 +35,9 @@ cannot follow the channel further, but our balance in the peer's commitments has
 only on the seed and the peer, so we sweep whatever pays it. Recovery from the seed is the same code
 with an empty snapshot.
 
-## Blind to the mempool
+## Not trusting the mempool
 
-The chain source shows only blocks. So until a close confirms, each block we offer our commitment on
+At first the chain source showed only blocks, and our mempool need not be the miners' anyway. So until a close confirms, each block we offer our commitment on
 every funding that is still possible, with an anchor child for each that needs one. With HTLCs at
 stake we offer children for the peer's commitments too, since one of those in the mempool keeps ours
 out. The mempool refuses the ones whose parent it lacks. They exclude each other, so they share coins.
@@ -69,6 +69,78 @@ An offered HTLC fails when its timeout, or a close without it, is 3 deep. There 
 HTLC worth less than about twice the fee of a close has too small a budget to be sure of confirming,
 and waiting for it would close the incoming channel too. It fails 12 blocks after its expiry.
 
+A forward whose outgoing side is still undecided is failed one block before the incoming HTLC expires. That
+bends the rule that only an answer fails a forward. But from its expiry the sender can take the money
+back on chain whatever we do, and would close the channel to do it. We do it only while the sender is connected:
+for one that is asleep, a late preimage may still be worth something. The failure is unreadable, because the
+onion's secret travels with the outgoing HTLC and storing it twice would cost every payment a write.
+
+## Wiring it into the channel
+
+The snapshot could have been rebuilt from the channel's records at each start. It is stored instead, because the
+Closer's state indexes into it, and the channel goes on changing its lists: a restart drops unsigned candidates,
+and a final close drops the rest. The first version still pointed into one of those lists, which the simulator
+found as a panic. The cooperative close left the Closer, since the wallet already rebroadcasts it; what remains is
+one flag, "hold our commitment", which also serves a node that doubts its disk.
+
+"Closed" is shown at 3 blocks and the records go at 100. Waiting for 100 would have shown a cooperative close as
+unfinished for 17 hours, and deleting at 3 would leave a deep reorg unanswered.
+
+The first wiring gave the Closer no weight or fee for a candidate. With the market at twice the settlement's rate, the
+anchor paid for the commitment alone and nothing confirmed. A member cannot know either number exactly, so it estimates
+from the draft's size and the rate that it was quoted.
+
+History is keyed by the last commitment that could hold the HTLC, so both uses are one range: a penalty reads from the
+revoked number up, and stops once every output is explained; pruning deletes from below, 512 keys to a record.
+
+## Preimages from the mempool
+
+Polling `getrawmempool` and fetching each new transaction works everywhere, but its cost grows with the mempool.
+`gettxspendingprevout` asks about our own outputs only. We ran it against btcd and the simulated chain; bitcoind, for
+which it was written, was not available to test. We ask every 15 s, only for HTLCs that we offered and that are on chain,
+in one batch for all channels. That defeats a cheap claim left in the mempool to block our timeout. It does not defeat
+replacement cycling, where the claim is there for moments; republishing each block with a rising fee is the answer to that.
+
+## A phone that may be old
+
+A restarted node of one machine cannot tell a current disk from a restored one. Publishing a revoked commitment loses the
+whole channel; not publishing loses at most one HTLC, or time. So the options were weighed by what each wait can cost:
+
+- Never publish without the peer's word. A hub that vanishes then holds the money for ever.
+- One bound for everything. This was the first version, with 144 blocks. But an old disk is likely to show expired HTLCs,
+  so a restored phone that could not reach its hub for a day would have forfeited the channel with nobody asking it to.
+- A bound for each reason, which we chose. An HTLC that can still be saved waits 2 blocks, so that a connection has time to
+  come up. The operator waits 144. A payment of our own, or a claim that is already late, waits for the operator.
+
+The risk that remains is a disk less than one HTLC's life old, with a claim about to expire and a peer that is away.
+The question protects only against an honest peer. Our `channel_reestablish` shows how old we are, and a dishonest peer
+can echo it. Nothing short of a second copy of the state closes that.
+
+We first took any answer without proof as a confirmation. The simulator found a rolled-back phone that then published a
+commitment that it had revoked, after its peer named one that it had no record of signing.
+
+A closing channel sends its `channel_reestablish` before its error, so that an old peer learns what it is before the error
+invites it to publish.
+
+## Only the seed
+
+A recovery is a channel with no funding, so it is stored, listed and swept by the same code. It reads blocks with its own
+cursor, because the operator names the peer after the shard has passed the block that closed the channel. Starting one
+only on an unknown `channel_reestablish` would miss a peer that closed long ago and has nothing to say, so a restored node
+starts one for every peer that it dials. Peers that we do not dial get none, and that is the bound on what a stranger can
+make us hold.
+
+## A child for a settlement
+
+A refused replacement could be recognised as pinned by the text of the error, which differs between servers. Instead we ask
+the mempool which transaction spends the hub's coin, since every round spends it, and give that one a child. The operator's
+order takes the same path, so it never picks a parent that was replaced.
+
+The anchor reserve is coins, not an amount: a settlement holds a whole coin, so "leave 2 million" would stop a hub that has
+one. Filling it with a transaction of its own would tie up that same coin for 3 blocks, so it is cut from transactions that
+the hub makes anyway. The first version cut a quarter of their change, and filled 2 of 8 coins, because coin selection keeps
+change small. It now asks selection for the extra amount.
+
 ## How it was checked
 
 The tests run both sides against the simulated chain, which validates scripts and relay rules. They
@@ -80,13 +152,20 @@ reorg: the simulated chain puts displaced transactions back in its mempool, so t
 without our help. Tests that hold them out now catch both. The third forgets the last feerate, and
 survives because the last fee is a floor of its own.
 
+Whole nodes run the same cases through a hub, and account for every satoshi as a wallet's, a miner's or an anchor's. Of 20
+deliberate breaks in the wiring, the first of those tests caught 15, and four more tests caught four more. The last checks
+expiries while catching up; it survives because the Closer publishes nothing until it has reached the tip.
+
 ## Limits
 
-- A preimage is learned from a block, not from the mempool. A peer that pins a cheap preimage claim
-  in the mempool delays our timeout until one of the two confirms.
+- A preimage claim that passes through our mempool between two looks, or never reaches it, is not seen.
+- A seed recovery and a channel that lost a splice both sweep all that the peer's commitments pay us. If
+  another channel with that peer closes meanwhile, two claims race, and its money shows twice for a block or two.
 - A commitment and its child are sent separately. One that pays less than the mempool's minimum does
   not relay, and its child cannot help.
 - Timeouts with different expiries need a coin each at the same time. With too few, the most urgent
   goes first and the next waits for the wallet to confirm the change.
 - An anchor pays what an unconfirmed settlement lacks only if half of the HTLCs at stake covers it.
+- Each close that needs a fee holds a wallet coin until its change is final, so a hub pays for as many at once as it has coins.
+- After a deep reorg we do not rebroadcast the splice; a member never had the whole transaction.
 - Anchors that are not needed for a fee are left unspent.

@@ -61,6 +61,16 @@ func outputs(t *testing.T, s chain.Source, outpoints ...wire.OutPoint) []chain.O
 	return await(t, ch)
 }
 
+func mempool(t *testing.T, s chain.Source, outpoints ...wire.OutPoint) (ids []chainhash.Hash) {
+	t.Helper()
+	done, ch := callback[[]*wire.MsgTx](1)
+	s.Mempool(outpoints, done)
+	for _, tx := range await(t, ch) {
+		ids = append(ids, tx.TxHash())
+	}
+	return ids
+}
+
 func broadcast(t *testing.T, s chain.Source, tx *wire.MsgTx) error {
 	t.Helper()
 	done, ch := callback[error](1)
@@ -181,6 +191,20 @@ func TestNodesShareDownloadsAndLookUps(t *testing.T) {
 	require.Equal(t, []chain.Output{{}, r.Output(r.coins[1])}, outputs(t, c, r.coins[:2]...))
 	require.Equal(t, 1, r.calls("getblock"))
 	require.Equal(t, len(r.coins)+1, r.calls("gettxout"), "only the spent one is asked for again")
+}
+
+func TestMempoolFindsEachSpenderOnce(t *testing.T) {
+	r := newRig(t, 3)
+	c := dial(t, chain.Config{URL: r.url})
+	tx := chaintest.Spend(r.coins[:2], worth)
+	require.NoError(t, r.Submit(tx))
+	for _, s := range []chain.Source{c, r.Source()} {
+		require.Equal(t, []chainhash.Hash{tx.TxHash()}, mempool(t, s, r.coins...))
+		require.Empty(t, mempool(t, s, r.coins[2]))
+	}
+	require.Equal(t, 1, r.calls("getrawtransaction"))
+	r.handler.Store(nil)
+	require.Empty(t, mempool(t, c, r.coins...), "it does not wait for the server")
 }
 
 func TestNextAcrossReorgs(t *testing.T) {

@@ -104,7 +104,7 @@ func (c *Channel) forgetRetired(height int32) {
 
 func (c *Channel) checkExpiries() {
 	for _, h := range c.htlcs {
-		if c.overdue(h) && (!c.unsure || c.urgent(h) || c.env.Height >= c.env.Started+askPatience) {
+		if c.overdue(h) && (!c.unsure || c.urgent(h)) {
 			c.fail(fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry))
 			return
 		}
@@ -149,8 +149,8 @@ const (
 )
 
 // urgent reports whether an HTLC is worth the risk of publishing a state that the peer has not
-// confirmed. A payment of our own loses nothing by waiting. Nor does an HTLC whose deadline has
-// passed, which is just what an old disk would show.
+// confirmed. A payment of our own loses nothing by waiting. A deadline that has passed is just what
+// an old disk would show, so it calls for no haste either.
 func (c *Channel) urgent(h *htlc) bool {
 	switch left := c.blocksLeft(h); {
 	case !c.overdue(h) || c.env.Height < c.env.Started+askBriefly:
@@ -158,6 +158,6 @@ func (c *Channel) urgent(h *htlc) bool {
 	case h.Incoming:
 		return left > 0
 	default:
-		return h.Preimage == nil && router.IsForward(h.Origin) && left > -upstreamWindow
+		return h.Preimage == nil && router.IsForward(h.Origin) && (left > -upstreamWindow || c.env.Height >= c.env.Started+askPatience)
 	}
 }

@@ -2,7 +2,6 @@ package channel
 
 import (
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -42,5 +41,5 @@ func Disown(env *Env, m *lnwire.ChannelReestablish) []lnwire.Message {
 	if m.NextCommitment == 0 {
 		return nil
 	}
-	return []lnwire.Message{&lnwire.ChannelReestablish{On: m.On, MyCurrentPoint: curve.Point(env.Ring.NodeID())}}
+	return []lnwire.Message{&lnwire.ChannelReestablish{On: m.On, MyCurrentPoint: env.Ring.NodeID()}}
 }

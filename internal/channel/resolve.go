@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -174,6 +175,8 @@ func (c *Channel) alarm() string {
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
 		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
+	case c.Stage == active && c.unsure && slices.ContainsFunc(c.htlcs, c.overdue):
+		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
 	return ""
 }

@@ -18,6 +18,8 @@ import (
 // Offer adds an HTLC, or says why not. Exactly one Ended follows an offer that is taken.
 func (c *Channel) Offer(o router.Offer) *op.Error {
 	switch {
+	case c.Closed() || c.Recovers():
+		return op.Errorf(op.NotFound, "channel %v is closed", c.Alias)
 	case c.Stage > active || c.Closing.Wanted:
 		return op.Errorf(op.Rejected, "channel %v is closing", c.Alias)
 	case c.Stage < active || !c.live():

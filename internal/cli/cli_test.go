@@ -96,6 +96,8 @@ func TestInitWritesNothingAfterAMistake(t *testing.T) {
 		"api.listen":                {"--machines", "3", "--api", "127.0.0.1:1,127.0.0.1:2,0.0.0.0:3"},
 		"settlement.every":          {"--hub", "--settle-every", "60"},
 		"--settle-every: is only":   {"--settle-every", "1h"},
+		"--restore: open":           {"--restore", filepath.Join(t.TempDir(), "missing")},
+		"--restore-height: is only": {"--restore-height", "5"},
 		"--chain-password-file: op": {"--chain-password-file", filepath.Join(t.TempDir(), "missing")},
 	} {
 		var stderr bytes.Buffer

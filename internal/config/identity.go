@@ -51,7 +51,7 @@ func (d Dir) Claim(c *Config, seed keys.Seed) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return fmt.Errorf("%s holds no records: this node's data is gone or its disk is not mounted, and it will not start afresh", d.Data())
+		return fmt.Errorf("%s holds no records: this node's data is gone or its disk is not mounted, and it will not start afresh; if it is gone, see spliced init --restore", d.Data())
 	}
 	text, err := os.ReadFile(d.identityPath())
 	if errors.Is(err, fs.ErrNotExist) && want.Machines > 1 {

@@ -54,6 +54,7 @@ func (w *town) stuck(market ln.FeeRate) op.Settlement {
 }
 
 func TestChildBumpsASettlementWithoutItsMembers(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	s := w.stuck(5000)
 	w.payee.Wire.Cut()
@@ -77,6 +78,7 @@ func TestChildBumpsASettlementWithoutItsMembers(t *testing.T) {
 }
 
 func TestReplacementOutbidsTheHubsOwnChild(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	s := w.stuck(20_000)
 	w.bump(s.ID, 10_000, op.BumpChild)
@@ -90,6 +92,7 @@ func TestReplacementOutbidsTheHubsOwnChild(t *testing.T) {
 }
 
 func TestPinnedSettlementGetsAChild(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	s := w.stuck(5000)
 	// The member hangs a large, cheap transaction on its change.
@@ -112,6 +115,7 @@ func TestPinnedSettlementGetsAChild(t *testing.T) {
 }
 
 func TestSettlementRefillsTheAnchorReserve(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	i := slices.IndexFunc(w.hub.Wallet().Coins, func(c op.Coin) bool { return c.ReservedBy != "" })
 	w.force(w.spendInto(w.hub, w.hub.Wallet().Coins[i].OutPoint, 4, 1000))

@@ -1,8 +1,6 @@
 package onchain_test
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,12 +11,12 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
 func TestForceCloseShowsItsMoneyUntilItIsHome(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	w.payer.Pay(w.payee, stake.Msat()).Succeeds()
 	w.forceClose(w.payee)
@@ -40,18 +38,6 @@ func TestForceCloseShowsItsMoneyUntilItIsHome(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 }
 
-func TestHazard46PreimageFromTheChainGoesUpstream(t *testing.T) {
-	w := newTown(t)
-	p, _ := w.hold(stake)
-	w.payee.Wire.Cut()
-	p.Settle()
-	w.forceClose(w.payee)
-	w.Mine(2)
-	p.Succeeds()
-	w.balance(gains{payer: -stake, payee: stake})
-	w.payer.Agree(0)
-}
-
 var modes = map[string]op.SpliceMode{"standard": op.SpliceNow, "settlement": op.SpliceAuto}
 
 // eachCloser runs a test with the payee's channel closed by the payee, and then by the hub.
@@ -61,6 +47,7 @@ func eachCloser(t *testing.T, test func(w *town, closer *rig.End)) {
 }
 
 func TestHazard36ForceCloseAtEachStageOfASplice(t *testing.T) {
+	t.Parallel()
 	for name, mode := range modes {
 		for _, depth := range []int{0, 1, 3} {
 			t.Run(fmt.Sprintf("%s %d deep", name, depth), func(t *testing.T) {
@@ -85,6 +72,7 @@ func TestHazard36ForceCloseAtEachStageOfASplice(t *testing.T) {
 }
 
 func TestHazard36CandidateConfirmsAfterOurCommitmentOnTheOldFunding(t *testing.T) {
+	t.Parallel()
 	eachCloser(t, func(w *town, closer *rig.End) {
 		old := w.payee.View().Funding
 		p, _ := w.hold(stake)
@@ -106,6 +94,7 @@ func TestHazard36CandidateConfirmsAfterOurCommitmentOnTheOldFunding(t *testing.T
 }
 
 func TestHazard38CandidatesCoinsAreFreeOnlyWhenTheCloseIsFinal(t *testing.T) {
+	t.Parallel()
 	for name, mode := range modes {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t)
@@ -129,7 +118,30 @@ func TestHazard38CandidatesCoinsAreFreeOnlyWhenTheCloseIsFinal(t *testing.T) {
 	}
 }
 
+func TestPeersErrorDoesNotUndoASignedMutualClose(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	funding := w.payee.View().Funding
+	w.Chain.Hold(funding)
+	w.payee.Call(&op.Close{Channel: w.payee.Alias})
+	w.Run()
+	mutual := w.payee.View().ClosingTx
+	w.payee.Far.Out.Inject(&lnwire.Error{On: w.payee.On})
+	w.Mine(5)
+	for _, tx := range published(w.payee.Node, funding) {
+		require.Equal(t, mutual, tx.TxHash())
+	}
+	require.Equal(t, 3*rig.Coin+rig.Half, w.worth(w.payee.Node)+w.payee.View().Recovering, "its money shows once")
+
+	// The operator can still give up on it.
+	w.forceClose(w.payee)
+	w.force(w.payee.Broadcast[len(w.payee.Broadcast)-1])
+	require.NotEqual(t, mutual, w.closedBy(w.payee).TxHash())
+	w.balance(gains{})
+}
+
 func TestClosingChannelSignsNoInput(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	w.payee.Request(spliced, op.SpliceAuto)
 	w.payee.Far.Out.HoldAt(lnwire.TypeAskSignatures)
@@ -145,6 +157,7 @@ func TestClosingChannelSignsNoInput(t *testing.T) {
 }
 
 func TestHazard39ReorgSwapsOneCloseForAnother(t *testing.T) {
+	t.Parallel()
 	for name, onCandidate := range map[string]bool{"same funding": false, "a candidate": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t)
@@ -172,207 +185,8 @@ func TestHazard39ReorgSwapsOneCloseForAnother(t *testing.T) {
 	}
 }
 
-func TestHazard45FailureWaitsForTheChainAndSparesTheIncomingChannel(t *testing.T) {
-	for name, amount := range map[string]ln.Sat{"with an output": stake, "dust": 100} {
-		t.Run(name, func(t *testing.T) {
-			eachCloser(t, func(w *town, closer *rig.End) {
-				p, expiry := w.hold(amount)
-				w.payee.Wire.Cut()
-				w.forceClose(closer)
-				// The timeout is mined in the block after the expiry, and a close without it in the next.
-				final := expiry + chain.FinalDepth
-				if amount < stake {
-					final = w.height() + chain.FinalDepth
-				}
-				w.Mine(int(final - w.height() - 1))
-				require.Nil(w.t, p.Answer)
-				w.Mine(1)
-				require.NotNil(w.t, p.Failure())
-				w.balance(gains{})
-				w.payer.Agree(0)
-				w.payer.Owns(rig.Half.Msat())
-			})
-		})
-	}
-}
-
-func TestStuckForwardIsFailedAtTheLastMoment(t *testing.T) {
-	w := newTown(t)
-	p, expiry := w.hold(stake)
-	w.payee.Stop()
-	w.payee.Wire.Cut()
-	w.hub.Mute = true
-	w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) - 2 - w.height()))
-	require.Nil(t, p.Answer)
-	w.Mine(1)
-	require.NotNil(t, p.Failure())
-	w.Mine(20)
-	w.payer.Agree(0)
-	w.payer.Owns(rig.Half.Msat())
-}
-
-func TestHazard46PreimageFromEachCommitment(t *testing.T) {
-	for _, whose := range []string{"hub's", "payee's older", "payee's newer"} {
-		t.Run(whose, func(t *testing.T) {
-			w := newTown(t)
-			p, _ := w.hold(stake)
-			txs := map[string]*wire.MsgTx{"hub's": w.payee.Far.Commitments()[0].Tx}
-			// The hub signs a second commitment, and never hears that the first is revoked.
-			w.payee.Out.Hold()
-			if whose == "payee's older" {
-				w.payee.Far.Out.Hold()
-			}
-			w.payee.Far.Pay(w.payee, 1000)
-			w.Run()
-			txs[whose] = cmp.Or(txs[whose], w.payee.Commitments()[0].Tx)
-			w.payee.Wire.Cut()
-			p.Settle()
-			w.force(txs[whose])
-			w.Mine(1)
-			p.Succeeds()
-			w.balance(gains{payer: -stake, payee: stake})
-		})
-	}
-}
-
-func TestHazard46PreimageFromTheMempool(t *testing.T) {
-	w := newTown(t)
-	p, _ := w.hold(stake)
-	w.payee.Wire.Cut()
-	w.forceClose(w.payee.Far)
-	w.Mine(1)
-	p.Settle()
-	w.Advance(15 * time.Second)
-	p.Succeeds()
-}
-
-func TestHazard46UpstreamHasClosedAlready(t *testing.T) {
-	for name, byHub := range map[string]bool{"by the hub": true, "by the payer": false} {
-		t.Run(name, func(t *testing.T) {
-			w := newTown(t)
-			first, _ := w.hold(stake)
-			second, _ := w.hold(stake / 2)
-			closer := w.payer
-			if byHub {
-				closer = closer.Far
-			}
-			w.forceClose(closer)
-			for _, p := range []*rig.Payment{first, second} {
-				w.Mine(10)
-				p.Settle()
-				w.Mine(2)
-				p.Succeeds()
-			}
-			w.balance(gains{payer: -stake * 3 / 2, payee: stake * 3 / 2})
-			w.payee.Agree(0)
-		})
-	}
-}
-
-func TestHazard47KnownPreimageWinsOverACloseWithoutTheHTLC(t *testing.T) {
-	w := newTown(t)
-	p, _ := w.hold(stake)
-	w.payer.Wire.Cut()
-	// The payee gets a commitment without the HTLC, and the hub never sees the old one revoked.
-	p.Settle()
-	w.payee.Out.Hold()
-	w.payee.Out.Pass(2)
-	w.payee.Wire.Cut()
-	w.forceClose(w.payee)
-	w.Mine(1)
-	require.Len(t, w.closedBy(w.payee).TxOut, 4, "two balances and two anchors")
-	w.hub.Crash()
-	w.Mine(5)
-	w.hub.Crash()
-	w.Heal()
-	p.Succeeds()
-	w.balance(gains{payer: -stake, payee: stake})
-}
-
-func TestHazard48ClaimIsRepublishedWithAFeeThatOnlyRises(t *testing.T) {
-	w := newTown(t)
-	p, expiry := w.hold(stake)
-	w.payee.Wire.Cut()
-	w.forceClose(w.payee.Far)
-	w.Mine(int(expiry - 15 - w.height()))
-	w.payee.Mute, w.payee.Broadcast = true, nil // as if each claim were evicted at once
-	p.Settle()
-	w.Run()
-	var kept []int64
-	for range 13 {
-		require.NotEmpty(t, w.payee.Broadcast, "nothing was offered for block %d", w.height()+1)
-		kept, w.payee.Broadcast = append(kept, w.payee.Broadcast[0].TxOut[0].Value), nil
-		w.Mine(1)
-	}
-	require.IsNonIncreasing(t, kept)
-	require.Less(t, kept[12], kept[0]-5000)
-	require.GreaterOrEqual(t, kept[12], int64(stake/2))
-	w.payee.Mute = false
-	w.Mine(2)
-	p.Succeeds()
-}
-
-func TestHazard49OwnInvoicesPreimageStaysSecretOnChain(t *testing.T) {
-	w := newTown(t)
-	p, _ := w.hold(stake)
-	rig.Ask[op.Invoice](w.hub, &op.AddInvoice{Hash: p.Preimage.Hash(), Preimage: &p.Preimage, Secret: [32]byte{1}, Amount: stake.Msat()})
-	w.forceClose(w.payer)
-	w.balance(gains{})
-	require.NotNil(t, p.Failure())
-	for _, tx := range w.hub.Broadcast {
-		require.False(t, bytes.Contains(chain.EncodeTx(tx), p.Preimage[:]))
-	}
-}
-
-func TestHazard50DeadlinesRunWhileThePeerIsSilent(t *testing.T) {
-	t.Run("incoming", func(t *testing.T) {
-		w := newTown(t)
-		p, expiry := w.hold(stake)
-		w.payer.Out.Hold()
-		p.Settle()
-		w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) - 11 - w.height()))
-		require.Equal(t, op.ChannelOpen, w.payer.Far.View().Status)
-		w.Mine(1)
-		require.Equal(t, op.ChannelForceClosing, w.payer.Far.View().Status)
-		w.balance(gains{payer: -stake, payee: stake})
-	})
-	t.Run("incoming, sooner with a candidate open", func(t *testing.T) {
-		w := newTown(t)
-		p, expiry := w.hold(stake)
-		w.Chain.Hold(w.payee.View().Funding)
-		w.spliceIn(op.SpliceAuto)
-		w.payee.Wire.Cut()
-		p.Settle()
-		w.Mine(int(expiry - 13 - w.height()))
-		require.Equal(t, op.ChannelForceClosing, w.payee.View().Status)
-		w.Chain.Release(w.payee.View().Funding)
-		w.balance(gains{payer: -stake, payee: stake})
-	})
-	t.Run("outgoing, in a pause", func(t *testing.T) {
-		w := newTown(t)
-		p, expiry := w.hold(stake)
-		w.payee.Out.Hold()
-		w.payee.Far.Request(-stake, op.SpliceNow)
-		w.Mine(int(expiry + 1 - w.height()))
-		require.True(t, w.payee.Far.View().Paused)
-		w.Mine(1)
-		require.Equal(t, op.ChannelForceClosing, w.payee.Far.View().Status)
-		w.balance(gains{})
-		require.NotNil(t, p.Failure())
-		w.payer.Agree(0)
-	})
-	t.Run("incoming dust is not worth the channel", func(t *testing.T) {
-		w := newTown(t)
-		p, _ := w.hold(100)
-		w.payer.Stop()
-		w.payer.Wire.Cut()
-		p.Settle()
-		w.Mine(300)
-		require.Equal(t, op.ChannelOpen, w.payer.Far.View().Status)
-	})
-}
-
 func TestAnchorPaysWhenFeesHaveRisen(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	require.Equal(t, anchorReserve, w.hub.Wallet().AnchorReserve)
 	// The operator takes all that it can, which is not the reserve.
@@ -393,6 +207,7 @@ func TestAnchorPaysWhenFeesHaveRisen(t *testing.T) {
 }
 
 func TestBlocksMissedWhileDown(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	p, expiry := w.hold(stake)
 	old := w.payee.View().Funding
@@ -411,6 +226,7 @@ func TestBlocksMissedWhileDown(t *testing.T) {
 }
 
 func TestCrashAtEveryTurnOfAClose(t *testing.T) {
+	t.Parallel()
 	for _, victim := range []int{0, 2} {
 		rig.Sweep(t, 20, func(t *testing.T, n int) bool {
 			w := newTown(t)
@@ -441,17 +257,27 @@ func TestCrashAtEveryTurnOfAClose(t *testing.T) {
 }
 
 func TestCommitmentWaitsForARecordOfThisTerm(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
-	w.hub.Mute = true
-	w.forceClose(w.payee.Far)
-	shard := w.payee.Far.Shard()
-	shard.Stalled, w.hub.Broadcast = true, nil
+	w.payee.Wire.Cut()
+	w.forceClose(w.payee)
+	shard := w.payee.Shard()
+	before := shard.Records
+	w.payee.Broadcast = nil
 	shard.Crash()
 	w.Run()
-	require.Empty(t, w.hub.Broadcast)
-	before := shard.Records
-	shard.Stalled = false
-	w.Run()
-	require.NotEmpty(t, w.hub.Broadcast)
-	require.Greater(t, shard.Records, before)
+	require.NotEmpty(t, w.payee.Broadcast)
+	require.Equal(t, before+1, shard.Records, "the new leader had nothing to write, but must prove that it leads")
+}
+
+func TestCoinsForAnAnchorThatLostGoBack(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	w.payee.Wire.Cut()
+	w.Chain.SetFeeRate(7500)
+	w.forceClose(w.payee.Far)
+	require.NotZero(t, w.hub.Wallet().Reserved)
+	w.Chain.SetFeeRate(1250)
+	w.force(w.payee.Commitments()[0].Tx)
+	w.balance(gains{})
 }

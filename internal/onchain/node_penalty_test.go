@@ -51,6 +51,7 @@ func (w *town) punished(tx *wire.MsgTx) {
 }
 
 func TestHazard37RevokedCommitmentOnEachKindOfFunding(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		on, depth int
 		forfeit   ln.Sat
@@ -80,6 +81,7 @@ func TestHazard37RevokedCommitmentOnEachKindOfFunding(t *testing.T) {
 }
 
 func TestHazard37CheatersHTLCTransactionIsPunishedToo(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	p, _ := w.hold(stake)
 	w.payee.Wire.Cut()
@@ -101,6 +103,7 @@ func TestHazard37CheatersHTLCTransactionIsPunishedToo(t *testing.T) {
 }
 
 func TestHazard40RevokedCommitmentOnARetiredFunding(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	cheat := w.revoke()[0].Tx
 	w.payee.Request(-900_000, op.SpliceAuto)
@@ -115,6 +118,7 @@ func TestHazard40RevokedCommitmentOnARetiredFunding(t *testing.T) {
 }
 
 func TestHazard40PeersLockAloneRetiresNothing(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	cheat := w.revoke()[0].Tx
 	w.spliceIn(op.SpliceAuto)
@@ -127,6 +131,7 @@ func TestHazard40PeersLockAloneRetiresNothing(t *testing.T) {
 }
 
 func TestDeepReorgStopsPaymentsUntilTheFundingIsBack(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	old := w.payee.View().Funding
 	w.spliceIn(op.SpliceAuto)
@@ -147,6 +152,7 @@ func TestDeepReorgStopsPaymentsUntilTheFundingIsBack(t *testing.T) {
 }
 
 func TestDeepReorgLeavesTheLastCommitmentOnTheOldFunding(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	old := w.payee.View().Funding
 	splice := w.spliceIn(op.SpliceAuto)
@@ -161,6 +167,7 @@ func TestDeepReorgLeavesTheLastCommitmentOnTheOldFunding(t *testing.T) {
 }
 
 func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
+	t.Parallel()
 	w := newTown(t)
 	shard := w.payee.Shard()
 	pay := func(n int) {

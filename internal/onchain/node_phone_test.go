@@ -22,6 +22,7 @@ func (w *town) dialHub(e *rig.End) {
 }
 
 func TestOldPhoneNeverPublishes(t *testing.T) {
+	t.Parallel()
 	for name, provoke := range map[string]func(w *town){
 		"it connects": func(w *town) { w.Heal() },
 		"the operator forces a close first": func(w *town) {
@@ -65,6 +66,7 @@ func TestOldPhoneNeverPublishes(t *testing.T) {
 }
 
 func TestOldPhoneIsNotRushedByItsOldHTLCs(t *testing.T) {
+	t.Parallel()
 	w := newPhoneTown(t)
 	in, _ := w.hold(stake)
 	out := w.payee.Hold(w.payer, (stake / 2).Msat())
@@ -77,7 +79,8 @@ func TestOldPhoneIsNotRushedByItsOldHTLCs(t *testing.T) {
 	w.Heal()
 	w.Mine(300)
 	w.payee.Restore(old)
-	w.Mine(patience - 1)
+	w.Mine(2 * patience)
+	require.Contains(t, w.payee.View().Alarm, "overdue")
 	w.Heal()
 	w.balance(gains{payer: -stake / 2, payee: stake / 2})
 	require.Empty(t, published(w.payee.Node, funding))
@@ -88,7 +91,24 @@ func TestOldPhoneIsNotRushedByItsOldHTLCs(t *testing.T) {
 	require.Contains(t, rig.Answer[op.Payment](w.World, call).Failure.Message, "may have been made")
 }
 
+func TestOldPhoneThatMissedAMutualClose(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p, _ := w.hold(stake)
+	old := w.payer.Backup()
+	p.Settle()
+	w.payer.Call(&op.Close{Channel: w.payer.Alias})
+	w.Run()
+	w.Mine(5)
+	w.payer.Restore(old)
+	w.balance(gains{payer: -stake, payee: stake})
+	call := w.payer.Call(p.Request)
+	w.Run()
+	require.Contains(t, rig.Answer[op.Payment](w.World, call).Failure.Message, "may have been made")
+}
+
 func TestOldPhoneThatMissedASplice(t *testing.T) {
+	t.Parallel()
 	w := newPhoneTown(t)
 	old := w.payee.Backup()
 	w.spliceIn(op.SpliceAuto)
@@ -101,6 +121,7 @@ func TestOldPhoneThatMissedASplice(t *testing.T) {
 }
 
 func TestRestartedPhoneAsksFirst(t *testing.T) {
+	t.Parallel()
 	t.Run("and publishes once its peer has answered", func(t *testing.T) {
 		w := newPhoneTown(t)
 		funding := w.payee.View().Funding
@@ -156,6 +177,7 @@ func TestRestartedPhoneAsksFirst(t *testing.T) {
 }
 
 func TestPhoneWithOnlyItsSeed(t *testing.T) {
+	t.Parallel()
 	for name, closedBefore := range map[string]bool{"gets the hub to close": false, "finds a close that it missed": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newPhoneTown(t)
@@ -186,6 +208,7 @@ func TestPhoneWithOnlyItsSeed(t *testing.T) {
 }
 
 func TestOldPhoneThatMissedAWholeChannel(t *testing.T) {
+	t.Parallel()
 	w := newPhoneTown(t)
 	w.dialHub(w.payee)
 	old := w.payee.Backup()
@@ -197,6 +220,7 @@ func TestOldPhoneThatMissedAWholeChannel(t *testing.T) {
 }
 
 func TestUnknownChannelsCostNoState(t *testing.T) {
+	t.Parallel()
 	w := newPhoneTown(t)
 	w.dialHub(w.payee)
 	for _, from := range []*rig.End{w.payee, w.payee.Far} {
