@@ -42,9 +42,13 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 	})
 	chosen, worth := choose(free, n.Amount, cost, n.MaxCoins)
 	if chosen == nil {
-		return nil, op.Errorf(op.InsufficientFunds,
+		err := op.Errorf(op.InsufficientFunds,
 			"need %d sat, and the wallet's %d largest spendable coins give %d sat after their own fees",
 			n.Amount, min(len(free), n.MaxCoins), worth)
+		if len(reserve) > 0 && !n.ForClose {
+			err.Message += "; more is kept for force-closes, by the setting wallet.anchor_reserve_sat"
+		}
+		return nil, err
 	}
 	for _, c := range chosen {
 		c.Owner = owner
