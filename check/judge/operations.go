@@ -77,6 +77,7 @@ func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) 
 		j.breach(NeverBack, "%s was accepted in %v, and is not listed at the end", op, told)
 	case len(ends) == 1:
 		s = ends[0]
+		j.Seen["splices: "+strings.ToLower(strings.TrimPrefix(s.Status.String(), "SPLICE_STATUS_"))]++
 		if !actedBy(calls, j.Audit) {
 			j.breach(Refusals, "%s is stored, though each call was refused: %v", op, calls)
 		}
@@ -84,7 +85,6 @@ func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) 
 			j.breach(SplicedOnce, "%s of %d sat ends as {%v}", op, amount, s)
 		}
 	}
-	j.Seen["splices: "+strings.ToLower(strings.TrimPrefix(s.Status.String(), "SPLICE_STATUS_"))]++
 	locked := ""
 	if s.Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED {
 		locked = s.Txid
