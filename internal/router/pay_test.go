@@ -205,3 +205,20 @@ func TestChannelUpdateIsSignedAndDirected(t *testing.T) {
 		t.Fatalf("%+v\n%+v", fromA, fromB)
 	}
 }
+
+func TestLateCopyOfAFailedAttemptDoesNotPay(t *testing.T) {
+	_, _, a, b := twoPhones(t)
+	pay, _ := b.node.bill(nil, b.far.hint())
+	pay.Attempt = 1
+	a.refusal = op.PeerOffline
+	expect(t, a.node.pay(pay), "peer_offline")
+
+	a.refusal = ""
+	late := a.node.ask(pay.Hash, pay).(*op.Payment)
+	if !late.Earlier || late.Attempts != 1 || len(a.offers()) > 0 {
+		t.Fatalf("%+v", late)
+	}
+	next := *pay
+	next.Attempt = 2
+	expect(t, a.node.pay(&next), "succeeded")
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -33,6 +34,7 @@ func (w *world) end() {
 	w.await(5*time.Minute, "every payment must end", w.unansweredPayment)
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
+	w.useAgain()
 	for _, c := range w.live() {
 		c.checkBalances()
 	}
@@ -132,6 +134,31 @@ func (e *end) stuck() bool {
 	})
 }
 
+// useAgain shows that the storm has wedged nothing: every channel takes one more splice at the first try.
+func (w *world) useAgain() {
+	const amount ln.Sat = 5000
+	var asked []*end
+	for _, c := range w.live() {
+		e := pick(w, where(c.ends[:], func(e *end) bool { return !e.stuck() && e.view().Spendable > 4*amount.Msat() })...)
+		if e != nil {
+			ask[op.Splice](e.node, e.shard(), &op.RequestSplice{Key: "last", Channel: e.alias, Amount: -amount, FeeLimit: feeLimit})
+			asked = append(asked, e)
+		}
+	}
+	w.sleep(time.Second)
+	w.hub.call(group.Control, &op.Settle{Key: "last"}, nil)
+	w.await(time.Minute, "a splice in calm weather must lock", func() string {
+		for _, e := range asked {
+			list := ask[op.Splices](e.node, e.shard(), &op.ListSplices{Channel: e.alias}).Splices
+			s := list[slices.IndexFunc(list, func(s op.Splice) bool { return s.Key == "last" })]
+			if s.Status != op.SpliceLocked || len(e.other().view().Candidates) > 0 {
+				return fmt.Sprintf("that of %v is %s: %s", e, s.Status, s.Reason)
+			}
+		}
+		return ""
+	})
+}
+
 // reservedCoin looks at the nodes whose channels are all at rest.
 func (w *world) reservedCoin() string {
 	live := w.live()
@@ -140,10 +167,8 @@ func (w *world) reservedCoin() string {
 			return c.funded && c.endOf(n) != nil && (!slices.Contains(live, c) || c.endOf(n).stuck())
 		})
 		if !busy && n.sound() && !n.gone {
-			for _, coin := range n.wallet().Coins {
-				if coin.ReservedBy != "" {
-					return fmt.Sprintf("%v holds %v for %s", n, coin.OutPoint, coin.ReservedBy)
-				}
+			if wallet := n.wallet(); wallet.Reserved > 0 {
+				return fmt.Sprintf("%v holds %+v", n, where(wallet.Coins, func(c op.Coin) bool { return c.ReservedBy != "" }))
 			}
 		}
 	}
@@ -179,6 +204,10 @@ func (w *world) unclosed() (why string) {
 			}
 			v := e.view()
 			if v == nil || v.Status == op.ChannelClosed {
+				continue
+			}
+			// A node that has lost a splice cannot tell that the channel has ended. Its coins are counted later.
+			if _, closedBy := c.current(); e.node.amnesiac && closedBy != nil && v.Recovering == 0 {
 				continue
 			}
 			why = fmt.Sprintf("%v is %s: %s %s", e, v.Status, v.CloseReason, v.Alarm)

@@ -106,7 +106,7 @@ func (w *world) anyMachine() *machine {
 
 // outage draws how long a fault lasts: mostly a moment, sometimes past every deadline of a settlement.
 func (w *world) outage() time.Duration {
-	return w.upTo(pick(w, 200*ms, 2*time.Second, 2*time.Second, 9*time.Second))
+	return min(w.upTo(pick(w, 200*ms, 2*time.Second, w.pace*2*time.Second, w.pace*12*time.Second)), max(0, w.calmAt-w.now))
 }
 
 func (m *machine) reboot() {

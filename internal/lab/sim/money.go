@@ -87,8 +87,8 @@ func (w *world) countMoney() {
 				w.fail("%v counts %d sat in %v, where the chain has %d", n, coin.Amount, coin.OutPoint, out.Amount)
 			}
 		}
-		if want := n.deposited + due[n].Sat(); wallet.Spendable < want {
-			w.fail("%v ends with %d sat, which is %d less than its due", n, wallet.Spendable, want-wallet.Spendable)
+		if has, want := wallet.Spendable+wallet.AnchorReserve, n.deposited+due[n].Sat(); has < want {
+			w.fail("%v ends with %d sat, which is %d less than its due", n, has, want-has)
 		}
 	}
 }

@@ -32,14 +32,15 @@ type node struct {
 	histories []*history // by group
 
 	// standard makes it a peer that knows only BOLT 2's splices.
-	standard    bool
-	settleEvery time.Duration
-	maxMembers  int
-	latency     time.Duration // one way, to the hub
-	sluggish    time.Duration // the longest that an input waits for a turn
-	deposited   ln.Sat
-	birth       int32                  // set once it is restored from its seed
-	addresses   map[string]wallet.Coin // by script, derived when it first double-spends
+	standard      bool
+	settleEvery   time.Duration
+	anchorReserve ln.Sat
+	maxMembers    int
+	latency       time.Duration // one way, to the hub
+	sluggish      time.Duration // the longest that an input waits for a turn
+	deposited     ln.Sat
+	birth         int32                  // set once it is restored from its seed
+	addresses     map[string]wallet.Coin // by script, derived when it first double-spends
 
 	// A liar's node is the real one, with its messages changed on their way. An amnesiac has lost
 	// flushed writes. The promises are made to neither.
@@ -79,7 +80,7 @@ func (w *world) populate() {
 
 func (w *world) addNode(name string, machines, shards int) *node {
 	n := &node{world: w, name: name, ring: keys.NewRing(w.secret()), shards: shards, sluggish: pick(w, ms/10, ms, 4*ms)}
-	w.nodes = append(w.nodes, n)
+	n.anchorReserve, w.nodes = pick[ln.Sat](w, 0, 100_000), append(w.nodes, n)
 	for range shards + 1 {
 		n.histories = append(n.histories, newHistory(n))
 	}
@@ -98,7 +99,7 @@ func (l *life) app(index group.Index) group.Start {
 	if index == group.Control {
 		return control.Start(control.Config{
 			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, SettleEvery: l.settleEvery,
-			MaxMembers: l.maxMembers, Birth: l.birth, Observer: l.observe, Log: log,
+			MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Birth: l.birth, Observer: l.observe, Log: log,
 		})
 	}
 	return shard.Start(shard.Config{
@@ -122,6 +123,9 @@ func (n *node) call(to group.Index, body any, answer func(any)) {
 
 func (n *node) send(r *request) {
 	l := pick(n.world, n.machines...).life
+	if _, open := r.body.(*op.Open); open && n.gone {
+		return // It would open a channel after all the others have been closed.
+	}
 	if l == nil {
 		n.repeat(r)
 		return

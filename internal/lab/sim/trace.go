@@ -32,7 +32,7 @@ func (w *world) describe(who any, verb string, what any) {
 	}
 	var text strings.Builder
 	switch v := what.(type) {
-	case *op.ListChannels, *op.Channels, *op.GetWallet, *op.Wallet:
+	case *op.ListChannels, *op.Channels, *op.GetWallet, *op.Wallet, *op.ListSplices, *op.Splices:
 		return // polls
 	case *wire.MsgTx:
 		fmt.Fprintf(&text, "%s spending", short(v.TxHash()))

@@ -73,6 +73,11 @@ func (w *world) storm() {
 	w.say("script", "THE STORM BEGINS")
 	w.storming = true
 	blocks := pick(w, time.Second, 2*time.Second, 4*time.Second)
+	// A slow storm's outages outlast the protocol's longest timers, of 30 and 60 s.
+	if w.pace = 1; w.oneIn(8) {
+		w.pace, blocks = 6, 8*time.Second
+	}
+	w.calmAt = w.now + w.pace*stormLength
 	w.miner = miner{gap: func() time.Duration { return blocks/4 + w.around(blocks*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
 	for _, t := range []struct {
 		every time.Duration
@@ -97,13 +102,13 @@ func (w *world) storm() {
 			w.repeatedly(f.every, func() { f.strike(w) })
 		}
 	}
-	w.sleep(stormLength)
+	w.sleep(w.calmAt - w.now)
 	w.storming = false
 }
 
-// repeatedly does something at random times during the storm, at half to twice the usual rate.
+// repeatedly does something at random times during the storm, at up to four times the usual rate.
 func (w *world) repeatedly(every time.Duration, do func()) {
-	every = pick(w, every/2, every, 2*every)
+	every = w.pace * pick(w, every/4, every/2, every, every, 2*every, 2*every)
 	var again func()
 	again = func() {
 		w.after(w.around(every), func() {
@@ -172,7 +177,7 @@ func (w *world) bump() {
 	}
 	w.hub.call(group.Control, &op.ListSettlements{OpenOnly: true}, func(answer any) {
 		if s := pick(w, answer.(*op.Settlements).Settlements...); s.ID != 0 {
-			w.hub.call(group.Control, &op.BumpSettlement{ID: s.ID, FeeRate: s.FeeRate + 300}, nil)
+			w.hub.call(group.Control, &op.BumpSettlement{ID: s.ID, FeeRate: s.FeeRate + 300, Method: pick(w, op.BumpReplace, op.BumpReplace, op.BumpChild)}, nil)
 		}
 	})
 }
@@ -183,7 +188,7 @@ func (w *world) holdFundings() {
 		at := e.stored.Channel.Funding
 		w.chain.Hold(at)
 		w.miner.held = append(w.miner.held, at)
-		w.after(w.upTo(12*time.Second), func() { w.chain.Release(at) })
+		w.after(w.upTo(w.pace*12*time.Second), func() { w.chain.Release(at) })
 	}
 }
 

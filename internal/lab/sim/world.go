@@ -49,9 +49,11 @@ type world struct {
 
 	payments []*payment
 	// requests counts the idempotency keys that have been made up.
-	requests  int
-	storming  bool
-	tripwires []*tripwire
+	requests int
+	storming bool
+	// pace stretches the storm, which ends at calmAt.
+	pace, calmAt time.Duration
+	tripwires    []*tripwire
 }
 
 func newWorld(seed uint64, options Options) *world {

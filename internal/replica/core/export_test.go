@@ -15,3 +15,5 @@ func UnpackRaft(packet []byte) *raftpb.Message {
 	}
 	return m
 }
+
+func IsCall(packet []byte) bool { return packetKind(packet[0]) == callPacket }

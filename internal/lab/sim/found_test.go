@@ -1,0 +1,70 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// These are the smallest stories of faults that seeds have found. A seed itself would not keep them,
+// since any change to the node sends it another way.
+
+func spliceOut(w *rig.World, e *rig.End) {
+	e.Request(-100_000, op.SpliceNow)
+	w.Advance(time.Second)
+	e.Agree(1)
+}
+
+func TestReplacementSignedAfterItsRivalWasMinedIsForgotten(t *testing.T) {
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	spliceOut(w, alice)
+	bob.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	alice.Call(&op.BumpSplice{Channel: alice.Alias, FeeRate: 5000})
+	w.Advance(time.Second)
+	w.Mine(1)
+	bob.Out.Release()
+	w.Run()
+	alice.Agree(2)
+	w.Mine(3)
+	alice.Agree(0)
+	require.Zero(t, alice.Wallet().Pending)
+}
+
+func TestHTLCIsClaimedAfterALosingCandidateIsDropped(t *testing.T) {
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	spliceOut(w, alice)
+	alice.Call(&op.BumpSplice{Channel: alice.Alias, FeeRate: 5000})
+	w.Advance(time.Second)
+	payment := alice.Hold(bob, 200_000_000)
+	w.Run()
+	alice.Agree(2)
+	alice.Wire.Cut()
+	bob.Stop()
+	rig.Ask[op.Channel](alice.Node, &op.Close{Channel: alice.Alias, Force: true})
+	w.Mine(700)
+	payment.Fails(op.Rejected)
+}
+
+func TestOldPhoneWaitsWhenThePeerHoldsACommitmentThatItForgot(t *testing.T) {
+	w, phone, bob := rig.Pair(t, rig.Options{Alone: true})
+	old := phone.Backup()
+	bob.Out.Hold()
+	phone.Pay(bob, 1_000_000)
+	w.Run()
+	// The phone revokes its first commitment, and bob does not admit that he has the secret.
+	phone.Out.Hold()
+	bob.Out.Release()
+	w.Run()
+	require.Len(t, rig.Sent[*lnwire.RevokeAndAck](phone.Out), 1)
+	phone.Restore(old)
+	phone.Broadcast, bob.Mute = nil, true
+	phone.Wire.Reconnect()
+	w.Mine(10)
+	require.Equal(t, op.ChannelForceClosing, phone.View().Status)
+	require.Empty(t, phone.Broadcast)
+}
