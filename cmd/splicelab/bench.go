@@ -54,6 +54,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.HubCores, "hub-cores", 0, "cores for the whole hub, enforced by CPU affinity (default half of them)")
 	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default about one per hub core)")
 	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
+	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
 	flags.StringVar(&options.Dir, "dir", "", "keep the logs and data in this new or empty `DIR`")
@@ -139,7 +140,14 @@ func summarise(w io.Writer, r *audit.Result) {
 	fmt.Fprintf(w, "settlements  %d confirmed, the largest of %d members; %d splices locked; up to %d candidates at once\n",
 		r.Settlements, r.LargestSettlement, r.Locked, r.MaxCandidates)
 	fmt.Fprintf(w, "pauses       longest %v, p99 %v; longest convergence %.1f s; drain %.1f s\n", r.MaxPause, r.P99Pause, r.MaxConverge, r.Drain)
-	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB\n",
-		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20)
+	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB; ran %.0f s and waited %.0f s for a core\n",
+		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)
 	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet\n", r.Scheduled, r.CommitmentsChecked)
+	if r.Faults+r.Misbehaviours+r.Reorgs > 0 {
+		fmt.Fprintf(w, "faults       %d, with %d misbehaviours and %d reorgs; %d unflushed bytes lost; %d restarts and %d reconnections of a channel checked\n",
+			r.Faults, r.Misbehaviours, r.Reorgs, r.UnflushedBytes, r.Recounts, r.Reconnections)
+	}
+	if r.Closed > 0 {
+		fmt.Fprintf(w, "closes       %d channels force-closed, and their coins counted\n", r.Closed)
+	}
 }

@@ -35,8 +35,9 @@ type auditor struct {
 	episodes map[int][]span
 	// amounts has each scheduled splice, by wave and channel.
 	amounts map[[2]int]ln.Sat
-	// windows are the fault windows.
-	windows []span
+	// windows are the fault windows, and recoveries has for each the time from which convergence counts.
+	windows    []span
+	recoveries []time.Duration
 
 	mu       sync.Mutex
 	breaches []*breach
@@ -50,6 +51,7 @@ type channel struct {
 	states []record.State
 	pauses []record.Pause
 	steps  []record.Step
+	debts  []record.Debt
 	// splices is in order of wave.
 	splices   []*record.Splice
 	peer, hub *op.Channel
@@ -78,7 +80,9 @@ func Judge(plan *workload.Schedule, run *record.Run) *Result {
 	a.checkCommitments()
 	a.checkBalances()
 	a.checkHistories()
+	a.checkRecounts()
 	a.checkSettlements()
+	a.checkClosing()
 	a.measureUsage()
 
 	for _, b := range a.breaches {
@@ -134,6 +138,11 @@ func (a *auditor) sort() {
 			c.steps = append(c.steps, s)
 		}
 	}
+	for _, d := range a.run.Debts {
+		if c := a.byID[d.Channel]; c != nil {
+			c.debts = append(c.debts, d)
+		}
+	}
 	for i := range a.run.Splices {
 		c := &a.channels[a.run.Splices[i].Channel]
 		c.splices = append(c.splices, &a.run.Splices[i])
@@ -164,9 +173,15 @@ func (a *auditor) sort() {
 		a.sleeps[s.Peer] = append(a.sleeps[s.Peer], s.Span)
 	}
 	for _, e := range a.run.Episodes {
-		a.episodes[e.Peer] = append(a.episodes[e.Peer], e.Span)
+		if a.episodes[e.Peer] = append(a.episodes[e.Peer], e.Span); e.Act != record.Dropped {
+			a.result.Misbehaviours++
+		}
 	}
-	a.result.Misbehaviours = len(a.run.Episodes)
+	a.result.Misbehaviours += len(a.run.DoubleSpends)
+	a.result.Faults, a.result.Reorgs, a.result.Overrides = len(a.run.Faults), len(a.run.Chain.Reorgs), a.run.Overrides
+	for _, f := range a.run.Faults {
+		a.result.UnflushedBytes += f.Unflushed
+	}
 }
 
 func anyOverlaps(spans []span, s span) bool { return slices.ContainsFunc(spans, s.Overlaps) }

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/lab/record"
@@ -12,8 +13,9 @@ import (
 
 // books is what each wallet must hold.
 type books struct {
-	hub   ln.Sat
-	peers map[int]ln.Sat
+	ledger *ledger
+	hub    ln.Sat
+	peers  map[int]ln.Sat
 	// claimed has the outputs that some wallet has counted.
 	claimed map[wire.OutPoint]bool
 }
@@ -21,13 +23,22 @@ type books struct {
 // checkBalances starts from the faucet, applies the settled payments, the locked splices and the fees
 // that the chain collected, and compares the result with every channel and wallet.
 func (a *auditor) checkBalances() {
-	b := &books{hub: a.run.Funds.Hub, peers: map[int]ln.Sat{}, claimed: map[wire.OutPoint]bool{}}
+	b := &books{ledger: a.ledger, hub: a.run.Funds.Hub, peers: map[int]ln.Sat{}, claimed: map[wire.OutPoint]bool{}}
 	for peer, sat := range a.run.Funds.Peers {
 		b.peers[peer] = sat
 	}
+	elsewhere := map[chainhash.Hash]int{}
+	for _, d := range a.run.DoubleSpends {
+		elsewhere[d.TxID] = a.channels[d.Channel].Peer
+		if tx := a.ledger.byID[d.TxID]; tx == nil || tx.Height == 0 {
+			a.fail("The lab did not mine the double spend of channel %d", d.Channel)
+		}
+	}
 	// The hub pays the miners, and the members pay their quoted fees towards that.
 	for _, tx := range a.ledger.txs {
-		if tx.Height > 0 && !tx.Faucet {
+		if peer, spent := elsewhere[tx.id]; spent && tx.Height > 0 {
+			b.peers[peer] -= ln.Sat(tx.Tx.TxOut[0].Value) + a.ledger.fee(tx)
+		} else if tx.Height > 0 && !tx.Faucet {
 			b.hub -= a.ledger.fee(tx)
 		}
 	}
@@ -112,15 +123,17 @@ func (a *auditor) checkChannel(c *channel, b *books) {
 	}
 }
 
+func total(w op.Wallet) ln.Sat { return w.Spendable + w.Pending + w.Reserved }
+
 func (a *auditor) checkWallet(owner string, w op.Wallet, want ln.Sat, b *books) {
 	var onChain ln.Sat
 	for _, coin := range w.Coins {
 		if !b.claimed[coin.OutPoint] && !a.fundings[coin.OutPoint] {
-			onChain += a.ledger.unspent(coin.OutPoint)
+			onChain += b.ledger.unspent(coin.OutPoint)
 		}
 		b.claimed[coin.OutPoint] = true
 	}
-	switch shown := w.Spendable + w.Pending + w.Reserved; {
+	switch shown := total(w); {
 	case shown != want:
 		a.fail("The wallet of %s shows %d sat, not %d", owner, shown, want)
 	case onChain != want:

@@ -21,6 +21,10 @@ const (
 	anchorSat             = 330
 )
 
+func commitmentCost(rate ln.FeeRate) ln.Sat {
+	return ln.Sat(rate)*emptyCommitmentWeight/1000 + 2*anchorSat
+}
+
 func (a *auditor) checkCommitments() {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
@@ -44,7 +48,7 @@ func (a *auditor) checkSnapshot(c *channel, s record.Snapshot) {
 	}
 	if view.Settled && view.HTLCs == 0 {
 		local, remote := view.Local.Sat(), view.Remote.Sat()
-		cost := ln.Sat(view.CommitFeeRate)*emptyCommitmentWeight/1000 + 2*anchorSat
+		cost := commitmentCost(view.CommitFeeRate)
 		if s.Hub {
 			local -= cost
 		} else {
@@ -77,7 +81,7 @@ func (a *auditor) checkSnapshot(c *channel, s record.Snapshot) {
 	}
 	for _, tx := range a.ledger.spenders[view.Funding] {
 		listed := slices.ContainsFunc(view.Candidates, func(c op.Candidate) bool { return c.Funding.Hash == tx.id && !c.Dead })
-		if !listed && tx.At < s.Start && a.ledger.deadAt(tx) > s.End {
+		if !listed && tx.At < s.Start && a.deadAt(tx.id) > s.End {
 			a.fail("At %.1f s the %s held nothing for %v, which could have confirmed and spends channel %d", s.End.Seconds(), name, tx.id, c.number)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// grace is how long after convergence payments still count as disturbed.
 	grace = 10 * time.Second
+	// echoTime is how long after its return a machine may still speak of old changes. No election is quicker.
+	echoTime = 800 * time.Millisecond
 	// pauseGap is the least time between two pauses that count as two.
 	pauseGap = 500 * time.Millisecond
 )
@@ -74,6 +76,12 @@ func openCandidates(s record.State) map[wire.OutPoint]bool {
 func (c *channel) converged(t time.Duration) time.Duration {
 	before, _ := c.at(t)
 	wasOpen := slices.Concat(before.peer.Candidates, before.hub.Candidates)
+	// A stall keeps its connection, so the ends' word that they are in step says nothing of it.
+	for _, d := range c.debts {
+		if d.Start == t {
+			t = d.End
+		}
+	}
 	return c.first(t, func(e ends) bool {
 		if !online(e) || !e.peer.Synced || !e.hub.Synced || e.peer.Paused || e.hub.Paused || e.peer.Funding != e.hub.Funding {
 			return false
@@ -92,20 +100,61 @@ func (c *channel) converged(t time.Duration) time.Duration {
 
 // markLost takes the hub's end offline if the fault hit the machine that had it, which could not say so.
 func (c *channel) markLost(f record.Fault) {
-	e, later := c.at(f.Start)
-	if lost := e.hub; lost.Machine == f.Machine {
-		lost.At, lost.Online, lost.Synced = f.Start, false, false
-		c.states = slices.Insert(c.states, len(c.states)-len(later), lost)
+	hit := func(s record.State) bool {
+		return s.Machine == f.Machine || f.Machine == record.Every && s.Machine != record.AtPeer
 	}
+	e, later := c.at(f.Start)
+	for i := 0; i < len(later) && later[i].At < f.End; i++ {
+		if hit(later[i]) {
+			later[i].Online, later[i].Synced = false, false
+		}
+	}
+	if !hit(e.hub) {
+		return
+	}
+	c.insert(e.hub, f.Start, false)
+	if f.Kind != workload.Pause && f.Kind != workload.Partition {
+		return
+	}
+	// If the peer kept its connection, the machine kept the channel, and carries on without a word.
+	if c.first(f.Start, func(e ends) bool { return !e.peer.Online }) > f.End+grace {
+		last, _ := c.at(f.End)
+		c.insert(last.hub, f.End, true)
+	}
+}
+
+// insert repeats a state at a later time.
+func (c *channel) insert(s record.State, at time.Duration, online bool) {
+	_, later := c.at(at)
+	s.At, s.Online, s.Synced = at, online, online
+	c.states = slices.Insert(c.states, len(c.states)-len(later), s)
+}
+
+// dropEchoes removes what a machine reports on its return about a channel that another has taken over.
+// Those changes were stored before the fault, and the report was caught in it.
+func (c *channel) dropEchoes(f record.Fault) {
+	replaced := false
+	c.states = slices.DeleteFunc(c.states, func(s record.State) bool {
+		replaced = replaced || f.Contains(s.At) && s.Machine != f.Machine && s.Machine != record.AtPeer
+		return replaced && s.Machine == f.Machine && s.At < f.End+echoTime
+	})
 }
 
 func (a *auditor) measureConvergence() {
 	for _, f := range a.run.Faults {
-		if f.Kind.OpensWindow() {
-			a.windows = append(a.windows, span{Start: f.Start, End: f.Start + grace})
-			for i := range a.channels {
-				a.channels[i].markLost(f)
+		if !f.Kind.OpensWindow() {
+			continue
+		}
+		recovery := f.Start
+		if f.Machine == record.Every {
+			recovery = f.End
+		}
+		a.windows, a.recoveries = append(a.windows, span{Start: f.Start, End: recovery + grace}), append(a.recoveries, recovery)
+		for i := range a.channels {
+			if f.Kind == workload.Pause || f.Kind == workload.Partition {
+				a.channels[i].dropEchoes(f)
 			}
+			a.channels[i].markLost(f)
 		}
 	}
 	var longest time.Duration
@@ -139,6 +188,11 @@ func (a *auditor) measureConvergence() {
 func (a *auditor) followDisturbances(c *channel) (longest time.Duration) {
 	away := slices.Concat(a.sleeps[c.Peer], a.episodes[c.Peer])
 	follow := func(start time.Duration) (end time.Duration) {
+		for i, w := range a.windows {
+			if w.Start <= start {
+				start = max(start, a.recoveries[i])
+			}
+		}
 		end = min(c.converged(start), a.run.Drained)
 		for _, s := range away {
 			if s.Contains(start) {
@@ -153,7 +207,7 @@ func (a *auditor) followDisturbances(c *channel) (longest time.Duration) {
 		return end
 	}
 	for i, w := range a.windows {
-		a.windows[i].End = max(w.End, follow(w.Start)+grace)
+		a.windows[i].End = max(w.End, follow(a.recoveries[i])+grace)
 	}
 	for _, s := range away {
 		follow(s.End)

@@ -65,55 +65,37 @@ func (a *auditor) checkChange(c *channel, before, s record.State) {
 	}
 	open := openCandidates(s)
 	for _, old := range before.Candidates {
-		if _, kept := open[old.Funding]; old.Signed && !old.Dead && !kept && a.deadAt(old) > s.At {
+		if _, kept := open[old.Funding]; old.Signed && !old.Dead && !kept && a.deadAt(old.Funding.Hash) > s.At {
 			a.fail("At %.1f s the %s gave up a signed candidate of channel %d that could still confirm", s.At.Seconds(), name, c.number)
 		}
 	}
 }
 
-// announced reports whether an end had announced a lock by time t. The announcement is a message of
-// its own, or part of channel_reestablish, in which case only the end's state shows it.
+// announced reports whether an end's announcement of a lock had passed by time t.
 func (c *channel) announced(hub bool, id chainhash.Hash, t time.Duration) bool {
 	step := workload.StepLocked
 	if hub {
 		step = record.HubLocked
 	}
-	if slices.ContainsFunc(c.steps, func(s record.Step) bool { return s.Step == step && s.TxID == id && s.At <= t }) {
-		return true
-	}
-	return slices.ContainsFunc(c.states, func(s record.State) bool {
-		return (s.Machine != record.AtPeer) == hub && s.At <= t && (s.Funding.Hash == id ||
-			slices.ContainsFunc(s.Candidates, func(c op.Candidate) bool { return c.Funding.Hash == id && c.LockSent }))
-	})
+	return slices.ContainsFunc(c.steps, func(s record.Step) bool { return s.Step == step && s.TxID == id && s.At <= t })
 }
 
-// deadAt is the earliest that a candidate can have died.
-func (a *auditor) deadAt(c op.Candidate) time.Duration {
-	if tx := a.ledger.byID[c.Funding.Hash]; tx != nil {
-		return a.ledger.deadAt(tx)
-	}
-	// The inputs of one that was never broadcast are unknown. Its settlement must have ended some other way.
-	for _, s := range a.run.Settlements {
-		if s.ID == c.Settlement && s.Status == op.SettlementAbandoned {
-			return 0
-		} else if s.ID == c.Settlement {
-			return a.ledger.finalAt(s.Confirmed)
-		}
-	}
-	return workload.Forever
+// deadAt is when a candidate could no longer confirm, whether or not it was ever broadcast.
+func (a *auditor) deadAt(id chainhash.Hash) time.Duration {
+	return a.ledger.deadAt(id, a.run.Drafts[id])
 }
 
-// checkSigningOrder checks that a member signed inputs for no more candidates than it had exchanged
-// commitment signatures for. Those name an attempt and not a transaction, so they can only be counted.
+// checkSigningOrder checks that a member signed inputs only for a candidate whose commitment
+// signatures had passed both ways.
 func (a *auditor) checkSigningOrder(c *channel) {
-	count := map[workload.Step]int{}
-	signed := map[chainhash.Hash]bool{}
+	type taken struct {
+		step workload.Step
+		id   chainhash.Hash
+	}
+	seen := map[taken]bool{}
 	for _, s := range c.steps {
-		count[s.Step]++
-		if s.Step != workload.StepInputSig {
-			continue
-		}
-		if signed[s.TxID] = true; len(signed) > min(count[workload.StepCommitSig], count[record.HubCommitSig]) {
+		seen[taken{s.Step, s.TxID}] = true
+		if s.Step == workload.StepInputSig && (!seen[taken{workload.StepCommitSig, s.TxID}] || !seen[taken{record.HubCommitSig, s.TxID}]) {
 			a.fail("At %.1f s channel %d sent input signatures before both commitment signatures had passed", s.At.Seconds(), c.number)
 		}
 	}

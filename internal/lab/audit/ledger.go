@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -52,7 +54,7 @@ func (l *ledger) output(o wire.OutPoint) *wire.TxOut {
 // unspent is the value of a confirmed, unspent output, and otherwise 0.
 func (l *ledger) unspent(o wire.OutPoint) ln.Sat {
 	out := l.output(o)
-	if out == nil || l.byID[o.Hash].Height == 0 || slices.ContainsFunc(l.spenders[o], func(tx *chainTx) bool { return tx.Height > 0 }) {
+	if out == nil || l.byID[o.Hash].Height == 0 || l.spender(o) != nil {
 		return 0
 	}
 	return ln.Sat(out.Value)
@@ -81,15 +83,25 @@ func (l *ledger) finalAt(id chainhash.Hash) time.Duration {
 	return workload.Forever
 }
 
-// deadAt is when a conflict with the transaction got its third confirmation, or Forever.
-func (l *ledger) deadAt(tx *chainTx) time.Duration {
+// deadAt is when a conflict with the transaction that has these inputs got its third confirmation, or Forever.
+func (l *ledger) deadAt(id chainhash.Hash, inputs []wire.OutPoint) time.Duration {
 	at := workload.Forever
-	for _, in := range tx.Tx.TxIn {
-		for _, rival := range l.spenders[in.PreviousOutPoint] {
-			if rival != tx {
-				at = min(at, l.finalAt(rival.id))
-			}
+	for _, in := range inputs {
+		if rival := l.spender(in); rival != nil && rival.id != id {
+			at = min(at, l.finalAt(rival.id))
 		}
 	}
 	return at
+}
+
+// spender returns the transaction of the best chain that spends o, or nil.
+func (l *ledger) spender(o wire.OutPoint) *chainTx {
+	if i := slices.IndexFunc(l.spenders[o], func(tx *chainTx) bool { return tx.Height > 0 }); i >= 0 {
+		return l.spenders[o][i]
+	}
+	return nil
+}
+
+func weight(tx *chainTx) ln.Weight {
+	return ln.Weight(blockchain.GetTransactionWeight(btcutil.NewTx(tx.Tx)))
 }

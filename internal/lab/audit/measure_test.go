@@ -190,3 +190,47 @@ func TestUsageCoversTheMeasuredIntervalOnly(t *testing.T) {
 	require.Equal(t, Second{T: 50, Payments: 1, HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
 	require.Equal(t, 2, r.Connections)
 }
+
+func TestConvergenceCountsFromTheRestartOfTheWholeHub(t *testing.T) {
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Kill, Machine: record.Every, Span: during(10, 30)}}
+	// A peer that returns to a hub without power is not held to its own return.
+	s.run.Episodes = []record.Episode{{Peer: 2, Span: during(5, 15)}}
+	for n := range 4 {
+		s.state(n, 0, 31+float64(n), true)
+	}
+	s.pay(43.9, 44)
+	s.pay(44.1, 44.2)
+	r, _ := s.judge()
+	require.Equal(t, 4.0, r.MaxConverge)
+	require.Equal(t, map[Class]int{Disturbed: 1, Clear: 1}, r.ClassPayments)
+}
+
+func TestStallHasNotConvergedWhileAcknowledgementsAreOwed(t *testing.T) {
+	s := newScene()
+	s.run.Episodes = []record.Episode{{Peer: 0, Span: during(10, 20)}}
+	s.run.Debts = []record.Debt{{Channel: id(0), Span: during(20, 23)}}
+	r, _ := s.judge()
+	require.Equal(t, 3.0, r.MaxConverge)
+
+	s.run.Debts[0].End = workload.Forever
+	_, failures := s.judge()
+	require.Contains(t, failures, "Channel 0 took 140.0 s to converge")
+}
+
+func TestConvergenceAfterAFreeze(t *testing.T) {
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Pause, Machine: 0, Span: during(10, 12)}}
+	r, _ := s.judge()
+	require.Equal(t, 2.0, r.MaxConverge, "nobody noticed, so the channels work again at the thaw")
+
+	// Channel 0 moves to machine 1, and the thawed machine then reports what it had stored before.
+	s.state(0, record.AtPeer, 11, false)
+	s.state(0, 1, 11.5, true)
+	s.run.States[len(s.run.States)-1].LocalNumber = 1
+	s.state(0, 0, 12.1, true)
+	s.state(0, record.AtPeer, 15, true)
+	r, failures := s.judge()
+	require.Equal(t, 5.0, r.MaxConverge)
+	require.NotContains(t, failures, "went back")
+}

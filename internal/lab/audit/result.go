@@ -43,6 +43,7 @@ type Result struct {
 	MaxLag           Millis           `json:"max_generator_lag_ms"`
 
 	HubCPUSeconds       float64 `json:"hub_cpu_s"`
+	HubWaitSeconds      float64 `json:"hub_cpu_wait_s"`
 	HubCPUPerPayment    float64 `json:"hub_cpu_us_per_payment"`
 	HubBytesPerPayment  float64 `json:"hub_disk_bytes_per_payment"`
 	HubPeakRSS          int64   `json:"hub_peak_rss_bytes"`
@@ -59,6 +60,14 @@ type Result struct {
 	Misbehaviours      int     `json:"misbehaviours"`
 	CommitmentsChecked int     `json:"commitments_checked"`
 
+	Faults         int   `json:"faults"`
+	Reorgs         int   `json:"reorgs"`
+	Overrides      int   `json:"overrides"`
+	UnflushedBytes int64 `json:"unflushed_bytes_lost"`
+	Recounts       int   `json:"restarts_checked"`
+	Reconnections  int   `json:"reconnections_checked"`
+	Closed         int   `json:"channels_closed"`
+
 	Timeline []Second `json:"timeline"`
 }
 
@@ -67,6 +76,7 @@ type Second struct {
 	T            int   `json:"t_s"`
 	Payments     int   `json:"payments"`
 	HubCPU       int64 `json:"hub_cpu_us"`
+	HubWait      int64 `json:"hub_cpu_wait_us"`
 	HubDiskBytes int64 `json:"hub_disk_bytes"`
 }
 
@@ -116,12 +126,13 @@ func (a *auditor) measureUsage() {
 	var bytes float64
 	for i := 1; i < len(usage); i++ {
 		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes
-		start := time.Duration(i-1) * time.Second
+		wait, start := usage[i].Wait-usage[i-1].Wait, time.Duration(i-1)*time.Second
 		if s := a.second(start); s != nil {
-			s.HubCPU, s.HubDiskBytes = cpu.Microseconds(), written
+			s.HubCPU, s.HubWait, s.HubDiskBytes = cpu.Microseconds(), wait.Microseconds(), written
 		}
 		measured := max(0, min(start+time.Second, a.plan.Duration)-max(start, a.plan.Warmup)).Seconds()
 		r.HubCPUSeconds += measured * cpu.Seconds()
+		r.HubWaitSeconds += measured * wait.Seconds()
 		bytes += measured * float64(written)
 	}
 	if r.Payments > 0 {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/blockchain"
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/lab/record"
@@ -106,7 +104,7 @@ func (a *auditor) checkBumps(s record.Settlement) {
 	if tx := a.ledger.byID[s.Confirmed]; tx != nil && tx.Height > 0 && a.ledger.minedAt[tx.Height] < held.End {
 		a.fail("The lab let settlement %d be mined before mine_s", s.ID)
 	}
-	if anyOverlaps(a.windows, held) {
+	if anyOverlaps(a.windows, held) || slices.ContainsFunc(a.run.DoubleSpends, func(d record.DoubleSpend) bool { return held.Contains(d.At) }) {
 		return
 	}
 	unused := s.Released
@@ -125,5 +123,5 @@ func (a *auditor) checkBumps(s record.Settlement) {
 }
 
 func (a *auditor) feeRate(tx *chainTx) ln.FeeRate {
-	return ln.FeeRate(int64(a.ledger.fee(tx)) * 1000 / blockchain.GetTransactionWeight(btcutil.NewTx(tx.Tx)))
+	return ln.FeeRate(int64(a.ledger.fee(tx)) * 1000 / int64(weight(tx)))
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -48,8 +49,15 @@ type Bench struct {
 	layout
 	run   record.Run
 	clock record.Clock
-	// abort ends the run early.
-	abort context.CancelCauseFunc
+	// imageAge is how far a rollback goes.
+	imageAge time.Duration
+	// whole lasts as long as the run and its helpers, and abort ends it.
+	whole   context.Context
+	abort   context.CancelCauseFunc
+	helpers sync.WaitGroup
+	// settling says that a settlement is unfinished, and abandoned that a machine is gone for good.
+	settling, abandoned atomic.Bool
+	faultsLeft          atomic.Int64
 
 	chain    *proc.Child
 	access   miner.Access
@@ -63,9 +71,6 @@ type Bench struct {
 
 // New plans a run and starts nothing. An error means that the workload or the options are at fault.
 func New(w *workload.Workload, o Options) (*Bench, error) {
-	if err := unsupported(w); err != nil {
-		return nil, err
-	}
 	plan, err := w.Plan(o.Scale, o.Load, nil)
 	if err != nil {
 		return nil, err
@@ -77,7 +82,7 @@ func New(w *workload.Workload, o Options) (*Bench, error) {
 	if entries, _ := os.ReadDir(o.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("dir: %q is not empty", o.Dir)
 	}
-	b := &Bench{Plan: plan, layout: l, children: map[*proc.Child]string{}}
+	b := &Bench{Plan: plan, layout: l, imageAge: rollbackAge, children: map[*proc.Child]string{}}
 	b.run.Policy = policy
 	b.run.Rig = record.Rig{
 		HubMachines: l.HubMachines, HubCores: l.HubCores, HubShards: l.HubShards, PeerProcesses: l.PeerProcesses,
@@ -146,9 +151,11 @@ func fileSystem(dir string) (name string, err error) {
 
 func (b *Bench) conduct(ctx context.Context) error {
 	ctx, b.abort = context.WithCancelCause(ctx)
+	b.whole = ctx
 	defer b.stopAll()
+	defer b.helpers.Wait()
 	defer b.abort(nil)
-	for _, phase := range []func(context.Context) error{b.setUp, b.play, b.collect} {
+	for _, phase := range []func(context.Context) error{b.setUp, b.play, b.collect, b.closeSample} {
 		if err := phase(ctx); errors.Is(err, proc.ErrGone) {
 			// Whoever waits for that child is about to say which one it was.
 			<-ctx.Done()

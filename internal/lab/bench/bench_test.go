@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -63,13 +64,14 @@ func requireNoChildren(t *testing.T) {
 }
 
 func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
-	b, err := newBench(t, small, Options{HubShards: 3, PeerProcesses: 2, Dir: t.TempDir()})
+	b, err := newBench(t, small, Options{HubShards: 3, PeerProcesses: 2, Close: 4, Dir: t.TempDir()})
 	require.NoError(t, err)
 	result := b.Run(t.Context())
 	require.Empty(t, result.Failures)
 	require.True(t, result.Pass)
 	require.Equal(t, 6, result.Locked)
 	require.GreaterOrEqual(t, result.MaxCandidates, 2)
+	require.Equal(t, 4, result.Closed)
 	requireNoChildren(t)
 	checkHistory(t, b)
 
@@ -160,6 +162,13 @@ func hurryLocks(r *record.Run) {
 	}
 }
 
+// recount adds an end that has told the other something, and has stored nothing.
+func recount(told record.Position) func(*record.Run) {
+	return func(r *record.Run) {
+		r.Recounts = append(r.Recounts, record.Recount{Channel: r.Channels[0].ID, Told: told})
+	}
+}
+
 // doctorings each plant one kind of wrong in an honest record.
 var doctorings = []struct {
 	want   string
@@ -209,13 +218,18 @@ var doctorings = []struct {
 	{"before both commitment signatures", func(r *record.Run) {
 		r.Steps = slices.DeleteFunc(r.Steps, func(s record.Step) bool { return s.Step == record.HubCommitSig })
 	}},
+	{"before both commitment signatures", func(r *record.Run) {
+		find(r.Steps, func(s record.Step) bool { return s.Step == workload.StepInputSig }).TxID[0]++
+	}},
+	{"which it had revoked", recount(record.Position{Held: 1})},
+	{"whose signature had left it", recount(record.Position{Signed: 1})},
+	{"had lost candidate", recount(record.Position{Candidates: []chainhash.Hash{{1}}})},
 
 	{"as pending", func(r *record.Run) { splicing(r).Pending = 0 }},
 	{"locked channel", hurryLocks},
 	{"stopped showing as pending", hurryLocks},
 	{"before the other end had announced", func(r *record.Run) {
-		r.Steps = nil
-		r.States = slices.DeleteFunc(r.States, func(s record.State) bool { return s.Machine == record.AtPeer && s.At > 0 })
+		r.Steps = slices.DeleteFunc(r.Steps, func(s record.Step) bool { return s.Step == workload.StepLocked })
 	}},
 	{"began to close", func(r *record.Run) { splicing(r).Status = op.ChannelForceClosing }},
 	{"is no settlement", func(r *record.Run) {
@@ -230,6 +244,12 @@ var doctorings = []struct {
 	}},
 	{"Only 5 of the 6", func(r *record.Run) { r.Splices[0].Changes = nil }},
 	{"drain did not end", func(r *record.Run) { r.Unfinished = "1 payment" }},
+
+	{"force-close did not finish", func(r *record.Run) { r.Closing.Unfinished = "1 channel" }},
+	{"after the closes shows", func(r *record.Run) { r.Closing.Wallets[0].Spendable-- }},
+	{"the hub after the closes shows", func(r *record.Run) { r.Closing.HubWallet.Spendable++ }},
+	{"pays no wallet", func(r *record.Run) { r.Closing.HubWallet.Coins = nil }},
+	{"its funding is unspent", func(r *record.Run) { r.Closing.Chain = r.Chain }},
 }
 
 func TestInterruptedRunLeavesNothingBehind(t *testing.T) {
@@ -264,20 +284,17 @@ func (o onLine) Write(line []byte) (int, error) {
 }
 
 func TestWhatCannotRunIsRefusedByName(t *testing.T) {
-	wave := func(keys string) string { return strings.Replace(small, "mine_s = 6", "mine_s = 6, "+keys, 1) }
 	for want, c := range map[string]struct {
 		file string
 		Options
 	}{
-		`fault[1].kind: "wipe"`:                {file: small + `fault = [{at_s = 1, kind = "wipe"}]`},
-		`splice[1].winner: "oldest"`:           {file: wave(`winner = "oldest"`)},
-		`splice[1].bad[1].act: "double_spend"`: {file: wave(`bad = [{act = "double_spend", step = "build"}]`)},
-		"chain.reorg_depth: 2":                 {file: strings.Replace(small, "block_s", "reorg_depth = 2, block_s", 1)},
-		"hub-machines:":                        {small, Options{HubMachines: 2}},
-		"hub-cores:":                           {small, Options{HubCores: 1 << 20}},
-		"peer-processes:":                      {small, Options{PeerProcesses: 11}},
-		"descriptors":                          {strings.Replace(small, "count = 8", "count = 19000", 1), Options{HubMachines: 1}},
-		"is not empty":                         {small, Options{Dir: "."}},
+		"one-machine fault": {small + `fault = [{at_s = 1, kind = "wipe"}]`, Options{HubMachines: 1}},
+		"force-close:":      {small, Options{Close: -1}},
+		"hub-machines:":     {small, Options{HubMachines: 2}},
+		"hub-cores:":        {small, Options{HubCores: 1 << 20}},
+		"peer-processes:":   {small, Options{PeerProcesses: 11}},
+		"descriptors":       {strings.Replace(small, "count = 8", "count = 19000", 1), Options{HubMachines: 1}},
+		"is not empty":      {small, Options{Dir: "."}},
 	} {
 		_, err := newBench(t, c.file, c.Options)
 		require.ErrorContains(t, err, want)

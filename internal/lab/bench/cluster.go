@@ -3,7 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,23 +13,13 @@ import (
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
 // retryEvery is the wait between tries of something that raises no event.
 const retryEvery = 200 * time.Millisecond
-
-// machine is one part of the hub, across the lives of its process.
-type machine struct {
-	number     int
-	mesh, door *proc.Port
-	// child is nil while the machine is down.
-	child *proc.Child
-	hit   bool
-	// past is what its earlier processes used, and now what the present one has.
-	past, now proc.Usage
-}
 
 func (b *Bench) startHub(ctx context.Context) (id ln.NodeID, err error) {
 	for n := range b.HubMachines {
@@ -46,6 +37,11 @@ func (b *Bench) startHub(ctx context.Context) (id ln.NodeID, err error) {
 			return id, err
 		}
 	}
+	if slices.ContainsFunc(b.Plan.Faults, func(f workload.Fault) bool { return f.Kind == workload.Rollback }) {
+		for _, m := range b.machines {
+			b.helpers.Go(func() { b.keepImages(b.whole, m) })
+		}
+	}
 	_, err = askHub(ctx, b, hub.Ready, proc.None{})
 	return id, err
 }
@@ -57,52 +53,38 @@ func (b *Bench) doors() (addrs []string) {
 	return addrs
 }
 
-// boot starts a machine's process.
-func (b *Bench) boot(ctx context.Context, m *machine, first bool) (ln.NodeID, error) {
-	name := fmt.Sprint("hub-", m.number)
-	child, err := b.start(name, proc.Spec{Role: hub.Role, Cores: b.hubCPUs, Threads: b.hubThreads})
-	if err != nil {
-		return ln.NodeID{}, err
-	}
-	cfg := hub.Config{
-		Seed: b.Plan.Seed, Dir: b.dataDir(name), Format: first, Self: m.number, PeerAddrs: b.doors(),
-		Shards: b.HubShards, Policy: policy, Chain: b.access,
-	}
-	for _, other := range b.machines {
-		cfg.MeshAddrs = append(cfg.MeshAddrs, other.mesh.Addr)
-	}
-	id, err := hub.Start.Call(ctx, child, cfg)
-	b.locked(func() { m.child = child })
-	return id, err
-}
-
-// halt kills a machine's process, first saving what only that process knows.
-func (b *Bench) halt(ctx context.Context, m *machine) {
-	b.watchHub(ctx)
-	b.measure()
-	var child *proc.Child
-	b.locked(func() {
-		child, m.child, m.hit = m.child, nil, true
-		m.past, m.now = m.total(), proc.Usage{}
-	})
-	b.kill(child)
-}
-
 func (m *machine) total() proc.Usage {
-	return proc.Usage{CPU: m.past.CPU + m.now.CPU, DiskBytes: m.past.DiskBytes + m.now.DiskBytes, PeakRSS: max(m.past.PeakRSS, m.now.PeakRSS)}
+	return proc.Usage{
+		CPU: m.past.CPU + m.now.CPU, Wait: m.past.Wait + m.now.Wait,
+		DiskBytes: m.past.DiskBytes + m.now.DiskBytes, PeakRSS: max(m.past.PeakRSS, m.now.PeakRSS),
+	}
 }
 
-// live returns the process of each machine that is up.
-func (b *Bench) live() map[*machine]*proc.Child {
-	up := map[*machine]*proc.Child{}
+// line is the operator's way to a machine. It is lost if the machine dies, freezes or is cut off.
+type line struct {
+	*machine
+	child *proc.Child
+	reach context.Context
+}
+
+// usable returns a line to each machine that can answer.
+func (b *Bench) usable() (lines []line) {
 	b.locked(func() {
 		for _, m := range b.machines {
-			if m.child != nil {
-				up[m] = m.child
+			if m.reach != nil {
+				lines = append(lines, line{m, m.child, m.reach})
 			}
 		}
 	})
-	return up
+	return lines
+}
+
+// ask calls one machine. It fails with proc.ErrGone if the line is lost.
+func ask[A, R any](ctx context.Context, l line, method proc.Method[A, R], args A) (R, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(l.reach, func() { cancel(proc.ErrGone) })()
+	return method.Call(ctx, l.child, args)
 }
 
 // measure returns what the hub has used so far.
@@ -118,7 +100,7 @@ func (b *Bench) measure() (sum record.Usage) {
 			}
 		}
 		total := m.total()
-		sum.CPU, sum.DiskBytes = sum.CPU+total.CPU, sum.DiskBytes+total.DiskBytes
+		sum.CPU, sum.Wait, sum.DiskBytes = sum.CPU+total.CPU, sum.Wait+total.Wait, sum.DiskBytes+total.DiskBytes
 		b.run.PeakRSS += total.PeakRSS
 	}
 	return sum
@@ -127,23 +109,34 @@ func (b *Bench) measure() (sum record.Usage) {
 // watchHub fetches the machines' events, so that they outlive the processes.
 func (b *Bench) watchHub(ctx context.Context) {
 	var all sync.WaitGroup
-	for _, child := range b.live() {
+	for _, m := range b.machines {
 		all.Go(func() {
-			// Events are handed over once, so the call is not abandoned. It fails only with its process.
-			if seen, err := hub.Watch.Call(context.WithoutCancel(ctx), child, b.clock); err == nil {
-				b.locked(func() { b.run.Watched.Add(seen) })
+			// With the turn, the machine cannot freeze in the middle of the call.
+			m.turn.Lock()
+			defer m.turn.Unlock()
+			if child := b.awake(m); child != nil {
+				b.watch(ctx, child)
 			}
 		})
 	}
 	all.Wait()
 }
 
+func (b *Bench) watch(ctx context.Context, child *proc.Child) {
+	// Events are handed over once, so the call is not abandoned. It fails only with its process.
+	if seen, err := hub.Watch.Call(context.WithoutCancel(ctx), child, b.clock); err == nil {
+		b.locked(func() { b.run.Watched.Add(seen) })
+	}
+}
+
 // askHub calls any machine that is up, and again if it goes down or the refusal is retryable.
 func askHub[A, R any](ctx context.Context, b *Bench, method proc.Method[A, R], args A) (answer R, err error) {
 	err = poll(ctx, retryEvery, func() (bool, error) {
-		for _, child := range b.live() {
+		lines := b.usable()
+		rand.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		for _, l := range lines {
 			var err error
-			answer, err = method.Call(ctx, child, args)
+			answer, err = ask(ctx, l, method, args)
 			refusal, refused := errors.AsType[*op.Error](err)
 			if !errors.Is(err, proc.ErrGone) && (!refused || !refusal.Code.Retryable()) {
 				return true, err
@@ -153,6 +146,8 @@ func askHub[A, R any](ctx context.Context, b *Bench, method proc.Method[A, R], a
 	})
 	return answer, err
 }
+
+func (b *Bench) processOf(peer int) *proc.Child { return b.peers[peer%len(b.peers)] }
 
 // askPeers calls every peer process at once.
 func askPeers[A, R any](ctx context.Context, b *Bench, method proc.Method[A, R], args A) ([]R, error) {

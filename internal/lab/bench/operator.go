@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 )
 
 const (
@@ -82,7 +83,7 @@ func (o *operator) work(ctx context.Context) error {
 		case slices.ContainsFunc(o.known, isOpen):
 			err = o.look(ctx, true)
 		}
-		if err != nil {
+		if o.settling.Store(slices.ContainsFunc(o.known, isOpen)); err != nil {
 			return err
 		}
 	}
@@ -146,7 +147,8 @@ func (o *operator) bump(ctx context.Context, d duty) error {
 		if s.Wave != d.wave || !isOpen(s) || s.Confirmations > 0 {
 			continue
 		}
-		rate := max(miner.Market(o.Plan.Chain, o.clock.Now()), (5*s.FeeRate+3)/4)
+		// Below 4 sat/vB, a quarter more is less than mempools ask of a replacement.
+		rate := max(miner.Market(o.Plan.Chain, o.clock.Now()), (5*s.FeeRate+3)/4, splice.ReplacingFeeRate(s.FeeRate))
 		o.say("bumping settlement %d to %.3g sat/vB", s.ID, rate.SatPerVByte())
 		err := o.order(record.Order{Wave: d.wave, Round: d.round, FeeRate: rate, Settlements: []uint64{s.ID}}, func(*record.Order) error {
 			_, err := askHub(ctx, o.Bench, hub.BumpSettlement, &op.BumpSettlement{ID: s.ID, FeeRate: rate})
@@ -171,15 +173,13 @@ func (o *operator) look(ctx context.Context, openOnly bool) error {
 	if openOnly && slices.ContainsFunc(o.known, unlisted) {
 		return o.look(ctx, false)
 	}
-	allowed := map[chainhash.Hash]time.Duration{}
+	allowed := map[chainhash.Hash]miner.Origin{}
 	for _, s := range list.Settlements {
 		k := o.recognise(s)
 		for i := len(k.Released); i < len(s.Released); i++ {
 			tx := s.Released[i]
 			o.say("settlement %d: candidate %d is out, with %s at %.3g sat/vB (%.8s)", s.ID, i+1, count(tx.Members, "member"), tx.FeeRate.SatPerVByte(), tx.TxID)
-			if allowed[tx.TxID] = 0; k.Wave != record.FollowUp {
-				allowed[tx.TxID] = o.Plan.Waves[k.Wave].At + o.Plan.Waves[k.Wave].Mine
-			}
+			allowed[tx.TxID] = miner.Origin{Settlement: s.ID, Wave: k.Wave}
 			if s.Status != op.SettlementLocked {
 				o.sample(ctx, s)
 			}
@@ -189,7 +189,7 @@ func (o *operator) look(ctx context.Context, openOnly bool) error {
 			o.say("settlement %d is abandoned: %q", s.ID, s.Reason)
 		case s.Status == op.SettlementLocked && isOpen(k):
 			o.say("settlement %d is locked", s.ID)
-		case s.Confirmations > 0 && k.Confirmations == 0:
+		case s.Confirmations > 0 && s.Confirmed != k.Confirmed:
 			o.say("settlement %d is in a block (%.8s)", s.ID, s.Confirmed)
 		}
 		k.Settlement = s

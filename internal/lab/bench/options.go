@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/workload"
@@ -14,6 +15,8 @@ import (
 type Options struct {
 	Scale, Load                                     float64
 	HubMachines, HubCores, HubShards, PeerProcesses int
+	// Close is how many channels the audit ends by force-closing.
+	Close int
 	// Dir is where to keep the run's logs and data. If empty, they go in a temporary directory that
 	// is removed at the end, except for the logs of a run that failed.
 	Dir string
@@ -39,6 +42,10 @@ type layout struct {
 }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+func hitsOneMachine(f workload.Fault) bool {
+	return f.Kind != workload.Drop && f.Target != workload.TargetAll
+}
 
 // spread fills in the defaults and checks that the run fits.
 func (o Options) spread(plan *workload.Schedule) (layout, error) {
@@ -73,42 +80,14 @@ func (o Options) spread(plan *workload.Schedule) (layout, error) {
 	switch {
 	case l.HubMachines == 2:
 		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
-	case l.HubMachines < 3 && len(plan.Faults) > 0:
-		return l, errors.New("hub-machines: a workload with faults needs at least 3")
+	case o.Close < 0:
+		return l, fmt.Errorf("force-close: must be 0 or more, not %d", o.Close)
+	case l.HubMachines < 3 && slices.ContainsFunc(plan.Faults, hitsOneMachine):
+		return l, errors.New("hub-machines: a workload with a one-machine fault needs at least 3")
 	case ceilDiv(peers, min(l.HubMachines, l.HubShards)) > maxConnections:
 		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
 	case ceilDiv(peers, l.PeerProcesses) > maxConnections:
 		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
 	}
 	return l, nil
-}
-
-// unsupported names everything in a valid file that the lab cannot do.
-func unsupported(w *workload.Workload) error {
-	var errs []error
-	refuse := func(key string, value any) {
-		errs = append(errs, fmt.Errorf("%s: %#v is not supported by this version of the lab", key, value))
-	}
-	for i, s := range w.Splices {
-		if s.Pick == workload.PickAgain {
-			refuse(fmt.Sprintf("splice[%d].pick", i+1), s.Pick)
-		}
-		if s.Winner != workload.WinnerNewest {
-			refuse(fmt.Sprintf("splice[%d].winner", i+1), s.Winner)
-		}
-		for n, bad := range s.Bad {
-			if bad.Act == workload.DoubleSpend {
-				refuse(fmt.Sprintf("splice[%d].bad[%d].act", i+1, n+1), bad.Act)
-			}
-		}
-	}
-	if w.Chain.ReorgDepth > 0 {
-		refuse("chain.reorg_depth", w.Chain.ReorgDepth)
-	}
-	for i, f := range w.Faults {
-		if injectors[f.Kind] == nil {
-			refuse(fmt.Sprintf("fault[%d].kind", i+1), f.Kind)
-		}
-	}
-	return errors.Join(errs...)
 }

@@ -30,7 +30,7 @@ func (b *Bench) play(ctx context.Context) error {
 	// The margin is for handing every process the list of channels.
 	margin := 200*time.Millisecond + time.Duration(len(b.Plan.Channels)*len(b.peers))*2*time.Microsecond
 	b.locked(func() { b.clock = record.Clock{Zero: time.Now().Add(peers.InvoiceLead + margin).Round(0)} })
-	if _, err := miner.Begin.Call(ctx, b.chain, miner.Timetable{Clock: b.clock, Chain: b.Plan.Chain}); err != nil {
+	if _, err := miner.Begin.Call(ctx, b.chain, miner.Timetable{Clock: b.clock, Seed: b.Plan.Seed, Chain: b.Plan.Chain, Splices: b.Plan.Splices}); err != nil {
 		return err
 	}
 	if _, err := askPeers(ctx, b, peers.Begin, peers.Orders{Clock: b.clock, Channels: b.run.Channels}); err != nil {
@@ -42,8 +42,9 @@ func (b *Bench) play(ctx context.Context) error {
 	for _, task := range []func(context.Context) error{b.meter, b.follow, b.profile, operator.work} {
 		g.Go(func() error { return task(during) })
 	}
-	for _, f := range b.Plan.Faults {
-		g.Go(func() error { return b.inject(during, f) })
+	b.faultsLeft.Store(int64(len(b.Plan.Faults)))
+	for n := range b.Plan.Faults {
+		g.Go(func() error { return b.inject(during, n) })
 	}
 	g.Go(func() error { return cmp.Or(b.drain(during), errDrained) })
 	if err := g.Wait(); !errors.Is(err, errDrained) {
@@ -103,7 +104,7 @@ func (b *Bench) follow(ctx context.Context) error {
 			return err
 		}
 		for _, e := range p.Episodes {
-			if !told[e] {
+			if !told[e] && e.Act != record.Dropped {
 				told[e] = true
 				b.say("peer %d misbehaves: %s before %s, for %.0f s", e.Peer, e.Act, e.Step, e.Length().Seconds())
 			}
@@ -144,6 +145,14 @@ func (b *Bench) unfinished(ctx context.Context) (string, error) {
 	if err != nil || p.Paid+p.Unpaid < int64(len(b.Plan.Payments)) || p.Splicing > 0 {
 		return fmt.Sprintf("%s and %s unfinished", count(int64(len(b.Plan.Payments))-p.Paid-p.Unpaid, "payment"), count(p.Splicing, "splice")), err
 	}
+	if left := b.faultsLeft.Load(); left > 0 {
+		return count(left, "fault") + " not over", nil
+	}
+	for _, l := range b.usable() {
+		if why, err := ask(ctx, l, hub.Behind, proc.None{}); err != nil || why != "" {
+			return fmt.Sprintf("hub machine %d has not caught up: %s", l.number, why), err
+		}
+	}
 	open, err := askHub(ctx, b, hub.ListSettlements, &op.ListSettlements{OpenOnly: true})
 	if err != nil {
 		return "", err
@@ -159,11 +168,12 @@ func (b *Bench) collect(ctx context.Context) error {
 	ctx, cancel := b.patiently(ctx, "collecting the records")
 	defer cancel()
 	b.say("reading every channel, payment and wallet back")
-	if err := b.bury(ctx); err != nil {
+	var err error
+	if b.run.HubWallet, err = b.bury(ctx); err != nil {
 		return err
 	}
 	finals := make([][]record.Snapshot, len(b.run.Channels))
-	err := inParallel(ctx, len(finals), readsAtOnce, func(ctx context.Context, i int) (err error) {
+	err = inParallel(ctx, len(finals), readsAtOnce, func(ctx context.Context, i int) (err error) {
 		finals[i], err = b.snapshots(ctx, i)
 		return err
 	})
@@ -193,11 +203,13 @@ func (b *Bench) snapshots(ctx context.Context, channel int) ([]record.Snapshot, 
 			if atHub {
 				held, err = askHub(ctx, b, hub.ReadCommitments, &op.ReadCommitments{Channel: b.run.Channels[channel].Hint.Channel})
 			} else {
-				held, err = peers.ReadCommitments.Call(ctx, b.peers[b.Plan.Channels[channel].Peer%len(b.peers)], channel)
+				held, err = peers.ReadCommitments.Call(ctx, b.processOf(b.Plan.Channels[channel].Peer), channel)
 			}
 			return err
 		})
-		if err != nil {
+		if call.Code == op.NotFound || call.Code == op.Conflict {
+			continue // It is closing or closed, which is for the audit to judge.
+		} else if err != nil {
 			return nil, fmt.Errorf("channel %d: %w", channel, err)
 		}
 		both = append(both, record.Snapshot{Hub: atHub, Span: call.Span, Commitments: *held})

@@ -132,32 +132,34 @@ func (b *Bench) fund(ctx context.Context, opens []*op.Open, identities map[int]p
 	if _, err := miner.Fund.Call(ctx, b.chain, outputs); err != nil {
 		return err
 	}
-	return b.bury(ctx)
+	_, err = b.bury(ctx)
+	return err
 }
 
-// bury makes final all that can be mined, and waits until every wallet has seen that.
-func (b *Bench) bury(ctx context.Context) error {
+// bury makes final all that can be mined, and waits until every wallet has seen that. It returns the hub's.
+func (b *Bench) bury(ctx context.Context) (atHub op.Wallet, err error) {
 	height, err := miner.Bury.Call(ctx, b.chain, proc.None{})
 	if err != nil {
-		return err
+		return atHub, err
 	}
 	if _, err := askPeers(ctx, b, peers.Synced, height); err != nil {
-		return err
+		return atHub, err
 	}
-	return poll(ctx, retryEvery, func() (bool, error) {
+	err = poll(ctx, retryEvery, func() (bool, error) {
 		wallet, err := askHub(ctx, b, hub.GetWallet, &op.GetWallet{})
 		if err != nil {
 			return false, err
 		}
-		b.run.HubWallet = *wallet
+		atHub = *wallet
 		return wallet.Height >= height, nil
 	})
+	return atHub, err
 }
 
 // confirm mines until both ends can use every channel, and records them. The aliases are the hub's.
 func (b *Bench) confirm(ctx context.Context, aliases []ln.ShortID, identities map[int]peers.Identity) error {
 	return poll(ctx, 500*time.Millisecond, func() (bool, error) {
-		if err := b.bury(ctx); err != nil {
+		if _, err := b.bury(ctx); err != nil {
 			return false, err
 		}
 		atPeers, busy, err := b.survey(ctx)
@@ -182,14 +184,17 @@ func (b *Bench) confirm(ctx context.Context, aliases []ln.ShortID, identities ma
 	})
 }
 
+func (b *Bench) listEnds(ctx context.Context) (atPeers, atHub []op.Channel, err error) {
+	lists, err := askPeers(ctx, b, peers.ListChannels, proc.None{})
+	if err == nil {
+		atHub, err = askHub(ctx, b, hub.ListChannels, &op.ListChannels{})
+	}
+	return slices.Concat(lists...), atHub, err
+}
+
 // survey returns the peers' ends of the channels, and describes the ends that are not idle, if any.
 func (b *Bench) survey(ctx context.Context) (atPeers []op.Channel, busy string, err error) {
-	lists, err := askPeers(ctx, b, peers.ListChannels, proc.None{})
-	if err != nil {
-		return nil, "", err
-	}
-	atPeers = slices.Concat(lists...)
-	atHub, err := askHub(ctx, b, hub.ListChannels, &op.ListChannels{})
+	atPeers, atHub, err := b.listEnds(ctx)
 	if left := slices.DeleteFunc(slices.Concat(atPeers, atHub), record.Idle); len(left) > 0 {
 		c := left[0]
 		busy = fmt.Sprintf("%s not idle, such as that of %v (%s, online %t, paused %t, settled %t, %d payments, %d candidates)",

@@ -4,17 +4,20 @@ package hub
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
@@ -27,7 +30,6 @@ const Role = "hub"
 // Config describes a machine.
 type Config struct {
 	Seed int64
-	Dir  string
 	// Format is set at the machine's first start only.
 	Format bool
 	Self   int
@@ -38,20 +40,49 @@ type Config struct {
 	Chain                miner.Access
 }
 
+// Conditions is what is wrong with a machine that runs.
+type Conditions struct {
+	// Flush is the least time that a flush takes.
+	Flush time.Duration
+	// Partitioned cuts it off from the other machines, and Shut keeps new peers waiting.
+	Partitioned, Shut bool
+}
+
+// machine is the hardware under the node.
+type machine struct {
+	dir        string
+	disk       *disk.Disk
+	mesh, door wan.Gate
+	watcher    record.Watcher
+}
+
 // The process's methods. Those that take a request of package op are the node's.
 const (
+	// Mount takes over the data directory. The next four methods work from then on.
+	Mount proc.Method[string, proc.None] = "mount"
+	// Set replaces the conditions.
+	Set proc.Method[Conditions, proc.None] = "set"
+	// Snapshot answers with what is durable. Cut also lets no flush complete from then on.
+	Snapshot proc.Method[proc.None, disk.Image] = "snapshot"
+	Cut      proc.Method[proc.None, disk.Image] = "cut"
+	// Watch answers with the events since the last call.
+	Watch proc.Method[record.Clock, record.Watched] = "watch"
+
 	// Start starts the node and answers with its id.
 	Start proc.Method[Config, ln.NodeID] = "start"
 	// Ready waits until every group has a leader.
 	Ready proc.Method[proc.None, proc.None] = "ready"
 	// Settler answers whether this machine leads the control group, which drives settlements.
 	Settler proc.Method[proc.None, bool] = "settler"
-	// Watch answers with the events since the last call.
-	Watch proc.Method[record.Clock, record.Watched] = "watch"
+	// Behind answers why one of this machine's replicas takes no part in its group, or with "".
+	Behind proc.Method[proc.None, string] = "behind"
+	// Override is the operator's order to go on without the machines that do not answer.
+	Override proc.Method[proc.None, int] = "override"
 
 	NewAddress      proc.Method[*op.NewAddress, *op.Address]          = "new address"
 	GetWallet       proc.Method[*op.GetWallet, *op.Wallet]            = "get wallet"
 	Open            proc.Method[*op.Open, *op.Opened]                 = "open"
+	CloseChannel    proc.Method[*op.Close, *op.Channel]               = "close channel"
 	ListChannels    proc.Method[*op.ListChannels, []op.Channel]       = "list channels"
 	ReadCommitments proc.Method[*op.ReadCommitments, *op.Commitments] = "read commitments"
 	Settle          proc.Method[*op.Settle, *op.Settlements]          = "settle"
@@ -61,14 +92,30 @@ const (
 
 // Register sets up the process.
 func Register(s *proc.Server) {
+	m := new(machine)
+	Mount.Handle(s, func(_ context.Context, dir string) (_ proc.None, err error) {
+		m.dir = dir
+		m.disk, err = disk.Mount(dir)
+		return proc.None{}, err
+	})
+	Set.Handle(s, func(_ context.Context, c Conditions) (proc.None, error) {
+		m.disk.Slow(c.Flush)
+		m.mesh.Set(c.Partitioned)
+		m.door.Set(c.Shut)
+		return proc.None{}, nil
+	})
+	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
+	Cut.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Cut() })
+	Watch.Handle(s, func(_ context.Context, c record.Clock) (record.Watched, error) { return m.watcher.Take(c), nil })
 	Start.Handle(s, func(ctx context.Context, cfg Config) (ln.NodeID, error) {
-		watcher := &record.Watcher{Machine: cfg.Self}
-		n, host, err := start(ctx, cfg, watcher.Observe)
+		m.watcher.Machine = cfg.Self
+		n, host, err := m.start(ctx, cfg)
 		if err != nil {
 			return ln.NodeID{}, err
 		}
 		Ready.Handle(s, func(ctx context.Context, _ proc.None) (proc.None, error) { return proc.None{}, n.Ready(ctx) })
-		Watch.Handle(s, func(_ context.Context, c record.Clock) (record.Watched, error) { return watcher.Take(c), nil })
+		Behind.Handle(s, func(context.Context, proc.None) (string, error) { return behind(host), nil })
+		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
 		Settler.Handle(s, func(context.Context, proc.None) (bool, error) {
 			machine, ok := host.Leader(replica.GroupID{Index: group.Control})
 			return ok && machine == cfg.Self, nil
@@ -76,6 +123,7 @@ func Register(s *proc.Server) {
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)
 		Open.Handle(s, n.Open)
+		CloseChannel.Handle(s, n.CloseChannel)
 		ListChannels.Handle(s, n.ListChannels)
 		ReadCommitments.Handle(s, n.ReadCommitments)
 		Settle.Handle(s, n.Settle)
@@ -85,21 +133,30 @@ func Register(s *proc.Server) {
 	})
 }
 
-func start(ctx context.Context, cfg Config, observer op.Observer) (*node.Node, *replica.Host, error) {
+func behind(host *replica.Host) string {
+	for _, g := range host.Status() {
+		if g.Role == "waiting" || g.Role == "copying" {
+			return fmt.Sprintf("group %d is %s: %s", g.ID.Index, g.Role, g.Reason)
+		}
+	}
+	return ""
+}
+
+func (m *machine) start(ctx context.Context, cfg Config) (*node.Node, *replica.Host, error) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	source, err := cfg.Chain.Dial(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	// Faults of the disk and of the network between machines wrap FS, Listener and Dial here.
-	machine := replica.Config{Dir: cfg.Dir, FS: vfs.Default, Self: cfg.Self, Log: log}
+	replicas := replica.Config{Dir: m.dir, FS: m.disk, Self: cfg.Self, Dial: m.mesh.Dial, Log: log}
 	if len(cfg.MeshAddrs) > 1 {
-		machine.Machines, machine.Secret = cfg.MeshAddrs, record.Derive(cfg.Seed, "mesh", 0)
-		if machine.Listener, err = net.Listen("tcp", cfg.MeshAddrs[cfg.Self]); err != nil {
+		listener, err := net.Listen("tcp", cfg.MeshAddrs[cfg.Self])
+		if err != nil {
 			return nil, nil, err
 		}
+		replicas.Machines, replicas.Secret, replicas.Listener = cfg.MeshAddrs, record.Derive(cfg.Seed, "mesh", 0), m.mesh.Listener(listener)
 	}
-	host, err := OpenHost(machine, cfg.Format)
+	host, err := OpenHost(replicas, cfg.Format)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -109,8 +166,8 @@ func start(ctx context.Context, cfg Config, observer op.Observer) (*node.Node, *
 	}
 	n, err := node.Start(node.Config{
 		Seed: record.Derive(cfg.Seed, "hub", 0), Params: &chaincfg.RegressionNetParams, Host: host, Chain: source,
-		Shards: cfg.Shards, Coordinator: true, Policy: cfg.Policy, Listener: listener, PeerAddrs: cfg.PeerAddrs,
-		Observer: observer, Log: log,
+		Shards: cfg.Shards, Coordinator: true, Policy: cfg.Policy, Listener: m.door.Door(listener), PeerAddrs: cfg.PeerAddrs,
+		Observer: m.watcher.Observe, Log: log,
 	})
 	return n, host, err
 }

@@ -1,12 +1,11 @@
 // Package miner is the chain's process: a simchain behind JSON-RPC, with blocks on a timer. In a run
-// it also follows the fee market, keeps settlements waiting until their time, and notes when each
-// transaction and block appeared.
+// it also follows the fee market, keeps settlements waiting until their time, picks their winners,
+// reorganises, and notes when each transaction and block appeared.
 package miner
 
 import (
 	"context"
 	"crypto/rand"
-	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -36,8 +35,10 @@ func (a Access) Dial(ctx context.Context) (*chain.Client, error) {
 
 // Timetable starts the timer.
 type Timetable struct {
-	Clock record.Clock
-	Chain workload.Chain
+	Clock   record.Clock
+	Seed    int64
+	Chain   workload.Chain
+	Splices []workload.Splice
 }
 
 // The process's methods.
@@ -50,17 +51,21 @@ const (
 	Bury proc.Method[proc.None, int32] = "bury"
 	// Begin makes blocks on the timer from time 0.
 	Begin proc.Method[Timetable, proc.None] = "begin"
-	// Allow lets each transaction be mined from the given time. Until then, one that spends a
-	// channel's funding waits.
-	Allow proc.Method[map[chainhash.Hash]time.Duration, proc.None] = "allow"
+	// Allow names candidates, which are then mined as their wave says. Any other transaction that
+	// spends a channel's funding waits.
+	Allow proc.Method[map[chainhash.Hash]Origin, proc.None] = "allow"
+	// Rush ends all that waiting, and mines so many blocks at once.
+	Rush proc.Method[int, proc.None] = "rush"
 	// Collect answers with what the chain has seen.
 	Collect proc.Method[proc.None, record.Chain] = "collect"
 )
 
 type sighting struct {
-	id     chainhash.Hash
-	at     time.Time
-	faucet bool
+	id       chainhash.Hash
+	tx       *wire.MsgTx
+	at       time.Time
+	faucet   bool
+	fundings []wire.OutPoint
 }
 
 type miner struct {
@@ -68,26 +73,37 @@ type miner struct {
 	// gate keeps requests out while a block is made, so that none slips a transaction into it unseen.
 	gate sync.RWMutex
 
-	mu        sync.Mutex
-	clock     record.Clock
+	mu sync.Mutex
+	Timetable
 	stopTimer context.CancelFunc
-	sightings []sighting
-	seen      map[chainhash.Hash]bool
-	allowed   map[chainhash.Hash]time.Duration
-	minedAt   map[int32]time.Time
+	sightings []*sighting
+	seen      map[chainhash.Hash]*sighting
+	origins   map[chainhash.Hash]Origin
+	// elsewhere has the coins that something other than a candidate has spent.
+	elsewhere   map[wire.OutPoint]bool
+	minedAt     map[int32]time.Time
+	reorganised map[int]bool
+	reorgs      []record.Reorg
+	rushing     bool
+}
+
+func newMiner() *miner {
+	return &miner{
+		chain: simchain.New(time.Now()), stopTimer: func() {}, seen: map[chainhash.Hash]*sighting{},
+		origins: map[chainhash.Hash]Origin{}, elsewhere: map[wire.OutPoint]bool{}, reorganised: map[int]bool{},
+		minedAt: map[int32]time.Time{},
+	}
 }
 
 // Register sets up the process.
 func Register(s *proc.Server) {
-	m := &miner{
-		chain: simchain.New(time.Now()), stopTimer: func() {}, seen: map[chainhash.Hash]bool{},
-		allowed: map[chainhash.Hash]time.Duration{}, minedAt: map[int32]time.Time{},
-	}
+	m := newMiner()
 	Start.Handle(s, m.start)
 	Fund.Handle(s, m.fund)
 	Bury.Handle(s, m.bury)
 	Begin.Handle(s, m.begin)
 	Allow.Handle(s, m.allow)
+	Rush.Handle(s, m.rush)
 	Collect.Handle(s, m.collect)
 }
 
@@ -115,9 +131,16 @@ func (m *miner) notice(faucet bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, id := range m.chain.Mempool() {
-		if !m.seen[id] {
-			m.seen[id] = true
-			m.sightings = append(m.sightings, sighting{id, time.Now(), faucet})
+		if m.seen[id] != nil {
+			continue
+		}
+		found, _ := m.chain.Lookup(id)
+		s := &sighting{id, found.Tx, time.Now(), faucet, fundingsSpent(found.Tx)}
+		m.seen[id], m.sightings = s, append(m.sightings, s)
+		if len(s.fundings) == 0 {
+			for _, in := range s.tx.TxIn {
+				m.elsewhere[in.PreviousOutPoint] = true
+			}
 		}
 	}
 }
@@ -131,23 +154,39 @@ func (m *miner) fund(_ context.Context, outputs []*wire.TxOut) (proc.None, error
 }
 
 // mine makes a block, and returns whether it holds more than its coinbase.
-func (m *miner) mine() bool {
+func (m *miner) mine(mayReorganise bool) bool {
 	m.gate.Lock()
 	defer m.gate.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, id := range m.chain.Mempool() {
-		if from, ok := m.allowed[id]; !ok || m.clock.Now() < from {
-			waiting, _ := m.chain.Lookup(id)
-			fundings := fundingsSpent(waiting.Tx)
-			m.chain.Hold(fundings...)
-			defer m.chain.Release(fundings...)
+	var races []*race
+	if !m.rushing {
+		races = m.races()
+		due := m.pickWinners(races)
+		for _, id := range m.chain.Mempool() {
+			if !due[id] {
+				m.chain.Hold(m.seen[id].fundings...)
+				defer m.chain.Release(m.seen[id].fundings...)
+			}
 		}
 	}
 	now := time.Now()
-	block := m.chain.Mine(now)
-	m.minedAt[block.Height] = now
-	return len(block.Txs) > 1
+	if !mayReorganise || !m.reorganise(races, now) {
+		m.chain.Mine(now)
+	}
+	height := m.chain.Tip().Height
+	m.minedAt[height] = now
+	return len(m.chain.Block(height).Txs) > 1
+}
+
+func (m *miner) rush(_ context.Context, blocks int) (proc.None, error) {
+	m.mu.Lock()
+	m.rushing = true
+	m.mu.Unlock()
+	for range blocks {
+		m.mine(false)
+	}
+	return proc.None{}, nil
 }
 
 // fundingsSpent finds the inputs that spend a 2-of-2: a dummy, two signatures and the script.
@@ -165,7 +204,7 @@ func (m *miner) bury(context.Context, proc.None) (int32, error) {
 	m.stopTimer()
 	m.mu.Unlock()
 	for empty := 0; empty < chain.FinalDepth; empty++ {
-		if m.mine() {
+		if m.mine(false) {
 			empty = 0
 		}
 	}
@@ -175,7 +214,7 @@ func (m *miner) bury(context.Context, proc.None) (int32, error) {
 func (m *miner) begin(ctx context.Context, t Timetable) (proc.None, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.clock = t.Clock
+	m.Timetable = t
 	ctx, m.stopTimer = context.WithCancel(ctx)
 	every := func(period time.Duration, do func()) {
 		for at := period; t.Clock.Until(ctx, at); at += period {
@@ -186,7 +225,7 @@ func (m *miner) begin(ctx context.Context, t Timetable) (proc.None, error) {
 	go every(100*time.Millisecond, follow)
 	go every(t.Chain.BlockEvery, func() {
 		follow()
-		m.mine()
+		m.mine(true)
 	})
 	return proc.None{}, nil
 }
@@ -196,23 +235,16 @@ func Market(c workload.Chain, t time.Duration) ln.FeeRate {
 	return max(ln.MinFeeRate, ln.SatPerVByte(c.FeeRate.At(t)))
 }
 
-func (m *miner) allow(_ context.Context, from map[chainhash.Hash]time.Duration) (proc.None, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	maps.Copy(m.allowed, from)
-	return proc.None{}, nil
-}
-
 func (m *miner) collect(context.Context, proc.None) (record.Chain, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c := record.Chain{MinedAt: map[int32]time.Duration{}}
+	c := record.Chain{Reorgs: m.reorgs, MinedAt: map[int32]time.Duration{}}
 	for height, at := range m.minedAt {
-		c.MinedAt[height] = at.Sub(m.clock.Zero)
+		c.MinedAt[height] = at.Sub(m.Clock.Zero)
 	}
 	for _, s := range m.sightings {
 		found, _ := m.chain.Lookup(s.id)
-		c.Txs = append(c.Txs, record.Seen{Tx: found.Tx, At: s.at.Sub(m.clock.Zero), Faucet: s.faucet, Height: found.Height})
+		c.Txs = append(c.Txs, record.Seen{Tx: found.Tx, At: s.at.Sub(m.Clock.Zero), Faucet: s.faucet, Height: found.Height})
 	}
 	return c, nil
 }

@@ -28,6 +28,9 @@ func (p *process) collect(ctx context.Context, _ proc.None) (Report, error) {
 		for _, m := range peer.members {
 			report.Splices = append(report.Splices, m.Splice)
 		}
+		for _, t := range peer.heard {
+			report.Debts = append(report.Debts, t.debts...)
+		}
 		for _, in := range peer.invoices {
 			report.Received = append(report.Received, in.Received)
 		}

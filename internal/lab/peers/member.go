@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -21,10 +22,20 @@ type member struct {
 	status op.SpliceStatus
 	// acted says that it has misbehaved as the schedule told it to.
 	acted bool
+	// earlier and later are the same channel's neighbouring requests, if it has any.
+	earlier, later *member
+	// offered is what it last put up for a settlement.
+	offered []lnwire.ProvenInput
 }
 
-func newMember(s *workload.Schedule, wave int, m workload.Member) *member {
-	return &member{Splice: record.Splice{Wave: wave, Channel: m.Channel}, plan: m, wave: &s.Waves[wave]}
+func (p *peer) enrol(wave int, plan workload.Member) {
+	m := &member{Splice: record.Splice{Wave: wave, Channel: plan.Channel}, plan: plan, wave: &p.plan.Waves[wave]}
+	for _, other := range p.members {
+		if other.Channel == m.Channel && other.later == nil {
+			m.earlier, other.later = other, m
+		}
+	}
+	p.members = append(p.members, m)
 }
 
 func spliceKey(s *record.Splice) string {
@@ -39,8 +50,22 @@ func (p *peer) splicesIn() bool {
 	return slices.ContainsFunc(p.members, func(m *member) bool { return m.plan.Amount > 0 })
 }
 
+// awaitTurn waits until the member is to ask. One whose earlier splice did not lock never does.
+func (p *peer) awaitTurn(m *member) (asks bool) {
+	for at, waiting := m.plan.AskAt, true; waiting && p.clock().Until(p.ctx, at); at = p.now() + recheck {
+		p.locked(func() {
+			asks = m.earlier == nil || m.earlier.status == op.SpliceLocked
+			if waiting = !asks && !m.earlier.finished(); !waiting && !asks {
+				m.status, m.Misbehaved = op.SpliceCancelled, m.earlier.Misbehaved
+			}
+		})
+	}
+	p.poke()
+	return asks
+}
+
 func (p *peer) ask(m *member) {
-	if !p.clock().Until(p.ctx, m.plan.AskAt) {
+	if !p.awaitTurn(m) {
 		return
 	}
 	asked := p.must("ask for a splice", func() error {

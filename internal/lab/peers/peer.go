@@ -49,16 +49,27 @@ type peer struct {
 	lastBusy time.Duration
 	// It sends nothing until stalled, and cannot connect until gone.
 	stalled, gone time.Duration
+	// vanished says that its node has yet to restart.
+	vanished bool
+	// heard is what has passed on each channel, if the peer is tapped.
+	heard map[ln.ChannelID]*transcript
 }
 
 func newPeer(p *process, number int) *peer {
 	return &peer{
 		process: p, Peer: &p.plan.Peers[number], number: number, poked: make(chan struct{}, 1),
 		due: map[int]*workload.Payment{}, invoices: map[ln.Hash]*invoice{}, conns: map[*wan.Conn]time.Duration{},
+		heard: map[ln.ChannelID]*transcript{},
 	}
 }
 
 func (p *peer) node() *node.Node { return p.running.Load() }
+
+func (p *peer) locked(do func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	do()
+}
 
 // boot starts the node from its stored records.
 func (p *peer) boot() error {
@@ -74,6 +85,9 @@ func (p *peer) boot() error {
 func (p *peer) restart() error {
 	p.node().Close()
 	if err := p.boot(); err != nil {
+		return err
+	}
+	if err := p.recount(); err != nil {
 		return err
 	}
 	splices, err := p.node().ListSplices(p.ctx, &op.ListSplices{})
@@ -153,7 +167,7 @@ type outlook struct {
 	now time.Duration
 	// It connects if it is called or woken. Once online it also stays while it is busy.
 	called, woken, busy bool
-	gone                bool
+	gone, vanished      bool
 	// until is when any of that may next change by itself.
 	until time.Duration
 }
@@ -171,7 +185,7 @@ func (p *peer) look(wasWoken bool) outlook {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	o := outlook{now: p.now(), until: workload.Forever}
-	o.gone = !o.reached(p.gone)
+	o.gone, o.vanished = !o.reached(p.gone), p.vanished
 	o.called = o.reached(p.plan.Duration)
 	for _, s := range p.Sessions {
 		o.called = o.reached(s.Start) && !o.reached(s.End) || o.called
@@ -214,10 +228,11 @@ func (p *peer) attend() {
 				awake, left = false, o.now
 			}
 		}
+		if o.vanished {
+			p.locked(func() { p.vanished = false })
+			p.must("restart", p.restart)
+		}
 		if want := awake && !o.gone; want != dialling {
-			if o.gone {
-				p.must("restart", p.restart)
-			}
 			dialling = want
 			p.must("connect or disconnect", func() error {
 				if want {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
@@ -68,6 +71,18 @@ type Progress struct {
 	Episodes                  []record.Episode
 }
 
+// Since selects the steps of one kind from a time on.
+type Since struct {
+	Step workload.Step
+	At   time.Duration
+}
+
+// Outage lists phones that have no network until a time. A process skips those that it does not run.
+type Outage struct {
+	Phones []int
+	Until  time.Duration
+}
+
 // Report is all that a process recorded.
 type Report struct {
 	record.Clients
@@ -88,10 +103,21 @@ const (
 	Begin proc.Method[Orders, proc.None] = "begin"
 	// Poll answers at once.
 	Poll proc.Method[proc.None, Progress] = "poll"
+	// Took counts the members that have taken a step.
+	Took proc.Method[Since, int] = "took"
+	// Phones answers with the phones that are connected, and Drop takes the network from some.
+	Phones proc.Method[proc.None, []int]  = "phones"
+	Drop   proc.Method[Outage, proc.None] = "drop"
+	// Told answers with what the hub's messages have committed it to so far, by channel.
+	Told proc.Method[proc.None, map[ln.ChannelID]record.Position] = "told"
 	// ReadCommitments reads the peer's end of the channel with the given number.
 	ReadCommitments proc.Method[int, *op.Commitments] = "read commitments"
 	// Collect stops following the schedule, and reads back what the nodes have stored.
 	Collect proc.Method[proc.None, Report] = "collect"
+	// ForceClose closes the channel with the given number from the peer's end.
+	ForceClose proc.Method[int, *op.Channel] = "force-close"
+	// GetWallet reads a peer's wallet.
+	GetWallet proc.Method[int, *op.Wallet] = "get wallet"
 )
 
 // callsAtOnce bounds the calls of set-up and audit, and is enough to fill the log's group commits.
@@ -102,6 +128,7 @@ type process struct {
 	peers   map[int]*peer
 	watcher record.Watcher
 	hub     Hub
+	miners  *simchain.Control
 	// orders is nil until the run begins.
 	orders atomic.Pointer[Orders]
 	// ctx ends when the run is collected, and tasks counts the goroutines that it ends.
@@ -118,6 +145,7 @@ type process struct {
 // Register sets up the process.
 func Register(s *proc.Server) {
 	p := &process{peers: map[int]*peer{}, watcher: record.Watcher{Machine: record.AtPeer}}
+	p.log.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	Start.Handle(s, p.start)
 	Connect.Handle(s, p.connect)
@@ -126,7 +154,17 @@ func Register(s *proc.Server) {
 	Begin.Handle(s, p.begin)
 	Poll.Handle(s, p.poll)
 	ReadCommitments.Handle(s, p.readCommitments)
+	Took.Handle(s, p.took)
+	Phones.Handle(s, p.phones)
+	Drop.Handle(s, p.drop)
+	Told.Handle(s, p.told)
 	Collect.Handle(s, p.collect)
+	ForceClose.Handle(s, func(ctx context.Context, channel int) (*op.Channel, error) {
+		return p.peerOf(channel).node().CloseChannel(ctx, &op.Close{Channel: p.channel(channel).PeerAlias, Force: true})
+	})
+	GetWallet.Handle(s, func(ctx context.Context, peer int) (*op.Wallet, error) {
+		return p.peers[peer].node().GetWallet(ctx, &op.GetWallet{})
+	})
 }
 
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
@@ -141,6 +179,7 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	if err != nil {
 		return nil, err
 	}
+	p.miners = simchain.NewControl(cfg.Chain.URL, cfg.Chain.User, cfg.Chain.Password)
 	host, err := hub.OpenHost(replica.Config{Dir: cfg.Dir, FS: vfs.Default, Log: log}, true)
 	if err != nil {
 		return nil, err
@@ -151,7 +190,7 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	for i := range p.plan.Waves {
 		for _, m := range p.plan.Waves[i].Members {
 			if peer := p.peerOf(m.Channel); peer != nil {
-				peer.members = append(peer.members, newMember(p.plan, i, m))
+				peer.enrol(i, m)
 			}
 		}
 	}

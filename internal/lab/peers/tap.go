@@ -1,12 +1,15 @@
 package peers
 
 import (
-	"maps"
+	"context"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
@@ -14,58 +17,78 @@ import (
 	link "harborlane.example/spliced/internal/peer"
 )
 
-// The steps that a message stands for, by its direction. AttemptQuiet also adopts the draft, so it
-// is the build step too.
-var (
-	sentSteps = map[lnwire.Type]workload.Step{
+// side is the end that sent a message.
+type side int
+
+const (
+	fromPeer side = iota
+	fromHub
+)
+
+func (s side) other() side { return 1 - s }
+
+// steps has the step that a message stands for. AttemptQuiet also adopts the draft, so it is the
+// build step too.
+var steps = [2]map[lnwire.Type]workload.Step{
+	fromPeer: {
 		lnwire.TypeAttemptQuiet:  workload.StepQuiesce,
 		lnwire.TypeAttemptSigned: workload.StepCommitSig,
 		lnwire.TypeTxSignatures:  workload.StepInputSig,
 		lnwire.TypeSpliceLocked:  workload.StepLocked,
-	}
-	receivedSteps = map[lnwire.Type]workload.Step{
+	},
+	fromHub: {
 		lnwire.TypeAttemptSigned: record.HubCommitSig,
 		lnwire.TypeCandidateSent: workload.StepBroadcast,
 		lnwire.TypeSpliceLocked:  record.HubLocked,
-	}
-)
+	},
+}
 
-// tapped is a member's connection. It records the splice steps that pass, and misbehaves before the
-// one that the schedule names.
+// covers reports whether taking one step counts as taking the wanted one.
+func covers(taken, wanted workload.Step) bool {
+	return taken == wanted || wanted == workload.StepBuild && taken == workload.StepQuiesce
+}
+
+// tapped is a connection of a member, or of any peer in a run with faults. It records what passes,
+// and misbehaves before the step that the schedule names.
 type tapped struct {
 	link.Stream
 	peer   *peer
 	closed chan struct{}
 	once   sync.Once
+	// The peer's mutex guards these. They start again with each connection.
+	revoked  [2]map[ln.ChannelID]uint64
+	attempts map[attempt]chainhash.Hash
+}
+
+type attempt struct {
+	channel ln.ChannelID
+	number  uint32
 }
 
 func (p *peer) tap(_ ln.NodeID, s link.Stream) link.Stream {
-	if len(p.members) == 0 {
+	if len(p.members) == 0 && len(p.plan.Faults) == 0 {
 		return s
 	}
-	return &tapped{Stream: s, peer: p, closed: make(chan struct{})}
+	return &tapped{
+		Stream: s, peer: p, closed: make(chan struct{}),
+		revoked: [2]map[ln.ChannelID]uint64{{}, {}}, attempts: map[attempt]chainhash.Hash{},
+	}
 }
 
-func stepOf(steps map[lnwire.Type]workload.Step, data []byte) (record.Step, bool) {
-	kind, _ := lnwire.TypeOf(data)
-	step := record.Step{Step: steps[kind]}
-	if step.Step == "" {
-		return step, false
+// head returns the type of a message, and its channel if it is of a type that has one.
+func head(data []byte) (kind lnwire.Type, channel ln.ChannelID) {
+	kind, _ = lnwire.TypeOf(data)
+	copy(channel[:], data[min(2, len(data)):])
+	return kind, channel
+}
+
+// badBefore returns, once, the member that is to misbehave before this message.
+func (t *tapped) badBefore(from side, data []byte) *member {
+	kind, channel := head(data)
+	if step := steps[from][kind]; step != "" {
+		return t.peer.badBefore(channel, step)
 	}
-	message, err := lnwire.Decode(data)
-	if err != nil {
-		return step, false
-	}
-	step.Channel = message.(lnwire.ChannelMessage).Channel()
-	switch m := message.(type) {
-	case *lnwire.TxSignatures:
-		step.TxID = m.TxID
-	case *lnwire.SpliceLocked:
-		step.TxID = m.TxID
-	case *lnwire.CandidateSent:
-		step.TxID = m.TxID
-	}
-	return step, true
+	return nil
 }
 
 func (t *tapped) Read() ([]byte, error) {
@@ -73,26 +96,20 @@ func (t *tapped) Read() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if step, ok := stepOf(receivedSteps, data); ok {
-		if bad := t.peer.badBefore(step); bad != nil {
-			if t.peer.misbehave(bad); bad.Act == workload.Vanish {
-				return nil, net.ErrClosed
-			}
+	if m := t.badBefore(fromHub, data); m != nil {
+		if t.peer.misbehave(m); m.plan.Bad.Act == workload.Vanish {
+			return nil, net.ErrClosed
 		}
-		t.took(step)
 	}
+	t.passed(fromHub, data)
 	return data, nil
 }
 
 func (t *tapped) Write(messages [][]byte) error {
 	for i, data := range messages {
-		step, ok := stepOf(sentSteps, data)
-		if !ok {
-			continue
-		}
-		if bad := t.peer.badBefore(step); bad != nil {
+		if m := t.badBefore(fromPeer, data); m != nil {
 			err := t.send(messages[:i])
-			if t.peer.misbehave(bad); err != nil {
+			if t.peer.misbehave(m); err != nil {
 				return err
 			}
 			return t.Write(messages[i:])
@@ -120,9 +137,7 @@ func (t *tapped) send(messages [][]byte) error {
 		}
 	}
 	for _, data := range messages {
-		if step, ok := stepOf(sentSteps, data); ok {
-			t.took(step)
-		}
+		t.passed(fromPeer, data)
 	}
 	return t.Stream.Write(messages)
 }
@@ -132,52 +147,91 @@ func (t *tapped) Close() error {
 	return t.Stream.Close()
 }
 
-func (t *tapped) took(step record.Step) {
-	step.At = t.peer.now()
-	t.peer.note(func() { t.peer.log.Steps = append(t.peer.log.Steps, step) })
+// passed records a message. Those of payments are counted without being decoded.
+func (t *tapped) passed(from side, data []byte) {
+	kind, channel := head(data)
+	switch kind {
+	case lnwire.TypeCommitmentSigned:
+		t.peer.locked(func() { t.signed(from, channel) })
+		return
+	case lnwire.TypeRevokeAndAck:
+		t.peer.locked(func() { t.revoke(from, channel, t.revoked[from][channel]+1) })
+		return
+	case lnwire.TypeChannelReestablish, lnwire.TypeRollAnswer, lnwire.TypeDraft, lnwire.TypeAttemptStart:
+	default:
+		if steps[from][kind] == "" {
+			return
+		}
+	}
+	// The node that reads a bad message will say so.
+	message, _ := lnwire.Decode(data)
+	if draft, ok := message.(*lnwire.Draft); ok {
+		t.peer.noteDraft(draft.Tx)
+		return
+	}
+	step := record.Step{Channel: channel, Step: steps[from][kind], At: t.peer.now()}
+	var recount *record.Recount
+	t.peer.locked(func() {
+		switch m := message.(type) {
+		case *lnwire.ChannelReestablish:
+			if recount = t.reestablish(from, m); m.FundingLocked != nil {
+				step.Step, step.TxID = steps[from][lnwire.TypeSpliceLocked], m.FundingLocked.TxID
+				step.Reconnecting = true
+			}
+		case *lnwire.RollAnswer:
+			if member := t.peer.asking(channel); member != nil {
+				member.offered = m.Inputs
+			}
+		case *lnwire.AttemptStart:
+			t.attempts[attempt{channel, m.Attempt}] = m.TxID
+		case *lnwire.AttemptSigned:
+			step.TxID = t.attempts[attempt{channel, m.Attempt}]
+		case *lnwire.TxSignatures:
+			step.TxID = m.TxID
+			t.peer.transcript(channel).bind(m.TxID)
+		case *lnwire.SpliceLocked:
+			step.TxID = m.TxID
+		case *lnwire.CandidateSent:
+			step.TxID = m.TxID
+		}
+	})
+	t.peer.note(func() {
+		if step.Step != "" {
+			t.peer.log.Steps = append(t.peer.log.Steps, step)
+		}
+		if recount != nil {
+			t.peer.log.Recounts = append(t.peer.log.Recounts, *recount)
+		}
+	})
 }
 
-// badBefore returns, once, the misbehaviour that the schedule puts before this step.
-func (p *peer) badBefore(step record.Step) *workload.Bad {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := p.now()
-	for _, m := range p.members {
-		bad := m.plan.Bad
-		if bad == nil || m.acted || now >= p.plan.Duration || p.channel(m.Channel).ID != step.Channel {
-			continue
+// noteDraft keeps a draft's inputs, which say when a candidate that was never broadcast has died.
+func (p *process) noteDraft(raw []byte) {
+	id := chainhash.DoubleHashH(raw)
+	p.note(func() {
+		if p.log.Drafts[id] != nil {
+			return
 		}
-		atStep := bad.Step == step.Step || bad.Step == workload.StepBuild && step.Step == workload.StepQuiesce
-		if atStep && (bad.Step == workload.StepLocked || now >= m.wave.RoundStart(bad.Round)) {
-			m.acted = true
-			return bad
+		if tx, err := chain.DecodeTx(raw); err == nil {
+			for _, in := range tx.TxIn {
+				p.log.Drafts[id] = append(p.log.Drafts[id], in.PreviousOutPoint)
+			}
 		}
-	}
-	return nil
+	})
 }
 
-// misbehave starts a stall or an absence, which covers the whole peer.
-func (p *peer) misbehave(bad *workload.Bad) {
-	p.mu.Lock()
-	now := p.now()
-	end := min(now+bad.For, p.plan.Duration)
-	for _, m := range p.members {
-		m.Misbehaved = m.Misbehaved || m.status != "" && !m.finished()
-	}
-	if bad.Act == workload.Stall {
-		p.stalled = max(p.stalled, end)
-	} else {
-		p.gone = max(p.gone, end)
-	}
-	conns := slices.Collect(maps.Keys(p.conns))
-	p.mu.Unlock()
-
-	episode := record.Episode{Peer: p.number, Act: bad.Act, Step: bad.Step, Span: workload.Span{Start: now, End: end}}
-	p.note(func() { p.log.Episodes = append(p.log.Episodes, episode) })
-	if bad.Act == workload.Vanish {
-		for _, conn := range conns {
-			conn.Vanish(p.clock().Zero.Add(end))
+func (p *process) took(_ context.Context, since Since) (int, error) {
+	members := map[ln.ChannelID]bool{}
+	p.note(func() {
+		for _, s := range slices.Backward(p.log.Steps) {
+			// The log is in order of time but for the wait for its lock.
+			if s.At < since.At-time.Second {
+				break
+			}
+			if s.At >= since.At && !s.Reconnecting && covers(s.Step, since.Step) {
+				members[s.Channel] = true
+			}
 		}
-	}
-	p.poke()
+	})
+	return len(members), nil
 }

@@ -109,6 +109,15 @@ func (c *Child) Kill() {
 	<-c.done
 }
 
+// Freeze stops the child where it is, or lets it carry on.
+func (c *Child) Freeze(frozen bool) {
+	signal := syscall.SIGCONT
+	if frozen {
+		signal = syscall.SIGSTOP
+	}
+	_ = c.process.Signal(signal) // fails only if it has ended
+}
+
 // Wait returns how the child ended.
 func (c *Child) Wait() error {
 	<-c.done
@@ -125,6 +134,8 @@ func (c *Child) PID() int { return c.process.Pid }
 type Usage struct {
 	// CPU is user and system time.
 	CPU time.Duration
+	// Wait is how long its threads were ready to run and had no core.
+	Wait time.Duration
 	// DiskBytes counts bytes sent, or due to be sent, to storage.
 	DiskBytes, PeakRSS int64
 }
@@ -138,8 +149,15 @@ func (c *Child) Usage() (Usage, error) {
 	stat, statErr := p.Stat()
 	io, ioErr := p.IO()
 	status, statusErr := p.NewStatus()
+	threads, threadsErr := procfs.AllThreads(c.PID())
+	var wait time.Duration
+	for _, thread := range threads {
+		scheduled, _ := thread.Schedstat() // zero for a thread that has just ended
+		wait += time.Duration(scheduled.WaitingNanoseconds)
+	}
 	return Usage{
+		Wait:      wait,
 		CPU:       time.Duration(stat.CPUTime() * float64(time.Second)),
 		DiskBytes: int64(io.WriteBytes), PeakRSS: int64(status.VmHWM),
-	}, errors.Join(statErr, ioErr, statusErr)
+	}, errors.Join(statErr, ioErr, statusErr, threadsErr)
 }

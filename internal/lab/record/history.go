@@ -156,6 +156,9 @@ func (h *history) addPayments() {
 func (h *history) addSplices() {
 	for _, s := range h.run.Splices {
 		client, which := h.owner(s.Channel), fields{"wave": s.Wave + 1, "channel": s.Channel}
+		if s.Asked == (Call{}) {
+			continue
+		}
 		h.add(s.Asked, client, "request_splice", func() (_, _ fields) {
 			return fields{"wave": s.Wave + 1, "channel": s.Channel, "amount_sat": s.Stored.Amount, "fee_limit_sat": s.Stored.FeeLimit}, nil
 		})
@@ -194,6 +197,14 @@ func (h *history) addDisturbances() {
 	}
 	for _, e := range h.run.Episodes {
 		h.add(Call{Span: e.Span}, peerName(e.Peer), string(e.Act), func() (_, _ fields) { return fields{"step": e.Step}, nil })
+	}
+	for _, d := range h.run.DoubleSpends {
+		h.add(instant(d.At), h.owner(d.Channel), string(workload.DoubleSpend), func() (_, _ fields) {
+			return fields{"channel": d.Channel, "step": d.Step}, fields{"txid": d.TxID.String()}
+		})
+	}
+	for _, r := range h.run.Chain.Reorgs {
+		h.add(instant(r.At), "chain", "reorg", func() (_, _ fields) { return nil, fields{"lost": r.Lost.String(), "won": r.Won.String()} })
 	}
 	for _, f := range h.run.Faults {
 		h.add(Call{Span: f.Span}, "lab", "fault", func() (_, _ fields) { return fields{"kind": f.Kind, "machine": f.Machine}, nil })

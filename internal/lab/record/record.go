@@ -3,6 +3,7 @@
 package record
 
 import (
+	"maps"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -32,6 +33,10 @@ type Run struct {
 	// Samples were read while candidates were open, and Finals from both ends of every channel at the end.
 	Samples, Finals []Snapshot
 	HubWallet       op.Wallet
+	// Closing is nil unless channels were force-closed after all that.
+	Closing *Closing
+	// Overrides counts the times that the operator told the hub to go on without a machine.
+	Overrides int
 	// Usage has the hub's totals at each whole second.
 	Usage   []Usage
 	PeakRSS int64
@@ -62,7 +67,7 @@ type Funds struct {
 
 // Usage is what the operating system has charged a process, or several, so far.
 type Usage struct {
-	CPU       time.Duration
+	CPU, Wait time.Duration
 	DiskBytes int64
 }
 
@@ -77,12 +82,17 @@ const Undecided op.Code = "undecided"
 
 // Clients is what the peers did.
 type Clients struct {
-	Sent     []Sent
-	Received []Received
-	Splices  []Splice
-	Steps    []Step
-	Sleeps   []Sleep
-	Episodes []Episode
+	Sent         []Sent
+	Received     []Received
+	Splices      []Splice
+	Steps        []Step
+	Sleeps       []Sleep
+	Episodes     []Episode
+	DoubleSpends []DoubleSpend
+	Debts        []Debt
+	Recounts     []Recount
+	// Drafts has the inputs of every transaction that a member was shown.
+	Drafts map[chainhash.Hash][]wire.OutPoint
 	// Connections has the start and the end of each connection that was dialled.
 	Connections []workload.Span
 	Wallets     []Wallet
@@ -98,6 +108,13 @@ func (c *Clients) Add(o Clients) {
 	c.Steps = append(c.Steps, o.Steps...)
 	c.Sleeps = append(c.Sleeps, o.Sleeps...)
 	c.Episodes = append(c.Episodes, o.Episodes...)
+	c.DoubleSpends = append(c.DoubleSpends, o.DoubleSpends...)
+	c.Debts = append(c.Debts, o.Debts...)
+	c.Recounts = append(c.Recounts, o.Recounts...)
+	if c.Drafts == nil {
+		c.Drafts = map[chainhash.Hash][]wire.OutPoint{}
+	}
+	maps.Copy(c.Drafts, o.Drafts)
 	c.Connections = append(c.Connections, o.Connections...)
 	c.Wallets = append(c.Wallets, o.Wallets...)
 	c.Errors = append(c.Errors, o.Errors...)
@@ -133,7 +150,8 @@ type Splice struct {
 	Asked         Call
 	Cancels       []Call
 	Changes       []SpliceChange
-	// Misbehaved says that the peer stalled or vanished while the request was unfinished.
+	// Misbehaved says that the peer stalled or vanished while the request was unfinished, spent its
+	// coin, or never asked because it was left out of the wave before.
 	Misbehaved bool
 	// Stored is what the member's node said at the audit.
 	Stored op.Splice
@@ -158,6 +176,8 @@ type Step struct {
 	At      time.Duration
 	// TxID is zero if the message names no candidate.
 	TxID chainhash.Hash
+	// Reconnecting marks a lock that came as part of channel_reestablish.
+	Reconnecting bool
 }
 
 // Sleep runs from when a phone left, because of its sessions, until it started to connect again.
@@ -166,12 +186,68 @@ type Sleep struct {
 	workload.Span
 }
 
-// Episode is a peer's stall or absence.
+// Dropped is the Act of a phone that lost the network.
+const Dropped workload.Act = "drop"
+
+// Episode is a peer's stall, absence or drop.
 type Episode struct {
 	Peer int
 	Act  workload.Act
 	Step workload.Step
 	workload.Span
+}
+
+// DoubleSpend is a member's spend of the coin that it had offered.
+type DoubleSpend struct {
+	Channel int
+	Step    workload.Step
+	At      time.Duration
+	TxID    chainhash.Hash
+}
+
+// Debt runs from the end of a stall until every commitment signed by then had been acknowledged, or Forever.
+type Debt struct {
+	Channel ln.ChannelID
+	workload.Span
+}
+
+// Position is how far one end of a channel has got.
+type Position struct {
+	// Held is the number of its own commitment, and Signed that of the last one it signed for the other end.
+	Held, Signed uint64
+	// Candidates are those that it must keep, or has kept.
+	Candidates []chainhash.Hash
+}
+
+// Recount sets what an end's messages had committed it to beside what it turned out to have.
+type Recount struct {
+	Channel ln.ChannelID
+	Hub     bool
+	At      time.Duration
+	// Restarted says that Stored was read from a node that had just started, before it met the other end.
+	// Otherwise it is from channel_reestablish, and Signed is the most that the message allows.
+	Restarted    bool
+	Told, Stored Position
+}
+
+// PositionOf reads an end's account of itself.
+func PositionOf(c *op.Channel) Position {
+	p := Position{Held: c.LocalNumber, Signed: c.RemoteNumber}
+	for _, k := range c.Candidates {
+		p.Candidates = append(p.Candidates, k.Funding.Hash)
+	}
+	return p
+}
+
+// Closing is the force-closing of some channels after the rest of the record was taken.
+type Closing struct {
+	Channels []int
+	// Unfinished says what was still not closed when the run stopped waiting, if anything.
+	Unfinished string
+	// Chain and the wallets are as they were afterwards.
+	Chain     Chain
+	HubWallet op.Wallet
+	Wallets   []Wallet
 }
 
 // Wallet is a peer's wallet at the audit.
@@ -210,19 +286,31 @@ type Settlement struct {
 	op.Settlement
 }
 
+// Every is the Machine of a fault that hit them all, or none.
+const Every = -2
+
 // Fault is a fault as it happened. The span ends when the machine is started again.
 type Fault struct {
 	Kind    workload.FaultKind
 	Machine int
 	workload.Span
+	// Unflushed counts the bytes that a power cut took.
+	Unflushed int64
 }
 
 // Chain is what the chain saw after its start.
 type Chain struct {
 	// Txs has every transaction that it accepted, mined or not, parents before children.
 	Txs []Seen
-	// MinedAt is when the miner began on each height, which is before any node could know of it.
+	// MinedAt is when the miner first began on each height, which is before any node could know of it.
 	MinedAt map[int32]time.Duration
+	Reorgs  []Reorg
+}
+
+// Reorg is a settlement's block giving way. Won is the same as Lost if there was no other candidate.
+type Reorg struct {
+	At        time.Duration
+	Lost, Won chainhash.Hash
 }
 
 // Seen is a transaction that the chain accepted.

@@ -2,6 +2,7 @@ package wan
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"os"
@@ -77,4 +78,39 @@ func TestVanishingGivesNoNotice(t *testing.T) {
 	require.Error(t, err)
 	require.Zero(t, n)
 	require.False(t, time.Now().Before(until))
+}
+
+func TestShutGatePassesNothingUntilItOpens(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var gate Gate
+	near, err := gate.Dial(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	far, err := listener.Accept()
+	require.NoError(t, err)
+	defer far.Close()
+
+	gate.Set(true)
+	_, err = far.Write([]byte("x"))
+	require.NoError(t, err)
+	ended := make(chan error)
+	go func() { _, err := near.Read(make([]byte, 1)); ended <- err }()
+	go func() { _, err := near.Write([]byte("y")); ended <- err }()
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = gate.Dial(ctx, listener.Addr().String())
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	require.NoError(t, near.Close())
+	require.ErrorIs(t, <-ended, net.ErrClosed)
+	require.ErrorIs(t, <-ended, net.ErrClosed)
+	require.NoError(t, far.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err = far.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "not even the end of the connection passes")
+
+	gate.Set(false)
+	require.NoError(t, far.SetReadDeadline(time.Time{}))
+	_, err = far.Read(make([]byte, 1))
+	require.Error(t, err)
 }

@@ -203,6 +203,9 @@ func drawSessions(p Population, until time.Duration, r *rand.Rand) []Span {
 	return sessions
 }
 
+// IsPhone tells phones from merchants.
+func (s *Schedule) IsPhone(peer int) bool { return peer < s.phones }
+
 // Payment returns the kept payment with that number, or nil.
 func (s *Schedule) Payment(number int) *Payment {
 	i, ok := slices.BinarySearchFunc(s.Payments, number, func(p Payment, n int) int { return cmp.Compare(p.Number, n) })

@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+)
+
+var everyWorkload = flag.Bool("all", false, "run every file in workloads/, with its limits on speed")
+
+func ownWorkloads(t *testing.T) map[string]string {
+	paths, err := filepath.Glob("../../../workloads/*.toml")
+	require.NoError(t, err)
+	files := map[string]string{}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		files[filepath.Base(path)] = string(data)
+	}
+	require.Contains(t, files, "quick.toml")
+	return files
+}
+
+func TestWorkloads(t *testing.T) {
+	for name, file := range ownWorkloads(t) {
+		t.Run(name, func(t *testing.T) {
+			if name != "quick.toml" && !*everyWorkload {
+				t.Skip("needs -all")
+			}
+			t.Parallel()
+			b, err := newBench(t, file, Options{HubCores: runtime.NumCPU(), HubShards: 6, PeerProcesses: 2, Close: 8})
+			require.NoError(t, err)
+			result := b.Run(t.Context())
+			require.Empty(t, result.Failures)
+			require.Equal(t, 8, result.Closed)
+			require.Equal(t, len(b.Plan.Faults), result.Faults)
+			require.Positive(t, result.Reconnections)
+			if name == "quick.toml" {
+				return
+			}
+			// A misbehaviour whose step never came, or a reorg with nothing to swap, would prove nothing.
+			bad := 0
+			for _, w := range b.Plan.Splices {
+				bad += len(w.Bad)
+			}
+			require.Equal(t, bad, result.Misbehaviours)
+			if b.Plan.Chain.ReorgDepth > 0 {
+				require.Equal(t, len(b.Plan.Waves), result.Reorgs)
+				require.True(t, slices.ContainsFunc(b.Record.Chain.Reorgs, func(r record.Reorg) bool { return r.Won != r.Lost }))
+			}
+		})
+	}
+}
+
+func TestWorkloadsCoverTheFormat(t *testing.T) {
+	covered := map[string]bool{}
+	cover := func(words ...any) { covered[strings.TrimSpace(fmt.Sprintln(words...))] = true }
+	for _, file := range ownWorkloads(t) {
+		w, err := workload.Parse([]byte(file))
+		require.NoError(t, err)
+		cover("reorg", w.Chain.ReorgDepth)
+		for _, f := range w.Faults {
+			cover(f.Kind)
+			cover(f.Target)
+			cover(f.Target == workload.TargetAll, f.Step)
+			cover("for ever", f.For == workload.Forever)
+		}
+		for _, s := range w.Splices {
+			cover("pick", s.Pick)
+			cover("winner", s.Winner, len(s.Bumps) > 0)
+			for _, bad := range s.Bad {
+				cover(bad.Act, bad.Step)
+			}
+		}
+	}
+	want := strings.Split("kill,pause,partition,slow_disk,wipe,rollback,drop,one,settler,all,for ever true,reorg 1,reorg 2,"+
+		"pick again,pick busiest,winner newest true,winner oldest true,winner random true", ",")
+	for step := range strings.FieldsSeq("quiesce build commit_sig input_sig broadcast locked") {
+		want = append(want, "false "+step, "stall "+step, "vanish "+step)
+		if step != "locked" {
+			want = append(want, "double_spend "+step)
+		}
+	}
+	for _, what := range want {
+		require.True(t, covered[what], what)
+	}
+}
+
+// No file can roll back every disk at once, and no hub could survive it. To the peers it is just what a
+// hub that sends before it flushes would look like after a power cut.
+func TestAuditSeesAHubForgetWhatItSent(t *testing.T) {
+	b, err := newBench(t, small, Options{HubShards: 3, Dir: t.TempDir()})
+	require.NoError(t, err)
+	b.imageAge = 4 * time.Second
+	b.Plan.Limits.Converge = 20 * time.Second
+	b.Plan.Faults = []workload.Fault{{At: 1500 * time.Millisecond, Step: workload.StepBroadcast, Kind: workload.Rollback, Target: workload.TargetAll, For: time.Second}}
+	failures := strings.Join(b.Run(t.Context()).Failures, "\n")
+	for _, want := range []string{"the hub was back at commitment", "the hub had no record of commitment", "the hub had lost candidate"} {
+		require.Contains(t, failures, want)
+	}
+}
