@@ -49,8 +49,6 @@ type Bench struct {
 	layout
 	run   record.Run
 	clock record.Clock
-	// imageAge is how far a rollback goes.
-	imageAge time.Duration
 	// whole lasts as long as the run and its helpers, and abort ends it.
 	whole   context.Context
 	abort   context.CancelCauseFunc
@@ -82,7 +80,7 @@ func New(w *workload.Workload, o Options) (*Bench, error) {
 	if entries, _ := os.ReadDir(o.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("dir: %q is not empty", o.Dir)
 	}
-	b := &Bench{Plan: plan, layout: l, imageAge: rollbackAge, children: map[*proc.Child]string{}}
+	b := &Bench{Plan: plan, layout: l, children: map[*proc.Child]string{}}
 	b.run.Policy = policy
 	b.run.Rig = record.Rig{
 		HubMachines: l.HubMachines, HubCores: l.HubCores, HubShards: l.HubShards, PeerProcesses: l.PeerProcesses,

@@ -157,7 +157,7 @@ func (b *Bench) powerOff(ctx context.Context, m *machine, kind workload.FaultKin
 	case workload.Wipe:
 		next = disk.Image{}
 	case workload.Rollback:
-		if err = m.forgetImages(b.imageAge); len(m.images) > 0 {
+		if err = m.forgetImages(); len(m.images) > 0 {
 			next = m.images[0].Image
 		}
 	}
@@ -165,8 +165,8 @@ func (b *Bench) powerOff(ctx context.Context, m *machine, kind workload.FaultKin
 }
 
 // forgetImages leaves first the image that a rollback would restore now.
-func (m *machine) forgetImages(age time.Duration) (err error) {
-	for ; len(m.images) > 1 && time.Since(m.images[1].at) >= age; m.images = m.images[1:] {
+func (m *machine) forgetImages() (err error) {
+	for ; len(m.images) > 1 && time.Since(m.images[1].at) >= rollbackAge; m.images = m.images[1:] {
 		err = errors.Join(err, m.images[0].Discard())
 	}
 	return err
@@ -183,7 +183,7 @@ func (b *Bench) keepImages(ctx context.Context, m *machine) {
 		}
 		taken, err := hub.Snapshot.Call(ctx, child, proc.None{})
 		m.images = append(m.images, image{taken, time.Now()})
-		return false, errors.Join(err, m.forgetImages(b.imageAge))
+		return false, errors.Join(err, m.forgetImages())
 	})
 	if !errors.Is(err, proc.ErrGone) {
 		b.abort(err)

@@ -33,6 +33,7 @@ func ownWorkloads(t *testing.T) map[string]string {
 }
 
 func TestWorkloads(t *testing.T) {
+	t.Parallel()
 	for name, file := range ownWorkloads(t) {
 		t.Run(name, func(t *testing.T) {
 			if name != "quick.toml" && !*everyWorkload {
@@ -97,12 +98,12 @@ func TestWorkloadsCoverTheFormat(t *testing.T) {
 	}
 }
 
-// No file can roll back every disk at once, and no hub could survive it. To the peers it is just what a
-// hub that sends before it flushes would look like after a power cut.
+// No file can roll back every disk at once, and no hub could survive it. To the peers it looks like a hub
+// that sent before it flushed.
 func TestAuditSeesAHubForgetWhatItSent(t *testing.T) {
+	t.Parallel()
 	b, err := newBench(t, small, Options{HubShards: 3, Dir: t.TempDir()})
 	require.NoError(t, err)
-	b.imageAge = 4 * time.Second
 	b.Plan.Limits.Converge = 20 * time.Second
 	b.Plan.Faults = []workload.Fault{{At: 1500 * time.Millisecond, Step: workload.StepBroadcast, Kind: workload.Rollback, Target: workload.TargetAll, For: time.Second}}
 	failures := strings.Join(b.Run(t.Context()).Failures, "\n")

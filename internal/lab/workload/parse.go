@@ -38,7 +38,9 @@ func Parse(file []byte) (*Workload, error) {
 	if err := toml.Unmarshal(bytes.TrimPrefix(file, []byte("\xef\xbb\xbf")), &t.values); err != nil {
 		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, column := syntax.Position()
-			return nil, fmt.Errorf("line %d, column %d: %q", line, column, err.Error())
+			// The line is shown in ASCII, since the cause may be a no-break space or a bare carriage return.
+			lines := bytes.Split(file, []byte("\n"))
+			return nil, fmt.Errorf("line %d, column %d, in %+.60q: %q", line, column, lines[min(line, len(lines))-1], err.Error())
 		}
 		return nil, fmt.Errorf("the file is not TOML: %q", err.Error())
 	}

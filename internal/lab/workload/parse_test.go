@@ -59,6 +59,7 @@ func TestBadFilesAreRefusedByKey(t *testing.T) {
 	wave, fault := smallest+"[[splice]]\nat_s = 20\n", smallest+"[[fault]]\nat_s = 20\n"
 	for file, want := range map[string]string{
 		"":                                         "seed: is required",
+		"seed =\u00a01":                            `"seed =\u00a01"`,
 		"\xff\xfes\x00":                            "UTF-16",
 		"seed = \n":                                "line 1",
 		strings.Repeat(" ", MaxFileBytes+1):        "larger than",
