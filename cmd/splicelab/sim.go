@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -17,10 +18,10 @@ import (
 
 func simCommand() *cobra.Command {
 	var (
-		options      sim.Options
-		first, count uint64
-		parallel     int
-		trace        bool
+		options       sim.Options
+		first, count  uint64
+		parallel      int
+		trace, asJSON bool
 	)
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run the node under faults in simulated time, and check its promises", Args: cobra.NoArgs,
@@ -38,7 +39,13 @@ func simCommand() *cobra.Command {
 			case trace:
 				options.Trace = cmd.OutOrStdout()
 			}
-			return runSeeds(cmd.OutOrStdout(), first, count, parallel, options)
+			totals := runSeeds(cmd.ErrOrStderr(), first, count, parallel, options)
+			if !asJSON {
+				totals.print(cmd.OutOrStdout(), count)
+			} else if err := json.NewEncoder(cmd.OutOrStdout()).Encode(totals); err != nil {
+				return fmt.Errorf("%w: %w", errFailed, err)
+			}
+			return totals.verdict(count)
 		},
 	}
 	flags := cmd.Flags()
@@ -46,43 +53,60 @@ func simCommand() *cobra.Command {
 	flags.Uint64Var(&count, "seeds", 1, "how many seeds to run")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many seeds run at once")
 	flags.BoolVar(&trace, "trace", false, "print everything that happens")
+	flags.BoolVar(&asJSON, "json", false, "print the totals as JSON")
+	cmd.MarkFlagsMutuallyExclusive("trace", "json")
 	flags.StringSliceVar(&options.Without, "without", nil, "`FAULTS` to leave out: "+strings.Join(sim.Faults(), ", "))
 	return cmd
 }
 
-func runSeeds(out io.Writer, first, count uint64, parallel int, options sim.Options) error {
+// simTotals is what a run of seeds adds up to. Those of several runs can be added field by field.
+type simTotals struct {
+	Passed           uint64         `json:"passed"`
+	Failed           []simFailure   `json:"failed"`
+	SimulatedSeconds float64        `json:"simulated_seconds"`
+	Counts           map[string]int `json:"counts"`
+}
+
+type simFailure struct {
+	Seed  uint64 `json:"seed"`
+	Error string `json:"error"`
+}
+
+// runSeeds reports failures as they come, and progress now and then.
+func runSeeds(progress io.Writer, first, count uint64, parallel int, options sim.Options) simTotals {
 	ctx, stop := interruptible()
 	defer stop()
-	// A run keeps a few megabytes alive, so by default it would spend a third of its time collecting.
+	// A run keeps little memory alive and makes much garbage, so by default it collects too often.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	var (
-		ran, failed uint64
-		simulated   time.Duration
-		counts      = map[string]int{}
-		start       = time.Now()
-	)
+	t := simTotals{Failed: []simFailure{}, Counts: map[string]int{}}
 	sim.RunMany(ctx, first, count, parallel, options, func(r sim.Result) {
-		ran, simulated = ran+1, simulated+r.Simulated
+		t.SimulatedSeconds += r.Simulated.Seconds()
 		for name, n := range r.Counts {
-			counts[name] += n
+			t.Counts[name] += n
 		}
 		if r.Err != nil {
-			failed++
-			fmt.Fprintf(out, "seed %d FAILED %v\n", r.Seed, r.Err)
-		}
-		if ran%5000 == 0 && ran < count {
-			fmt.Fprintf(out, "%d seeds so far, %d failed\n", ran, failed)
+			t.Failed = append(t.Failed, simFailure{r.Seed, r.Err.Error()})
+			fmt.Fprintf(progress, "seed %d FAILED %v\n", r.Seed, r.Err)
+		} else if t.Passed++; t.Passed%1000 == 0 && t.Passed < count {
+			fmt.Fprintf(progress, "%d passed so far\n", t.Passed)
 		}
 	})
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		fmt.Fprintf(out, "%12d %s\n", counts[name], name)
+	return t
+}
+
+func (t simTotals) print(out io.Writer, count uint64) {
+	for _, name := range slices.Sorted(maps.Keys(t.Counts)) {
+		fmt.Fprintf(out, "%12d %s\n", t.Counts[name], name)
 	}
-	fmt.Fprintf(out, "%d of %d seeds passed: %v of simulated time in %v\n", ran-failed, count, simulated.Round(time.Second), time.Since(start).Round(time.Millisecond))
+	fmt.Fprintf(out, "%d of %d seeds passed, in %v of simulated time\n", t.Passed, count, time.Duration(t.SimulatedSeconds)*time.Second)
+}
+
+func (t simTotals) verdict(count uint64) error {
 	switch {
-	case failed > 0:
-		return fmt.Errorf("%d of the seeds %w; replay one with --seed N --trace", failed, errFailed)
-	case ran < count:
-		return fmt.Errorf("the run was interrupted, and so %w", errFailed)
+	case len(t.Failed) > 0:
+		return fmt.Errorf("%d of the seeds %w; replay one with --seed %d --trace", len(t.Failed), errFailed, t.Failed[0].Seed)
+	case t.Passed < count:
+		return fmt.Errorf("%w: interrupted after %d seeds", errFailed, t.Passed)
 	}
 	return nil
 }

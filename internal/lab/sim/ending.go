@@ -31,7 +31,7 @@ func (w *world) end() {
 
 	w.say("script", "DRAINING")
 	w.miner.gap = func() time.Duration { return 700 * ms }
-	w.await(5*time.Minute, "every payment must end", w.unansweredPayment)
+	w.await(5*time.Minute, "every payment and other request must be answered", w.unanswered)
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
 	w.useAgain()
@@ -49,7 +49,7 @@ func (w *world) end() {
 			n.machines[0].start()
 		}
 	}
-	w.await(5*time.Minute, "every payment must end", w.unansweredPayment)
+	w.await(5*time.Minute, "every payment and other request must be answered", w.unanswered)
 	w.await(10*time.Minute, "every channel must close", w.unclosed)
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
 	for _, p := range w.payments {
@@ -91,10 +91,11 @@ func (c *channel) disagreement() string {
 	return ""
 }
 
-func (w *world) unansweredPayment() string {
-	for _, p := range w.payments {
-		if p.answer == nil && p.tries > 0 && p.from.node.sound() && !p.from.node.gone {
-			return fmt.Sprintf("%v has no answer", p)
+func (w *world) unanswered() string {
+	for _, n := range w.nodes {
+		n.waiting = slices.DeleteFunc(n.waiting, func(r *request) bool { return r.done })
+		if len(n.waiting) > 0 && n.sound() && !n.gone {
+			return fmt.Sprintf("%v has not answered %T%+v", n, n.waiting[0].body, n.waiting[0].body)
 		}
 	}
 	return ""

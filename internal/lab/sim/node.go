@@ -30,6 +30,7 @@ type node struct {
 	shards    int
 	machines  []*machine
 	histories []*history // by group
+	waiting   []*request // and some that have been answered since
 
 	// standard makes it a peer that knows only BOLT 2's splices.
 	standard      bool
@@ -118,12 +119,15 @@ type request struct {
 
 // call returns at once. answer may be nil.
 func (n *node) call(to group.Index, body any, answer func(any)) {
-	n.send(&request{to: to, body: body, answer: answer})
+	r := &request{to: to, body: body, answer: answer}
+	n.waiting = append(n.waiting, r)
+	n.send(r)
 }
 
 func (n *node) send(r *request) {
 	l := pick(n.world, n.machines...).life
 	if _, open := r.body.(*op.Open); open && n.gone {
+		r.done = true
 		return // It would open a channel after all the others have been closed.
 	}
 	if l == nil {
