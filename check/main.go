@@ -127,6 +127,9 @@ func report(w io.Writer, r *record.Record, v judge.Verdict) error {
 		fmt.Fprintf(w, "%8d  %s\n", v.Seen[what], what)
 	}
 	fmt.Fprintf(w, "longest pause seen %.2f s, slowest convergence %.2f s\n", v.LongestPause, v.SlowestConvergence)
+	if v.SlowestConvergence > 15 { // allowed, but worth a look
+		fmt.Fprintln(w, "the slowest was", v.SlowestCause)
+	}
 	if len(r.Load) > 0 {
 		fmt.Fprintf(w, "host load %.0f to %.0f, with %d cores in use\n", slices.Min(r.Load), slices.Max(r.Load), r.Cores)
 	}

@@ -187,6 +187,7 @@ func (c client) converge(clients func()) {
 	defer c.deadline("the clients' answers and the channels to converge", limit)()
 	clients()
 	c.await("the channels to converge", limit, c.agreed)
+	sleep(c.ctx, time.Second) // so that no listing of this calm is answered in the next round
 }
 
 func (c client) agreed() bool {

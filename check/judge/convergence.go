@@ -67,10 +67,14 @@ func (j *judge) checkConvergence() {
 					continue
 				}
 				shared := slices.DeleteFunc(slices.Clone(channelsIn(latest[record.Hub])), func(ch *pb.Channel) bool { return ch.NodeId != j.Nodes[phone] })
-				if waiting[phone] = Disagreement(shared, channelsIn(latest[phone])); waiting[phone] == "" {
-					j.SlowestConvergence = max(j.SlowestConvergence, c.End-calm)
-					delete(waiting, phone)
+				if why := Disagreement(shared, channelsIn(latest[phone])); why != "" {
+					waiting[phone] = why
+					continue
 				}
+				if c.End-calm > j.SlowestConvergence {
+					j.SlowestConvergence, j.SlowestCause = c.End-calm, fmt.Sprintf("%s, until %.3f: %s", phone, c.End, waiting[phone])
+				}
+				delete(waiting, phone)
 			}
 		}
 		for phone, why := range sorted(waiting) {

@@ -59,6 +59,8 @@ type Verdict struct {
 	Seen map[string]int
 	// LongestPause is a lower bound and SlowestConvergence an upper one, in seconds.
 	LongestPause, SlowestConvergence float64
+	// SlowestCause is the last difference that the slowest convergence waited for.
+	SlowestCause string
 }
 
 type judge struct {

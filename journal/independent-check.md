@@ -1,0 +1,81 @@
+# Checking the node from outside
+
+## The problem
+
+The lab's audit and the simulator link the node's code and read its records. They share its idea of what a balance or a lock is, and
+they skip the API, the settings and real signals. A promise is made to a client, so something has to check it from there.
+`check/` was written from the brief, the manual and the proto files, without reading the node or the audit. The node's code was
+opened afterwards, to diagnose failures and to break it on purpose.
+
+## Choices
+
+**Record first, judge later.** Timing does not replay from a seed, so the record is the evidence, and `-judge` reads it again. That
+also lets the tests forge 33 records from one real run, and it paid off when the judge itself was wrong (below).
+
+**Monotonic facts instead of a linearizability search.** Everything that the API shows only moves forward: an invoice, a
+commitment number, a funding. So one sort by time finds any answer that is behind an earlier one. A general checker would
+have needed a model of each retry and unanswered call, and was not tried.
+
+**Clients that walk away.** A client that always retries hides a refusal that moved money, since the retry succeeds anyway. Three in ten
+give up at a retryable refusal, but only if none of their calls went unanswered, so that the refusal can be held to.
+
+**Rounds with calms.** With faults all the way through, the next restart repairs a stuck channel before 60 s are up, and it is never seen.
+Both faults below are of that kind: they last until something else happens.
+
+**Cutting one phone.** The hub redirects every phone to the same addresses, so a proxy per phone is bypassed on the first
+redirect. The proxies look up who owns the caller's socket in `/proc`, and only while a cut is in force.
+
+**A disk fault that can do harm.** Wiping a follower of a healthy cluster proves little. The hard case cuts one machine off, lets the other
+two commit, wipes or rolls back one of those and keeps the other down, so that the two that lack the records are a majority.
+
+## Does it catch anything?
+
+The first run passed, which proved nothing. Three copies of the node were then built with one line changed, and each got one round of 35 s
+with seed 1:
+
+| Change | Breaches |
+| --- | --- |
+| The gate lets effects out before they are committed | `majority` 3, `never-back` 2, `no-close-unasked` 20, `converges` 22, `keeps-running` 1 |
+| A restarted replica stops waiting for the others after 10 ticks | `never-back` 31, `no-close-unasked` 13, `pending` 1, `keeps-running` 2 |
+| Two confirmations instead of three | `pending` 57 |
+
+## Where the judge was wrong
+
+Five of the first eight runs failed to converge, each with one end `closing` and the other `open`. A close had been asked for while
+a splice waited below the market's rate, and BOLT 2 forbids `shutdown` until it locks. Candidates and commitment numbers agreed, which is
+the promise. The judge now compares a closing end that has candidates in full, as it does an open one; before, it did not compare two
+closing ends at all. Judged again, all five records converged in time.
+
+The hub gained its anchor reserve between two runs, and the judge called it coins that never came back. It now allows coins of that
+name, up to the sum that the balance shows.
+
+I expected a force close under a waiting splice to spend the old funding. It never has: the node puts its commitment on the newest candidate
+first, and that confirms. The old funding's commitment is therefore not tested here.
+
+## What it found in the node
+
+Of the next 20 runs, 12 passed and 8 failed, on two faults. None lost or contradicted a confirmed answer.
+
+1. **A close that waits for a splice refused every incoming payment as `busy`** (seeds 4, 41, 60, 61, 80). The other end cannot know of the
+   close, and showed an open, idle channel. Its clients were told "too many payments in flight" for as long as the splice stayed unconfirmed.
+2. **An abandoned open left a phantom channel** (seeds 51, 60, 70, 90). The hub's shard lost its leader after the phone had signed, and the
+   funding was never published. The phone went `force_closing` unasked, and showed the 500,000 sat push as on its way back until the run
+   was stopped. In two of the runs its reason was "the peer's state is older than ours", which looked at first like a lost record.
+
+The host's load was between 28 and 355 on 32 cores. The longest pause seen in any run was 1.63 s. Convergence took at most 7.6 s, except
+that one record reads 48.7 s. There the driver had seen both ends agree after 4.7 s and begun the next round at once, and the judge found
+no pair of listings from that moment. Each calm now lasts a second longer.
+
+## The override's test
+
+`TestOverruledMachineStopsAndSaysWhy` had failed, and its set-up was changed. It lets the old leader's last effects out for 100 ms before the
+model forgets them. Without that wait it fails on the model's own bookkeeping in 40 of 40 runs, and with the check in the replica
+switched off it fails as it should. So the change is fair. But the test has one seed and one history, and the replica did not do what the name
+says in others (20 seeds, with and without a restart of the overruled machine):
+
+| Before the override | Outcome |
+| --- | --- |
+| As in the test, or with a new history long enough for a snapshot | The overruled machine stops: 80 of 80 |
+| The new history is shorter than the lost one | It stops if it stayed up (40 of 40). If it was restarted, it is overwritten without a word (40 of 40) |
+| It had been through one election that the survivor missed | It never stops. In 20 of 40 it went on to lead with a mix of both histories; in the rest the model stopped at two leaders in one term |
+| Two such elections | It never stops. In 33 of 40 one or both survivors stop instead, and are told to move their data aside |
