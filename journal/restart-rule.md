@@ -87,3 +87,11 @@ To see whether the checks can fail, the core was broken in ten ways.
 The expectation was that random faults would catch all ten. Three passed every seed, and two of
 those passed the whole suite as it then stood. Each needs a coincidence within a few milliseconds,
 or a load with reads and no writes. Their directed tests were written afterwards.
+
+## An override could use a term twice
+
+An outside review varied the one override test that we had, and broke it. If the absent machine had seen an election that the
+others had missed, they used that term again. Raft then took two different logs for the same, and the absent machine later led with
+mixed state, in 20 of the 20 seeds that got that far. After two missed elections the wrong machines stopped, in 33 of 40. An override now
+leaps the term by 2^32, and a copy that would move a replica's applied index backwards stops it. All of those seeds pass. A machine
+that is far enough behind to be sent a whole snapshot still takes it without noticing what it loses; it is then a correct replica of the new history.

@@ -16,6 +16,9 @@ const (
 	pollTicks = 2
 	// overrideTicks is how long an overridden replica still listens for reports.
 	overrideTicks = 10
+	// overrideLeap puts an overridden group's term past any that the absent replica can have seen.
+	// Otherwise a term could be used twice, and Raft would take two different logs for the same.
+	overrideLeap = 1 << 32
 	// A wait is logged when it has lasted this long, and again at every multiple.
 	complainTicks = 200
 )
@@ -108,6 +111,9 @@ func (s *seat) decide() {
 				best, source = r.Last, machine
 			}
 		}
+	}
+	if s.obstacle() != "" {
+		term += overrideLeap
 	}
 	if source != s.core.Self {
 		s.copyFrom(source, best)

@@ -232,7 +232,7 @@ func (s *seat) install(final *piece) {
 		s.abandonCopy()
 		return
 	}
-	if !final.Snapshot && (after.Index < s.applied || !s.log.covers(after.Index) || s.log.at(after.Index) != after) {
+	if after.Index < s.applied || !final.Snapshot && (!s.log.covers(after.Index) || s.log.at(after.Index) != after) {
 		s.core.fail(s.id, errDiverged)
 		return
 	}
