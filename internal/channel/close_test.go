@@ -90,6 +90,16 @@ func TestCloseWaitsForASpliceToLock(t *testing.T) {
 	closesWith(w, alice, rig.Half, rig.Half+100_000)
 }
 
+func TestThePeerKeepsPayingUntilItHearsOfTheClose(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	spliceNow(w, bob, 100_000)
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Run()
+	bob.Pay(alice, some).Succeeds()
+	w.Mine(3)
+	closesWith(w, alice, rig.Half+some.Sat(), rig.Half+100_000-some.Sat())
+}
+
 func TestABadCloseIsNotSigned(t *testing.T) {
 	for name, tamper := range map[string]func(*rig.Lane){
 		"script":    func(l *rig.Lane) { rig.Edit(l, func(m *lnwire.Shutdown) { m.Script = []byte{0x51} }) },

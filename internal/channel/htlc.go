@@ -227,7 +227,7 @@ func (c *Channel) passOn(before cut) {
 			}
 			c.raise(&router.Incoming{
 				Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion,
-				Refuse: tooMuchDust || c.Closing.Wanted || c.uprooted(),
+				Refuse: tooMuchDust || c.session.shutdownSent || c.uprooted(),
 			})
 		}
 		h.onion = nil
