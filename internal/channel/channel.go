@@ -98,6 +98,7 @@ type session struct {
 
 	shutdownSent, shutdownGot bool
 	closeOffer                ln.Sat
+	closeAgreed               bool
 }
 
 // Channel is one channel. It is not safe for concurrent use.

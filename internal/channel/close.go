@@ -72,7 +72,8 @@ func (c *Channel) advanceClosing() {
 		c.abortNegotiation("the channel is closing")
 		c.finishRequest(op.SpliceFailed, "the channel is closing")
 	}
-	if len(c.Candidates) > 0 || !c.haveScript() {
+	// Until it is mined, a peer's funding is only a claim, and could name a coin of our own wallet.
+	if len(c.Candidates) > 0 || !c.Opener && c.Unfunded() || !c.haveScript() {
 		return
 	}
 	s := c.session
@@ -150,6 +151,9 @@ func (c *Channel) offerClose(fee ln.Sat, limits *lnwire.FeeRange) {
 
 func (c *Channel) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 	s := c.session
+	if s.closeAgreed {
+		return nil
+	}
 	if !c.readyToClose() {
 		return errors.New("closing_signed before the channel is empty")
 	}
@@ -165,7 +169,8 @@ func (c *Channel) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 		return errors.New("closing_signed has a bad signature")
 	}
 	_, limits := c.closingFees()
-	if nearest := min(max(m.Fee, limits.Min), limits.Max); nearest != m.Fee && m.Fee != s.closeOffer {
+	echo := s.closeOffer != 0 && m.Fee == s.closeOffer
+	if nearest := min(max(m.Fee, limits.Min), limits.Max); nearest != m.Fee && !echo {
 		if nearest == s.closeOffer && m.FeeRange != nil || m.FeeRange != nil && (nearest < m.FeeRange.Min || nearest > m.FeeRange.Max) {
 			return fmt.Errorf("we accept a closing fee from %d to %d sat", limits.Min, limits.Max)
 		}
@@ -178,6 +183,11 @@ func (c *Channel) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 		c.send(&lnwire.ClosingSigned{On: c.on(), Fee: m.Fee, Signature: sig, FeeRange: &limits})
 	}
 	tx.TxIn[0].Witness = commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, sig, m.Signature)
+	s.closeAgreed = true
+	// The peer can sign another on each connection, so the wallet keeps only the last.
+	if last := c.Closing.TxID; last != (chainhash.Hash{}) && last != tx.TxHash() {
+		c.raise(&Lost{TxIDs: []chainhash.Hash{last}})
+	}
 	c.Closing.TxID = tx.TxHash()
 	c.changed()
 	c.raise(&Publish{Tx: tx})

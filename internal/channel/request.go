@@ -38,6 +38,7 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	if err := c.checkRequest(r); err != nil {
 		return nil, err
 	}
+	c.returnCoins() // those of a request that ended in this Step were chosen for that one
 	c.Request = &request{
 		Splice: op.Splice{
 			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit), Created: c.env.Now,
