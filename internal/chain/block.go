@@ -103,6 +103,9 @@ func EncodeTx(tx *wire.MsgTx) []byte {
 
 // DecodeTx reverses EncodeTx.
 func DecodeTx(raw []byte) (*wire.MsgTx, error) {
+	if !countsFit(raw) {
+		return nil, errors.New("the transaction is cut short")
+	}
 	tx, r := new(wire.MsgTx), bytes.NewReader(raw)
 	if err := tx.Deserialize(r); err != nil {
 		return nil, err

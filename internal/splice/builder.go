@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -191,9 +192,8 @@ func (b *Builder) resolve(m *lnwire.TxAddInput) (Input, error) {
 		}
 		return b.shared, nil
 	}
-	var prev wire.MsgTx
-	r := bytes.NewReader(m.PrevTx)
-	if err := prev.Deserialize(r); err != nil || r.Len() > 0 {
+	prev, err := chain.DecodeTx(m.PrevTx)
+	if err != nil {
 		return Input{}, errors.New("prevtx is not a transaction")
 	}
 	if int(m.PrevIndex) >= len(prev.TxOut) {
