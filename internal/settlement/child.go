@@ -1,7 +1,7 @@
 package settlement
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -29,10 +29,14 @@ type mempoolSeen struct {
 // highest is the highest rate that has been ordered, by either method.
 func (s *settlement) highest() ln.FeeRate { return max(s.FeeRate, s.ChildRate) }
 
-// refused hears that the mempool did not take a transaction. If that was a replacement, others may
-// have hung more on the transaction that it replaces than it can outbid.
+// refused hears that the mempool did not take a transaction. A member may have spent its input. Or, if
+// it was a replacement, others may have hung more on the one that it replaces than it can outbid.
 func (s *settlement) refused(id chainhash.Hash) {
-	if len(s.Released) > 1 && s.newest().TxID == id && !s.ChildDue {
+	if len(s.Released) == 0 || s.newest().TxID != id {
+		return
+	}
+	s.seekRivals()
+	if len(s.Released) > 1 && !s.ChildDue {
 		s.ChildDue, s.dirty = true, true
 	}
 }
@@ -55,10 +59,7 @@ func (s *settlement) mempoolSeen(txs []*wire.MsgTx) {
 	s.ChildDue, s.dirty = false, true
 	parent := s.newest()
 	for _, tx := range txs {
-		id := tx.TxHash()
-		if i := slices.IndexFunc(s.Released, func(d *draft) bool { return d.TxID == id }); i >= 0 {
-			parent = s.Released[i]
-		}
+		parent = cmp.Or(s.released(tx), parent)
 	}
 	if s.confirmed() == nil && parent.Fate.ConflictAt == 0 && s.highest() > max(parent.FeeRate, parent.Child.FeeRate) {
 		s.payFor(parent)

@@ -81,6 +81,8 @@ func (c *Coordinator) Event(event any) {
 		}
 	case *mempoolSeen:
 		e.settlement.mempoolSeen(e.txs)
+	case *rivalsSeen:
+		e.settlement.rivalsSeen(e.txs)
 	case *wallet.Refused:
 		for _, s := range c.open {
 			s.refused(e.TxID)

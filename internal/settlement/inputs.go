@@ -25,10 +25,7 @@ func (s *settlement) checkInputs() {
 	s.deadline = time.Time{}
 	check := &inputsChecked{settlement: s, asked: []wire.OutPoint{s.Coins[0].OutPoint}}
 	for _, m := range s.present() {
-		check.asked = append(check.asked, m.Part.Spends)
-		for _, coin := range m.Part.Coins() {
-			check.asked = append(check.asked, coin.OutPoint)
-		}
+		check.asked = append(check.asked, m.Part.inputs()...)
 	}
 	s.check = check
 	env := s.c.Env

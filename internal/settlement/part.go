@@ -35,6 +35,15 @@ type Part struct {
 // Coins returns the inputs besides the funding, in the order that they appear.
 func (p *Part) Coins() []wallet.Coin { return slices.Concat(p.Member.Coins, p.Hub.Coins) }
 
+// inputs returns all that the part spends.
+func (p *Part) inputs() []wire.OutPoint {
+	inputs := []wire.OutPoint{p.Spends}
+	for _, coin := range p.Coins() {
+		inputs = append(inputs, coin.OutPoint)
+	}
+	return inputs
+}
+
 // Outputs returns the funding output and those that must directly follow it.
 func (p *Part) Outputs() []wire.TxOut {
 	return slices.Concat([]wire.TxOut{p.Funding}, p.Member.Outputs, p.Hub.Outputs)
@@ -101,7 +110,10 @@ func CheckShare(s splice.Share, rate ln.FeeRate, common ln.Weight) (ln.Sat, erro
 		}
 		fee -= ln.Sat(out.Value)
 	}
-	if quoted := rate.Fee(common + ShareWeight(s)); fee < quoted {
+	// Change that is too small for an output goes to the fee. Any more would fall to the hub, if it had
+	// to outbid the transaction without this member.
+	quoted := rate.Fee(common + ShareWeight(s))
+	if fee < quoted || fee > quoted+rate.Fee(commit.FundingOutputWeight)+splice.MinOutput {
 		return 0, fmt.Errorf("it pays %d sat of a quoted %d", fee, quoted)
 	}
 	return fee, nil

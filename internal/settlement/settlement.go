@@ -282,6 +282,11 @@ func (s *settlement) watch() {
 		}
 		return
 	}
+	s.replace()
+}
+
+// replace starts a round after a release, and gives the members that were offline another chance.
+func (s *settlement) replace() {
 	for _, m := range s.members {
 		if m.Offline && m.Released {
 			m.LeftOut, m.Offline = "", false
