@@ -198,7 +198,8 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	return identities, p.eachPeer(func(peer *peer) error {
 		peer.config = node.Config{
 			Seed: record.Derive(p.plan.Seed, "peer", peer.number), Params: &chaincfg.RegressionNetParams,
-			Host: host, Tenant: uint32(peer.number), Chain: source,
+			// The Host deals tenants to its workers in turn, so their numbers must have no stride.
+			Host: host, Tenant: uint32(peer.number / cfg.Processes), Chain: source,
 			Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", peer.number),
 		}
 		if err := peer.boot(); err != nil {
