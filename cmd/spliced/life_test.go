@@ -86,7 +86,7 @@ func (l *life) checkBooks() {
 		if p.channelID != "" {
 			var ours, theirs *pb.Channel
 			l.Until("the channel is at rest", func() bool {
-				ours, theirs = p.Machine.Channel(p.channelID), hub.Channel(p.channelID)
+				ours, theirs = p.Channel(p.channelID), hub.Channel(p.channelID)
 				return clitest.AtRest(ours) && clitest.AtRest(theirs)
 			})
 			remote := p.capacity*1000 - p.local
@@ -369,7 +369,7 @@ func (l *life) close() {
 	for _, p := range l.phones() {
 		var txid string
 		l.Until("the closing transaction is signed", func() bool {
-			txid = p.Machine.Channel(p.channelID).ClosingTxid
+			txid = p.Channel(p.channelID).ClosingTxid
 			return txid != ""
 		})
 		// The hub opened, so it pays the fee, and with it the fractions of a satoshi.

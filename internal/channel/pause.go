@@ -90,9 +90,10 @@ func (c *Channel) receiveStfu(m *lnwire.Stfu) error {
 	return nil
 }
 
-// sendStfu goes quiet as BOLT 2 does: only once our updates are in both commitments.
+// sendStfu goes quiet as BOLT 2 does: only once our updates are in both commitments. We must also have
+// signed for the peer's, or Core Lightning hangs up.
 func (c *Channel) sendStfu() {
-	if p := &c.session.pause; p.on() && !p.quiet && c.Held.Cut.Own == c.Next.Own {
+	if p := &c.session.pause; p.on() && !p.quiet && c.Held.Cut.Own == c.Next.Own && c.latest().Cut.Peer >= c.Held.Cut.Peer {
 		p.quiet = true
 		c.send(&lnwire.Stfu{On: c.on(), Initiator: p.ours})
 	}

@@ -187,3 +187,24 @@ func TestHazard44ASpliceTooCheapToRelayIsRefused(t *testing.T) {
 	s := alice.Splice()
 	w.Must(s.Status == op.SpliceFailed && strings.Contains(s.Reason, "fee rate"), "the request fails with the peer's reason", s)
 }
+
+// Core Lightning hangs up on an stfu from a node that owes it a commitment_signed.
+func TestStfuWaitsUntilWeHaveSignedForThePeersUpdates(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	alice.Out.Hold()
+	bob.Out.Hold()
+	alice.Hold(bob, some)
+	w.Run()
+	alice.Out.Pass(2)
+	bob.Out.Pass(1)
+	// Alice signs a second HTLC before she answers Bob's signature, so he cannot yet sign for it.
+	alice.Hold(bob, some)
+	w.Run()
+	alice.Out.Pass(2)
+	bob.Request(300_000, op.SpliceNow)
+	w.Run()
+	bob.Out.Said("revoke_and_ack commitment_signed revoke_and_ack")
+	bob.Out.Pass(1)
+	alice.Out.Pass(1)
+	bob.Out.Said("commitment_signed stfu")
+}

@@ -2,8 +2,10 @@ package interop
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -15,8 +17,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cli/clitest"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/invoice"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -27,6 +31,8 @@ type cln struct {
 	*clitest.World
 	key          curve.Scalar
 	addr, socket string
+	// whileQuiet, if set, runs in the pause of each splice that it starts.
+	whileQuiet func()
 }
 
 func coreLightning(t *testing.T, flags ...string) implementation {
@@ -120,8 +126,10 @@ func (c *cln) onChain() (sat int64) {
 
 func (c *cln) connect(hub, addr string) { _ = c.try(nil, "connect", object{"id": hub + "@" + addr}) }
 
-func (c *cln) open(hub string, capacity, push int64) string {
-	return c.text("txid", "fundchannel", object{"id": hub, "amount": capacity, "push_msat": push * 1000, "announce": false})
+func (c *cln) open(hub string, capacity, push int64) (string, error) {
+	var opened struct{ TxID string }
+	err := c.try(&opened, "fundchannel", object{"id": hub, "amount": capacity, "push_msat": push * 1000, "announce": false})
+	return opened.TxID, err
 }
 
 type clnChannel struct {
@@ -158,18 +166,30 @@ func (c *cln) channels() map[string]foreignChannel {
 }
 
 // invoice leaves the hint to Core Lightning, which makes it from the hub's channel_update.
-func (c *cln) invoice(msat int64, _ string, _ *pb.Policy) string {
+func (c *cln) invoice(msat int64, _ string, _ *pb.Policy) (string, error) {
 	var expose []string
 	for _, ch := range c.list() {
 		if strings.HasPrefix(ch.State, "CHANNELD_") {
 			expose = append(expose, ch.ShortID)
 		}
 	}
-	return c.text("bolt11", "invoice", object{"amount_msat": msat, "label": rand.Text(), "description": "tea", "exposeprivatechannels": expose})
+	var made struct{ Bolt11 string }
+	err := c.try(&made, "invoice", object{"amount_msat": msat, "label": rand.Text(), "description": "tea", "exposeprivatechannels": expose})
+	return made.Bolt11, err
 }
 
-func (c *cln) pay(invoice string) error {
-	return c.try(nil, "xpay", object{"invstring": invoice, "retry_for": 20})
+func (c *cln) pay(text string) error {
+	var paid struct {
+		Preimage chain.Hex `json:"payment_preimage"`
+	}
+	if err := c.try(&paid, "xpay", object{"invstring": text, "retry_for": 20}); err != nil {
+		return err
+	}
+	inv, err := invoice.Decode(text)
+	if err == nil && sha256.Sum256(paid.Preimage) != inv.Hash {
+		return errors.New("xpay reports success with another payment's preimage")
+	}
+	return err
 }
 
 func (c *cln) keysend(to string, msat int64) error {
@@ -215,6 +235,9 @@ func (c *cln) splice(channel string, amount, fee int64) (change int64, sign func
 		err := c.try(&state, "splice_init", object{
 			"channel_id": channel, "relative_amount": change, "initialpsbt": state.PSBT, "feerate_per_kw": fmt.Sprint(fee*2/3, "perkw"), "force_feerate": true,
 		})
+		if c.whileQuiet != nil {
+			c.whileQuiet()
+		}
 		for err == nil && !state.Secured {
 			err = c.try(&state, "splice_update", object{"channel_id": channel, "psbt": state.PSBT})
 		}

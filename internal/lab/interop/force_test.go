@@ -99,16 +99,18 @@ func (s *scene) publish(b *book, closer sender) {
 	}
 }
 
-func (s *scene) mineSpender(funding string) {
+// spender waits for a transaction that spends a funding output.
+func (s *scene) spender(funding string) simchain.Record {
 	s.Helper()
 	at, err := wire.NewOutPointFromString(funding)
 	require.NoError(s, err)
-	var spenders []simchain.Record
-	s.Until("a commitment is published", func() bool {
-		spenders = s.Sim.Spenders(*at)
-		return len(spenders) > 0
-	})
-	require.NoError(s, s.Sim.Force(spenders[0].Tx))
+	s.Until("the channel is spent", func() bool { return len(s.Sim.Spenders(*at)) > 0 })
+	return s.Sim.Spenders(*at)[0]
+}
+
+func (s *scene) mineSpender(funding string) {
+	s.Helper()
+	require.NoError(s, s.Sim.Force(s.spender(funding).Tx))
 	s.mine(1)
 }
 

@@ -25,10 +25,10 @@ type foreign interface {
 	onChain() int64
 	// connect may fail.
 	connect(hub, addr string)
-	open(hub string, capacity, push int64) (txid string)
+	open(hub string, capacity, push int64) (txid string, err error)
 	channels() map[string]foreignChannel
-	// invoice has a route hint through the hub, which charges policy.
-	invoice(msat int64, hub string, policy *pb.Policy) string
+	// invoice has a route hint through the hub, which charges policy. It may fail while the link is down.
+	invoice(msat int64, hub string, policy *pb.Policy) (string, error)
 	pay(invoice string) error
 	keysend(to string, msat int64) error
 	// sendPart sends one HTLC of a multi-part payment, and waits for its end.

@@ -45,7 +45,7 @@ func lightningDaemon(t *testing.T, flags ...string) implementation {
 				"--bitcoin.node=bitcoind", "--bitcoind.rpchost=" + strings.TrimPrefix(w.Server.URL, "http://"),
 				"--bitcoind.rpcuser=" + w.Server.User, "--bitcoind.rpcpass=" + w.Server.Password,
 				"--bitcoind.rpcpolling", "--bitcoind.blockpollinginterval=100ms", "--bitcoind.txpollinginterval=100ms",
-				"--accept-keysend", "--trickledelay=50", "--debuglevel=info,PEER=debug",
+				"--accept-keysend", "--maxpendingchannels=3", "--trickledelay=50", "--debuglevel=info,PEER=debug",
 			}, flags...)
 		})
 		// A wallet made from a known root has a known node key.
@@ -139,13 +139,13 @@ func (l *lnd) bytes(text string) []byte {
 	return raw
 }
 
-func (l *lnd) open(hub string, capacity, push int64) string {
+func (l *lnd) open(hub string, capacity, push int64) (string, error) {
 	var point struct {
 		TxID []byte `json:"funding_txid_bytes"`
 	}
-	l.call(&point, "POST /v1/channels", object{"node_pubkey": l.bytes(hub), "local_funding_amount": capacity, "push_sat": push, "private": true})
+	err := l.try(&point, "POST /v1/channels", object{"node_pubkey": l.bytes(hub), "local_funding_amount": capacity, "push_sat": push, "private": true})
 	slices.Reverse(point.TxID)
-	return hex.EncodeToString(point.TxID)
+	return hex.EncodeToString(point.TxID), err
 }
 
 type lndChannel struct {
@@ -189,7 +189,7 @@ func (l *lnd) channels() map[string]foreignChannel {
 
 // invoice has to spell the hint out, because lnd makes none through a node without public channels.
 // It names the channel as lnd would: by the hub's alias if they agreed on aliases.
-func (l *lnd) invoice(msat int64, hub string, policy *pb.Policy) string {
+func (l *lnd) invoice(msat int64, hub string, policy *pb.Policy) (string, error) {
 	var hints []object
 	for _, ch := range l.list() {
 		hints = append(hints, object{"hop_hints": []object{{
@@ -200,8 +200,8 @@ func (l *lnd) invoice(msat int64, hub string, policy *pb.Policy) string {
 	var made struct {
 		Text string `json:"payment_request"`
 	}
-	l.call(&made, "POST /v1/invoices", object{"value_msat": msat, "route_hints": hints})
-	return made.Text
+	err := l.try(&made, "POST /v1/invoices", object{"value_msat": msat, "route_hints": hints})
+	return made.Text, err
 }
 
 func (l *lnd) send(params object) error {
@@ -252,6 +252,8 @@ func (l *lnd) sendPart(p part) error {
 	return fmt.Errorf("the part failed: %v", attempt.Failure)
 }
 
-func (l *lnd) close(channel string, force bool) {
-	l.call(nil, fmt.Sprintf("DELETE /v1/channels/%s?force=%t", strings.Replace(l.channels()[channel].funding, ":", "/", 1), force), nil)
+func (l *lnd) close(channel string, force bool) { l.closeWith(channel, fmt.Sprint("force=", force)) }
+
+func (l *lnd) closeWith(channel, query string) {
+	l.call(nil, fmt.Sprintf("DELETE /v1/channels/%s?%s", strings.Replace(l.channels()[channel].funding, ":", "/", 1), query), nil)
 }

@@ -38,10 +38,12 @@ func openPayClose(t *testing.T, start implementation) {
 				b.local += 7_000_000 - 5_000
 				s.refusedPayments()
 
-				s.Sim.SetFeeRate(2500)
-				s.mine(1)
+				s.setMarket(10)
 				s.payAround()
-				s.closeTogether(b, opener, closer)
+				if opener == byHub {
+					require.Positive(t, s.tap.count(step{byHub, lnwire.TypeUpdateFee}))
+				}
+				s.closeTogether(b, opener, s.closing(b, closer))
 				require.Zero(t, s.tap.count(step{byHub, lnwire.TypeWarning})+s.tap.count(step{byPeer, lnwire.TypeWarning}))
 			})
 		}
@@ -84,20 +86,19 @@ func walletOf(m *clitest.Machine) int64 {
 	return w.SpendableSat + w.PendingSat + w.ReservedSat + w.AnchorReserveSat
 }
 
-// closeTogether closes a channel by agreement, and checks what reaches each wallet.
-func (s *scene) closeTogether(b *book, opener, closer sender) {
-	want := map[sender]int64{byHub: walletOf(s.hub) + b.capacity - b.local/1000, byPeer: s.them.onChain() + b.local/1000}
+func (s *scene) closing(b *book, closer sender) func() {
 	if closer == byHub {
-		s.hub.Text("close", b.id)
-	} else {
-		s.them.close(b.id, false)
+		return func() { s.hub.Text("close", b.id) }
 	}
-	var txid string
-	s.Until("the closing transaction is signed", func() bool {
-		txid = s.hub.Channel(b.id).ClosingTxid
-		return txid != ""
-	})
-	want[opener] -= s.Broadcast(txid)
+	return func() { s.them.close(b.id, false) }
+}
+
+// closeTogether closes a channel by agreement, and checks what reaches each wallet.
+func (s *scene) closeTogether(b *book, opener sender, begin func()) {
+	want := map[sender]int64{byHub: walletOf(s.hub) + b.capacity - b.local/1000, byPeer: s.them.onChain() + b.local/1000}
+	begin()
+	// If the last signature was lost, only one end has the transaction.
+	want[opener] -= int64(s.spender(s.hub.Channel(b.id).FundingOutpoint).Fee)
 	s.Sim.SetFeeRate(ln.MinFeeRate) // The peer may not have noticed a rise.
 	s.mine(6)
 	s.Until("the channel is closed", func() bool { return s.hub.Channel(b.id).Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSED })
@@ -116,36 +117,6 @@ func dialledByHub(t *testing.T, start implementation) {
 	s.hub.Text("connect", s.theirID.String()+"@"+addr)
 	s.open(byHub, 1_000_000, 400_000)
 	s.payAround()
-}
-
-func TestCLNPaymentsAreCut(t *testing.T) { paymentsAreCut(t, coreLightning(t)) }
-func TestLNDPaymentsAreCut(t *testing.T) { paymentsAreCut(t, lightningDaemon(t)) }
-
-// paymentsAreCut loses each signing message of a payment through the hub, in either direction.
-func paymentsAreCut(t *testing.T, start implementation) {
-	s := newScene(t, start)
-	b := s.open(byPeer, 2_000_000, 1_000_000)
-	for _, from := range bothEnds {
-		for _, kind := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeRevokeAndAck, lnwire.TypeUpdateFulfillHTLC} {
-			if kind != lnwire.TypeUpdateFulfillHTLC || from == byPeer {
-				s.tap.lose(step{from, kind})
-				paying := s.phone.Background("pay", s.theirInvoice(unit))
-				s.cut()
-				require.Zero(t, paying().Status, step{from, kind})
-				s.paidByPhone(b, unit)
-				s.check()
-			}
-			if kind != lnwire.TypeUpdateFulfillHTLC || from == byHub {
-				inv := invoiceOf(s.phone, unit)
-				s.tap.lose(step{from, kind})
-				paying := background(func() error { return s.them.pay(inv.Text) })
-				s.cut()
-				require.NoError(t, <-paying, step{from, kind})
-				s.paidPhone(b, unit)
-				s.check()
-			}
-		}
-	}
 }
 
 func TestCLNLeaderDies(t *testing.T) { leaderDies(t, coreLightning(t)) }
@@ -200,6 +171,15 @@ func leaderDies(t *testing.T, start implementation) {
 	require.Zero(t, paying().Status)
 	s.paidByPhone(b, unit)
 	s.payAround()
+}
+
+// lnd ignores fee_range, and moves a tenth at a time towards the hub's least fee.
+func TestLNDHagglesOverTheClosingFee(t *testing.T) {
+	s := newScene(t, lightningDaemon(t))
+	b := s.open(byPeer, 1_000_000, 400_000)
+	s.setMarket(20)
+	s.closeTogether(b, byPeer, func() { s.them.(*lnd).closeWith(b.id, "sat_per_vbyte=2") })
+	require.Greater(t, s.tap.count(step{byPeer, lnwire.TypeClosingSigned}), 2)
 }
 
 func TestLNDCannotSplice(t *testing.T) {

@@ -119,6 +119,13 @@ func (s *scene) mine(blocks int) {
 	s.Until("the peer has the tip", func() bool { return s.them.height() == tip })
 }
 
+func (s *scene) setMarket(satPerVByte float64) {
+	s.Sim.SetFeeRate(ln.SatPerVByte(satPerVByte))
+	for _, m := range s.machines {
+		s.Until("the hub knows the market", func() bool { return clitest.Answer[pb.GetInfoResponse](m, "info").FeeRateSatPerVbyte == satPerVByte })
+	}
+}
+
 func (s *scene) hubOpens(peer string, capacity, push int64) (channel string) {
 	opened := clitest.Answer[pb.OpenChannelsResponse](s.hub, "open", peer, sat(capacity), "--push", sat(push))
 	s.Broadcast(opened.Txid)
@@ -128,11 +135,21 @@ func (s *scene) hubOpens(peer string, capacity, push int64) (channel string) {
 // open makes a channel in which the foreign node has local satoshis.
 func (s *scene) open(opener sender, capacity, local int64) *book {
 	s.Helper()
+	b := s.propose(opener, capacity, local)
+	s.mine(6)
+	s.check()
+	return b
+}
+
+// propose is open up to the broadcast of the funding.
+func (s *scene) propose(opener sender, capacity, local int64) *book {
+	s.Helper()
 	b := &book{capacity: capacity, local: local * 1000}
 	if opener == byHub {
 		b.id = s.hubOpens(s.theirID.String(), capacity, local)
 	} else {
-		txid := s.them.open(s.hub.ID, capacity, capacity-local)
+		txid, err := s.them.open(s.hub.ID, capacity, capacity-local)
+		require.NoError(s, err)
 		s.Broadcast(txid)
 		for _, c := range channelsOf(s.hub) {
 			if txidOf(c.FundingOutpoint) == txid {
@@ -141,8 +158,6 @@ func (s *scene) open(opener sender, capacity, local int64) *book {
 		}
 	}
 	s.theirs = append(s.theirs, b)
-	s.mine(6)
-	s.check()
 	return b
 }
 
@@ -192,7 +207,11 @@ func (s *scene) paidByPhone(b *book, msat int64) {
 	b.local, s.phones.local = b.local+msat, s.phones.local-msat-s.fee(msat)
 }
 
-func (s *scene) theirInvoice(msat int64) string { return s.them.invoice(msat, s.hub.ID, s.info.Policy) }
+func (s *scene) theirInvoice(msat int64) string {
+	text, err := s.them.invoice(msat, s.info.NodeId, s.info.Policy)
+	require.NoError(s, err)
+	return text
+}
 
 func invoiceOf(m *clitest.Machine, msat int64) *pb.Invoice {
 	return clitest.Answer[pb.CreateInvoiceResponse](m, "invoice", "create", fmt.Sprint(msat, "msat")).Invoice

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,13 @@ func (s *scene) hubAsks(b *book, way string) {
 func (s *scene) hubSplices(b *book, way string) string {
 	s.hubAsks(b, way)
 	txid := s.hub.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid
+	s.Broadcast(txid)
+	return txid
+}
+
+func (s *scene) hubBumps(b *book) string {
+	bumped := clitest.Answer[pb.BumpSpliceResponse](s.hub, "splice", "bump", b.id, "--sat-per-vbyte", "15").Channel
+	txid := txidOf(bumped.Candidates[1].FundingOutpoint)
 	s.Broadcast(txid)
 	return txid
 }
@@ -77,14 +85,12 @@ func TestCLNSplices(t *testing.T) {
 				b := s.open(opener, 1_000_000, 400_000)
 				s.hubSplices(b, way)
 				s.payOverCandidates(b, 1)
-				bumped := clitest.Answer[pb.BumpSpliceResponse](s.hub, "splice", "bump", b.id, "--sat-per-vbyte", "15").Channel
-				txid := txidOf(bumped.Candidates[1].FundingOutpoint)
-				s.Broadcast(txid)
+				txid := s.hubBumps(b)
 				s.payOverCandidates(b, 2)
 				s.lock(b, txid)
 				s.hubsPart(b, way)
 				s.payOverCandidates(b, 0)
-				s.closeTogether(b, opener, byHub)
+				s.closeTogether(b, opener, s.closing(b, byHub))
 			})
 			t.Run(fmt.Sprintf("%s opens, peer splices %s", opener, way), func(t *testing.T) {
 				s := newScene(t, start)
@@ -99,7 +105,7 @@ func TestCLNSplices(t *testing.T) {
 				s.lock(b, txid)
 				b.splice(change)
 				s.payOverCandidates(b, 0)
-				s.closeTogether(b, opener, byPeer)
+				s.closeTogether(b, opener, s.closing(b, byPeer))
 			})
 		}
 	}
@@ -125,7 +131,7 @@ func TestCLNEarlierCandidateWinsWithAPaymentHeld(t *testing.T) {
 	preimage, held := s.hold(unit)
 	txid := s.hubSplices(b, "out")
 	first := s.Tx(txid)
-	s.hub.Text("splice", "bump", b.id, "--sat-per-vbyte", "15")
+	s.hubBumps(b)
 	require.NoError(t, s.Sim.Force(first))
 	s.lock(b, txid)
 	s.hubsPart(b, "out")
@@ -133,6 +139,32 @@ func TestCLNEarlierCandidateWinsWithAPaymentHeld(t *testing.T) {
 	require.NoError(t, <-held)
 	s.paidPhone(b, unit)
 	s.payOverCandidates(b, 0)
+}
+
+// Core Lightning loses a payment that it is given during a pause, and confuses it with the next.
+// Whatever it believes, the hub must take from it exactly what the phone was paid.
+func TestCLNPaysDuringItsPause(t *testing.T) {
+	s := newScene(t, coreLightning(t))
+	b := s.open(byHub, 1_000_000, 400_000)
+	s.payAround()
+	during, after := invoiceOf(s.phone, unit), invoiceOf(s.phone, unit)
+	pay := func(inv *pb.Invoice) { background(func() error { return s.them.pay(inv.Text) }) }
+	paid := func(inv *pb.Invoice) bool {
+		return s.invoiceAt(s.phone, inv.PaymentHash).Status == pb.InvoiceStatus_INVOICE_STATUS_PAID
+	}
+	s.cln().whileQuiet = func() {
+		pay(during)
+		time.Sleep(500 * time.Millisecond) // It shows no sign of having queued the payment.
+	}
+	s.peerSplices(b, amounts["out"], firstFee)
+	pay(after)
+	s.Until("the second invoice is paid", func() bool { return paid(after) && s.hub.Channel(b.id).Htlcs == 0 })
+	s.paidPhone(b, unit)
+	if paid(during) {
+		s.paidPhone(b, unit)
+	}
+	require.Equal(t, b.local, s.hub.Channel(b.id).RemoteMsat)
+	s.checkPhone()
 }
 
 func TestCLNStaysOutOfSettlements(t *testing.T) {
@@ -160,7 +192,8 @@ func TestCLNStaysOutOfSettlements(t *testing.T) {
 }
 
 // spliceSteps are the messages of a splice, in the order of one that the given end starts.
-func spliceSteps(starter, other sender) []step {
+func spliceSteps(starter sender) []step {
+	other := starter.other()
 	return []step{
 		{starter, lnwire.TypeStfu}, {other, lnwire.TypeStfu}, {starter, lnwire.TypeSpliceInit}, {other, lnwire.TypeSpliceAck},
 		{starter, lnwire.TypeTxAddOutput}, {starter, lnwire.TypeTxComplete},
@@ -183,7 +216,7 @@ func (s *scene) lockThroughCut(b *book, txid string, lost step) {
 func TestCLNOurSpliceIsCut(t *testing.T) {
 	start := coreLightning(t)
 	t.Parallel()
-	for _, lost := range spliceSteps(byHub, byPeer) {
+	for _, lost := range spliceSteps(byHub) {
 		t.Run(lost.String(), func(t *testing.T) {
 			s := newScene(t, start)
 			b := s.open(byHub, 1_000_000, 400_000)
@@ -209,7 +242,7 @@ func TestCLNOurSpliceIsCut(t *testing.T) {
 func TestCLNTheirSpliceIsCut(t *testing.T) {
 	start := coreLightning(t)
 	t.Parallel()
-	steps := spliceSteps(byPeer, byHub)
+	steps := spliceSteps(byPeer)
 	signing := slices.Index(steps, step{byPeer, lnwire.TypeCommitmentSigned})
 	for i, lost := range steps {
 		for way, amount := range amounts {

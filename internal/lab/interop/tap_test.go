@@ -22,6 +22,8 @@ const (
 	byPeer sender = "peer"
 )
 
+func (s sender) other() sender { return map[sender]sender{byHub: byPeer, byPeer: byHub}[s] }
+
 // step is a kind of message from one end.
 type step struct {
 	from sender
