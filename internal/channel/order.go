@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/settlement"
@@ -62,8 +64,8 @@ func (c *Channel) step(o *settlement.Order) {
 		c.report(&settlement.Report{Part: c.layout()})
 	case c.Closing.Wanted:
 		c.raise(Refusal(o, c.Alias, "it is closing"))
-	case o.Step == settlement.Draft && p.Agreed:
-		p.Step, p.Draft = o.Step, o.TxID
+	case o.Step == settlement.Draft && p.Agreed && c.inDraft(o.TxID):
+		p.Step, p.Draft, p.checked = o.Step, o.TxID, false
 		c.send(&lnwire.Draft{On: c.on(), Settlement: p.Roll, Tx: o.Tx})
 	case o.Step == settlement.Commit && p.Step == settlement.Draft && p.Draft == o.TxID:
 		p.Step, p.tries = o.Step, 0
@@ -73,6 +75,13 @@ func (c *Channel) step(o *settlement.Order) {
 	default:
 		c.raise(Refusal(o, c.Alias, "it lost its place in the round"))
 	}
+}
+
+// inDraft reports whether a draft holds the part as it is now. A member that is called again after a
+// failover can give a second answer, and the coordinator may have built on the first.
+func (c *Channel) inDraft(id chainhash.Hash) bool {
+	_, err := c.layout().Locate(c.env.Ledger.Tx(id))
+	return err == nil
 }
 
 // report tells the coordinator about the step that it last ordered, if it is counting on us.
@@ -129,7 +138,8 @@ func (c *Channel) receiveFromMember(m lnwire.Message) error {
 	case *lnwire.RollAnswer:
 		c.receiveRollAnswer(m)
 	case *lnwire.DraftAck:
-		if p := c.Part; p != nil && p.Step == settlement.Draft && p.Draft == m.TxID {
+		if p := c.Part; p != nil && p.Step == settlement.Draft && p.Draft == m.TxID && !p.checked {
+			p.checked = true
 			c.report(&settlement.Report{Objection: peerText(m.Refusal)})
 		}
 	case *lnwire.AttemptQuiet:

@@ -36,7 +36,7 @@ type part struct {
 	// Step is the coordinator's last order, while it counts on this channel. Hub only.
 	Step settlement.Step
 
-	// checked says that the member has accepted Draft.
+	// checked says that the member has accepted Draft or, on the hub, that it has answered it.
 	checked bool
 	tries   int
 	// expires is when the part goes, if it has no candidate by then.

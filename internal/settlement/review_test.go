@@ -49,3 +49,19 @@ func TestAMemberCannotPinASettlement(t *testing.T) {
 		})
 	}
 }
+
+// Each report is a stored letter, and the other members' reports would queue behind them.
+func TestRepeatedAcksAreReportedOnce(t *testing.T) {
+	h := queued(t, 2)
+	p := h.phones[0]
+	h.phones[1].Out.HoldAt(lnwire.TypeDraftAck)
+	h.settle(brief)
+	h.hub.Control().Stop()
+	before := len(p.Far.Shard().Keys("m"))
+	for range 100 {
+		p.Out.Inject(rig.Last[*lnwire.DraftAck](p.Out))
+	}
+	h.Run()
+	h.Must(len(p.Far.Shard().Keys("m")) <= before, "the shard has queued no more letters", len(p.Far.Shard().Keys("m")), before)
+	h.finish()
+}
