@@ -29,7 +29,21 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 		c.freeze()
 	default:
 		c.Disconnect()
+		c.failIfFunded(reason)
+	}
+}
+
+// failIfFunded is fail for when the peer has given the channel up. If that peer opened it and its
+// funding has not been mined, it most likely never will be, so the channel is only watched until it is.
+func (c *Channel) failIfFunded(reason string) {
+	if c.Opener || !c.Unfunded() {
 		c.fail(reason)
+		return
+	}
+	c.Disconnect()
+	if c.Opening.GivenUp == "" {
+		c.Opening.GivenUp = reason
+		c.changed()
 	}
 }
 

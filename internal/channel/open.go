@@ -30,6 +30,8 @@ type opening struct {
 	ReadySent, ReadyGot bool
 	// Aliased says that the channel's type has option_scid_alias.
 	Aliased bool
+	// GivenUp, if not empty, is why the channel closes as soon as its funding is mined.
+	GivenUp string
 }
 
 // Ticket names one channel of a funding transaction that the control group is building.
@@ -280,7 +282,9 @@ func (c *Channel) findFunding(b *chain.Block) {
 
 func (c *Channel) advanceOpening() {
 	o := &c.Opening
-	if c.live() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
+	if o.GivenUp != "" {
+		c.failIfFunded(o.GivenUp)
+	} else if c.live() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
 		o.ReadySent = true
 		c.changed()
 		c.sendReady()

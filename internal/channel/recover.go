@@ -28,9 +28,13 @@ func (c *Channel) Rescan(b *chain.Block) {
 	*c.Closing.Rescan, c.unsaved.book = b.Cursor, true
 }
 
-// Listed reports whether the operator is shown the channel. A stand-in is once it has found money.
+// Listed reports whether the operator is shown the channel. A stand-in is once it has found money, and
+// one that its opener has given up is once its funding is mined.
 func (c *Channel) Listed() bool {
 	p := &c.Closing.Progress
+	if c.Opening.GivenUp != "" && c.Unfunded() {
+		return false
+	}
 	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)
 }
 

@@ -121,7 +121,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	err := c.checkNumbers(m)
 	if c.weigh(err); err != nil {
-		c.fail(err.Error())
+		c.failIfFunded(err.Error())
 		return nil
 	}
 	s.live, c.unsaved.view = true, true
