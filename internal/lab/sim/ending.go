@@ -21,6 +21,9 @@ func (w *world) end() {
 	w.miner.gap, w.miner.lag = func() time.Duration { return 2 * time.Second }, 20*ms
 	apart := w.live()
 	w.await(convergeWithin, "both ends must agree", func() (why string) {
+		if slices.ContainsFunc(w.conns, func(c *conn) bool { return c.severed }) {
+			return "an end has yet to notice that its link is broken"
+		}
 		apart = slices.DeleteFunc(apart, func(c *channel) bool {
 			disagreement := c.disagreement()
 			why = max(why, disagreement)

@@ -96,7 +96,11 @@ func (w *world) trip(k *link, m lnwire.Message) {
 		t.strike(victim)
 	} else {
 		// About when the message has arrived, and its effects are on their way to a disk.
-		w.after(w.upTo(k.latency+k.other.latency+2*k.other.flush), func() { t.strike(victim) })
+		w.after(w.upTo(k.latency+k.other.latency+2*k.other.flush), func() {
+			if w.storming {
+				t.strike(victim)
+			}
+		})
 	}
 }
 
@@ -136,7 +140,7 @@ func (w *world) cutPower() {
 // timeOut severs a machine's links if it stays silent for long.
 func (m *machine) timeOut(silence time.Duration) {
 	if l, patience := m.life, m.between(time.Second, 6*time.Second); l != nil && patience < silence {
-		m.after(patience, l.severAll)
+		m.after(min(patience, m.calmAt-m.now-1), l.severAll)
 	}
 }
 
@@ -202,7 +206,9 @@ func (m *machine) jumpClock() {
 	m.skew, m.upset = m.skew+d, max(m.upset, m.now)
 }
 
-// loseHubDisk strikes only while the other two machines are whole, which is what the design assumes.
+// loseHubDisk takes one disk at a time, which is what the design assumes: the last machine to lose one
+// must have caught up. In the worst case a second machine has missed the latest records, and the only
+// other one that has them crashes too.
 func (w *world) loseHubDisk() {
 	m := pick(w, w.hub.machines...)
 	if w.oneIn(3) {
@@ -210,9 +216,20 @@ func (w *world) loseHubDisk() {
 	} else {
 		m.takeBackup()
 	}
-	w.after(w.upTo(8*time.Second), func() {
-		if w.storming && !slices.ContainsFunc(m.machines, func(m *machine) bool { return !m.whole() }) {
-			m.restore("hub")
+	age, worst, step := w.upTo(8*time.Second), w.oneIn(3), 1+w.rand.IntN(2)
+	behind, witness := m.machines[(m.number+step)%3], m.machines[(m.number+3-step)%3]
+	if worst {
+		age = min(age/2, w.calmAt-w.now)
+		w.say(behind, "is CUT OFF for %v", age)
+		behind.cutOff = max(behind.cutOff, w.now+age)
+	}
+	w.after(age, func() {
+		if !w.storming || w.lastRestored != nil && !w.lastRestored.whole() {
+			return
+		}
+		w.lastRestored = m
+		if m.restore("hub"); worst {
+			witness.reboot()
 		}
 	})
 }

@@ -68,3 +68,24 @@ func TestOldPhoneWaitsWhenThePeerHoldsACommitmentThatItForgot(t *testing.T) {
 	require.Equal(t, op.ChannelForceClosing, phone.View().Status)
 	require.Empty(t, phone.Broadcast)
 }
+
+func TestChannelThatItsOpenerGaveUpIsHiddenUntilItIsFunded(t *testing.T) {
+	w := rig.New(t, 1)
+	alice, bob := w.Node("alice", rig.Options{}), w.Node("bob", rig.Options{})
+	w.Fund([]*rig.Node{alice, bob}, rig.Coin)
+	wire := w.Connect(alice, bob)
+	alice.Mute = true
+	alice.Call(&op.Open{Key: "open", Channels: []op.NewChannel{{Peer: bob.ID, Capacity: rig.Capacity, Push: rig.Half.Msat()}}})
+	w.Run()
+	wire.From(alice).Inject(&lnwire.Error{On: lnwire.On{ID: bob.Channels()[0].ID}})
+	w.Run()
+	wire.Reconnect()
+	w.Mine(10)
+	require.Empty(t, bob.Channels())
+	require.Empty(t, bob.Broadcast)
+
+	require.NoError(t, w.Chain.Submit(alice.Broadcast[0]))
+	w.Mine(2)
+	require.Equal(t, op.ChannelForceClosing, bob.Channels()[0].Status)
+	require.InDelta(t, int64(rig.Half), int64(bob.Channels()[0].Recovering), 1000)
+}

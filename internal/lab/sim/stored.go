@@ -88,7 +88,7 @@ func (e *end) noteFundings(before *op.Commitments) {
 
 func (e *end) checkStatus() {
 	switch status := e.status(); {
-	case !e.sound() || e.forcing || !e.funded && status != op.ChannelOpen:
+	case !e.sound() || e.forcing:
 	case status == op.ChannelOpen && e.depth(e.first.at.Hash) < chain.FinalDepth:
 		e.fail("%v is open before its funding is final", e)
 	case status != op.ChannelOpen && status != op.ChannelOpening && !e.closing:

@@ -53,6 +53,7 @@ type world struct {
 	storming bool
 	// pace stretches the storm, which ends at calmAt.
 	pace, calmAt time.Duration
+	lastRestored *machine
 	tripwires    []*tripwire
 }
 
