@@ -79,3 +79,13 @@ says in others (20 seeds, with and without a restart of the overruled machine):
 | The new history is shorter than the lost one | It stops if it stayed up (40 of 40). If it was restarted, it is overwritten without a word (40 of 40) |
 | It had been through one election that the survivor missed | It never stops. In 20 of 40 it went on to lead with a mix of both histories; in the rest the model stopped at two leaders in one term |
 | Two such elections | It never stops. In 33 of 40 one or both survivors stop instead, and are told to move their data aside |
+
+## After the fixes
+
+The eight failing seeds ran again on a tree with fixes for both faults, at a host load of 104 to 462. Neither fault came back, and four runs passed.
+
+| Seeds | Breach | Whose |
+| --- | --- | --- |
+| 51, 70, 90 | The phone with the old disk did not get a second channel's balance | The driver's. That channel had not changed since the backup, so it rightly stayed open, and nobody closed it. The driver now does |
+| 61 | A signed candidate was dropped before its settlement ended | The judge's. Another member's funding had been spent 3 deep by another transaction, which is a death. The judge now follows those fundings |
+| 51 | An open that failed was listed once as `closed`, with no funding, and was gone from the next listing | The node's. No money is involved |

@@ -29,13 +29,21 @@ func (c client) reclaim() {
 		backup = old.backup("unpaid")
 	}
 	c.each(c.rig.Phones, func(c client, phone *rig.Node) {
-		c.need(c.rig.Hub, &pb.KeysendRequest{IdempotencyKey: c.name("pay"), NodeId: c.ids[phone.Name], AmountMsat: 100_000_000})
+		c.need(c.rig.Hub, &pb.KeysendRequest{
+			IdempotencyKey: c.name("pay"), NodeId: c.ids[phone.Name], AmountMsat: 100_000_000, Channel: c.first[phone].ChannelId,
+		})
 	})
 	c.await("the payments to be settled", time.Minute, c.agreed)
 	c.blackout()
 	c.await("the channels to converge", time.Minute, c.agreed)
 
-	// Nobody orders these two to close: they must get the hub to do it.
+	// Nobody orders these two to close: they must get the hub to do it. The exception is a second
+	// channel of the old disk, which may not have changed since the backup and so may go on.
+	for _, ch := range c.channels(old.node) {
+		if ch.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && ch.ChannelId != c.first[old.node].ChannelId {
+			c.need(c.rig.Hub, &pb.CloseChannelRequest{Channel: ch.ChannelId, Force: true})
+		}
+	}
 	old.replaceDisk("roll back", backup)
 	lost.during("restore from seed", func() { c.must(c.rig.Restore(lost.node)) })
 	c.need(lost.node, &pb.ConnectPeerRequest{NodeId: c.ids[record.Hub], Addresses: c.rig.Hub.Addresses})

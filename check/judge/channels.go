@@ -139,11 +139,16 @@ func (j *judge) checkSignedKept(at end, views []view) {
 }
 
 // mayBeDead reports whether a conflict with a candidate can have been final by the end of a call.
-// No client spends a coin twice, so that takes the end of the candidate's settlement.
+// That takes the end of its settlement, or another spend of the funding of one of its members.
 func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
 	s := j.settlements[c.SettlementId]
 	if c.SettlementId == 0 || j.chain.txs[txid(c.FundingOutpoint)] != nil {
 		return false
+	}
+	for funding := range j.replaces[txid(c.FundingOutpoint)] {
+		if rival := j.chain.spender[funding]; rival != nil && j.depth(rival.ID, by) >= finalDepth {
+			return true
+		}
 	}
 	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Recovery == 0) ||
 		j.depth(s.GetConfirmedTxid(), by) >= finalDepth

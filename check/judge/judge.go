@@ -73,6 +73,8 @@ type judge struct {
 	ledger      map[string]*account
 	closing     map[string][]*record.Call // the calls that asked to close each channel
 	settlements map[uint64]*pb.Settlement // as last seen
+	// replaces is the fundings that each candidate's transaction was seen to spend.
+	replaces map[string]map[string]bool
 	// paid is the fees in each transaction that a node has been charged for.
 	paid map[string]int64
 }
@@ -92,7 +94,7 @@ func Judge(whole *record.Record) Verdict {
 	j := &judge{
 		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
 		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
-		closing: map[string][]*record.Call{}, settlements: map[uint64]*pb.Settlement{},
+		closing: map[string][]*record.Call{}, settlements: map[uint64]*pb.Settlement{}, replaces: map[string]map[string]bool{},
 	}
 	for name, id := range r.Nodes {
 		j.names[id], j.ledger[name] = name, &account{}
@@ -108,6 +110,13 @@ func Judge(whole *record.Record) Verdict {
 		for _, ch := range channelsIn(c) {
 			at := end{c.Node, ch.ChannelId}
 			j.views[at] = append(j.views[at], view{ch, c})
+			for _, candidate := range ch.Candidates {
+				id := txid(candidate.FundingOutpoint)
+				if j.replaces[id] == nil {
+					j.replaces[id] = map[string]bool{}
+				}
+				j.replaces[id][ch.FundingOutpoint] = true
+			}
 		}
 	}
 	for _, f := range r.Faults {
