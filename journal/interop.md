@@ -29,6 +29,11 @@ retransmission was accepted at the first try. The faults were around the edges.
    restart storm. So we store what was told, and repeat it only until a later commitment is acknowledged.
 3. **`stfu`.** We waited for our own updates to be signed, as BOLT 2 says. Core Lightning also hangs up if we owe it a
    signature for its updates. We now wait for that too. This one came from its source, while we looked into the next section.
+4. **The first foreign witness.** Under the race detector, on a host with a load average near 200, a shard lost its leader in three
+   tests, each about a second after Core Lightning's `tx_signatures`. btcd's script engine builds a curve table on first use, inside our
+   Step: 11 ms normally, and 184 ms with the race detector at a load of 73. The node now builds it at start. The next run passed, but at
+   a lower load (about 120), so the cause is inferred and not proved. One earlier link that went silent at the same message, without the race
+   detector, was never explained.
 
 ## Splicing a busy channel with Core Lightning
 

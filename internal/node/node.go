@@ -26,6 +26,7 @@ import (
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/replica"
 	"harborlane.example/spliced/internal/shard"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // Config describes one node on one machine. Every machine of a node must agree on all but Host,
@@ -96,6 +97,7 @@ func Start(cfg Config) (*Node, error) {
 		cfg.Observer = func(any) {}
 	}
 
+	splice.Prepare()
 	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: cfg.Host}
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,

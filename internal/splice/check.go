@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -112,6 +113,12 @@ func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
 	}
 	r.SignFirst = ourInputs < theirInputs || ourInputs == theirInputs && t.LowerID
 	return tx, r, nil
+}
+
+// Prepare builds the curve table that checking a peer's witnesses needs. Left to the first splice,
+// that would hold up a group's Step and, on a starved machine, its heartbeats.
+func Prepare() {
+	btcec.ScalarBaseMultNonConst(new(btcec.ModNScalar).SetInt(1), new(btcec.JacobianPoint))
 }
 
 // AttachPeer puts the peer's witnesses on tx, and checks that they spend its coins, would relay and
