@@ -43,6 +43,8 @@ against btcd's signature hash; the script engine judges only what is broadcast.
 | A replacement signed after its rival was mined stayed in the wallet as pending money | 2 of 400 | Wallets come to rest |
 | A replacement's `commitment_signed` that crossed a lock was taken for an update | 2 of 800 | Honest nodes never warn each other |
 | A rolled-back phone heard of a commitment that it did not remember signing, and published one that it had revoked | 1 of 1,500 | No revoked broadcast |
+| A phone whose disk was older than one of its channels never claimed its balance, if the hub had closed that channel while it was away | 1 of about 1,000 | Nothing of worth is left in a commitment |
+| A member that had left one settlement was passed over by the next order to settle, while the first was still calling its roll | 1 of about 1,000 | A splice in calm weather locks at the first try |
 
 For the first, remembering answers at the leader would cost memory for every payment. Instead a leader takes only calls of
 its own term with rising ids, and a caller that changes leader renumbers the call. We guessed that the dead caller's case

@@ -1,7 +1,13 @@
 package channel
 
 import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -21,6 +27,16 @@ func Recover(env *Env, alias ln.ShortID, peer ln.NodeID, from int32) *Channel {
 
 // Recovers reports whether the channel came from Recover.
 func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
+
+// Payout returns the script to which all of a peer's commitments pay our balance.
+func Payout(env *Env, peer ln.NodeID) []byte {
+	return commit.ScriptOutput(commit.RemoteScript(curve.Public(env.Ring.Channel(peer, [32]byte{}).Payment)))
+}
+
+// Sweeps reports whether the channel claims what the peer's commitment on that funding pays us.
+func (c *Channel) Sweeps(at wire.OutPoint) bool {
+	return c.Closing.Progress.Kind == onchain.Lost || slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint == at })
+}
 
 // Rescan gives a channel that Recovers the block after Closing.Rescan.
 func (c *Channel) Rescan(b *chain.Block) {

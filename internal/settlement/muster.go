@@ -84,7 +84,8 @@ func (c *Coordinator) finishMuster(m *muster) {
 	// A settlement that is still looking for its coin has not told its channels that they are taken.
 	waiters := slices.DeleteFunc(m.waiters, func(w Waiter) bool {
 		return slices.ContainsFunc(c.open, func(s *settlement) bool {
-			return s.Phase <= calling && s.byChannel[w.Channel] != nil
+			m := s.byChannel[w.Channel]
+			return s.Phase <= calling && m != nil && (m.LeftOut == "" || m.Failover)
 		})
 	})
 	slices.SortFunc(waiters, func(a, b Waiter) int { return cmp.Compare(a.Channel, b.Channel) })

@@ -27,6 +27,8 @@ type remote struct {
 	id       ln.NodeID
 	addrs    []string
 	channels []*entry
+	// payout is what its commitments pay us to, once that has been needed.
+	payout []byte
 	// link and conn are nil while it is not connected.
 	link  peer.Link
 	conn  *channel.Conn

@@ -49,6 +49,31 @@ func (s *shard) disown(r *remote, m *lnwire.ChannelReestablish) {
 	}
 }
 
+// findStrays looks in a block for a commitment that pays us from a channel that is younger than our
+// disk. A peer that closed it while we were away will never speak of it.
+func (s *shard) findStrays(b *chain.Block) (found bool) {
+	if !s.Alone || b.Inputs() == 0 {
+		return false
+	}
+	for _, id := range s.peerIDs() {
+		r := s.peers[id]
+		if len(r.addrs) == 0 {
+			continue
+		}
+		if r.payout == nil {
+			r.payout = channel.Payout(&s.shared, id)
+		}
+		for _, at := range b.Paying(r.payout) {
+			spent := b.Tx(at.Hash).TxIn[0].PreviousOutPoint
+			if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Sweeps(spent) }) {
+				s.recoverFrom(r)
+				found = true
+			}
+		}
+	}
+	return found
+}
+
 // recoverFrom starts to look for our money in a peer's commitments. Only a peer that the operator
 // has named gets that, and only once, so no peer can make us hold more.
 func (s *shard) recoverFrom(r *remote) {

@@ -284,6 +284,7 @@ func (s *shard) block(b *chain.Block) {
 		}
 	}
 	s.sweep()
+	changed = s.findStrays(b) || changed
 	s.router.Block(b.Height)
 	s.follower.Done(b, changed)
 }

@@ -89,3 +89,37 @@ func TestChannelThatItsOpenerGaveUpIsHiddenUntilItIsFunded(t *testing.T) {
 	require.Equal(t, op.ChannelForceClosing, bob.Channels()[0].Status)
 	require.InDelta(t, int64(rig.Half), int64(bob.Channels()[0].Recovering), 1000)
 }
+
+func TestOldPhoneFindsAChannelThatOpenedAndClosedWithoutItsDiskKnowing(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{}), w.Node("phone", rig.Options{Alone: true})
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	w.Connect(hub, phone)
+	rig.Ask[op.Done](phone, &op.Connect{Peer: hub.ID, Addrs: []string{"hub"}})
+	old := phone.Backup()
+	hub.Call(&op.Open{Key: "open", Channels: []op.NewChannel{{Peer: phone.ID, Capacity: rig.Capacity, Push: rig.Half.Msat()}}})
+	w.Run()
+	w.Mine(3)
+	phone.Restore(old)
+	rig.Ask[op.Channel](hub, &op.Close{Channel: hub.Channels()[0].Alias, Force: true})
+	w.Mine(10)
+	require.InDelta(t, int64(rig.Half), int64(phone.Wallet().Spendable), 2000)
+}
+
+func TestMemberThatLeftARollCallJoinsTheNextSettlement(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{})
+	for _, phone := range phones {
+		phone.Request(-100_000, op.SpliceAuto)
+		phone.Out.HoldAt(lnwire.TypeRollAnswer)
+	}
+	hub.Call(&op.Settle{Key: "first"})
+	w.Advance(500 * time.Millisecond)
+	rig.Ask[op.Splice](phones[0].Node, &op.CancelSplice{Channel: phones[0].Alias})
+	phones[0].Out.Take()
+	phones[0].Out.Release()
+	phones[0].Out.Inject(&lnwire.RollEnd{On: phones[0].On, Settlement: 1, Reason: "cancelled"})
+	phones[0].Request(-50_000, op.SpliceAuto)
+	second := hub.Call(&op.Settle{Key: "second"})
+	w.Advance(500 * time.Millisecond)
+	require.Len(t, rig.Answer[op.Settlements](w, second).Settlements, 1)
+}
