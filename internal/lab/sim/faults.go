@@ -110,7 +110,7 @@ func (w *world) anyMachine() *machine {
 
 // outage draws how long a fault lasts: mostly a moment, sometimes past every deadline of a settlement.
 func (w *world) outage() time.Duration {
-	return min(w.upTo(pick(w, 200*ms, 2*time.Second, w.pace*2*time.Second, w.pace*12*time.Second)), max(0, w.calmAt-w.now))
+	return min(w.upTo(pick(w, 200*ms, 2*time.Second, w.paced(2*time.Second), w.paced(12*time.Second))), max(0, w.calmAt-w.now))
 }
 
 func (m *machine) reboot() {

@@ -77,7 +77,7 @@ func (w *world) storm() {
 	if w.pace = 1; w.oneIn(8) {
 		w.pace, blocks = 6, 8*time.Second
 	}
-	w.calmAt = w.now + w.pace*stormLength
+	w.calmAt = w.now + w.paced(stormLength)
 	w.miner = miner{gap: func() time.Duration { return blocks/4 + w.around(blocks*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
 	for _, t := range []struct {
 		every time.Duration
@@ -108,7 +108,7 @@ func (w *world) storm() {
 
 // repeatedly does something at random times during the storm, at up to four times the usual rate.
 func (w *world) repeatedly(every time.Duration, do func()) {
-	every = w.pace * pick(w, every/4, every/2, every, every, 2*every, 2*every)
+	every = w.paced(pick(w, every/4, every/2, every, every, 2*every, 2*every))
 	var again func()
 	again = func() {
 		w.after(w.around(every), func() {
@@ -188,7 +188,7 @@ func (w *world) holdFundings() {
 		at := e.stored.Channel.Funding
 		w.chain.Hold(at)
 		w.miner.held = append(w.miner.held, at)
-		w.after(w.upTo(w.pace*12*time.Second), func() { w.chain.Release(at) })
+		w.after(w.upTo(w.paced(12*time.Second)), func() { w.chain.Release(at) })
 	}
 }
 
@@ -234,3 +234,5 @@ func (e *end) close(force bool) {
 	e.closing = true
 	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force}, nil)
 }
+
+func (w *world) paced(d time.Duration) time.Duration { return time.Duration(w.pace * int64(d)) }

@@ -52,7 +52,8 @@ type world struct {
 	requests int
 	storming bool
 	// pace stretches the storm, which ends at calmAt.
-	pace, calmAt time.Duration
+	pace         int64
+	calmAt       time.Duration
 	lastRestored *machine
 	tripwires    []*tripwire
 }
