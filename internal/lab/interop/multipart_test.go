@@ -54,7 +54,8 @@ func multiPart(t *testing.T, start implementation) {
 	ends := s.sendParts(s.decode(whole), unit, first, second)
 	s.killLeader()
 	s.reconnect()
-	s.Until("the channel is back", func() bool { return s.them.channels()[first.id].online })
+	// The dead machine may have led the phone's shard too.
+	s.Until("both channels are back", func() bool { return s.them.channels()[first.id].online && s.hub.Channel(s.phones.id).Online })
 	require.Equal(t, pb.InvoiceStatus_INVOICE_STATUS_OPEN, s.invoiceAt(s.phone, whole.PaymentHash).Status)
 	require.NoError(t, s.them.sendPart(s.part(s.decode(whole), first, 3, unit)))
 	for _, end := range ends {
