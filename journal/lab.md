@@ -67,3 +67,83 @@ a few commits earlier, with 4 and 6.
 
 At these rates little is batched. In a profile of one hub machine at scale 0.1, system calls and futexes
 were 34% of the CPU and the curve 24%. The drain at scale 0.1 takes 28 s; the file holds payments for up to 30 s.
+
+# Faults: a power cut that loses something, and a check that would notice
+
+## The problem
+
+SIGKILL leaves the page cache alone, so a node that sent before it flushed would pass any test built
+on it. And check 4, that nothing leaves before it is durable, cannot be seen in a node's own reports.
+
+## Decisions
+
+**The disk writes through, and keeps books on what is durable.** Two other ways were weighed and not
+built. Pebble's crashable memory file system is no real disk, and figures must come from one. Holding
+writes in the process until the flush loses data on SIGKILL for free, but then reads, renames and
+removals all need a second implementation. The node only appends, so a past disk is a hard link and
+a length for each name. One mechanism gives `kill` (the image now), `rollback` (an image from 30 s ago,
+taken twice a second without copying) and `wipe` (no image). Overwriting is refused, so a storage design
+that starts to do it will stop the lab, not slip past it. Torn writes are left to the simulator.
+
+**Check 4 is counted on the wire.** A revocation binds its sender to the next commitment, and a signature
+to the record of it. The tap counts those by BOLT 2's rules and asks no node. The hard part is reading
+the hub before the peers repair it. Starting a second hub on copies of the disks would disturb nothing,
+but needs a chain that stands still. Instead the restarted hub's doors stay shut for one `ListChannels`.
+That time counts against convergence. It also means that peers never meet a wholly restarted hub before
+it has leaders. They do meet a leaderless shard in every failover.
+
+**The check was shown to fail.** With the gate opened at the proposal and not at the commit,
+`quick.toml` reported 8 revoked commitments held again, 6 signatures without a record and 2 lost
+candidates, beside the closes that followed. A test does the same without a broken node, by rolling
+back all three disks.
+
+**A reorg waits for the next block's time.** Done at once, as the format could be read, the losing tip
+would often be gone before any node had polled.
+
+## What went wrong
+
+- **I blamed the host for a fault of the lab.** `three-candidates.toml` collapsed at a load average of
+  120 to 140, with one core or less for each peer process, and I took that for starvation alone. On an idle host it
+  still fell behind, with 46% of the cores idle and each peer process at 1.6 of its 4. A process ran
+  every fourth peer, and the Host deals tenants to its four workers in turn, so all shards shared one
+  worker. Every earlier figure with the default layout had this handicap at the peers.
+- **The load average could not say why a limit failed,** so the result now has the hub's wait for a core
+  from the kernel's scheduler statistics. A peer's `add_invoice`, which never touches the hub, is a second
+  witness. In the first `restart-storm.toml` its p99 was 1 to 2 s in the worst stretches, and under
+  30 ms when payments were at 0.5 s.
+- `nice` on the other programs did not help, because the kernel shared the cores by session.
+
+## Runs
+
+32 cores (AMD EPYC), ext4, shared with other work. `splicelab bench FILE --scale X`, default layout.
+Every failure below is a latency limit. No run that reached its audit broke a check on money or state.
+Times are in ms, and the limit on p99 is 1,500 for `slow-disk.toml` and 1,000 for the others.
+
+| File, scale | Load average, start to end | Hub ran / waited, s | p99 clear / splicing | Longest pause | Convergence, s | |
+| --- | --- | --- | --- | --- | --- | --- |
+| `restart-storm`, 0.1 | about 210 to 122 | not yet measured | 2,352 / 2,891 | 1,348 | 7.1 | Failed |
+| | 53 to 393 | 348 / 2,766 | 3,469 / 1,126 | 392 | 5.1 | Failed |
+| | 161 to 83 | 570 / 778 | 537 / 517 | 266 | 5.2 | **Passed** |
+| `slow-disk`, 0.1 | 121 to 93 | 768 / 2,827 | 3,213 / 1,158 | 484 | 5.8 | Failed, also beside two backlogs |
+| | 53 to 375 | 556 / 4,650 | 5,848 / 6,918 | 1,436 | 13.2 | Failed |
+| | 161 to 81 | 957 / 1,242 | 973 / 1,113 | 247 | 5.5 | **Passed** |
+| `three-candidates`, 0.004 | 121 to 137 | | | | | Stopped at about 1,000 of 5,000 payments a second |
+| | 14 to 20 | | | | | Stopped, 4.6 s of payments behind: the workers' fault above |
+| | 20 to 70 | 2,015 / 1,524 | 1,548 / 1,519 | 809 | | Failed |
+| | 32 to 20 | 2,354 / 977 | 641 / 917 | 377 | | **Passed** |
+
+The first row of each file, and the second of `three-candidates`, came before the workers' fix. The passing
+runs of the first two ran side by side under `taskset -c 0-23`, with other work asked to keep off those
+cores, and were built from f4e542a with some uncommitted work. Their power cuts took 75,610 and 962,281
+bytes, and all 2,000 and 5,000 channels were then compared with what their peers had received.
+
+In the failed third `three-candidates` run, p99 passed 1.8 s in three stretches. In each the hub's use fell
+from about 11 cores to between 5 and 8 while 14 threads waited. Two of them held a bump, and the last had no candidate open. In the
+fourth, built from cf1d32d, other programs used under one core throughout. Its margin is thin: with three
+candidates open the p99 of each 10 s was 0.87 to 0.99 s, and 1.44 s around the second bump. The hub took
+2,297 us of CPU and wrote 23,257 bytes per payment. In a profile at a quarter of that size, the curve was
+49% of the CPU at the hub and 48% at the peers.
+
+The five files in `workloads/` passed at their first run, at a load average of 210 to 350, and again
+through `go test`. So did 24 workloads drawn at random, each with two waves, up to eight misbehaviours and
+four faults in 60 s, with no limit on latency and 2.5 s for a pause. None found a fault in the node.

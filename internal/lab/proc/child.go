@@ -57,7 +57,8 @@ func Start(spec Spec) (*Child, error) {
 
 	cmd := exec.Command(program, Command, spec.Role)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{theirs}
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", spec.Threads))
+	// In a build with the race detector, a race must end the child, or only its log would show it.
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", spec.Threads), "GORACE=halt_on_error=1")
 	cmd.SysProcAttr = childAttributes()
 	c := &Child{client: rpc.NewClient(ours), done: make(chan struct{})}
 	started := make(chan error)
