@@ -48,7 +48,7 @@ func (c *Channel) Rescan(b *chain.Block) {
 // one that its opener has given up is once its funding is mined.
 func (c *Channel) Listed() bool {
 	p := &c.Closing.Progress
-	if c.Opening.GivenUp != "" && c.Unfunded() {
+	if c.Stage == forgotten || c.Opening.GivenUp != "" && c.Unfunded() {
 		return false
 	}
 	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)

@@ -58,6 +58,10 @@ type link struct {
 
 // receive returns the letters of p that are new.
 func (l *link) receive(p *packet, now time.Time) [][]byte {
+	if p.Expected > l.acked+uint64(len(l.queue)) {
+		// It answers letters that a later leader sent, so its own would make no sense to this one.
+		return nil
+	}
 	l.acknowledge(p, now)
 	if p.First > l.expected {
 		l.missing = l.missing || p.Poll || !l.inGap
@@ -78,9 +82,8 @@ func (l *link) receive(p *packet, now time.Time) [][]byte {
 }
 
 func (l *link) acknowledge(p *packet, now time.Time) {
-	// Below the range is an old packet. Above it, this replica no longer leads and will soon be stopped.
-	if p.Expected < l.acked || p.Expected > l.acked+uint64(len(l.queue)) {
-		return
+	if p.Expected < l.acked {
+		return // an old packet
 	}
 	if n := int(p.Expected - l.acked); n > 0 {
 		landed := min(n, l.sent)

@@ -199,3 +199,10 @@ func TestIdleBoxCostsNothing(t *testing.T) {
 		t.Fatalf("%v allocations, %d busy links", allocs, len(box.busy))
 	}
 }
+
+func TestADeposedLeaderReadsNoAnswerToItsSuccessor(t *testing.T) {
+	l := &link{acked: 4, expected: 7}
+	if got := l.receive(&packet{Expected: 5, First: 7, Letters: [][]byte{{1}}}, time.Time{}); len(got) > 0 || l.expected != 7 {
+		t.Fatalf("it took %d letters, and expects number %d", len(got), l.expected)
+	}
+}

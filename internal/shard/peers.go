@@ -136,6 +136,7 @@ func (s *shard) down(link peer.Link) {
 	if r := s.linked(link); r != nil {
 		s.hangUp(r)
 	}
+	s.leaving = slices.DeleteFunc(s.leaving, func(l peer.Link) bool { return l == link })
 }
 
 // hangUp ends a peer's connection, after reading what has come and sending what is waiting.
@@ -147,6 +148,7 @@ func (s *shard) hangUp(r *remote) {
 		}
 		s.flush(r)
 		s.env.After(link.Close)
+		s.leaving = append(s.leaving, link)
 		r.link, r.conn = nil, nil
 		for _, e := range r.channels {
 			s.touch(e)

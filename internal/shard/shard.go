@@ -67,6 +67,9 @@ type shard struct {
 	timed []*entry
 	due   time.Time
 
+	// leaving holds the links that we have hung up on and that are not down yet. Their Close waits at
+	// the gate, and is discarded with it if leadership ends.
+	leaving    []peer.Link
 	connecting []*connecting
 	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
 	waiting, told int
@@ -300,6 +303,9 @@ func (s *shard) sweep() {
 // Stop implements group.App.
 func (s *shard) Stop() {
 	s.follower.Stop()
+	for _, link := range s.leaving {
+		link.Close()
+	}
 	for _, id := range s.peerIDs() {
 		if link := s.peers[id].link; link != nil {
 			link.Close()

@@ -219,3 +219,14 @@ func TestChannelsAreListedInPages(t *testing.T) {
 	rig.Equal(w, "channels", len(paged), 7)
 	rig.Equal(w, "pages", paged, hub.Channels())
 }
+
+// A connection that nobody reads or closes would keep the peer from finding the new leader.
+func TestAHangUpOutlivesTheLeaderThatMadeIt(t *testing.T) {
+	w, hub, a, _ := apart(t)
+	shard := a.Far.Shard()
+	hub.Call(&op.Disconnect{Peer: a.ID})
+	shard.Step()
+	w.Must(a.Wire.Up(), "the hang-up waits at the gate")
+	shard.Crash()
+	w.Must(!a.Wire.Up(), "the connection is closed")
+}
