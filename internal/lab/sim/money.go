@@ -130,11 +130,14 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	var owed ln.Sat
 	hub := c.endOf(c.hub)
 	if number, own := hub.numbers[id]; own {
-		peer, s := hub.other(), hub.contents[number].sheet(f.balances, c.proposal.FeeRate)
-		_, owed = s.outputs(peer.side, c.proposal.DustLimit)
-		for _, u := range s.open[hub.side] {
-			if peer.node.wasGone { // for longer than the HTLC lasted
-				due[peer.node] -= u.amount
+		s := hub.contents[number].sheet(f.balances, c.proposal.FeeRate)
+		_, owed = s.outputs(hub.other().side, c.proposal.DustLimit)
+	}
+	// A peer that stays away for longer than an HTLC lasts loses it, whichever commitment holds it.
+	for _, owner := range c.ends {
+		if number, own := owner.numbers[id]; own && hub.other().node.wasGone {
+			for _, u := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open[hub.side] {
+				due[hub.other().node] -= u.amount
 			}
 		}
 	}
