@@ -120,6 +120,28 @@ func TestOldPhoneThatMissedASplice(t *testing.T) {
 	require.Equal(t, w.closedBy(w.payee.Far).TxIn[0].PreviousOutPoint, w.payee.Far.View().Funding)
 }
 
+func TestOldPhoneThatForgotItsOwnCloseOnASplice(t *testing.T) {
+	t.Parallel()
+	for name, blocks := range map[string]int{"in the mempool": 0, "mined": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := newPhoneTown(t)
+			old := w.payee.Backup()
+			w.spliceIn(op.SpliceAuto)
+			w.Mine(5)
+			w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+			w.hub.Mute = true
+			w.forceClose(w.payee)
+			w.Mine(blocks)
+			w.payee.Restore(old)
+			w.Mine(2)
+			w.payee.Crash()
+			w.hub.Mute = false
+			w.Heal()
+			w.balance(gains{payer: -stake, payee: stake})
+		})
+	}
+}
+
 func TestRestartedPhoneAsksFirst(t *testing.T) {
 	t.Parallel()
 	t.Run("and publishes once its peer has answered", func(t *testing.T) {

@@ -28,6 +28,7 @@ func (c *Closer) Connect(b *chain.Block) {
 		for _, at := range b.Paying(commit.ScriptOutput(c.toRemote)) {
 			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, roleToRemote)
 		}
+		c.findForgotten(b)
 	}
 	for i := 0; i < len(s.Outputs); i++ { // the list grows as HTLC transactions are found
 		if tx := b.Spender(s.Outputs[i].OutPoint); tx != nil {
@@ -98,7 +99,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	var next role
 	var delay uint16
 	switch c.state.Close.Kind {
-	case Ours:
+	case Ours, Unknown:
 		next, delay = roleOurDelayed, c.snap.Us.Delay
 	case Revoked:
 		next, delay = roleTheirDelayed, c.snap.Them.Delay

@@ -25,8 +25,8 @@ func (c *Closer) path(o *output) *path {
 	case roleToRemote:
 		p.secret, p.witness = c.secrets.Payment, [][]byte{c.toRemote}
 	case roleOurDelayed:
-		p.secret = commit.DeriveSecret(c.secrets.Delayed, s.Us.Delayed, closed.Point)
-		p.witness = [][]byte{nil, closed.Keys.DelayedScript(s.Us.Delay)}
+		point, script := c.delayed(o)
+		p.secret, p.witness = commit.DeriveSecret(c.secrets.Delayed, s.Us.Delayed, point), [][]byte{nil, script}
 		p.sequence = uint32(s.Us.Delay)
 	case roleTheirDelayed:
 		p.secret = c.revocationSecret()

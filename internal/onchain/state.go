@@ -28,7 +28,7 @@ const (
 	// Unknown is a commitment that the snapshot lacks. Our balance is recovered, but no HTLC.
 	Unknown
 	// Lost is a splice that the snapshot lacks. The channel lives on where we cannot follow it, so
-	// we sweep whatever any commitment of this peer's pays us, and never finish.
+	// we sweep whatever any commitment, this peer's or our own, pays us, and never finish.
 	Lost
 )
 
@@ -42,6 +42,7 @@ type state struct {
 	ConfirmedAt []int32 // by funding
 	Close       closing
 	Outputs     []output
+	Forgotten   []forgotten
 
 	// What we have learned or done. A reorg leaves these alone.
 	Behind    bool
@@ -111,6 +112,7 @@ func (s *state) undo(height int32) {
 		s.Close = closing{}
 	}
 	s.Outputs = slices.DeleteFunc(s.Outputs, func(o output) bool { return o.At >= height })
+	s.Forgotten = slices.DeleteFunc(s.Forgotten, func(f forgotten) bool { return f.At >= height })
 	for i := range s.Outputs {
 		erase(&s.Outputs[i].SpentAt)
 	}

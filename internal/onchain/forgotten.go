@@ -1,0 +1,63 @@
+package onchain
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+)
+
+// forgotten is a commitment of ours on a funding that the snapshot lacks. Only one is real, but the
+// peer knows our points and can pay a lookalike, so none takes the place of another.
+type forgotten struct {
+	At    int32
+	Point curve.Point
+	// Script is the witness script of Outputs: our balance, and what its HTLC transactions made.
+	Script  []byte
+	Outputs []wire.OutPoint
+}
+
+// findForgotten looks in a block for what we published before our disk went back to before a splice.
+// A splice changes no basepoint, so the number in a commitment is enough to derive its to_local.
+func (c *Closer) findForgotten(b *chain.Block) {
+	s, found := c.snap, &c.state.Forgotten
+	if len(s.Fundings) == 0 {
+		return // the seed alone gives neither our salt nor the peer's basepoints
+	}
+	for _, tx := range b.Txs {
+		number, isCommitment := commit.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
+		if !isCommitment {
+			continue
+		}
+		point := c.ourPoint(number)
+		keys := commit.DeriveKeys(c.cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)
+		script := keys.DelayedScript(s.Us.Delay)
+		// A commitment with no balance of ours may still have HTLCs.
+		ours := paying(tx.MsgTx, script) >= 0 || paying(tx.MsgTx, commit.RemoteScript(s.Them.Payment)) >= 0
+		if ours && !slices.ContainsFunc(*found, func(f forgotten) bool { return f.Point == point }) {
+			*found = append(*found, forgotten{At: b.Height, Point: point, Script: script})
+		}
+	}
+	for i := range *found {
+		f := &(*found)[i]
+		for _, at := range b.Paying(commit.ScriptOutput(f.Script)) {
+			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, roleOurDelayed)
+			if !slices.Contains(f.Outputs, at) {
+				f.Outputs = append(f.Outputs, at)
+			}
+		}
+	}
+}
+
+// delayed returns the per-commitment point and the witness script of an output with roleOurDelayed.
+func (c *Closer) delayed(o *output) (curve.Point, []byte) {
+	for _, f := range c.state.Forgotten {
+		if slices.Contains(f.Outputs, o.OutPoint) {
+			return f.Point, f.Script
+		}
+	}
+	return c.state.Close.Point, c.state.Close.Keys.DelayedScript(c.snap.Us.Delay)
+}
