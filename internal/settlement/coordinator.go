@@ -38,6 +38,7 @@ type Coordinator struct {
 	head    head
 	open    []*settlement
 	musters []*muster
+	refunds []*refund
 }
 
 // head is the coordinator's own record.
@@ -58,6 +59,7 @@ func Load(cfg Config) *Coordinator {
 		c.head = *codec.Stored[head](data)
 	}
 	c.loadOpen()
+	c.refunds = group.All[refund](c.Env, []byte{'s', refundKind})
 	if c.head.Mustering {
 		c.startMuster("", 0)
 	}
@@ -178,7 +180,7 @@ func (c *Coordinator) Block(b *chain.Block) (changed bool) {
 	for _, s := range c.open {
 		changed = s.block(b) || changed
 	}
-	return changed
+	return c.followRefunds(b) || changed
 }
 
 // Tick moves everything on as far as it can go. It runs once in each Step.

@@ -141,19 +141,10 @@ func spend(coins []wallet.Coin) *wire.MsgTx {
 	return tx
 }
 
-func (s *settlement) signCoins(tx *wire.MsgTx) {
+// signCoins signs the first inputs of tx, which spend the hub's coins.
+func (c *Coordinator) signCoins(tx *wire.MsgTx, coins []wallet.Coin) {
 	hasher := commit.NewHasher(tx)
-	for i, coin := range s.Coins {
-		tx.TxIn[i].Witness = wallet.Sign(s.c.Env.Curve(), s.c.Ring, hasher, i, coin)
+	for i, coin := range coins {
+		tx.TxIn[i].Witness = wallet.Sign(c.Env.Curve(), c.Ring, hasher, i, coin)
 	}
-}
-
-// spendCoins pays the hub's coins back to it, which kills every candidate of the settlement.
-func (s *settlement) spendCoins() *wire.MsgTx {
-	tx, total := spend(s.Coins), wallet.Sum(s.Coins)
-	weight := commit.TxBaseWeight + ln.Weight(len(s.Coins))*commit.KeyInputWeight + commit.OutputWeight(s.Change)
-	fee := min(max(s.FeeRate, s.c.Chain.FeeRate()).Fee(weight), total-splice.MinOutput)
-	tx.AddTxOut(wire.NewTxOut(int64(total-fee), s.Change))
-	s.signCoins(tx)
-	return tx
 }

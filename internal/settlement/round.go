@@ -169,7 +169,7 @@ func (s *settlement) split(moved []*member) {
 func (s *settlement) release() {
 	d, present := s.Draft, s.present()
 	tx := d.tx.Copy()
-	s.signCoins(tx)
+	s.c.signCoins(tx, s.Coins)
 	next := len(s.Coins)
 	for _, m := range present {
 		for _, witness := range m.Witnesses {

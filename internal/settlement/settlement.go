@@ -316,7 +316,7 @@ func (s *settlement) finish(reason string) {
 	}
 	if reason != "" && s.Asked {
 		// Members keep what they have signed until one of its inputs is spent.
-		s.c.Wallet.Publish(s.spendCoins())
+		s.takeBack()
 	}
 	s.c.Wallet.Release(s.owner())
 	s.Reason = reason

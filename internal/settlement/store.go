@@ -21,6 +21,7 @@ const (
 	memberKind   = 'm' // id, alias: member
 	txKind       = 't' // id, txid: an unsigned transaction
 	finishedKind = 'f' // id: op.Settlement
+	refundKind   = 'r' // id: refund
 	orderKind    = 'k' // idempotency key: the ids that it began
 )
 

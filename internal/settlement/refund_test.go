@@ -1,0 +1,39 @@
+package settlement_test
+
+import (
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAbandonmentFollowsTheMarket(t *testing.T) {
+	h := queued(t, 2)
+	for _, p := range h.phones {
+		p.Out.HoldAt(lnwire.TypeTxSignatures)
+	}
+	h.settle(long)
+	rig.Equal(h.World, "status", h.last().Status, op.SettlementAbandoned)
+	h.Heal()
+	first, _ := h.Chain.Lookup(h.Chain.Mempool()[0])
+	coin := first.Tx.TxIn[0].PreviousOutPoint
+
+	// Each rise comes just before a block, so that block leaves out what the hub has offered.
+	// The second is less than a replacement must add.
+	for i, rate := range []ln.FeeRate{4 * market, 4*market + 100, 20 * market} {
+		h.hub.Crash()
+		h.Heal()
+		h.Chain.SetFeeRate(rate)
+		h.Mine(1)
+		h.phones[0].Agree(1)
+		rig.Equal(h.World, "spends of the hub's coin", len(h.Chain.Spenders(coin)), i+2)
+	}
+	h.Mine(3)
+	h.waiting(h.phones...)
+	rig.Equal(h.World, "spends of the hub's coin", len(h.Chain.Spenders(coin)), 4)
+	rig.Equal(h.World, "stored refunds", len(h.hub.Control().Keys("sr")), 0)
+	h.Chain.SetFeeRate(market)
+	h.finish()
+}
