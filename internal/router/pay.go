@@ -101,13 +101,12 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 	if err == nil && pay.Bind != nil {
 		err = r.bind(pay.Bind)
 	}
-	var p *payment
-	if err == nil {
-		p, err = r.paymentFor(pay)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		c.Reply(err)
+		return
+	}
+	p, rival := r.paymentFor(pay)
+	switch {
 	case p.final():
 		c.Reply(p.view())
 	case p.Status == op.PaymentPending:
@@ -116,7 +115,19 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 		earlier := p.view()
 		earlier.Earlier = true
 		c.Reply(earlier)
+	case rival != nil && rival.Status == op.PaymentSucceeded:
+		c.Reply(op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash))
+	case rival != nil && rival.Status == op.PaymentPending:
+		// The refusal uses up the attempt, or a late copy could pay once the rival has failed.
+		const why = "payment %v is already in flight under another idempotency key"
+		p.Status, p.Failure = op.PaymentFailed, op.Errorf(op.Busy, why, pay.Hash)
+		p.Rounds++
+		r.setAside(p)
+		c.Reply(op.Errorf(op.Conflict, why, pay.Hash))
 	default:
+		if rival != nil {
+			r.setAside(rival)
+		}
 		r.await(p, c)
 		request := *pay
 		request.Key, request.Bind = "", nil
@@ -128,28 +139,22 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 	}
 }
 
-// paymentFor returns the payment that a request repeats, or a new one that has no Status yet. Under
-// another key, a hash can be tried again only if it has failed.
-func (r *Router) paymentFor(pay *op.Pay) (*payment, *op.Error) {
-	latest := load[payment](r.env, hashKey(paymentPrefix, pay.Hash))
-	if latest != nil {
-		if latest.Key == pay.Key {
-			return latest, nil
+// paymentFor returns the payment that a request repeats, or a new one that has no Status yet. The
+// rival is the hash's latest payment, if that is another key's.
+func (r *Router) paymentFor(pay *op.Pay) (p, rival *payment) {
+	if rival = load[payment](r.env, hashKey(paymentPrefix, pay.Hash)); rival != nil {
+		if rival.Key == pay.Key {
+			return rival, nil
 		}
-		if earlier := load[payment](r.env, earlierPaymentKey(pay.Hash, pay.Key)); earlier != nil {
-			return earlier, nil
-		}
-		switch {
-		case latest.Status == op.PaymentPending:
-			return nil, op.Errorf(op.Conflict, "payment %v is already in flight under another idempotency key", pay.Hash)
-		case latest.Status == op.PaymentSucceeded:
-			return nil, op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash)
-		case latest.final():
-			r.env.Put(earlierPaymentKey(pay.Hash, latest.Key), codec.Marshal(latest))
+		if p = load[payment](r.env, earlierPaymentKey(pay.Hash, pay.Key)); p != nil {
+			return p, rival
 		}
 	}
-	return &payment{Key: pay.Key, Hash: pay.Hash, Payee: pay.Payee, Amount: pay.Amount, Created: r.env.Now()}, nil
+	return &payment{Key: pay.Key, Hash: pay.Hash, Payee: pay.Payee, Amount: pay.Amount, Created: r.env.Now()}, rival
 }
+
+// setAside keeps a key's failure and its count of attempts while another key has the hash.
+func (r *Router) setAside(p *payment) { r.env.Put(earlierPaymentKey(p.Hash, p.Key), codec.Marshal(p)) }
 
 func (r *Router) await(p *payment, c *group.Call) {
 	calls := append(r.waiting[p.Hash], c)

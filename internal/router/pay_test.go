@@ -222,3 +222,53 @@ func TestLateCopyOfAFailedAttemptDoesNotPay(t *testing.T) {
 	next.Attempt = 2
 	expect(t, a.node.pay(&next), "succeeded")
 }
+
+func TestLateCopyDoesNotPayAfterAnotherKeyHasTried(t *testing.T) {
+	_, _, a, b := twoPhones(t)
+	pay, _ := b.node.bill(nil, b.far.hint())
+	pay.Attempt = 1
+	other := *pay
+	other.Key = "other"
+	a.refusal = op.PeerOffline
+	expect(t, []string{a.node.pay(pay), a.node.pay(&other)}, "[peer_offline peer_offline]")
+
+	a.refusal = ""
+	expectSpent(t, a, pay)
+	next := *pay
+	next.Attempt, a.refusal = 2, op.Paused
+	expect(t, a.node.pay(&next), "paused")
+
+	a.refusal = ""
+	for _, late := range []*op.Pay{pay, &other, &next} {
+		expectSpent(t, a, late)
+	}
+	other.Attempt, next.Attempt = 2, 3
+	expect(t, []string{a.node.pay(&other), a.node.pay(&next)}, "[succeeded conflict]")
+	expect(t, len(a.offers()), "1")
+}
+
+func TestLateCopyDoesNotPayAfterAConflict(t *testing.T) {
+	n, _, a, b := twoPhones(t)
+	pay, _ := b.node.bill(nil, b.far.hint())
+	pay.Attempt = 1
+	other := *pay
+	other.Key = "other"
+	first, second := a.group.Call(&other), a.group.Call(pay)
+	n.Run()
+	n.mine(expirySlack + 1)
+	expect(t, []string{verdict(first.Answer), verdict(second.Answer)}, "[unavailable conflict]")
+
+	expectSpent(t, a, pay)
+	pay.Attempt = 2
+	expect(t, a.node.pay(pay), "succeeded")
+}
+
+// expectSpent checks that a request's attempt counts as made, so that it sends nothing.
+func expectSpent(t *testing.T, from *end, pay *op.Pay) {
+	t.Helper()
+	before := len(from.offers())
+	late, _ := from.node.ask(pay.Hash, pay).(*op.Payment)
+	if late == nil || !late.Earlier || late.Key != pay.Key || len(from.offers()) > before {
+		t.Fatalf("attempt %d under key %q: %+v", pay.Attempt, pay.Key, late)
+	}
+}
