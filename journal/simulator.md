@@ -51,6 +51,11 @@ its own term with rising ids, and a caller that changes leader renumbers the cal
 would be too rare to see, and it came in the next 800 seeds. No rule between machines can fence that one, so a `Pay` now
 names the one attempt that it may begin.
 
+That left two gaps, found by reading, because the simulator never pays one hash under two keys. A key's count of attempts was
+forgotten when another key tried the same hash, and a `conflict` used up no attempt. In both cases the late copy paid, as
+directed tests showed. The count is now kept for each key. `CancelSplice` had the same fault: a late copy withdrew whichever
+request was there. The node now looks the request up, and names it in the call.
+
 One fault it missed: an abandoned open left the other side a channel that was for ever force-closing, with money that never
 existed. The checker that drives real processes found it. The simulator excused channels
 that were never funded. That excuse is gone.

@@ -116,12 +116,15 @@ func (c *Channel) noteRequest() {
 }
 
 // CancelSplice withdraws the request, unless a transaction that carries it out could still confirm.
-func (c *Channel) CancelSplice() (*op.Splice, *op.Error) {
-	if c.Request == nil {
-		if done := FinishedSplices(c.env.Store, c.Alias); len(done) > 0 && done[len(done)-1].Status == op.SpliceCancelled {
-			return done[len(done)-1], nil
+// With a key it touches no other request, and repeating it gives the same answer.
+func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
+	if c.Request == nil || key != "" && key != c.Request.Key {
+		if data := c.env.Store.Get(c.requestKey(key)); data != nil {
+			if done := codec.Stored[op.Splice](data); done.Status == op.SpliceCancelled {
+				return done, nil
+			}
 		}
-		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice", c.Alias)
+		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", c.Alias)
 	}
 	if c.carries(func(k *candidate) bool { return k.Signed || k.Asked || k.Standard != nil }) {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", c.Alias)

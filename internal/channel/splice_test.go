@@ -173,6 +173,21 @@ func TestHazard12ACommitmentSignedThatCrossesOurAbort(t *testing.T) {
 	paysBothWays(alice)
 }
 
+func TestLateCancelLeavesANewerRequestAlone(t *testing.T) {
+	w, alice, _ := standardPair(t)
+	request := func(key string) *op.Splice {
+		return rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: key, Channel: alice.Alias, Amount: -10_000, Mode: op.SpliceJoin})
+	}
+	cancel := &op.CancelSplice{Channel: alice.Alias, Key: "first"}
+	request("first")
+	rig.Ask[op.Splice](alice.Node, cancel)
+	request("second")
+	again := rig.Ask[op.Splice](alice.Node, cancel)
+	w.Must(again.Key == "first" && again.Status == op.SpliceCancelled, "the copy gets the same answer", again)
+	rig.Equal(w, "an unknown key", rig.Ask[op.Error](alice.Node, &op.CancelSplice{Channel: alice.Alias, Key: "third"}).Code, op.NotFound)
+	rig.Equal(w, "the newer request", request("second").Status, op.SpliceQueued)
+}
+
 func TestHazard13CoinsOfAnAbandonedNegotiationAreFreed(t *testing.T) {
 	w, alice, bob := standardPair(t)
 	// The wallet's answer to the first request comes after the second has begun.

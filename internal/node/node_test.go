@@ -179,6 +179,24 @@ func TestExpiredInvoiceIsRefusedUnlessItWasSentInTime(t *testing.T) {
 	require.ErrorContains(t, pay(encode(&chaincfg.MainNetParams), nil), "invoice: is for another network")
 }
 
+func TestCancelNamesTheRequestThatItMeans(t *testing.T) {
+	made := []op.Splice{{Key: "old", Status: op.SpliceCancelled}, {Key: "new", Status: op.SpliceQueued}}
+	n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+		if r, ok := request.(*op.CancelSplice); ok {
+			return &op.Splice{Key: r.Key}
+		}
+		return &op.Splices{Splices: made}
+	})
+	for given, want := range map[string]string{"": "new", "old": "old"} {
+		cancelled, err := n.CancelSplice(t.Context(), &op.CancelSplice{Channel: ln.NewAlias(0, 1), Key: given})
+		require.NoError(t, err)
+		require.Equal(t, want, cancelled.Key)
+	}
+	made = nil
+	_, err := n.CancelSplice(t.Context(), &op.CancelSplice{Channel: ln.NewAlias(0, 1)})
+	require.True(t, hasCode(err, op.NotFound))
+}
+
 func TestAddressesMustBeHostAndPort(t *testing.T) {
 	require.NoError(t, checkAddrs([]string{"hub.invalid:9735", "[::1]:1"}))
 	for _, addr := range []string{"", "hub.invalid", ":9735", "hub.invalid:0", "hub.invalid:65536", "a\nb:1"} {

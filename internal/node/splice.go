@@ -63,9 +63,21 @@ func checkSplice(r *op.RequestSplice) error {
 	return checkOutput(r.Script, size)
 }
 
-// CancelSplice withdraws a channel's request, unless inputs have been signed for it.
-func (n *Node) CancelSplice(ctx context.Context, r *op.CancelSplice) (*op.Splice, error) {
-	return callChannel[op.Splice](ctx, n, r.Channel, r)
+// CancelSplice withdraws a channel's request, unless inputs have been signed for it. Without a Key
+// it means the request that is the channel's newest now, however late or often the call then arrives.
+func (n *Node) CancelSplice(ctx context.Context, request *op.CancelSplice) (*op.Splice, error) {
+	r := *request
+	if r.Key == "" {
+		made, err := callChannel[op.Splices](ctx, n, r.Channel, &op.ListSplices{Channel: r.Channel})
+		if err != nil {
+			return nil, err
+		}
+		if len(made.Splices) == 0 {
+			return nil, op.Errorf(op.NotFound, "there is no splice of channel %v", r.Channel)
+		}
+		r.Key = made.Splices[len(made.Splices)-1].Key
+	}
+	return callChannel[op.Splice](ctx, n, r.Channel, &r)
 }
 
 // BumpSplice replaces a channel's standard splice with one at a higher fee rate.

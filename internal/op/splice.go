@@ -42,7 +42,12 @@ type RequestSplice struct {
 
 // CancelSplice withdraws the channel's request, unless inputs have been signed for it, and answers
 // with the Splice.
-type CancelSplice struct{ Channel ln.ShortID }
+type CancelSplice struct {
+	Channel ln.ShortID
+	// Key, if set, is that of the only request that may be withdrawn. A copy of this call that comes
+	// late then leaves a newer request alone.
+	Key string
+}
 
 // BumpSplice replaces the channel's standard splice, whichever end began it. It answers with the
 // Channel once the replacement is signed.
@@ -51,7 +56,7 @@ type BumpSplice struct {
 	FeeRate ln.FeeRate
 }
 
-// ListSplices asks one shard for its Splices, finished ones too. A zero Channel matches all.
+// ListSplices asks one shard for its Splices, the finished ones first. A zero Channel matches all.
 type ListSplices struct{ Channel ln.ShortID }
 
 // Splices answers ListSplices.

@@ -41,7 +41,7 @@ func (s *shard) call(call *group.Call) {
 	case *op.RequestSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(r) })
 	case *op.CancelSplice:
-		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice() })
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice(r.Key) })
 	case *op.BumpSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
 			done, err := e.Bump(r.FeeRate)
