@@ -60,6 +60,9 @@ avoided because it needs a transaction index. A server with no fee estimate give
 - **Superseded is worked out, not stored.** A replacement can die through an input that the older
   transaction lacks. A stored flag would then leave the older one valid, unbroadcast, and holding its
   coins for ever.
+- **Only an input of ours supersedes.** At first any shared input did. A member could then put its
+  settlement coin in a splice of another channel, and the hub stopped offering the settlement, so it never
+  heard the refusal that makes it drop that member. Now both are offered.
 - **Fewest inputs.** Largest coins first, and the smallest that finishes. Searching for a sum that
   needs no change saves 124 weight units, and one more input costs 273.
 - **A known gap.** The wallet learns a fate from blocks after `Publish`, and from its own coins. If a

@@ -190,6 +190,6 @@ func (c *Channel) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 	}
 	c.Closing.TxID = tx.TxHash()
 	c.changed()
-	c.raise(&Publish{Tx: tx})
+	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
 	return nil
 }

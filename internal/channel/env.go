@@ -73,7 +73,11 @@ type (
 		Inputs []wire.OutPoint
 	}
 	// Publish hands over a complete transaction, to be broadcast until it or a conflict confirms.
-	Publish struct{ Tx *wire.MsgTx }
+	// Funding is the channel's output that it spends.
+	Publish struct {
+		Tx      *wire.MsgTx
+		Funding wire.OutPoint
+	}
 	// Accepted says that the peer agreed to our proposal, and gives the output to fund.
 	Accepted struct{ Output wire.TxOut }
 	// OpenFailed says that our proposal came to nothing.

@@ -126,7 +126,7 @@ func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	for n, i := range s.ourInputs() {
 		tx.TxIn[i].Witness = ours.Witnesses[n]
 	}
-	c.raise(&Publish{Tx: tx})
+	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
 	c.completeSplice(k)
 	return nil
 }

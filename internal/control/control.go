@@ -121,7 +121,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *ReleaseCoins:
 		c.wallet.Release(channelOwner(m.Channel, m.Claims))
 	case *Publish:
-		c.wallet.Publish(m.Tx)
+		c.wallet.Publish(m.Tx, m.Funding)
 	case *Forget:
 		for _, id := range m.TxIDs {
 			c.wallet.Forget(id)

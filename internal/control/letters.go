@@ -55,7 +55,11 @@ type (
 		Claims  bool
 	}
 	// Publish has the wallet broadcast a transaction until it or a conflict confirms.
-	Publish struct{ Tx *wire.MsgTx }
+	// It supersedes any other that spends Funding.
+	Publish struct {
+		Tx      *wire.MsgTx
+		Funding wire.OutPoint
+	}
 	// Forget names transactions that can never confirm.
 	Forget struct{ TxIDs []chainhash.Hash }
 )

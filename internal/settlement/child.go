@@ -79,7 +79,7 @@ func (s *settlement) payFor(parent *draft) {
 		return
 	}
 	s.c.Wallet.SignBuilt(tx, coins)
-	s.c.Wallet.Publish(tx)
+	s.c.Wallet.Publish(tx, coins[0].OutPoint)
 	parent.Child = child{TxID: tx.TxHash(), FeeRate: s.highest(), Fee: fee}
 	s.c.Log.Info("settlement bumped by a child", "settlement", s.ID, "parent", parent.TxID, "txid", parent.Child.TxID, "fee_sat", fee)
 }

@@ -57,7 +57,7 @@ func (s *shard) act(e *entry, event any) {
 	case *channel.ReleaseCoins:
 		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims})
 	case *channel.Publish:
-		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx})
+		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx, Funding: ev.Funding})
 	case *channel.Accepted:
 		opening.Output = &ev.Output
 		s.box.Send(group.Control, new(opening))

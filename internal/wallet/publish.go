@@ -22,6 +22,8 @@ type published struct {
 	Order uint64
 	Since int32
 	Fate  chain.Fate
+	// Signed lists the inputs that need our signature and are not the wallet's coins.
+	Signed []wire.OutPoint
 
 	tx *wire.MsgTx
 	id chainhash.Hash
@@ -47,10 +49,14 @@ func (w *Wallet) savePublished(p *published) {
 
 // Publish stores a signed transaction and broadcasts it through the gate, and again after each
 // block until it or a conflict is final. Until then no coin that it spends is selected, reserved or
-// not. A later Publish that shares an input is broadcast in its place, for as long as that one can
-// still confirm.
-func (w *Wallet) Publish(tx *wire.MsgTx) {
-	p := &published{Raw: chain.EncodeTx(tx), Since: w.state.Height, tx: tx.Copy(), id: tx.TxHash()}
+// not.
+//
+// It is broadcast in place of an earlier one with which it shares an input of ours, for as long as it
+// can still confirm. Ours are the wallet's coins and those in signed, such as a channel's funding. An
+// input that a peer controls supersedes nothing, or a peer could silence one transaction by putting
+// its coin in another.
+func (w *Wallet) Publish(tx *wire.MsgTx, signed ...wire.OutPoint) {
+	p := &published{Raw: chain.EncodeTx(tx), Since: w.state.Height, Signed: signed, tx: tx.Copy(), id: tx.TxHash()}
 	p.Fate = w.knownFate(p)
 	if n := len(w.published); n > 0 {
 		p.Order = w.published[n-1].Order + 1
@@ -144,7 +150,9 @@ func (w *Wallet) live() []*published {
 			continue
 		}
 		for _, in := range p.tx.TxIn {
-			claimed[in.PreviousOutPoint] = true
+			if o := in.PreviousOutPoint; w.coins[o] != nil || slices.Contains(p.Signed, o) {
+				claimed[o] = true
+			}
 		}
 		live = append(live, p)
 	}

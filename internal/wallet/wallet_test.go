@@ -345,6 +345,33 @@ func TestSupersededTransactionReturnsIfItsSuccessorDies(t *testing.T) {
 	r.shows(0, 90_000-fee, 0)
 }
 
+func TestOnlyAnInputOfOursSupersedes(t *testing.T) {
+	for name, ours := range map[string]bool{"a peer's coin": false, "a channel's funding": true} {
+		t.Run(name, func(t *testing.T) {
+			r := funded(t, 100_000)
+			shared := r.foreignCoin()
+			r.chain.Hold(shared...)
+			first, fee := r.signed(90_000, market, shared...)
+			second := chaintest.Spend(shared, 99_000) // it pays too little to enter the mempool
+			r.publish(first)
+			r.do(func() {
+				if ours {
+					r.w.Publish(second, shared...)
+				} else {
+					r.w.Publish(second)
+				}
+			})
+			r.group.Crash()
+			r.mine(1)
+			if ours {
+				r.shows(0, 0, 100_000)
+			} else {
+				r.shows(0, 10_000-fee, 0)
+			}
+		})
+	}
+}
+
 func TestPublishAfterTheFact(t *testing.T) {
 	r := funded(t, 100_000)
 	winner, fee := r.signed(10_000, market)
