@@ -54,6 +54,7 @@ func (w *world) end() {
 	}
 	w.await(5*time.Minute, "every payment and other request must be answered", w.unanswered)
 	w.await(10*time.Minute, "every channel must close", w.unclosed)
+	w.await(time.Minute, "a seed alone must find its balance", w.unrecovered)
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
 	for _, p := range w.payments {
 		if p.tries > 0 {

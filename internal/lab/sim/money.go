@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -109,6 +110,33 @@ func (w *world) feeShare(n *node, r simchain.Record) (fee ln.Sat) {
 	return min(fee, r.Fee)
 }
 
+// unrecovered finds a peer's balance that still lies in a commitment of the hub's. A peer that has lost
+// its state may lose HTLCs, but its seed alone must find that.
+func (w *world) unrecovered() string {
+	for _, c := range w.channels {
+		if !c.funded || w.depth(c.first.at.Hash) == 0 {
+			continue
+		}
+		f, tx := c.current()
+		hub := c.endOf(c.hub)
+		if tx == nil || hub.other().node.liar {
+			continue
+		}
+		id := tx.TxHash()
+		number, own := hub.numbers[id]
+		if !own {
+			continue
+		}
+		_, owed := hub.contents[number].sheet(f.balances, c.proposal.FeeRate).outputs(hub.other().side, c.proposal.DustLimit)
+		for i, out := range tx.TxOut {
+			if ln.Sat(out.Value) == owed && owed > uneconomic && w.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent {
+				return fmt.Sprintf("output %d of %v, which closed %v, holds %d sat", i, id, c, owed)
+			}
+		}
+	}
+	return ""
+}
+
 // chargeClose checks that nothing of worth is left in a channel's last transaction, and allows for the rest.
 func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	f, tx := c.current()
@@ -126,13 +154,7 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	if cheat >= 0 {
 		c.count("penalties")
 	}
-	// owed is what the hub's own commitment, if that is the one, holds for the peer.
-	var owed ln.Sat
 	hub := c.endOf(c.hub)
-	if number, own := hub.numbers[id]; own {
-		s := hub.contents[number].sheet(f.balances, c.proposal.FeeRate)
-		_, owed = s.outputs(hub.other().side, c.proposal.DustLimit)
-	}
 	// A peer that stays away for longer than an HTLC lasts loses it, whichever commitment holds it.
 	for _, owner := range c.ends {
 		if number, own := owner.numbers[id]; own && hub.other().node.wasGone {
@@ -148,8 +170,7 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 			due[c.ends[0].node] -= amount.Msat()
 			due[c.ends[1].node] -= amount.Msat()
 		case !left:
-		// A peer that has lost its state may lose HTLCs, but its seed alone must find its balance.
-		case c.sound() || cheat >= 0 || amount == owed && !hub.other().node.liar:
+		case c.sound() || cheat >= 0:
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}
 	}
