@@ -3,6 +3,7 @@ package grouptest
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"harborlane.example/spliced/internal/group"
@@ -59,6 +60,15 @@ func (g *Group) Committed(key string) []byte { return g.disk[key] }
 
 // Disk is a copy of a group's committed records. The zero value is an empty one.
 type Disk struct{ records map[string][]byte }
+
+// Graft overwrites the records under a prefix with those that another Disk has.
+func (d Disk) Graft(from Disk, prefix string) {
+	for key, value := range from.records {
+		if strings.HasPrefix(key, prefix) {
+			d.records[key] = value
+		}
+	}
+}
 
 // Disk copies the committed records.
 func (g *Group) Disk() Disk { return Disk{maps.Clone(g.disk)} }
