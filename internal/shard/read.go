@@ -12,12 +12,6 @@ import (
 	"harborlane.example/spliced/internal/peer"
 )
 
-// Bounds on channels that peers have opened and not yet funded, which cost them nothing.
-const (
-	maxUnfundedPerPeer  = 512
-	maxUnfundedPerShard = 4096
-)
-
 func (s *shard) received(e *peer.Received) {
 	// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
 	s.env.After(e.Done)
@@ -112,21 +106,12 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	return e.Receive(m)
 }
 
-func unfunded(channels []*entry) (n int) {
-	for _, e := range channels {
-		if !e.Opener && e.Unfunded() {
-			n++
-		}
-	}
-	return n
-}
-
 func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 	if m.ID == (ln.ChannelID{}) || r.find(m.ID) != nil {
 		return errors.New("temporary_channel_id is in use")
 	}
-	if unfunded(r.channels) >= maxUnfundedPerPeer || unfunded(s.channels) >= maxUnfundedPerShard {
-		r.refuse(m.ID, "too many channels are waiting for their funding")
+	if why := s.noRoom(r, m.Push); why != "" {
+		r.refuse(m.ID, why)
 		return nil
 	}
 	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m); err != nil {

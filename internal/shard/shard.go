@@ -286,6 +286,7 @@ func (s *shard) block(b *chain.Block) {
 			s.touch(e)
 		}
 	}
+	changed = s.makeRoom() || changed
 	s.sweep()
 	changed = s.findStrays(b) || changed
 	s.router.Block(b.Height)

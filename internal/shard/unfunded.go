@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Bounds on channels that peers have opened and not yet funded. Those cost nothing, and nor do node
+// keys, so whatever is open to strangers can be filled by one.
+const (
+	maxUnfundedPerPeer = 512
+	// maxUnfundedPerShard binds neither a peer that we dial, nor the first ownUnfunded of one that has
+	// a channel on chain with us.
+	maxUnfundedPerShard = 4096
+	ownUnfunded         = 8
+	// maxPushing bounds those that would pay us, and so must be kept however crowded the shard is.
+	maxPushing = maxUnfundedPerShard / 2
+	// From crowded on, the others are kept for crowdedBlocks only.
+	crowded       = maxUnfundedPerShard * 3 / 4
+	crowdedBlocks = 144
+)
+
+func (e *entry) awaitsPeersFunding() bool {
+	return !e.Opener && !e.Recovers() && !e.Gone() && e.Unfunded()
+}
+
+func unfunded(channels []*entry) (all, pushing int) {
+	for _, e := range channels {
+		if e.awaitsPeersFunding() {
+			if all++; e.Ours > 0 {
+				pushing++
+			}
+		}
+	}
+	return all, pushing
+}
+
+// noRoom says why a peer cannot open another channel now, or nothing if it can.
+func (s *shard) noRoom(r *remote, push ln.Msat) string {
+	const full = "too many channels are waiting for their funding"
+	switch own, _ := unfunded(r.channels); {
+	case own >= maxUnfundedPerPeer:
+		return full
+	case len(r.addrs) > 0, own < ownUnfunded && slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.Unfunded() }):
+		return ""
+	}
+	switch all, pushing := unfunded(s.channels); {
+	case all >= maxUnfundedPerShard:
+		return full
+	case push > 0 && pushing >= maxPushing:
+		return "too many channels with a push are waiting for their funding; one without can be opened"
+	}
+	return ""
+}
+
+// makeRoom has a crowded shard give up the old unfunded channels that hold nothing of ours.
+func (s *shard) makeRoom() (changed bool) {
+	// A block that we have yet to read may hold their fundings.
+	if len(s.channels) < crowded || s.shared.Height < s.shared.Tip {
+		return false
+	}
+	if all, _ := unfunded(s.channels); all < crowded {
+		return false
+	}
+	for _, e := range s.channels {
+		if e.awaitsPeersFunding() && e.Ours == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
+			s.touch(e)
+			e.Abandon("the funding transaction did not confirm, and others are waiting")
+			changed = true
+		}
+	}
+	return changed
+}

@@ -1,0 +1,56 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestStrangersCannotKeepOthersFromOpening(t *testing.T) {
+	w, customer, end := rig.Pair(t, rig.Options{})
+	w.Burst = true
+	bob := end.Node
+	end.Out.Hold()
+	customer.Call(&op.Open{Key: "k", Channels: []op.NewChannel{{Peer: bob.ID, Capacity: rig.Capacity}}})
+	w.Run()
+	open, sent := *rig.Last[*lnwire.OpenChannel](customer.Out), 0
+	// propose returns how many of n proposals bob accepts. The proposer hears nothing.
+	propose := func(from *rig.Node, n int, push ln.Msat) int {
+		x := w.Connect(from, bob)
+		x.From(bob).Hold()
+		before := len(rig.Sent[*lnwire.AcceptChannel](x.From(bob)))
+		for range n {
+			sent++
+			open.ID, open.Push = ln.ChannelID{1, byte(sent), byte(sent >> 8)}, push
+			x.From(from).Inject(&open)
+		}
+		w.Run()
+		return len(rig.Sent[*lnwire.AcceptChannel](x.From(bob))) - before
+	}
+	stranger := func() *rig.Node { return w.Node(fmt.Sprint("stranger", sent), rig.Options{}) }
+
+	for range 4 {
+		rig.Equal(w, "with a push", propose(stranger(), 512, some), 512)
+	}
+	rig.Equal(w, "one more with a push", propose(stranger(), 1, some), 0)
+	accepted := 0
+	for range 5 {
+		accepted += propose(stranger(), 512, 0)
+	}
+	rig.Equal(w, "without a push", accepted, 2048-1)
+
+	rig.Equal(w, "from a peer with a channel", propose(customer.Node, 20, some), 8-1)
+	friend := w.Node("friend", rig.Options{})
+	rig.Ask[op.Done](bob, &op.Connect{Peer: friend.ID, Addrs: []string{"friend"}})
+	rig.Equal(w, "from a peer that it dials", propose(friend, 20, some), 20)
+
+	w.Mine(143)
+	rig.Equal(w, "within a day", propose(stranger(), 1, 0), 0)
+	w.Mine(1)
+	rig.Equal(w, "after a day", propose(stranger(), 20, 0), 20)
+	rig.Equal(w, "with a push, since those are all kept", propose(stranger(), 1, some), 0)
+}
