@@ -95,3 +95,16 @@ others had missed, they used that term again. Raft then took two different logs 
 mixed state, in 20 of the 20 seeds that got that far. After two missed elections the wrong machines stopped, in 33 of 40. An override now
 leaps the term by 2^32, and a copy that would move a replica's applied index backwards stops it. All of those seeds pass. A machine
 that is far enough behind to be sent a whole snapshot still takes it without noticing what it loses; it is then a correct replica of the new history.
+
+## An answer does not mean that all three are in
+
+`TestCutOffLeaderAnswersNothing` failed once on a busy machine, with no leader for 60 s. Its log showed two followers at the same
+term, which looked like a stuck election. One of them was the cut-off leader; the third machine was not in the log. With 40 copies
+of the test on three cores, 263 of 1,000 runs failed, and in all 263 the third machine was still waiting for the leader's report. Two
+replicas can meet the rule, elect and answer before the third has asked again, 100 ms later, and the test cut the leader at once.
+
+Letting the third in would be unsafe. It has one report, and cannot tell this case from one where its disk has forgotten a record
+that only the cut-off leader holds. A freshly formatted disk is no exception, since a backup of one looks the same. Asking sooner
+would only narrow the gap. So the test now waits for all three before the cut, and passed 1,000 of 1,000 under the same load. The
+early cut has its own seeded test. In 1,500 seeds, 1,420 elected a leader; the other 80 named the cut-off machine as the reason, and
+went on when it came back.

@@ -208,3 +208,11 @@ func (c *cluster) settled(m int) []replica.GroupStatus {
 	})
 	return all
 }
+
+// allSettled waits until the cluster can lose a machine. An answer shows only that two have met the
+// restart rule, and the third needs both of them to meet it.
+func (c *cluster) allSettled() {
+	for m := range c.hosts {
+		c.settled(m)
+	}
+}

@@ -45,6 +45,7 @@ func TestFailoverAndWholeRestart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3, smallLog)
 	c.fill(0, 0, 50)
+	c.allSettled()
 	c.stop(0)
 	c.fill(1, 50, 100)
 	c.stop(1)
@@ -60,6 +61,7 @@ func TestCutOffLeaderAnswersNothing(t *testing.T) {
 	c := newCluster(t, 3, 1, nil)
 	key := []byte("key")
 	call(t, c.hosts[0], shard(0), &put{key, []byte("old")})
+	c.allSettled()
 	leader := c.settled(0)[0].Leader
 	c.cut.Store(&c.configs[0].Machines[leader])
 	answer := make(chan []byte, 1)
@@ -115,9 +117,7 @@ func TestBadDiskCatchesUpBeforeItVotes(t *testing.T) {
 func TestTwoEmptyDisksWaitForTheOperator(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, nil)
-	c.settled(0)
-	c.settled(1)
-	c.settled(2)
+	c.allSettled()
 	c.stop(1)
 	c.fill(2, 0, 20)
 	c.stop(0)

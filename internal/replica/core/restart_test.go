@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,6 +33,32 @@ func TestRestartWaitsForBothOthersOrTheOperator(t *testing.T) {
 
 	require.True(t, m.life.core.Override(w.groups[0].id))
 	require.True(t, w.run(5*time.Second, answered))
+}
+
+// The first answer needs only two replicas, so a cut just after it can find the third still outside.
+func TestLeaderCutOffAtItsFirstAnswer(t *testing.T) {
+	outcomes := map[bool]int{}
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, 3, 1)
+		w.loss = 0.1
+		require.True(t, w.run(3*time.Second, func() bool { return w.machines[0].life != nil }))
+		require.True(t, w.run(time.Minute, w.call(w.machines[0], w.groups[0], &write{1})))
+		leader := w.machines[0].status().Leader
+		w.isolate(leader)
+		w.loss = 0
+		answered := w.call(w.machines[(leader+1)%3], w.groups[0], &write{1})
+		went := w.run(15*time.Second, answered)
+		outcomes[went]++
+		if went {
+			continue
+		}
+		reasons := w.machines[(leader+1)%3].status().Reason + w.machines[(leader+2)%3].status().Reason
+		require.Contains(t, reasons, fmt.Sprintf("machines [%d] answer", leader), "seed %d: only the rule may hold up an election", seed)
+		clear(w.cut)
+		require.True(t, w.run(5*time.Second, answered), "seed %d", seed)
+	}
+	t.Log("went on", outcomes[true], "waited", outcomes[false])
+	require.Len(t, outcomes, 2)
 }
 
 func TestUnformattedDisksStartNothing(t *testing.T) {
