@@ -17,6 +17,8 @@ import (
 type forger struct {
 	t *testing.T
 	record.Record
+	// A forgery of one call takes number hit of those that suit it, and counts them in eligible.
+	hit, eligible int
 }
 
 func clone(c *record.Call) *record.Call {
@@ -40,16 +42,21 @@ func edit[T proto.Message](f *forger, change func(c *record.Call, answer T) (wan
 	}
 }
 
-// editOne is edit for the first such answer alone.
+// editOne is edit for one such answer alone, the one that f.hit picks.
 func editOne[T proto.Message](f *forger, change func(c *record.Call, answer T) bool) {
-	done := false
-	edit(f, func(c *record.Call, answer T) bool {
-		if done {
-			return false
+	edit(f, func(c *record.Call, answer T) bool { return f.chosen(func() bool { return change(c, answer) }) })
+}
+
+// chosen counts a call that change wants, and undoes its transactions unless it is the one to hit.
+func (f *forger) chosen(change func() bool) bool {
+	txs := f.Txs
+	if change() {
+		if f.eligible++; f.eligible-1 == f.hit {
+			return true
 		}
-		done = change(c, answer)
-		return done
-	})
+	}
+	f.Txs = txs
+	return false
 }
 
 // editLast changes what a phone that closes no channel says in the final reads.
@@ -60,18 +67,21 @@ func editLast[T proto.Message](f *forger, change func(T)) {
 	})
 }
 
-// repeat adds a changed copy of the first answer of type T, as if asked for just before the final reads.
+// repeat adds a changed copy of an earlier answer of type T, as if asked for just before the final reads.
 func repeat[T proto.Message](f *forger, change func(c *record.Call, answer T) bool) {
+	var again *record.Call
 	for _, c := range f.Calls {
-		if _, ok := c.Response.(T); ok {
-			if copied := clone(c); change(copied, copied.Response.(T)) {
-				copied.Start, copied.End = f.Audit-2e-6, f.Audit-1e-6
-				f.add(copied)
-				return
+		if _, ok := c.Response.(T); ok && c.End < f.Audit-3e-6 {
+			if copied := clone(c); f.chosen(func() bool { return change(copied, copied.Response.(T)) }) {
+				again = copied
 			}
 		}
 	}
-	f.t.Fatalf("the run has no %T to repeat", *new(T))
+	if again == nil {
+		f.t.Fatalf("the run has no %T to repeat", *new(T))
+	}
+	again.Start, again.End = f.Audit-2e-6, f.Audit-1e-6
+	f.add(again)
 }
 
 func (f *forger) add(c *record.Call) {
@@ -170,8 +180,18 @@ var forgeries = []struct {
 		repeat(f, func(c *record.Call, _ *pb.GetInvoiceResponse) bool { return refuse(c, "not_found", false) })
 	}},
 	{"an old machine repeats an old listing", judge.NeverBack, func(f *forger) {
+		newest := map[string]uint64{}
+		for _, c := range f.Calls {
+			if a, ok := c.Response.(*pb.ListChannelsResponse); ok && c.Node == record.Hub && c.End < f.Audit-3e-6 {
+				for _, ch := range a.Channels {
+					newest[ch.ChannelId] = ch.LocalCommitmentNumber
+				}
+			}
+		}
 		repeat(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
-			return c.Node == record.Hub && len(a.Channels) > 0 && a.Channels[0].Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN
+			return c.Node == record.Hub && slices.ContainsFunc(a.Channels, func(ch *pb.Channel) bool {
+				return ch.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && ch.LocalCommitmentNumber < newest[ch.ChannelId]
+			})
 		})
 	}},
 	{"a channel is forgotten", judge.NeverBack, func(f *forger) {
@@ -204,7 +224,7 @@ var forgeries = []struct {
 	}},
 	{"a signed candidate is dropped", judge.SignedKept, func(f *forger) {
 		editOne(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
-			if len(a.Channels) == 0 || c.Start < f.Calms[len(f.Calms)-1] {
+			if len(a.Channels) == 0 || c.Start < f.Calms[len(f.Calms)-1] || c.End >= f.Audit {
 				return false
 			}
 			a.Channels[0].Candidates = []*pb.Candidate{{FundingOutpoint: "dropped:0", Signed: true}}
@@ -231,7 +251,7 @@ var forgeries = []struct {
 		ch.Status, ch.Candidates = pb.ChannelStatus_CHANNEL_STATUS_CLOSING, []*pb.Candidate{{FundingOutpoint: "extra:0", Signed: true}}
 	})},
 	{"a payment gets no answer for a minute", judge.Converges, func(f *forger) {
-		editOne(f, func(c *record.Call, _ *pb.KeysendResponse) bool { c.End = f.Calms[0] + 61; return true })
+		editOne(f, func(c *record.Call, _ *pb.KeysendResponse) bool { c.End = f.Calms[0] + 61; return c.Start < f.Calms[0] })
 	}},
 	{"a channel closes by itself", judge.NoClose, func(f *forger) {
 		editLast(f, func(a *pb.ListChannelsResponse) {
@@ -271,6 +291,14 @@ var forgeries = []struct {
 			}
 		})
 	}},
+	{"stuck coins pass for the anchor reserve", judge.CoinsComeBack, func(f *forger) {
+		editLast(f, func(a *pb.GetWalletResponse) {
+			a.Balance.SpendableSat, a.Balance.AnchorReserveSat = 0, a.Balance.SpendableSat+a.Balance.AnchorReserveSat
+			for _, coin := range a.Coins {
+				coin.ReservedBy = "anchor reserve"
+			}
+		})
+	}},
 	{"a force close pays nothing", judge.Recoverable, func(f *forger) {
 		var before []*pb.Coin
 		edit(f, func(c *record.Call, a *pb.GetWalletResponse) bool {
@@ -279,6 +307,21 @@ var forgeries = []struct {
 			}
 			a.Coins = before
 			return c.Node == "phone1" && c.Start > f.Recovery
+		})
+	}},
+	{"a channel outlives the force closes", judge.Recoverable, func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			a.Channels = append(a.Channels, &pb.Channel{ChannelId: "left", Status: pb.ChannelStatus_CHANNEL_STATUS_OPEN})
+			return c.Node == "phone1" && c.Start > f.Recovery
+		})
+	}},
+	{"a channel is closed too soon", judge.ClosedIsFinal, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.ListChannelsResponse) bool {
+			if c.Node != "phone1" || len(a.Channels) == 0 || c.Start < f.Recovery || a.Channels[0].Status != pb.ChannelStatus_CHANNEL_STATUS_OPEN {
+				return false
+			}
+			a.Channels[0].Status, a.Channels[0].ClosingTxid = pb.ChannelStatus_CHANNEL_STATUS_CLOSED, "unconfirmed"
+			return true
 		})
 	}},
 	{"a process crashes", judge.KeepsRunning, func(f *forger) {

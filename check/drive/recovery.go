@@ -75,7 +75,7 @@ func (c client) reclaim() {
 			c.await("a node to follow the chain", time.Minute, func() bool {
 				return answer[*pb.GetWalletResponse](c.need(n, &pb.GetWalletRequest{})).GetBlockHeight() >= height
 			})
-			swept = swept && !c.unfinished(n)
+			swept = !c.unfinished(n) && swept // every node is read, for the record
 		}
 	}
 }

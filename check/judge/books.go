@@ -54,10 +54,16 @@ func (j *judge) checkBooks() {
 	}
 }
 
+// hubAnchorReserve is the default in docs/configuration.md, in sat. A phone's is 0.
+const hubAnchorReserve = 2_000_000
+
 // walletOf adds up a node's coins, which must all be on the chain, and free or in the anchor reserve.
 func (j *judge) walletOf(node string) (sat int64) {
 	wallet := final[*pb.GetWalletResponse](j, node)
 	reserve := wallet.GetBalance().GetAnchorReserveSat()
+	if reserve > hubAnchorReserve || reserve > 0 && node != record.Hub {
+		j.breach(CoinsComeBack, "%s keeps %d sat for anchors, which is more than its setting", node, reserve)
+	}
 	for _, coin := range wallet.GetCoins() {
 		sat += coin.AmountSat
 		if coin.ReservedBy == "anchor reserve" && coin.AmountSat <= reserve {

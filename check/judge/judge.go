@@ -32,6 +32,7 @@ const (
 	Pause         Promise = "pause"
 	Converges     Promise = "converges"
 	NoClose       Promise = "no-close-unasked"
+	ClosedIsFinal Promise = "closed-is-final"
 	Books         Promise = "books"
 	CoinsComeBack Promise = "coins-come-back"
 	Recoverable   Promise = "recoverable"

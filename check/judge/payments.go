@@ -73,11 +73,12 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 func (j *judge) checkOutcome(p *payment) {
 	succeeded := p.sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED
 	paid := p.received.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_PAID
-	if succeeded != paid || p.sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || p.received.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD {
+	if succeeded != paid {
 		j.breach(OneOutcome, "%s ends as {%v} at %s and {%v} at %s", p.op, p.sent, p.payer, p.received.GetStatus(), p.payee)
 	}
 	var told *record.Call // the first answer to say that the payer has paid
 	for _, c := range p.calls {
+		j.checkAnswer(p, c, succeeded)
 		says := paymentIn(c).GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED
 		switch {
 		case c.OK() && slices.Contains(p.sends, c) && !says, (says || c.OK() && c.Method == "SettleInvoice") && !succeeded:
@@ -94,20 +95,40 @@ func (j *judge) checkOutcome(p *payment) {
 		return
 	}
 	j.Seen["payments: succeeded"]++
-	var fee int64
-	if p.payer != record.Hub && p.payee != record.Hub {
-		fee = baseFeeMsat + p.amount*feePPM/1_000_000
-	}
-	preimage, _ := hex.DecodeString(p.sent.Preimage) // what is not hex has the wrong hash
-	if hash := sha256.Sum256(preimage); hex.EncodeToString(hash[:]) != p.sent.PaymentHash || p.sent.AmountMsat != p.amount || p.sent.FeeMsat != fee {
-		j.breach(OneOutcome, "%s of %d msat and a fee of %d ends as {%v}", p.op, p.amount, fee, p.sent)
-	}
-	if paid && p.received.ReceivedMsat != p.amount {
-		j.breach(PaidOnce, "%s of %d msat brought %s %d", p.op, p.amount, p.payee, p.received.ReceivedMsat)
-	}
-	j.ledger[p.payer].channels -= p.amount + fee
+	j.ledger[p.payer].channels -= p.amount + p.fee()
 	j.ledger[p.payee].channels += p.amount
-	j.ledger[record.Hub].channels += fee
+	j.ledger[record.Hub].channels += p.fee()
+}
+
+func (p *payment) fee() int64 {
+	if p.payer == record.Hub || p.payee == record.Hub {
+		return 0
+	}
+	return baseFeeMsat + p.amount*feePPM/1_000_000
+}
+
+// checkAnswer holds one answer to what was asked for. A payment is often read more than once, even
+// in the final reads, and a right answer does not excuse a wrong one.
+func (j *judge) checkAnswer(p *payment, c *record.Call, succeeded bool) {
+	sent, invoice := paymentIn(c), invoiceIn(c)
+	says := sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED
+	paid := invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_PAID
+	if says {
+		preimage, _ := hex.DecodeString(sent.Preimage) // what is not hex has the wrong hash
+		if hash := sha256.Sum256(preimage); hex.EncodeToString(hash[:]) != sent.PaymentHash || sent.AmountMsat != p.amount || sent.FeeMsat != p.fee() {
+			j.breach(OneOutcome, "%s of %d msat and a fee of %d is {%v} in %v", p.op, p.amount, p.fee(), sent, c)
+		}
+	}
+	if paid && invoice.ReceivedMsat != p.amount {
+		j.breach(PaidOnce, "%s of %d msat has brought %s %d in %v", p.op, p.amount, p.payee, invoice.ReceivedMsat, c)
+	}
+	if c.Start < j.Audit || !c.OK() && !c.Refused() {
+		return
+	}
+	undecided := sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD
+	if undecided || (says || paid) != succeeded {
+		j.breach(OneOutcome, "%s ends as {%v} at %s, and the final read %v says {%v}", p.op, p.sent, p.payer, c, c.Response)
+	}
 }
 
 // checkRepeats holds the answers to the tables of repeated requests in docs/api.md.

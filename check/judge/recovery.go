@@ -55,13 +55,37 @@ func (j *judge) checkRecovery(whole *record.Record) {
 			}
 		}
 	}
+	j.checkClosed(after)
 	if whole.Stopped != "" {
 		return
 	}
 	for node, sat := range sorted(due) {
+		for _, ch := range final[*pb.ListChannelsResponse](after, node).GetChannels() {
+			if ch.Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED {
+				j.breach(Recoverable, "%s ends with channel %s %v, and %d msat in it", node, ch.ChannelId, ch.Status, ch.LocalMsat)
+			}
+		}
 		if got := after.walletOf(node); got < sat-channels[node]*closeCost || got > sat+channels[node]*anchors {
-			j.breach(Recoverable, "%s had %d sat, and has %d after %d force closes", node, sat, got, channels[node])
+			j.breach(Recoverable, "%s had %d sat in its wallet and %d channels, and ends with %d in its wallet", node, sat, channels[node], got)
 		}
 	}
 	j.Breaches = append(j.Breaches, after.Breaches...)
+}
+
+// checkClosed checks, over the whole run, that no channel is shown as closed before its close is final.
+func (j *judge) checkClosed(whole *judge) {
+	early := map[end]bool{}
+	for _, c := range whole.Calls {
+		for _, ch := range channelsIn(c) {
+			at := end{c.Node, ch.ChannelId}
+			if ch.Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED || early[at] {
+				continue
+			}
+			standIn := ch.CloseReason == "recovered from the seed" // for any number of closes, so it names none
+			if depth := whole.depth(ch.ClosingTxid, c); depth < finalDepth && !standIn || ch.RecoveringSat != 0 {
+				early[at] = true
+				j.breach(ClosedIsFinal, "%v is closed in %v, by %q at depth %d, with %d sat to come", at, c, ch.ClosingTxid, depth, ch.RecoveringSat)
+			}
+		}
+	}
 }
