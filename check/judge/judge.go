@@ -159,12 +159,13 @@ var retryable = map[string]bool{
 func (j *judge) checkErrors() {
 	for _, c := range j.Calls {
 		j.Seen["calls"]++
-		if !c.Answered() || c.OK() {
-			continue
-		}
-		if again, known := retryable[c.Result]; !known || again != c.Retryable {
-			j.breach(Errors, "%v, retryable %v", c, c.Retryable)
-		}
+		j.checkError(c)
+	}
+}
+
+func (j *judge) checkError(c *record.Call) {
+	if again, known := retryable[c.Result]; c.Answered() && !c.OK() && (!known || again != c.Retryable) {
+		j.breach(Errors, "%v, retryable %v", c, c.Retryable)
 	}
 }
 

@@ -40,6 +40,10 @@ func (j *judge) checkRecovery(whole *record.Record) {
 	}
 	closed := map[string]bool{}
 	for _, c := range whole.Calls[len(j.Calls):] {
+		j.checkError(c)
+		if c.Method == "Keysend" && c.Refused() {
+			j.breach(Refusals, "a payment before the force closes was refused for good: %v", c)
+		}
 		if p := paymentIn(c); p != nil {
 			due[c.Node] -= p.AmountMsat / 1000
 			due[j.names[p.NodeId]] += p.AmountMsat / 1000
