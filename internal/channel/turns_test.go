@@ -70,6 +70,35 @@ func TestHazard11TheFundingIsNoOrdinaryInput(t *testing.T) {
 	})
 }
 
+// BOLT 2 forbids sending prevtx with the mark, but does not ask the receiver to abort. What matters is
+// that the funding's value never counts as the sender's.
+func TestHazard11AMarkedInputIsSharedEvenWithPrevTx(t *testing.T) {
+	addPrevTx := func(w *rig.World, m *lnwire.TxAddInput) {
+		if m.SharedTxID != nil {
+			parent, _ := w.Chain.Lookup(*m.SharedTxID)
+			m.PrevTx = chain.EncodeTx(parent.Tx)
+		}
+	}
+	w, alice, _ := standardPair(t)
+	rig.Edit(alice.Out, func(m *lnwire.TxAddInput) { addPrevTx(w, m) })
+	spliceNow(w, alice, 300_000)
+	w.Mine(3)
+	alice.Owns(half + 300_000_000)
+	alice.Far.Owns(half)
+
+	// Alice also takes more change than her own coin can pay for.
+	refusedTurn(t, func(w *rig.World, _ *rig.End, m lnwire.Message) {
+		switch m := m.(type) {
+		case *lnwire.TxAddInput:
+			addPrevTx(w, m)
+		case *lnwire.TxAddOutput:
+			if txscript.IsPayToWitnessPubKeyHash(m.Script) {
+				m.Amount += 100_000
+			}
+		}
+	})
+}
+
 func TestHazard11ThereIsOneSharedInput(t *testing.T) {
 	var shared lnwire.TxAddInput
 	refusedTurn(t, func(_ *rig.World, _ *rig.End, m *lnwire.TxAddInput) {

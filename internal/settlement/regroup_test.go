@@ -22,6 +22,29 @@ func TestMembersThatAFailoverCutOffAreWaitedFor(t *testing.T) {
 	})
 }
 
+// A shard that has just started cannot tell a member that has gone from one that it cut off itself.
+// That may cost the others time, but not their settlement.
+func TestAMemberVanishesFromAShardThatHasJustStarted(t *testing.T) {
+	atEachStep(t, func(t *testing.T, step lnwire.Type) {
+		h := queued(t, 3)
+		h.hub.Crash()
+		h.Heal()
+		gone, rest := h.phones[0], h.phones[1:]
+		gone.Out.HoldAt(step)
+		h.settle(brief)
+		gone.Crash()
+		h.Advance(7 * brief) // three waits of 2 s, and a round
+		h.released(2)
+		h.Heal()
+		gone.Pay(rest[0], some).Succeeds()
+		h.Mine(3)
+		h.locked(rest...)
+		h.waiting(gone)
+		h.finish()
+		h.civil()
+	})
+}
+
 func TestTheWaitForCutOffMembersEnds(t *testing.T) {
 	h := queued(t, 4)
 	gone, rest := h.phones[0], h.phones[1:]

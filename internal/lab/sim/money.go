@@ -159,7 +159,9 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	for _, owner := range c.ends {
 		if number, own := owner.numbers[id]; own && hub.other().node.wasGone {
 			for _, u := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open[hub.side] {
-				due[hub.other().node] -= u.amount
+				if slices.ContainsFunc(c.payments, func(p *payment) bool { return p.received && p.order.Hash == u.hash }) {
+					due[hub.other().node] -= u.amount
+				}
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -197,11 +198,19 @@ func (l logger) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	l.say(l, "logs: %s", text)
-	// The alarm for a revoked commitment is due, and checkMined knows whether anyone has cheated.
-	if r.Level >= slog.LevelError && l.sound() && r.Message != "channel closed on chain" {
+	if r.Level >= slog.LevelError && l.sound() && !l.dueAlarm(text) {
 		l.fail("%v logged an error: %s", l, text)
 	}
 	return nil
+}
+
+// dueAlarm reports whether a log line calls a commitment revoked that a peer has really cheated with.
+func (w *world) dueAlarm(text string) bool {
+	return slices.ContainsFunc(w.channels, func(c *channel) bool {
+		return slices.ContainsFunc(c.ends[:], func(e *end) bool {
+			return e.revokedTx != nil && strings.HasSuffix(text, "by=revoked commitment txid="+e.revokedTx.TxHash().String())
+		})
+	})
 }
 
 var countedLogs = map[string]string{

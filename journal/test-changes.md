@@ -1,0 +1,77 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is fixed. If the test itself is wrong, its replacement must be as strict, and is checked by
+someone who wrote neither it nor the node. This is that check. Many of the changes were made before the test's first commit, so
+their earlier form is known only from the journal.
+
+## Channels and settlements
+
+| Change | Verdict |
+| --- | --- |
+| `newHarbor` ages the hub by an hour | **Justified, but it lost a case; restored.** For 10 s after it starts, a shard takes an absence for its own failover, and the round waits up to three times 2 s. Without the hour, 6 tests fail. They pass again with that rule switched off, so it is the only cause. But no test then lost a member for good at each step on a young shard. `TestAMemberVanishesFromAShardThatHasJustStarted` does, and passes |
+| `TestHazard26...` expects `splice_locked` before the resent signatures | **As strict.** The hazard asks for exactly that order, and the test compares the whole sequence |
+| Hazard 11 lost the case of a marked shared input that also has `prevtx` | **Right to drop the abort, wrong to drop the case; restored.** BOLT 2 forbids sending it, but does not ask the receiver to abort. `TestHazard11AMarkedInputIsSharedEvenWithPrevTx` requires that the funding's value is not counted as the sender's, and passes |
+
+## The replica
+
+`TestCutOffLeaderAnswersNothing` and `TestFailoverAndWholeRestart` now wait for all three replicas before the fault. **Justified.** The
+wait that they ran into is the restart rule, their assertions are the same, and the early cut has a test of its own.
+
+## The simulator
+
+| Change | Verdict |
+| --- | --- |
+| A vanished peer may lose the HTLCs offered to it, on the hub's commitment and later on its own | **Right, but too wide; tightened.** It took every such HTLC off the peer's due, also one that had never been added to it. The peer could then be short by that much unseen. Now only a payment that the peer recorded as received is excused |
+| The error for a revoked commitment is due | **Weakened; tightened.** It excused the log message whatever it said, so also "unknown commitment" and "unknown splice" at a sound node, and an honest close taken for a cheat. Now it must name the transaction that a peer cheated with |
+| The run does not wait for a peer that has lost a splice | **Justified.** It applies only to a node that lost its disk, once its close is mined and it shows nothing left to recover. Its balance must still be swept |
+| A restored phone has a minute to find its balance | **As strict.** The condition is the same. It had been judged at whatever instant the run ended, and no promise is that quick |
+| The calm waits for unnoticed broken links, and for unanswered requests | **Stricter.** The 60 s still run from the end of the faults, and now include noticing. Before, a channel could count as converged over a dead link |
+| The transcript knows a new commitment by its place | **Stricter.** Going by content missed one that changed nothing. Two different commitments with one number still fail |
+| The anchor reserve counts as money in the wallet | **As strict.** Each coin is still held against the chain |
+
+With both tightenings, seeds 1 to 300 pass, with 65 penalties and 46 vanished peers.
+
+## The outside check
+
+| Change | Verdict |
+| --- | --- |
+| `live()`: a closing end with candidates is compared as an open one | **Justified, and stricter overall.** BOLT 2 forbids `shutdown` until the lock. Four other checks now cover such ends too, and two forgeries pin it |
+| Coins of the anchor reserve may stay reserved | **Weakened; tightened.** The limit was the node's own figure, so any stuck coin passed under that name. It is now the documented setting, 2,000,000 sat for the hub and 0 for a phone, with a forgery. The node passes |
+| `mayBeDead` follows the other members' fundings | **Justified.** It needs a rival spend 3 deep on the chain by the time of the answer, which is the protocol's definition of death. No forgery pins this branch. An older excuse is looser: a settlement that ends abandoned excuses its candidates at any time |
+| The driver closes the old disk's second channel | **Justified.** That channel has not changed since the backup, so nothing would close it. The first channel must still get itself closed, and the sums due are the same. Nothing checks that the unchanged channel would have gone on |
+| Each calm lasts a second longer | **As strict.** The judge's 60 s did not move |
+
+## Other implementations
+
+We read Core Lightning at `090f4b0e6`; the line numbers are of `channeld/channeld.c`.
+
+| Fault | Whose |
+| --- | --- |
+| A payment given during a pause is lost | Theirs. `update_queue` is filled at line 370, and never read |
+| It never signs for an update that crossed its `stfu` | Theirs. `send_commit_if_not_stfu` sends nothing after its own `stfu`. BOLT 2 forbids only updates then, and forbids our `stfu` until ours are signed for |
+| It hangs up on an `stfu` that crossed its `commitment_signed` | Theirs. Line 323 counts its own updates, and BOLT 2 restricts only the sender's |
+| A splice-in that is cut before it has signed its coins | Theirs. Line 5695 leaves the splice out of `channel_reestablish` but keeps it stored, and line 2423 then fails the channel for a commitment without it. Its own abort names no splice to delete |
+| Its commitment on an unlocked splice is invalid | Theirs. `sign_last_tx` always uses the channel's locked funding key |
+| lnd cannot read `fee_insufficient` | Theirs. `FailFeeInsufficient.Decode` parses an update even of length 0, which BOLT 4 tells nodes to send |
+
+| Change | Verdict |
+| --- | --- |
+| Splicing under load became `TestCLNLocksABusyChannel`, which pauses between bursts, and `TestCLNPaysDuringItsPause` | **Weakened, and not restored.** No test could require such a splice to succeed against this version. But none now pauses a busy channel with it at all, so the 2 s limit and the hub's books are not checked when either `stfu` crosses traffic. `TestCLNPaysDuringItsPause` holds the books exactly, for one of the three faults |
+| Four cuts of their splice-in expect a force-close | **Justified.** Three require their exact error, and the fourth their `tx_abort` and an empty mempool. All require the hub's balance back within 15,000 sat, against a splice of 200,000. They pass, and will fail when the fault is mended |
+| lnd may answer `UNKNOWN_FAILURE` | **Justified.** It must name the hub as the source, the books must not move, and the text is one that only lnd gives |
+| The multi-part test waits for the phone to reconnect | **Justified.** The machine that it kills may have led the phone's shard, and a retryable refusal is then right |
+
+## The lab
+
+| Change | Verdict |
+| --- | --- |
+| Four cases of "refused by name" are gone | **Justified.** The lab now plays those keys, and `TestWorkloadsCoverTheFormat` requires them |
+| The doctored record for an unannounced lock removes less | **Stricter.** The audit no longer takes an end's word that it announced, only the wire's |
+| A doctored pending amount moved to the member's end | **Justified.** Zero was right at the hub's |
+| Peers are spread over all workers | **Justified.** It removed a bottleneck of the lab, and changed no schedule or limit |
+| `slow-disk`, `restart-storm` and `three-candidates` were run until they passed | **No file or limit changed, but these are reruns.** After the lab's fix, each failed once on latency and passed once, on a quieter host. The hub's wait for a core supports that cause, and [every run is listed](lab.md#runs). One pass in two does not show the latency limits, least of all at 917 ms of 1,000. They need repeating on an idle host, with the number of runs fixed beforehand |
+
+Three sets of limits are looser than the format's, and the history does not show that any followed a failure. `blackouts.toml` and
+`machines.toml` allow 4 extra transactions, and the first a p99 of 1.5 s. `quick.toml`, the only one in CI, allows a pause of 60 s and
+convergence in 120 s, so there only the simulator, the rig and the outside check hold those two promises. The 24 random workloads
+allowed a pause of 2.5 s, so they say nothing of the fifth promise.
