@@ -206,3 +206,21 @@ func TestHazard18NoInputSignatureLeavesWithTheLock(t *testing.T) {
 		alice.Wire.Civil()
 	}
 }
+
+func TestNoReplacementIsCompletedOnceItsRivalIsFinal(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	w.Burst = true
+	first := spliceNow(w, alice, 300_000)
+	bob.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	orderBump(alice, 2*market)
+	w.Advance(rest / 2)
+	alice.Wire.Sent, alice.Broadcast = nil, nil
+	confirm(w, first)
+	w.Heal()
+	rig.Equal(w, "alice's input signatures", len(rig.Sent[*lnwire.TxSignatures](alice.Out)), 0)
+	for _, tx := range alice.Broadcast {
+		rig.Equal(w, "what alice broadcast", tx.TxHash(), first)
+	}
+	alice.Agree(0)
+	alice.Wire.Civil()
+}

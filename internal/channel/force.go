@@ -23,7 +23,7 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 	reason := "the peer failed the channel: " + peerText(m.Data)
 	switch {
 	case c.Stage >= onChain:
-	case !c.Stored() || c.Unfunded() && !c.Opener && c.Ours == 0:
+	case !c.Stored():
 		c.forget(op.Errorf(op.Rejected, "%s", reason))
 	case c.Closing.TxID != (chainhash.Hash{}): // it has forgotten a close that we have both signed
 		c.freeze()

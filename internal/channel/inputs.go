@@ -46,7 +46,7 @@ func (c *Channel) verifyShared(m *lnwire.TxSignatures, input int) error {
 }
 
 func (c *Channel) receiveAsk(m *lnwire.AskSignatures) {
-	if k := c.candidate(m.TxID); c.signable(k) && k.Standard == nil {
+	if k := c.candidate(m.TxID); c.signable(k) && k.Standard == nil && !c.beaten(k) {
 		at, _ := c.layout().Locate(c.env.Ledger.Tx(m.TxID))
 		c.send(c.signInputs(k, at.Input, at.Coins, c.Part.Member.Coins))
 	}

@@ -205,3 +205,16 @@ func TestAChannelThatIsNeverFundedIsForgotten(t *testing.T) {
 	w.Mine(1)
 	rig.Equal(w, "channels", len(b.Channels()), 0)
 }
+
+// An opener that has lost its disk gets its money back only through the acceptor's commitment.
+func TestAnAcceptorWithNothingAtStakeStillCloses(t *testing.T) {
+	w, a, b := strangers(t)
+	call := orderOpen(w, a, b, 0)
+	w.Run()
+	funding := wire.OutPoint{Hash: rig.Answer[op.Opened](w, call).TxID}
+	w.Connect(a, b).From(a).Inject(&lnwire.Error{On: lnwire.On{ID: ln.NewChannelID(funding)}})
+	w.Run()
+	a.Stop()
+	w.Mine(6)
+	w.Must(len(w.Chain.Spenders(funding)) == 1, "bob has published his commitment")
+}

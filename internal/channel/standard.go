@@ -63,10 +63,12 @@ func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigne
 	if k.Got {
 		return nil
 	}
+	if c.beaten(k) {
+		c.abortUnsigned(k, cannotConfirm)
+		return nil
+	}
 	if err := c.verifyFirst(&k.funding, m.Signature, m.HTLCSignatures); err != nil {
-		// The peer may have signed inputs, but without ours the transaction can never confirm.
-		c.drop(func(other *candidate) bool { return other == k })
-		c.sendAbort("commitment_signed for the splice: " + err.Error())
+		c.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
 		return nil //nolint:nilerr // the abort answers it, and the connection stays
 	}
 	k.Got = true
@@ -75,6 +77,13 @@ func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigne
 		c.sendTxSignatures(k)
 	}
 	return nil
+}
+
+// abortUnsigned drops a candidate whose inputs we have not signed. The peer may have signed its own,
+// but without ours the transaction can never confirm.
+func (c *Channel) abortUnsigned(k *candidate, reason string) {
+	c.drop(func(other *candidate) bool { return other == k })
+	c.sendAbort(reason)
 }
 
 func (s *standard) sharedInput() int {
@@ -106,6 +115,10 @@ func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	if !c.signable(k) {
 		return errors.New("tx_signatures before commitment_signed")
 	}
+	if !k.Signed && c.beaten(k) {
+		c.abortUnsigned(k, cannotConfirm)
+		return nil
+	}
 	s, tx := k.Standard, c.env.Ledger.Tx(m.TxID).Copy()
 	err := c.verifyShared(m, s.sharedInput())
 	if err == nil {
@@ -114,8 +127,7 @@ func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	if err != nil && k.Signed {
 		return fmt.Errorf("the splice stays open, since we have signed it: %w", err)
 	} else if err != nil {
-		c.drop(func(other *candidate) bool { return other == k })
-		c.sendAbort(err.Error())
+		c.abortUnsigned(k, err.Error())
 		return nil
 	}
 	if !k.Signed {
