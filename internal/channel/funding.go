@@ -190,7 +190,7 @@ func (c *Channel) announceFates() {
 func (c *Channel) bury() {
 	dead := func(k *candidate) bool { return k.DeadSent && k.DeadGot }
 	if a := c.running(); a != nil && a.candidate != nil && dead(a.candidate) {
-		c.abortAttempt(cannotConfirm)
+		c.abortAttempt("the transaction can no longer confirm")
 	}
 	if slices.ContainsFunc(c.Candidates, dead) {
 		c.drop(dead)
@@ -215,15 +215,13 @@ func (c *Channel) lockIfDue() {
 	}
 }
 
-const (
-	overtaken     = "an earlier transaction of the splice has confirmed"
-	cannotConfirm = "the transaction can no longer confirm"
-)
+const overtaken = "an earlier transaction of the splice has confirmed"
 
-// beaten reports whether a conflict with k is final. No input is signed for it then, because a lock or
-// death may erase its commitment in this very record, before that was ever on disk.
+// beaten reports whether k is about to go by a lock or death. No input is signed for it then, because
+// that may erase its commitment in this very record, before that was ever on disk.
 func (c *Channel) beaten(k *candidate) bool {
-	return c.final(c.env.Ledger.Fate(k.OutPoint.Hash).ConflictAt) || slices.ContainsFunc(c.Candidates, func(other *candidate) bool {
+	dead := k.Standard == nil && c.final(c.env.Ledger.Fate(k.OutPoint.Hash).ConflictAt)
+	return dead || slices.ContainsFunc(c.Candidates, func(other *candidate) bool {
 		return other != k && c.final(c.env.Ledger.Fate(other.OutPoint.Hash).ConfirmedAt)
 	})
 }

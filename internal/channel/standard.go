@@ -63,8 +63,8 @@ func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigne
 	if k.Got {
 		return nil
 	}
-	if c.beaten(k) {
-		c.abortUnsigned(k, cannotConfirm)
+	if k.Standard.SignFirst && c.beaten(k) {
+		c.abortUnsigned(k, overtaken)
 		return nil
 	}
 	if err := c.verifyFirst(&k.funding, m.Signature, m.HTLCSignatures); err != nil {
@@ -116,8 +116,7 @@ func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return errors.New("tx_signatures before commitment_signed")
 	}
 	if !k.Signed && c.beaten(k) {
-		c.abortUnsigned(k, cannotConfirm)
-		return nil
+		return nil // the peer has signed and cannot abort, so the lock must end this round
 	}
 	s, tx := k.Standard, c.env.Ledger.Tx(m.TxID).Copy()
 	err := c.verifyShared(m, s.sharedInput())
