@@ -148,6 +148,7 @@ func (c *Closer) Act(view View) Result {
 		} else {
 			t.claim()
 		}
+		t.returnCoins()
 		t.ask()
 	}
 	t.result.Status = t.status()

@@ -59,20 +59,24 @@ func (c *Closer) Grant(coins []wallet.Coin, height int32) {
 	}
 }
 
-// keepPurses frees the coins of all other purses. With no purse left, it gives them back to the wallet.
+// keepPurses frees the coins of all other purses.
 func (t *turn) keepPurses(keep ...purse) {
-	s := &t.state
-	// Until the close and our own spends are final, a reorg could call for the same coins again.
-	settled := s.Close.Kind == Unspent || t.final(s.Close.Height)
-	for i := range s.Coins {
-		coin := &s.Coins[i]
-		if !slices.Contains(keep, coin.Purse) && coin.SpentAt == 0 {
+	for i := range t.state.Coins {
+		if coin := &t.state.Coins[i]; !slices.Contains(keep, coin.Purse) && coin.SpentAt == 0 {
 			coin.Purse = purse{}
 		}
-		settled = settled && (coin.SpentAt == 0 || t.final(coin.SpentAt))
 	}
+}
+
+// returnCoins gives the coins back to the wallet once this turn's transactions have a use for none.
+func (t *turn) returnCoins() {
+	s := &t.state
+	// Until the close and our own spends are final, a reorg could call for the same coins again.
+	busy := s.Close.Kind != Unspent && !t.final(s.Close.Height) || slices.ContainsFunc(s.Coins, func(coin heldCoin) bool {
+		return coin.SpentAt == 0 && coin.Purse.Use != unused || coin.SpentAt != 0 && !t.final(coin.SpentAt)
+	})
 	// A Grant still on its way would bring coins that the release had already taken back.
-	if len(keep) == 0 && len(s.Coins) > 0 && settled && s.Asking == 0 {
+	if len(s.Coins) > 0 && !busy && len(t.shortages) == 0 && s.Asking == 0 {
 		s.Coins, t.result.Release = nil, true
 	}
 }
