@@ -144,7 +144,16 @@ func (w *world) useAgain() {
 	const amount ln.Sat = 5000
 	var asked []*end
 	for _, c := range w.live() {
-		e := pick(w, where(c.ends[:], func(e *end) bool { return !e.stuck() && e.view().Spendable > 4*amount.Msat() })...)
+		e := pick(w, where(c.ends[:], func(e *end) bool {
+			// Nobody waits for an unsound node's payment, so it may yet take some of the hub's balance.
+			spendable := e.view().Spendable
+			for _, p := range w.payments {
+				if p.answer == nil && p.to.other() == e {
+					spendable -= p.order.Amount
+				}
+			}
+			return !e.stuck() && spendable > 4*amount.Msat()
+		})...)
 		if e != nil {
 			ask[op.Splice](e.node, e.shard(), &op.RequestSplice{Key: "last", Channel: e.alias, Amount: -amount, FeeLimit: feeLimit})
 			asked = append(asked, e)
