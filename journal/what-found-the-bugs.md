@@ -1,0 +1,37 @@
+# What found the bugs
+
+The first whole build passed the demo at its first run, and the main benchmark a few minutes later. It had some fifty bugs. None of them was
+found by a benchmark, which is the reason for this page: it says where to spend the next hour.
+
+| Method | Typical finds |
+| --- | --- |
+| The simulator, first 1,200 seeds | A payment reported as failed and then paid, by two routes. A rolled-back phone publishing a revoked commitment. A panic while claiming an HTLC |
+| The simulator, the next 70,000 | See below |
+| A fault at every message, on the rig | A lock that crossed a half-signed replacement. Honest members dropped for seeing a double spend before the hub did |
+| Reading by someone who had not written it | An unfunded channel's close reaching the wallet. 54 bytes that allocated 96 MB. One member pinning a settlement for good. A crash from a request and a cancel in one step |
+| The outside check | A phantom channel after an abandoned open. A close that refused the peer's payments while it waited for a splice |
+| Varying a test that passed | An override that reused a Raft term |
+| Core Lightning and lnd | Forwarding by real short channel id. A `channel_update` that lnd drops. An `stfu` sent too soon |
+| Fuzzing | Nothing |
+
+## What only large numbers found
+
+| Seed | Fault |
+| --- | --- |
+| 1800 | A replacement was signed and broadcast in the step whose lock erased its commitment. It could not confirm, but the second promise was broken |
+| 8462 | A deposed leader read the answer to its successor's letter |
+| 12546 | Hanging up waits at the gate, like any effect. When leadership ended first, the effect was discarded and the link stayed open with nobody reading it, so the peer never looked for the new leader. Three more seeds of 22,000 failed from this, one by a force-close |
+| 15547 | An acceptor with no balance forgot an unconfirmed channel on the peer's error, as it had nothing to lose. The opener had: restored from its seed, it needs the acceptor's commitment |
+| 44077 | An HTLC worth claiming, but too small to carry any bid, held an anchor coin for ever |
+
+**The first fix for 1800 was wrong.** It aborted the round. If the peer had signed first it could not drop the candidate, and went on requiring our
+signatures for it. The rig's tests passed, and so did the seed; about one seed in 1,500 then failed. The fix that stands signs nothing and lets the
+lock end the round.
+
+Three more failures were the simulator's own, and [test-changes.md](test-changes.md) has their review.
+
+## The pattern
+
+Most of the node's faults came from one thing: a step handles many events and writes one record, so a fact can be made and unmade before it
+is ever on disk, and an effect can be queued and then discarded. The gate makes "store, then send" automatic. It does not help when the same
+record deletes what was stored, or when the discarded effect was a clean-up.
