@@ -1,6 +1,7 @@
 package channel_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -133,8 +134,8 @@ func TestHazard20EndlessBumpsAreRefused(t *testing.T) {
 		orderBump(bob, rate)
 		w.Advance(rest)
 	}
-	open := len(alice.View().Candidates)
-	w.Must(open >= 10 && open < 20, "a batch holds them all", open)
+	const open = 16
+	rig.Equal(w, "candidates", len(alice.View().Candidates), open)
 	paysBothWays(alice)
 	alice.Agree(open)
 	rig.Equal(w, "attempts that spend the funding", len(w.Chain.Spenders(alice.View().Funding)), open)
@@ -207,20 +208,60 @@ func TestHazard18NoInputSignatureLeavesWithTheLock(t *testing.T) {
 	}
 }
 
+// Alice starts the replacement, so Bob signs its inputs first. One end has announced the rival's lock
+// when the other's signatures reach it, either with the other's lock or ahead of it.
 func TestNoReplacementIsCompletedOnceItsRivalIsFinal(t *testing.T) {
+	for _, signs := range []string{"first", "second"} {
+		for _, lock := range []string{"in the same batch", "later"} {
+			t.Run("we sign "+signs+" and the lock comes "+lock, func(t *testing.T) {
+				t.Parallel()
+				signaturesAfterOurLock(t, signs == "first", lock == "later")
+			})
+		}
+	}
+}
+
+func signaturesAfterOurLock(t *testing.T, weSignFirst, lockIsLate bool) {
 	w, alice, bob := standardPair(t)
 	w.Burst = true
-	first := spliceNow(w, alice, 300_000)
-	bob.Out.HoldAt(lnwire.TypeCommitmentSigned)
-	orderBump(alice, 2*market)
-	w.Advance(rest / 2)
-	alice.Wire.Sent, alice.Broadcast = nil, nil
-	confirm(w, first)
-	w.Heal()
-	rig.Equal(w, "alice's input signatures", len(rig.Sent[*lnwire.TxSignatures](alice.Out)), 0)
-	for _, tx := range alice.Broadcast {
-		rig.Equal(w, "what alice broadcast", tx.TxHash(), first)
+	us, peer, batch := alice, bob, "commitment_signed tx_signatures"
+	if weSignFirst {
+		us, peer, batch = bob, alice, "commitment_signed"
 	}
-	alice.Agree(0)
-	alice.Wire.Civil()
+	first := spliceNow(w, alice, 300_000)
+	peer.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	bump := orderBump(alice, 2*market)
+	w.Advance(rest / 2)
+	replacement := us.View().Candidates[1].Funding.Hash
+
+	// The peer does not hear our lock yet, or it would give the replacement up.
+	us.Out.Hold()
+	if lockIsLate {
+		peer.Blind()
+	} else {
+		batch += " splice_locked"
+	}
+	confirm(w, first)
+	rig.Equal(w, "our lock", rig.Last[*lnwire.SpliceLocked](us.Out).TxID, first)
+	w.Must(strings.HasSuffix(peer.Out.Names(lnwire.TypeChannelUpdate), batch), "the batch is "+batch)
+	peer.Out.Release()
+	w.Run()
+	us.Out.Release()
+	w.Run()
+	peer.See()
+	w.Run()
+
+	us.Pay(peer, some).Succeeds()
+	w.Advance(3 * rest) // past the end of any pause
+	for _, m := range rig.Sent[*lnwire.TxSignatures](us.Out) {
+		rig.Equal(w, "what we sent input signatures for", m.TxID, first)
+	}
+	for _, tx := range us.Broadcast {
+		w.Must(tx.TxHash() != replacement, "we do not broadcast the replacement")
+	}
+	_ = rig.Answer[op.Error](w, bump)
+	w.Must(us.Wire.Up(), "nobody has hung up")
+	us.Wire.Civil()
+	us.Agree(0)
+	rig.Equal(w, "funding", us.View().Funding.Hash, first)
 }

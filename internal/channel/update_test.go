@@ -197,6 +197,22 @@ func TestOnlyTheOpenerSetsTheFee(t *testing.T) {
 	warned(w, alice)
 }
 
+func TestFeeUpdatesAreBounded(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	update := &lnwire.UpdateFee{On: alice.On, FeeRate: 2000}
+	for range 32 {
+		alice.Out.Inject(update)
+	}
+	w.Run()
+	bob.Out.Said()
+	alice.Out.Inject(update)
+	warned(w, bob)
+	w.Heal()
+	paysBothWays(alice)
+	alice.Agree(0)
+	rig.Equal(w, "rate", bob.View().CommitFeeRate, market)
+}
+
 func TestABadRevocationIsRefused(t *testing.T) {
 	for _, spoil := range []func(*lnwire.RevokeAndAck){
 		func(m *lnwire.RevokeAndAck) { m.Secret[4]++ },

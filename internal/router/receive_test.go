@@ -103,6 +103,22 @@ func TestIncompleteSetIsGivenBack(t *testing.T) {
 	expect(t, hub.shard(pay.Hash[:]).Keys("h"), "[]")
 }
 
+func TestAPaymentHasAtMost128Parts(t *testing.T) {
+	for count, want := range map[int]string{128: "claimed", 129: rejected} {
+		_, hub, a, _ := twoPhones(t)
+		pay, _ := hub.bill(nil)
+		var parts []htlc
+		for range count - 1 {
+			parts = append(parts, sendPart(a.far, pay, 1000))
+		}
+		expect(t, parts[0], "pending")
+		for _, part := range append(parts, sendPart(a.far, pay, pay.Amount-ln.Msat(count-1)*1000)) {
+			expect(t, part, want)
+		}
+		expect(t, hub.shard(pay.Hash[:]).Keys(setPrefix), "[]")
+	}
+}
+
 func TestHoldInvoice(t *testing.T) {
 	n, _, a, b := twoPhones(t)
 	pay, preimage := b.node.bill(hold, b.far.hint())

@@ -117,8 +117,8 @@ func TestHazard20OpenCandidatesAreCapped(t *testing.T) {
 	for i := range ln.FeeRate(22) {
 		h.bump(market+300*(i+1), brief)
 	}
-	open := len(h.last().Released)
-	h.Must(open > 3 && open < 20, "a batch of signatures holds them all", open)
+	const open = 16
+	rig.Equal(h.World, "released transactions", len(h.last().Released), open)
 	h.phones[0].Pay(h.phones[0].Far, some).Succeeds()
 	h.phones[0].Agree(open)
 	h.Mine(3)

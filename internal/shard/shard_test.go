@@ -230,3 +230,20 @@ func TestAHangUpOutlivesTheLeaderThatMadeIt(t *testing.T) {
 	shard.Crash()
 	w.Must(!a.Wire.Up(), "the connection is closed")
 }
+
+func TestReestablishWaitsForARecordOfThisTerm(t *testing.T) {
+	w, alice, _ := rig.Pair(t, rig.Options{})
+	alice.Wire.Cut()
+	w.Run()
+	shard := alice.Shard()
+	before := shard.Records
+	shard.Stalled = true
+	alice.Far.Out.Hold()
+	alice.Wire.Connect()
+	w.Run()
+	alice.Out.Said()
+	shard.Stalled = false
+	w.Run()
+	alice.Out.Said("channel_reestablish")
+	rig.Equal(w, "records, with nothing to write but the proof that it still leads", shard.Records, before+1)
+}

@@ -1,0 +1,65 @@
+package settlement_test
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The member splits its change, and pays for each new output, so only their number can be wrong.
+func TestAMemberHasAtMostTwoOutputs(t *testing.T) {
+	for outputs, drafted := range map[int]bool{2: true, 3: false} {
+		h := queued(t, 2)
+		p := h.phones[0]
+		rig.Edit(p.Out, func(m *lnwire.RollAnswer) {
+			for len(m.Outputs) < outputs {
+				more := wire.TxOut{Value: 10_000, PkScript: m.Outputs[0].PkScript}
+				m.Outputs[0].Value -= more.Value + int64(market.Fee(commit.OutputWeight(more.PkScript))) + 1
+				m.Outputs = append(m.Outputs, more)
+			}
+		})
+		h.settle(long)
+		h.Must(len(rig.Sent[*lnwire.Draft](p.Far.Out)) > 0 == drafted, "two outputs get into a draft, and three do not", outputs)
+		h.Mine(3)
+		h.locked(h.phones[1])
+		h.finish()
+	}
+}
+
+func TestTheHubKeepsOnlyAChannelsNewestRequest(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	ask := func(id uint64) {
+		p.Out.Inject(&lnwire.SpliceRequest{On: p.On, Request: id, Amount: in, FeeLimit: 5000})
+		h.Run()
+	}
+	waiting := func(when string, want int) {
+		t.Helper()
+		h.Advance(brief)
+		rig.Equal(h.World, "waiting "+when, h.list().Waiting, want)
+	}
+	ask(101)
+	ask(102)
+	waiting("after two requests", 1)
+	p.Out.Inject(&lnwire.SpliceCancel{On: p.On, Request: 102})
+	waiting("once the newer is cancelled", 0)
+
+	ask(103)
+	p.Wire.Reconnect()
+	waiting("on a new connection", 0)
+
+	ask(104)
+	p.Request(in, op.SpliceAuto)
+	h.Run()
+	p.Out.Inject(&lnwire.SpliceCancel{On: p.On, Request: 104})
+	waiting("once the older is cancelled", 1)
+	h.settle(brief)
+	h.released(1)
+	h.Mine(3)
+	h.locked(p)
+}
