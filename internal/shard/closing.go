@@ -46,7 +46,9 @@ func (s *shard) actOnClose(e *entry, event any) {
 		if ev.Kind >= onchain.Revoked {
 			level = slog.LevelError
 		}
-		s.Log.Log(context.Background(), level, "channel closed on chain", "channel", e.Alias, "peer", e.Peer, "by", ev.Kind.String(), "txid", ev.TxID)
+		// Through the gate, because to a deposed leader its successor's splices look like this too.
+		log := s.Log.With("channel", e.Alias, "peer", e.Peer, "by", ev.Kind.String(), "txid", ev.TxID)
+		s.env.After(func() { log.Log(context.Background(), level, "channel closed on chain") })
 	}
 }
 
