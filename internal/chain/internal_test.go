@@ -5,6 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
 )
 
 func TestBlockCacheIsBounded(t *testing.T) {
@@ -25,5 +27,21 @@ func FuzzReplies(f *testing.F) {
 		if matchReplies([]byte(body), calls) == nil && calls[0].err != nil {
 			require.NotContains(t, calls[0].err.Error(), "\x1b")
 		}
+	})
+}
+
+func FuzzParseFees(f *testing.F) {
+	for _, seed := range []string{"", " estimatefee\r\n", "estimatesmartfee", "1", "2.5", "1e4", "10000.1", "0x1p3", "NaN", "-Inf", "\x1b[2J"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, setting string) {
+		source, err := parseFees(setting)
+		if err != nil {
+			require.NotContains(t, err.Error(), "\x1b")
+			return
+		}
+		require.Contains(t, []string{"", "estimatesmartfee", "estimatefee"}, source.method)
+		require.GreaterOrEqual(t, source.initial, ln.MinFeeRate)
+		require.LessOrEqual(t, source.initial, ln.SatPerVByte(maxFeeRate))
 	})
 }

@@ -130,3 +130,27 @@ func FuzzMessage(f *testing.F) {
 		}
 	})
 }
+
+// TLS is the library's, so the fuzzer writes what comes after it, from a machine that has the secret.
+func FuzzHello(f *testing.F) {
+	for _, seed := range []string{"\x00\x02\x00\x01\x00\x03", "\x00\x01\x00\x01\x00\x03", "\xff\xff\x00\x01\x00\x03", "\x00"} {
+		f.Add([]byte(seed))
+	}
+	config, err := newTLS([32]byte{1})
+	require.NoError(f, err)
+	m := &Mesh{Config: Config{Self: 1, Machines: make([]string, 3)}}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() {
+			defer far.Close()
+			_, _ = tls.Client(far, config).Write(data) // The reader may stop early.
+		}()
+		from, err := m.greeted(tls.Server(near, config))
+		greets := func(from byte) bool { return bytes.HasPrefix(data, []byte{0, from, 0, 1, 0, 3}) }
+		require.Equal(t, greets(0) || greets(2), err == nil, err)
+		if err == nil {
+			require.True(t, greets(byte(from)))
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package config
+
+import (
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/keys"
+)
+
+func FuzzSeedFile(f *testing.F) {
+	digits := strings.Repeat("0aF9", 16)
+	for _, seed := range []string{digits + "\n", "\ufeff" + digits + "\r\n", digits[1:], digits + "00", "\xff\xfe0\x00a\x00"} {
+		f.Add([]byte(seed))
+	}
+	dir := Dir(f.TempDir())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		require.NoError(t, os.WriteFile(dir.SeedPath(), data, 0o600))
+		seed, err := dir.Seed()
+		if err != nil {
+			require.EqualError(t, err, dir.SeedPath()+" must hold 64 hex digits", "an error quotes nothing of a secret")
+			return
+		}
+		// Without its zero bytes, UTF-16 reads as ASCII.
+		require.Contains(t, strings.ToLower(strings.ReplaceAll(string(data), "\x00", "")), hex.EncodeToString(seed[:]))
+	})
+}
+
+func FuzzIdentityFile(f *testing.F) {
+	c, seed, dir := clustered(), keys.Seed{1}, Dir(f.TempDir())
+	require.NoError(f, dir.Claim(c, seed))
+	written, err := os.ReadFile(dir.identityPath())
+	require.NoError(f, err)
+	text := string(written)
+	for _, seed := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"), text[:len(text)/2], text + "x = 1\n", ""} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		require.NoError(t, os.WriteFile(dir.identityPath(), data, 0o600))
+		if dir.Claim(c, seed) == nil {
+			text, err := plainText(data)
+			require.NoError(t, err)
+			var have identity
+			require.NoError(t, toml.Unmarshal(text, &have))
+			require.Equal(t, identityOf(c, seed), have)
+		}
+		after, err := os.ReadFile(dir.identityPath())
+		require.NoError(t, err)
+		require.Equal(t, string(data), string(after), "a claim never rewrites the file")
+	})
+}
