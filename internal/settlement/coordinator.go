@@ -178,7 +178,11 @@ func (c *Coordinator) waiting() (n int) {
 // Block follows the released transactions, and reports whether it stored anything.
 func (c *Coordinator) Block(b *chain.Block) (changed bool) {
 	for _, s := range c.open {
-		changed = s.block(b) || changed
+		if s.block(b) {
+			// Now, with the group's cursor: no Tick runs while it catches up, and the block will not come again.
+			s.save()
+			changed = true
+		}
 	}
 	return c.followRefunds(b) || changed
 }

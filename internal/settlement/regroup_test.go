@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 )
 
 func TestMembersThatAFailoverCutOffAreWaitedFor(t *testing.T) {
@@ -58,4 +59,20 @@ func TestTheWaitForCutOffMembersEnds(t *testing.T) {
 	h.released(3)
 	h.Mine(3)
 	h.locked(rest...)
+}
+
+func TestAConfirmationSeenWhileCatchingUpSurvivesACrash(t *testing.T) {
+	h := queued(t, 2)
+	h.settle(brief)
+	control := h.hub.Control()
+	control.Stop()
+	h.Mine(8)
+	control.Restart()
+	for range 3 {
+		control.Step()
+		control.Commit()
+	}
+	h.hub.Failover(control)
+	h.Mine(1)
+	h.Must(h.last().Status == op.SettlementLocked, "the settlement is locked", h.last())
 }

@@ -47,8 +47,8 @@ func (s *shard) actOnClose(e *entry, event any) {
 			level = slog.LevelError
 		}
 		// Through the gate, because to a deposed leader its successor's splices look like this too.
-		log := s.Log.With("channel", e.Alias, "peer", e.Peer, "by", ev.Kind.String(), "txid", ev.TxID)
-		s.env.After(func() { log.Log(context.Background(), level, "channel closed on chain") })
+		log, facts := s.Log, []any{"channel", e.Alias, "peer", e.Peer, "by", ev.Kind.String(), "txid", ev.TxID}
+		s.env.After(func() { log.Log(context.Background(), level, "channel closed on chain", facts...) })
 	}
 }
 
