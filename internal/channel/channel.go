@@ -115,6 +115,8 @@ type Channel struct {
 	session *session
 	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
 	unsure bool
+	// dormant says that, besides, we have revoked nothing since the restart.
+	dormant bool
 	// These are set from the stage onChain.
 	frozen *onchain.Snapshot
 	closer *onchain.Closer

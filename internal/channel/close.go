@@ -29,6 +29,8 @@ type closing struct {
 	Reason string
 	// AskUntil, if not zero, is the height up to which our commitment waits for the peer to confirm it.
 	AskUntil int32
+	// LeftToPeer says that the peer asked for the close while our disk was unproven, so its word does not end that wait.
+	LeftToPeer bool
 	// TxID is the closing transaction or commitment.
 	TxID chainhash.Hash
 	// Progress is the Closer's last word.

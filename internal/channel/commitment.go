@@ -176,6 +176,7 @@ func (c *Channel) acceptCommitment(offered []fundingSigs) error {
 	}
 	c.Held, c.NextLocalPoint, c.sigs, c.RevokedLast = next, following, kept, true
 	c.unsaved.round, c.unsaved.sigs = true, true
+	c.dormant = false
 	c.sendRevocation()
 	c.fold()
 	return nil

@@ -28,6 +28,11 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 	case c.Closing.TxID != (chainhash.Hash{}): // it has forgotten a close that we have both signed
 		c.freeze()
 	default:
+		if c.dormant {
+			// Its numbers say only that it has not counted a later revocation of ours, which may still
+			// have been sent. It can publish its own commitment, so ours need not take the risk.
+			c.unsure, c.Closing.LeftToPeer = true, true
+		}
 		c.Disconnect()
 		c.failIfFunded(reason)
 	}
@@ -177,6 +182,7 @@ func (c *Channel) weigh(err error) {
 			c.closer.MarkBehind()
 		}
 	case errors.Is(err, errWrongSecret), errors.Is(err, errUnsigned): // neither says that our state is current
+	case c.Closing.LeftToPeer && err == nil:
 	case c.Closing.AskUntil != 0:
 		c.Closing.AskUntil = 0
 		c.changed()

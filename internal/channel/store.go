@@ -172,7 +172,7 @@ func (c *Channel) archive() {
 func Load(env *Env) []*Channel {
 	channels := load(env, []byte{livePrefix})
 	for _, c := range channels {
-		c.unsure = env.Alone
+		c.unsure, c.dormant = env.Alone, env.Alone
 		c.forgetSession()
 	}
 	return channels

@@ -123,3 +123,23 @@ func TestMemberThatLeftARollCallJoinsTheNextSettlement(t *testing.T) {
 	w.Advance(500 * time.Millisecond)
 	require.Len(t, rig.Answer[op.Settlements](w, second).Settlements, 1)
 }
+
+func TestOldPhoneLeavesTheCloseToAPeerThatIgnoredItsRevocation(t *testing.T) {
+	w, phone, bob := rig.Pair(t, rig.Options{Alone: true})
+	old := phone.Backup()
+	phone.Out.Hold()
+	bob.Pay(phone, 1_000_000)
+	w.Run()
+	require.Len(t, rig.Sent[*lnwire.RevokeAndAck](phone.Out), 1)
+	bob.Mute = true
+	bob.Call(&op.Close{Channel: bob.Alias, Force: true})
+	w.Run()
+	phone.Restore(old)
+	phone.Broadcast = nil
+	for range 2 {
+		phone.Wire.Reconnect()
+		w.Mine(5)
+	}
+	require.Equal(t, op.ChannelForceClosing, phone.View().Status)
+	require.Empty(t, phone.Broadcast)
+}
