@@ -119,7 +119,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *NeedCoins:
 		c.box.Send(from, &Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
 	case *ReleaseCoins:
-		c.wallet.Release(channelOwner(m.Channel, m.Claims))
+		c.wallet.ReleaseAt(channelOwner(m.Channel, m.Claims), m.Height)
 	case *Publish:
 		c.wallet.Publish(m.Tx, m.Funding)
 	case *Forget:

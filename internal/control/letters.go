@@ -53,6 +53,8 @@ type (
 	ReleaseCoins struct {
 		Channel ln.ShortID
 		Claims  bool
+		// Height is the last block that the shard had read.
+		Height int32
 	}
 	// Publish has the wallet broadcast a transaction until it or a conflict confirms.
 	// It supersedes any other that spends Funding.

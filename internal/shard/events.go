@@ -55,7 +55,7 @@ func (s *shard) act(e *entry, event any) {
 	case *channel.NeedCoins:
 		s.box.Send(group.Control, &control.NeedCoins{Channel: e.Alias, Need: *ev})
 	case *channel.ReleaseCoins:
-		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims})
+		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height})
 	case *channel.Publish:
 		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx, Funding: ev.Funding})
 	case *channel.Accepted:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -80,9 +81,13 @@ func (w *Wallet) Held(owner string) []Coin {
 
 // Release ends all of owner's reservations. A coin that a block or a published transaction spends
 // stays out of reach.
-func (w *Wallet) Release(owner string) {
+func (w *Wallet) Release(owner string) { w.ReleaseAt(owner, 0) }
+
+// ReleaseAt is Release for an owner that follows the chain by itself, and has got to height. It may have
+// seen a final spend that the wallet has not, so the coins rest until the wallet has read that far.
+func (w *Wallet) ReleaseAt(owner string, height int32) {
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" }) {
-		c.Owner = ""
+		c.Owner, c.RestsUntil = "", max(c.RestsUntil, height-chain.FinalDepth+1)
 		w.saveCoin(c)
 	}
 }

@@ -488,3 +488,12 @@ func BenchmarkIdleBlock(b *testing.B) {
 		r.w.Connect(block)
 	}
 }
+
+func TestACoinReleasedFromAheadRestsUntilTheWalletCatchesUp(t *testing.T) {
+	r := funded(t, 100_000)
+	r.reserve("close", Need{})
+	r.do(func() { r.w.ReleaseAt("close", r.w.Height()+chain.FinalDepth) })
+	require.Nil(t, r.reserve("a", Need{}), "the next block may hold the spend that its owner saw")
+	r.mine(1)
+	require.Equal(t, []ln.Sat{100_000}, r.reserve("a", Need{}))
+}
