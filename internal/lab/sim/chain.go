@@ -72,7 +72,18 @@ type miner struct {
 
 func (w *world) mine() {
 	w.noteBlock(w.chain.Mine(epoch.Add(w.now)))
-	w.after(w.miner.gap(), w.mine)
+	w.nextBlock()
+}
+
+// nextBlock draws the time of the next block, in place of any that was drawn before.
+func (w *world) nextBlock() {
+	w.draws++
+	draw := w.draws
+	w.after(w.miner.gap(), func() {
+		if w.draws == draw {
+			w.mine()
+		}
+	})
 }
 
 func (w *world) noteBlock(b *chain.Block) {

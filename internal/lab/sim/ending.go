@@ -19,6 +19,7 @@ const convergeWithin = 60 * time.Second
 func (w *world) end() {
 	w.heal()
 	w.miner.gap, w.miner.lag = func() time.Duration { return 2 * time.Second }, 20*ms
+	w.nextBlock() // a slow storm may have put it minutes away
 	apart := w.live()
 	w.await(convergeWithin, "both ends must agree", func() (why string) {
 		if slices.ContainsFunc(w.conns, func(c *conn) bool { return c.severed }) {

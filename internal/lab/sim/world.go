@@ -39,6 +39,7 @@ type world struct {
 	mesh  mesh
 	chain *simchain.Chain
 	miner miner
+	draws int // of the next block's time
 
 	// What has been seen from outside the nodes.
 	channels   []*channel
