@@ -89,3 +89,45 @@ The eight failing seeds ran again on a tree with fixes for both faults, at a hos
 | 51, 70, 90 | The phone with the old disk did not get a second channel's balance | The driver's. That channel had not changed since the backup, so it rightly stayed open, and nobody closed it. The driver now does |
 | 61 | A signed candidate was dropped before its settlement ended | The judge's. Another member's funding had been spent 3 deep by another transaction, which is a death. The judge now follows those fundings |
 | 51 | An open that failed was listed once as `closed`, with no funding, and was gone from the next listing | The node's. No money is involved |
+
+## Forgeries that got through
+
+On another machine two forged records passed: a doubled amount and a false preimage. The background reader goes on during the final
+reads, so a few payments are read twice, and the judge believed the last answer alone. A forgery changed the first call that suited
+it, which was seldom one of those.
+
+Each forgery of one call can now be aimed at any call that suits it. Four of them, tried on every such call of one record, got
+past the old judge 8 times: the two above, and a payment left pending. The judge now holds every answer to the amount, fee and
+preimage, and every final read to the outcome. Trying all forgeries in that way found one more gap: calls made during the force
+closes were not judged for refusals or error codes. After that none got through, on every call of five short records and on ten calls each
+of four long ones (over 17,000 forgeries). The test takes the first, the middle and the last call.
+
+## Money that seemed lost
+
+One run, whose record was not kept, left the hub 917,268 sat short after the force closes, and a phone with two channels 408,247. I
+considered unfinished sweeps (the driver waits for them), fees (far too small), and a second channel that was never closed. The sum
+is the size of a second channel, and the build was from before the driver closed the old disk's. With the old disk forced onto a phone
+with two channels, 2 of 3 runs failed in the same way without that close, and 0 of 3 with it. The channel was still open at both
+ends, with the money in it. A phone restored from its seed could leave the same trace, and that would be the node's fault; with two
+channels it recovered both in 7 of 7 records. The judge now names any channel that outlives the force closes.
+
+## The last check
+
+Commit 3309826, built from a clean export, at a host load of 19 to 126 on 32 cores. The longest pause was 1.62 s, and the slowest convergence 4.94 s.
+
+| Seeds | Run | Outcome |
+| --- | --- | --- |
+| 51, 70; fresh 77308, 104341, 628118, 822952 | 12 phones, 4 rounds, 40 payments/s | Every promise held |
+| 90 | 30 phones, 3 rounds, 100 payments/s (its first rate was not recorded) | Failed `books` |
+| Fresh 382839 | 30 phones, 3 rounds, 400 payments/s | Failed `signed-kept` |
+
+Both failures were the judge's. Neither seed was run again; the same records pass the corrected judge, as do the other six.
+
+- **Seed 90.** The hub's client asked to bump its own splice. The call took 3 s, in which that one locked and the phone began another, so the
+  hub bumped the phone's and paid 600 of its 724 sat, as the side that starts a replacement does. The judge knew fees only from
+  requests. It now charges that end what its candidate shows, and the sum must still match the chain. With 599, or
+  without the call, the record fails.
+- **Seed 382839.** A phone cancelled its splice-in after the others had signed the draft, and then made a withdrawal. The others marked that
+  candidate dead as the withdrawal became 3 deep, and kept the one that lacked only this phone. Its funding was still unspent, so the conflict
+  was its coin; I could not recover the draft to see that directly. The judge now allows this one sequence. Without the withdrawal
+  or the cancellation, the record fails.

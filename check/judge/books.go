@@ -27,6 +27,7 @@ func (j *judge) checkBooks() {
 		}
 	}
 	j.enterCloses()
+	j.enterBumps()
 	j.enterFees(faucet)
 
 	var hub, phones []*pb.Channel
@@ -114,6 +115,31 @@ func (j *judge) enterCloses() {
 			j.Seen["channels closed"]++
 			j.paid[tx.ID] += j.chain.fee(tx)
 			j.ledger[at.node].wallet -= j.chain.fee(tx)
+		}
+	}
+}
+
+// enterBumps charges an end that bumped its peer's splice. It has no request to show the fee in, so
+// the fee is its change in the candidate.
+func (j *judge) enterBumps() {
+	for at, views := range sorted(j.views) {
+		bumps := slices.DeleteFunc(calling(j.ops[""], "BumpSplice"), func(c *record.Call) bool {
+			return c.Node != at.node || c.Request.(*pb.BumpSpliceRequest).Channel != at.channel
+		})
+		charged := map[string]bool{}
+		for _, s := range final[*pb.ListSplicesResponse](j, at.node).GetSplices() {
+			charged[s.Txid] = charged[s.Txid] || s.Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED
+		}
+		for _, v := range views {
+			for _, c := range v.Candidates {
+				id := txid(c.FundingOutpoint)
+				if c.SettlementId == 0 && c.Signed && c.LocalChangeSat < 0 && !charged[id] && j.chain.txs[id] != nil && actedBy(bumps, v.call.End) {
+					charged[id] = true
+					j.Seen["bumps of the peer's splice"]++
+					j.paid[id] -= c.LocalChangeSat
+					j.ledger[at.node].channels += c.LocalChangeSat * 1000
+				}
+			}
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (j *judge) checkSignedKept(at end, views []view) {
 }
 
 // mayBeDead reports whether a conflict with a candidate can have been final by the end of a call.
-// That takes the end of its settlement, or another spend of the funding of one of its members.
+// That takes the end of its settlement, or another spend of the funding or the coins of one of its members.
 func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
 	s := j.settlements[c.SettlementId]
 	if c.SettlementId == 0 || j.chain.txs[txid(c.FundingOutpoint)] != nil {
@@ -150,8 +150,32 @@ func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
 			return true
 		}
 	}
+	if j.coinsRespent(txid(c.FundingOutpoint), by) {
+		return true
+	}
 	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Recovery == 0) ||
 		j.depth(s.GetConfirmedTxid(), by) >= finalDepth
+}
+
+// coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then
+// made a withdrawal that is final. The API does not say which coins the candidate had.
+func (j *judge) coinsRespent(id string, by *record.Call) bool {
+	type member struct{ node, key string }
+	in, freed := map[member]bool{}, map[string]bool{}
+	for _, c := range j.Calls {
+		if c.Start > by.End {
+			break
+		}
+		for _, s := range splicesIn(c) {
+			m := member{c.Node, s.IdempotencyKey}
+			in[m] = in[m] || c.Node != record.Hub && s.Txid == id && s.AmountSat > 0
+			freed[c.Node] = freed[c.Node] || in[m] && s.Status == pb.SpliceStatus_SPLICE_STATUS_CANCELLED
+		}
+		if w, ok := c.Response.(*pb.WithdrawResponse); ok && freed[c.Node] && j.depth(w.Txid, by) >= finalDepth {
+			return true
+		}
+	}
+	return false
 }
 
 // checkBothLocked checks that once an end counts a splice, the other end has announced its lock.
