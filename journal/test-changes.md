@@ -75,3 +75,16 @@ Three sets of limits are looser than the format's, and the history does not show
 `machines.toml` allow 4 extra transactions, and the first a p99 of 1.5 s. `quick.toml`, the only one in CI, allows a pause of 60 s and
 convergence in 120 s, so there only the simulator, the rig and the outside check hold those two promises. The 24 random workloads
 allowed a pause of 2.5 s, so they say nothing of the fifth promise.
+
+## After the last check
+
+These four were judged by reading the code. No seed or record was run again.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's last splice allows for unanswered payments (3309826, seed 49216) | **Justified.** Sound nodes have answered everything by then, so only an unsound or vanished peer's payment through the hub counts. It may take the balance, and a refusal for the reserve is then right. The splice must still lock at the first try within a minute. A payment that is already an HTLC is taken off twice, and a channel is passed over, as before, if neither end has 20,000 sat |
+| The simulator draws the next block again when the storm ends (3b31024, seed 35811) | **As strict.** The calm was meant to have a block every 2 s, but inherited the storm's last draw, and nothing locks without blocks. No limit, storm or assertion changed. Every seed's ending shifts, so earlier sweeps were of other endings |
+| `enterBumps` charges an end that bumped its peer's splice (7260a28, seed 90) | **Right, but weakened; not yet tightened.** `BumpSplice` names only a channel, so the old judge was wrong, and the sums must still match the chain exactly. But any earlier bump by that end on that channel will do, however old, and the driver bumps often. From then on the end may pay any share of a standard splice's fee that it did not ask for, if both ends report it so. That used to fail `books`. It should require a candidate that replaces another, that is the peer's locked request, and that a bump can have made, one for each call, with the share bounded by that call's rate |
+| `coinsRespent` excuses a candidate after a cancel and a withdrawal (7260a28, seed 382839) | **Right, but weakened narrowly; not yet tightened.** The protocol lets a candidate die by any input, and the old judge was known to miss that. The excuse needs a settlement's candidate that never confirmed, a phone that showed a splice-in in it and cancelled, and that phone's withdrawal 3 deep by the time of the answer. But the withdrawal need not spend any coin of the candidate, so a wrong drop in that sequence passes. For the same reason the seed's cause is inferred, not seen. It should require an input that the phone had reserved for that splice-in |
+
+No forgery in the repository pins either of the last two.
