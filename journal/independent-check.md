@@ -131,3 +131,7 @@ Both failures were the judge's. Neither seed was run again; the same records pas
   candidate dead as the withdrawal became 3 deep, and kept the one that lacked only this phone. Its funding was still unspent, so the conflict
   was its coin; I could not recover the draft to see that directly. The judge now allows this one sequence. Without the withdrawal
   or the cancellation, the record fails.
+
+The node changed after that commit, so four more fresh seeds ran on 3b31024, at a load of 29 to 105: 128786 and 159991 with 12 phones,
+and 119623 and 590334 with 30 at 100 payments/s. Every promise held, under the judge as it was and as corrected. `go test ./check` passed on
+7260a28, on 2 cores and with `-race` on 4.
