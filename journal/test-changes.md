@@ -84,7 +84,26 @@ These four were judged by reading the code. No seed or record was run again.
 | --- | --- |
 | The simulator's last splice allows for unanswered payments (3309826, seed 49216) | **Justified.** Sound nodes have answered everything by then, so only an unsound or vanished peer's payment through the hub counts. It may take the balance, and a refusal for the reserve is then right. The splice must still lock at the first try within a minute. A payment that is already an HTLC is taken off twice, and a channel is passed over, as before, if neither end has 20,000 sat |
 | The simulator draws the next block again when the storm ends (3b31024, seed 35811) | **As strict.** The calm was meant to have a block every 2 s, but inherited the storm's last draw, and nothing locks without blocks. No limit, storm or assertion changed. Every seed's ending shifts, so earlier sweeps were of other endings |
-| `enterBumps` charges an end that bumped its peer's splice (7260a28, seed 90) | **Right, but weakened; not yet tightened.** `BumpSplice` names only a channel, so the old judge was wrong, and the sums must still match the chain exactly. But any earlier bump by that end on that channel will do, however old, and the driver bumps often. From then on the end may pay any share of a standard splice's fee that it did not ask for, if both ends report it so. That used to fail `books`. It should require a candidate that replaces another, that is the peer's locked request, and that a bump can have made, one for each call, with the share bounded by that call's rate |
-| `coinsRespent` excuses a candidate after a cancel and a withdrawal (7260a28, seed 382839) | **Right, but weakened narrowly; not yet tightened.** The protocol lets a candidate die by any input, and the old judge was known to miss that. The excuse needs a settlement's candidate that never confirmed, a phone that showed a splice-in in it and cancelled, and that phone's withdrawal 3 deep by the time of the answer. But the withdrawal need not spend any coin of the candidate, so a wrong drop in that sequence passes. For the same reason the seed's cause is inferred, not seen. It should require an input that the phone had reserved for that splice-in |
+| `enterBumps` charges an end that bumped its peer's splice (7260a28, seed 90) | **Right, but weakened; tightened below.** `BumpSplice` names only a channel, so the old judge was wrong, and the sums must still match the chain exactly. But any earlier bump by that end on that channel will do, however old, and the driver bumps often. From then on the end may pay any share of a standard splice's fee that it did not ask for, if both ends report it so. That used to fail `books`. It should require a candidate that replaces another, that is the peer's locked request, and that a bump can have made, one for each call, with the share bounded by that call's rate |
+| `coinsRespent` excuses a candidate after a cancel and a withdrawal (7260a28, seed 382839) | **Right, but weakened narrowly; tightened below.** The protocol lets a candidate die by any input, and the old judge was known to miss that. The excuse needs a settlement's candidate that never confirmed, a phone that showed a splice-in in it and cancelled, and that phone's withdrawal 3 deep by the time of the answer. But the withdrawal need not spend any coin of the candidate, so a wrong drop in that sequence passes. For the same reason the seed's cause is inferred, not seen. It should require an input that the phone had reserved for that splice-in |
 
-No forgery in the repository pins either of the last two.
+### The last two, tightened
+
+`enterBumps` now charges a share only for the peer's locked request, in a candidate that replaces another on the same funding, and
+only up to 600 weight units at the rate of one call, which is then used up. An answered call must have that candidate in its answer. An
+unanswered one counts until 10 s after the next calm, since a fault can hold it up; that much slack remains. In seed 90 the
+call at 126.6 s answered with the candidate and the one that it replaced, and 600 sat is exactly the bound at its 4 sat/vB.
+
+`coinsRespent` now needs the withdrawal to spend a coin that was confirmed when the candidate was first seen signed, and that covers the
+splice-in and its fee. A repeated answer to an earlier withdrawal no longer counts. This is less than the review asked for: the driver
+reads no wallet under load, so no record says which coin was reserved. A wrong drop still passes if the withdrawal took another such
+coin, and a death by one of several small coins would be reported wrongly.
+
+The record of seed 382839 **shows** that `phone24` had a splice-in of 28,411 sat, with a fee of 478, in the candidate, and cancelled it
+at 109.9 s. Its withdrawal at 113.5 s spent one coin, of 378,806 sat, which had confirmed at height 157; the candidate was seen signed by
+161. The withdrawal confirmed at 164, and the candidate was first shown dead at 119.2 s, by 166. It **does not show** that this coin was
+an input of the candidate. It has no wallet read between 3 s and 147 s, and the phone held at least six other coins that would have
+done. The cause is still inferred, from the timing.
+
+`check/judge/allowances_test.go` has eight hand-built forgeries, five of bumps and three of coins. The old functions let all eight through,
+and the new ones none. The eight records of the last check still pass; no seed was run again.

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 
 	"harborlane.example/spliced/check/record"
@@ -119,22 +120,34 @@ func (j *judge) enterCloses() {
 	}
 }
 
+const (
+	// initiatorWeight is what the side that starts a replacement pays for: the common fields (42),
+	// the old funding's input (386) and the new funding's output (172).
+	initiatorWeight = 600
+	// lateBump is how long an unanswered bump may take once every fault is repaired, in seconds.
+	lateBump = 10.0
+)
+
 // enterBumps charges an end that bumped its peer's splice. It has no request to show the fee in, so
-// the fee is its change in the candidate.
+// the fee is its change in the candidate. Each takes a call of its own. A share that no call explains
+// is not entered, and then the books do not add up.
 func (j *judge) enterBumps() {
 	for at, views := range sorted(j.views) {
 		bumps := slices.DeleteFunc(calling(j.ops[""], "BumpSplice"), func(c *record.Call) bool {
 			return c.Node != at.node || c.Request.(*pb.BumpSpliceRequest).Channel != at.channel
 		})
-		charged := map[string]bool{}
-		for _, s := range final[*pb.ListSplicesResponse](j, at.node).GetSplices() {
-			charged[s.Txid] = charged[s.Txid] || s.Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED
-		}
-		for _, v := range views {
+		slices.Reverse(bumps) // the newest is the likeliest
+		own, peers := j.lockedSplices(at.node), j.lockedSplices(j.names[views[0].NodeId])
+		for i, v := range views {
 			for _, c := range v.Candidates {
 				id := txid(c.FundingOutpoint)
-				if c.SettlementId == 0 && c.Signed && c.LocalChangeSat < 0 && !charged[id] && j.chain.txs[id] != nil && actedBy(bumps, v.call.End) {
-					charged[id] = true
+				if !standard(c) || c.LocalChangeSat >= 0 || own[id] || !peers[id] {
+					continue
+				}
+				own[id] = true
+				made := slices.IndexFunc(bumps, func(bump *record.Call) bool { return j.mayHaveMade(bump, c, views[:i+1]) })
+				if made >= 0 && replacesAnother(c, views[:i+1]) {
+					bumps = slices.Delete(bumps, made, made+1)
 					j.Seen["bumps of the peer's splice"]++
 					j.paid[id] -= c.LocalChangeSat
 					j.ledger[at.node].channels += c.LocalChangeSat * 1000
@@ -142,6 +155,49 @@ func (j *judge) enterBumps() {
 			}
 		}
 	}
+}
+
+// lockedSplices returns the transactions in which a node's own requests locked.
+func (j *judge) lockedSplices(node string) map[string]bool {
+	locked := map[string]bool{}
+	for _, s := range final[*pb.ListSplicesResponse](j, node).GetSplices() {
+		if s.Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED {
+			locked[s.Txid] = true
+		}
+	}
+	return locked
+}
+
+// standard reports whether a candidate is a signed splice outside any settlement.
+func standard(c *pb.Candidate) bool { return c.GetSigned() && c.SettlementId == 0 }
+
+// replacesAnother reports whether another standard candidate was signed on the same funding as c.
+// The last of the views is the first to show c signed.
+func replacesAnother(c *pb.Candidate, views []view) bool {
+	return slices.ContainsFunc(views, func(v view) bool {
+		return v.FundingOutpoint == views[len(views)-1].FundingOutpoint && slices.ContainsFunc(v.Candidates, func(other *pb.Candidate) bool {
+			return standard(other) && other.FundingOutpoint != c.FundingOutpoint
+		})
+	})
+}
+
+// mayHaveMade reports whether a bump's rate and time fit c. The last of the views is the first to show c signed.
+func (j *judge) mayHaveMade(bump *record.Call, c *pb.Candidate, views []view) bool {
+	share := math.Ceil(bump.Request.(*pb.BumpSpliceRequest).FeeRateSatPerVbyte * initiatorWeight / 4)
+	if !bump.MayHaveActed() || bump.Start >= views[len(views)-1].call.End || float64(-c.LocalChangeSat) > share {
+		return false
+	}
+	if answer, ok := bump.Response.(*pb.BumpSpliceResponse); ok { // it answers once its replacement is signed
+		return standard(candidate(answer.Channel, c.FundingOutpoint))
+	}
+	// A fault can hold an unanswered call up until the next calm.
+	by := bump.End
+	if i, _ := slices.BinarySearch(j.Calms, bump.Start); i < len(j.Calms) {
+		by = max(by, j.Calms[i])
+	}
+	return !slices.ContainsFunc(views, func(v view) bool {
+		return v.call.Start > by+lateBump && candidate(v.Channel, c.FundingOutpoint) == nil
+	})
 }
 
 // enterFees accounts for every transaction on the chain. The hub pays what the members of a

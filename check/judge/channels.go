@@ -129,7 +129,7 @@ func (j *judge) checkSignedKept(at end, views []view) {
 				if later.Status > pb.ChannelStatus_CHANNEL_STATUS_CLOSING || later.FundingOutpoint != first.FundingOutpoint {
 					break
 				}
-				if !candidate(later.Channel, c.FundingOutpoint).GetSigned() && !j.mayBeDead(c, later.call) {
+				if !candidate(later.Channel, c.FundingOutpoint).GetSigned() && !j.mayBeDead(c, first.call, later.call) {
 					j.breach(SignedKept, "%v had signed %s in %v, and has not in %v", at, c.FundingOutpoint, first.call, later.call)
 					break
 				}
@@ -140,7 +140,7 @@ func (j *judge) checkSignedKept(at end, views []view) {
 
 // mayBeDead reports whether a conflict with a candidate can have been final by the end of a call.
 // That takes the end of its settlement, or another spend of the funding or the coins of one of its members.
-func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
+func (j *judge) mayBeDead(c *pb.Candidate, signed, by *record.Call) bool {
 	s := j.settlements[c.SettlementId]
 	if c.SettlementId == 0 || j.chain.txs[txid(c.FundingOutpoint)] != nil {
 		return false
@@ -150,28 +150,42 @@ func (j *judge) mayBeDead(c *pb.Candidate, by *record.Call) bool {
 			return true
 		}
 	}
-	if j.coinsRespent(txid(c.FundingOutpoint), by) {
+	if j.coinsRespent(txid(c.FundingOutpoint), signed, by) {
 		return true
 	}
 	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Recovery == 0) ||
 		j.depth(s.GetConfirmedTxid(), by) >= finalDepth
 }
 
-// coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then
-// made a withdrawal that is final. The API does not say which coins the candidate had.
-func (j *judge) coinsRespent(id string, by *record.Call) bool {
-	type member struct{ node, key string }
-	in, freed := map[member]bool{}, map[string]bool{}
+// coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then made
+// a withdrawal, now final, of a coin that can have paid for it: one that was large enough, and confirmed
+// when the candidate was seen signed. Wallets are not read under load, so the coin itself is not known.
+func (j *judge) coinsRespent(id string, signed, by *record.Call) bool {
+	in, freed := map[string]*pb.Splice{}, map[string]bool{} // by phone
+	earlier := map[string]bool{}                            // withdrawals from before the splice-in, whose answers may be repeated
 	for _, c := range j.Calls {
 		if c.Start > by.End {
 			break
 		}
 		for _, s := range splicesIn(c) {
-			m := member{c.Node, s.IdempotencyKey}
-			in[m] = in[m] || c.Node != record.Hub && s.Txid == id && s.AmountSat > 0
-			freed[c.Node] = freed[c.Node] || in[m] && s.Status == pb.SpliceStatus_SPLICE_STATUS_CANCELLED
+			if c.Node != record.Hub && s.Txid == id && s.AmountSat > 0 {
+				in[c.Node] = s
+			}
+			if was := in[c.Node]; was != nil && s.IdempotencyKey == was.IdempotencyKey && s.Status == pb.SpliceStatus_SPLICE_STATUS_CANCELLED {
+				freed[c.Node] = true
+			}
 		}
-		if w, ok := c.Response.(*pb.WithdrawResponse); ok && freed[c.Node] && j.depth(w.Txid, by) >= finalDepth {
+		w, ok := c.Response.(*pb.WithdrawResponse)
+		if !ok {
+			continue
+		}
+		s := in[c.Node]
+		if s == nil {
+			earlier[w.Txid] = true
+		}
+		if freed[c.Node] && !earlier[w.Txid] && j.depth(w.Txid, by) >= finalDepth && slices.ContainsFunc(j.chain.txs[w.Txid].Inputs, func(coin string) bool {
+			return j.depth(txid(coin), signed) > 0 && j.chain.outputs[coin].Sat >= s.AmountSat+s.FeeSat
+		}) {
 			return true
 		}
 	}

@@ -92,6 +92,26 @@ type view struct {
 // Judge checks a record.
 func Judge(whole *record.Record) Verdict {
 	r := beforeRecovery(whole)
+	j := newJudge(r)
+	for _, f := range r.Faults {
+		j.Seen["fault: "+strings.TrimRight(f.Node, "0123456789")+" "+f.Kind]++
+	}
+	j.checkRunning()
+	j.checkErrors()
+	j.checkMajority()
+	j.checkNeverBack()
+	j.checkChannels()
+	j.checkConvergence()
+	if r.Recovery > 0 { // the rest needs the final reads
+		j.checkOperations()
+		j.checkBooks()
+		j.checkRecovery(whole)
+	}
+	return j.Verdict
+}
+
+// newJudge indexes a record.
+func newJudge(r *record.Record) *judge {
 	j := &judge{
 		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
 		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
@@ -120,21 +140,7 @@ func Judge(whole *record.Record) Verdict {
 			}
 		}
 	}
-	for _, f := range r.Faults {
-		j.Seen["fault: "+strings.TrimRight(f.Node, "0123456789")+" "+f.Kind]++
-	}
-	j.checkRunning()
-	j.checkErrors()
-	j.checkMajority()
-	j.checkNeverBack()
-	j.checkChannels()
-	j.checkConvergence()
-	if r.Recovery > 0 { // the rest needs the final reads
-		j.checkOperations()
-		j.checkBooks()
-		j.checkRecovery(whole)
-	}
-	return j.Verdict
+	return j
 }
 
 func (j *judge) breach(p Promise, format string, args ...any) {
