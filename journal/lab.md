@@ -147,3 +147,19 @@ candidates open the p99 of each 10 s was 0.87 to 0.99 s, and 1.44 s around the s
 The five files in `workloads/` passed at their first run, at a load average of 210 to 350, and again
 through `go test`. So did 24 workloads drawn at random, each with two waves, up to eight misbehaviours and
 four faults in 60 s, with no limit on latency and 2.5 s for a pause. None found a fault in the node.
+
+### On 3b31024
+
+Every run made on that commit, in the same layout. Times are in ms.
+
+| File, scale | Host | p99 clear / splicing | Longest pause | Convergence, s | |
+| --- | --- | --- | --- | --- | --- |
+| `three-candidates`, 0.004 | Beside four runs of the outside check, load 90 | 10,946 / 8,445 | | | Failed on latency. The hub ran 1,576 s and waited 2,268 s |
+| | Idle | 591 / 775 | 323 | | **Passed**, at 2,339 us and 23,883 bytes a payment |
+| `harbor`, 0.1 | Beside the same four runs | | | | Stopped by hand during set-up |
+| | Shared for its first two minutes | 510 / 510 | 292 | 1.6 | **Passed**, at 11,215 us and 64,315 bytes a payment |
+| `slow-disk`, 0.1 | 20 cores, beside `restart-storm` | 829 / 1,014 | 267 | 5.3 | **Passed**. Its power cuts took 1,399,814 bytes |
+| `restart-storm`, 0.1 | The other 12 | 507 / 498 | 293 | 4.6 | **Passed** |
+
+The second `three-candidates` run is a rerun after a failure, with nothing changed but the host's other load.
+It shows that the hub passes with 16 free cores, and nothing about its margin.

@@ -20,7 +20,7 @@ found by a benchmark, which is the reason for this page: it says where to spend 
 | --- | --- |
 | 1800 | A replacement was signed and broadcast in the step whose lock erased its commitment. It could not confirm, but the second promise was broken |
 | 8462 | A deposed leader read the answer to its successor's letter |
-| 12546 | Hanging up waits at the gate, like any effect. When leadership ended first, the effect was discarded and the link stayed open with nobody reading it, so the peer never looked for the new leader. Three more seeds of 22,000 failed from this, one by a force-close |
+| 12546 | Hanging up waits at the gate, like any effect. When leadership ended first, the effect was discarded and the link stayed open with nobody reading it, so the peer never looked for the new leader. Three more seeds of 22,000, one of them a force-close, passed once this was fixed |
 | 15547 | An acceptor with no balance forgot an unconfirmed channel on the peer's error, as it had nothing to lose. The opener had: restored from its seed, it needs the acceptor's commitment |
 | 44077 | An HTLC worth claiming, but too small to carry any bid, held an anchor coin for ever. This one has no test of its own |
 | 2406 | A deposed leader saw its successor's splice in a block and raised the alarm. The alarm now waits at the gate. Found only after a review had tightened the simulator's check |
@@ -37,8 +37,8 @@ Four more failures were the simulator's own, and [test-changes.md](test-changes.
 | Sweep | Commit | Seeds run | Failed | Causes |
 | --- | --- | --- | --- | --- |
 | 1 | 2dfed6a | 22,000 | 9 | 6 |
-| 2 | After those fixes | About 55,000, then stopped | 37 | 3, nearly all the wrong fix |
-| 3 | 3309826 | About 100,000 | At least 10 | 5 |
+| 2 | After those fixes | About 55,000, then stopped | 39 | 3, nearly all the wrong fix |
+| 3 | 3309826 | About 100,000 | At least 9 | 5 |
 | 4 | 3b31024 | 100,012 | 0 | |
 
 Each sweep found faults at about one in 100,000 that the one before had not, so the clean fourth does not say that none is left. The sweeps
