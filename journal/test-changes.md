@@ -111,3 +111,5 @@ and the new ones none. The eight records of the last check still pass; no seed w
 **Review of 5083634, by reading only: both are much tighter, but neither is as strict as the record allows, and some slack was unstated.** An unanswered bump keeps its window even if no fault was in force, and is used up only when charged, so one that made an earlier splice's candidate can excuse a later share in that round. `replacesAnother` does not check which candidate came first.
 `coinsRespent` accepts a coin 1 deep at the signing, though a spendable one is 3 deep. "An earlier withdrawal" means only one from before the splice-in was shown in the candidate: one answered between that and the cancel still counts if repeated afterwards.
 The main gap, that the coin itself is unknown, is stated truthfully. It is the driver's, since `GetWallet` gives `reserved_by`. None of these is fixed yet.
+
+**`coinsRespent` now has both small fixes that the review prescribed.** The coin must be 3 deep at the signing, and no withdrawal answered before the cancel counts. Each has a hand-built forgery, the honest case's coin moved from 1 deep to 3, and the twelve saved records of the last two checks still pass. Nobody else has read this change. The slack in `enterBumps`, and the unknown coin, remain.

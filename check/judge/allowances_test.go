@@ -95,10 +95,12 @@ func TestADroppedCandidateNeedsACoinThatCanHaveBeenItsOwn(t *testing.T) {
 		withdrawals []float64
 		excused     bool
 	}{
-		{"the coin fits", 30_500, 10, []float64{25}, true},
-		{"forged: the coin is too small", 30_499, 10, []float64{25}, false},
+		{"the coin fits", 30_500, 8, []float64{25}, true},
+		{"forged: the coin is too small", 30_499, 8, []float64{25}, false},
+		{"forged: the coin was not yet spendable", 30_500, 9, []float64{25}, false},
 		{"forged: the coin confirmed after the signing", 30_500, 11, []float64{25}, false},
 		{"forged: an earlier withdrawal is repeated", 30_500, 5, []float64{15, 25}, false},
+		{"forged: a withdrawal from before the cancel is repeated", 30_500, 5, []float64{21.5, 25}, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			calls := []*record.Call{

@@ -158,11 +158,11 @@ func (j *judge) mayBeDead(c *pb.Candidate, signed, by *record.Call) bool {
 }
 
 // coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then made
-// a withdrawal, now final, of a coin that can have paid for it: one that was large enough, and confirmed
+// a withdrawal, now final, of a coin that can have paid for it: one that was large enough, and spendable
 // when the candidate was seen signed. Wallets are not read under load, so the coin itself is not known.
 func (j *judge) coinsRespent(id string, signed, by *record.Call) bool {
 	in, freed := map[string]*pb.Splice{}, map[string]bool{} // by phone
-	earlier := map[string]bool{}                            // withdrawals from before the splice-in, whose answers may be repeated
+	earlier := map[string]bool{}                            // withdrawals from before the cancel, whose answers may be repeated
 	for _, c := range j.Calls {
 		if c.Start > by.End {
 			break
@@ -180,11 +180,11 @@ func (j *judge) coinsRespent(id string, signed, by *record.Call) bool {
 			continue
 		}
 		s := in[c.Node]
-		if s == nil {
+		if !freed[c.Node] {
 			earlier[w.Txid] = true
 		}
 		if freed[c.Node] && !earlier[w.Txid] && j.depth(w.Txid, by) >= finalDepth && slices.ContainsFunc(j.chain.txs[w.Txid].Inputs, func(coin string) bool {
-			return j.depth(txid(coin), signed) > 0 && j.chain.outputs[coin].Sat >= s.AmountSat+s.FeeSat
+			return j.depth(txid(coin), signed) >= finalDepth && j.chain.outputs[coin].Sat >= s.AmountSat+s.FeeSat
 		}) {
 			return true
 		}
