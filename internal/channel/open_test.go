@@ -218,3 +218,22 @@ func TestAnAcceptorWithNothingAtStakeStillCloses(t *testing.T) {
 	w.Mine(6)
 	w.Must(len(w.Chain.Spenders(funding)) == 1, "bob has published his commitment")
 }
+
+func TestAChannelThatItsOpenerGaveUpIsNotReestablished(t *testing.T) {
+	w, a, b := strangers(t)
+	call := orderOpen(w, a, b, 0)
+	w.Run()
+	funding := wire.OutPoint{Hash: rig.Answer[op.Opened](w, call).TxID}
+	link := w.Connect(a, b)
+	link.From(a).Inject(&lnwire.Error{On: lnwire.On{ID: ln.NewChannelID(funding)}})
+	w.Run()
+	before := len(rig.Sent[*lnwire.ChannelReestablish](link.From(b)))
+	link.Cut()
+	w.Run()
+	link = w.Connect(a, b)
+	w.Run()
+	rig.Equal(w, "bob's greetings", len(rig.Sent[*lnwire.ChannelReestablish](link.From(b))), before)
+	a.Stop()
+	w.Mine(6)
+	w.Must(len(w.Chain.Spenders(funding)) == 1, "bob has published his commitment")
+}

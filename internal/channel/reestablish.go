@@ -27,6 +27,9 @@ func (c *Channel) Connect(conn *Conn) {
 		c.greetFrozen(conn)
 		return
 	}
+	if c.Opening.GivenUp != "" {
+		return // Core Lightning hangs up on a channel that it does not know, so it could never stay connected
+	}
 	c.session = &session{conn: conn, owed: c.latest().Number}
 	c.noteFeatures(conn.Init)
 	m := c.numbers()
