@@ -70,3 +70,13 @@ relay minimum was 156. The test now mines whatever is published.
 
 A guess of 15,000 sat for the fees of a forced close on btcd was too low (18,840). That test now adds up every fee on the
 chain and balances to the satoshi.
+
+## A fix of ours that locked Core Lightning out
+
+c34661a made an acceptor keep a channel that its opener had given up, in case the funding is mined after all. The kept channel was
+re-established on every connection. Core Lightning answers that with `error` and hangs up, so after one lost `funding_signed` it could not stay
+connected for 2,016 blocks, on any of its channels. Our own node stays connected after such an error, so neither 100,012 simulator seeds nor
+the outside check could see it. `TestCLNOpeningIsCut` did, but only when we next ran it by hand, because CI has no such binary.
+
+Such a channel now says nothing until its funding is mined. `TestAChannelThatItsOpenerGaveUpIsNotReestablished` failed before the fix, and all
+the tests against the three other programs pass after it. Run those after every change to `internal/channel`.
