@@ -16,6 +16,8 @@ const (
 	kindMul                  // p = xp, x secret
 	kindSign                 // sig = signature of hash y by secret x
 	kindVerify               // whether sig signs hash y for p
+	kindValid                // whether p is on the curve
+	kinds
 )
 
 // job is one operation and, once run, its result. It holds only bytes, so C reads it in place.
@@ -33,11 +35,6 @@ type backend interface {
 	// run sets ok on each job, and the job's result where ok is true.
 	run(jobs []job)
 }
-
-var engine backend = libsecp{}
-
-// Backend names the implementation in use.
-func Backend() string { return engine.name() }
 
 // queue holds jobs and, at the same index, the pointer that each result goes to.
 type queue struct {
@@ -110,6 +107,11 @@ func (b *Batch) Verify(p Point, hash [32]byte, sig Signature, ok *bool) {
 	b.add(job{kind: kindVerify, p: p, y: hash, sig: sig}, ok)
 }
 
+// Valid queues a check that p is a point on the curve.
+func (b *Batch) Valid(p Point, ok *bool) {
+	b.add(job{kind: kindValid, p: p}, ok)
+}
+
 // Wait returns once everything queued has run. In a task of Each, the other tasks first run up to
 // their own Wait.
 func (b *Batch) Wait() {
@@ -126,6 +128,10 @@ func (b *Batch) Wait() {
 	for i := range q.jobs {
 		q.jobs[i].deliver(q.outs[i])
 	}
+	q.release()
+}
+
+func (q *queue) release() {
 	clear(q.jobs) // they hold secrets
 	clear(q.outs)
 	q.jobs, q.outs = q.jobs[:0], q.outs[:0]

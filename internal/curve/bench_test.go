@@ -2,50 +2,56 @@ package curve
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
-// BenchmarkOps reports the time for one operation, alone and in batches. Every point is different.
-func BenchmarkOps(b *testing.B) {
-	const most = 32
-	draw, batch := throwaway(), NewBatch()
-	var (
-		x, y   [most]Scalar
-		p, q   [most]Point
-		sigs   [most]Signature
-		point  Point
-		shared [32]byte
-		sig    Signature
-		ok     bool
-	)
-	for i := range most {
-		x[i], y[i] = draw(), draw()
-		p[i], q[i], sigs[i] = Public(x[i]), Public(y[i]), Sign(x[i], y[i])
+// payment is roughly the mix of jobs that a hub runs to forward one payment.
+var payment = []kind{
+	kindTweakAdd, kindSign, kindMulAdd, kindTweakAdd, kindVerify, kindPublic, kindTweakAdd, kindMul,
+	kindTweakAdd, kindSign, kindMulAdd, kindTweakAdd, kindVerify, kindPublic, kindTweakAdd, kindValid,
+}
+
+// BenchmarkRun reports the time for one job on the back end in use, by kind and by size of batch.
+func BenchmarkRun(b *testing.B) {
+	s := newSource(0)
+	for range 20 {
+		s.learn(oracle(s.batch()))
 	}
-	for _, op := range []struct {
-		name  string
-		queue func(i int)
-	}{
-		{"Public", func(i int) { batch.Public(x[i], &point) }},
-		{"TweakAdd", func(i int) { batch.TweakAdd(p[i], y[i], &point) }},
-		{"Combine", func(i int) { batch.Combine(p[i], x[i], q[i], y[i], &point) }},
-		{"MulAdd", func(i int) { batch.MulAdd(p[i], x[i], y[i], &point) }},
-		{"ECDH", func(i int) { batch.ECDH(p[i], y[i], &shared) }},
-		{"Sign", func(i int) { batch.Sign(x[i], y[i], &sig) }},
-		{"Verify", func(i int) { batch.Verify(p[i], y[i], sigs[i], &ok) }},
-		{"VerifyOneKey", func(int) { batch.Verify(p[0], y[0], sigs[0], &ok) }},
-	} {
-		for _, size := range []int{1, most} {
-			b.Run(fmt.Sprintf("%s/%d", op.name, size), func(b *testing.B) {
-				for i := 1; b.Loop(); i++ {
-					op.queue(i % most)
-					if i%size == 0 {
-						batch.Wait()
+	run := func(name string, mix []kind) {
+		for _, size := range []int{1, 2, 4, 8, 16, 32, 128} {
+			b.Run(fmt.Sprintf("%s/%d", name, size), func(b *testing.B) {
+				jobs := make([]job, 256)
+				for i := range jobs {
+					jobs[i] = s.job(mix[i%len(mix)])
+				}
+				batch := make([]job, size)
+				for b.Loop() {
+					for next := range slices.Chunk(jobs, size) {
+						copy(batch, next)
+						engine.run(batch)
 					}
 				}
-				batch.Wait()
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/1e3/float64(b.N*len(jobs)), "µs/job")
 			})
 		}
+	}
+	for k := range kinds {
+		run(kindNames[k], []kind{k})
+	}
+	run("Mixed", payment)
+}
+
+func BenchmarkScalars(b *testing.B) {
+	draw := throwaway()
+	for name, op := range map[string]func(a, b Scalar) Scalar{"Add": AddScalars, "Mul": MulScalars} {
+		b.Run(name, func(b *testing.B) {
+			x, y := draw(), draw()
+			for b.Loop() {
+				x = op(x, y)
+			}
+		})
 	}
 }
 

@@ -79,6 +79,8 @@ static int run(curve_job *j, last_parsed *last) {
 	case KIND_VERIFY:
 		return parse(last, &a, j->p) && secp256k1_ecdsa_signature_parse_compact(ctx, &sig, j->sig) &&
 		       secp256k1_ecdsa_verify(ctx, &sig, j->y, &a);
+	case KIND_VALID:
+		return parse(last, &a, j->p);
 	}
 	return 0;
 }
@@ -94,12 +96,6 @@ int curve_valid_point(const uint8_t *p) {
 	secp256k1_pubkey key;
 	return secp256k1_ec_pubkey_parse(ctx, &key, p, 33);
 }
-
-int curve_valid_secret(const uint8_t *secret) { return secp256k1_ec_seckey_verify(ctx, secret); }
-
-int curve_add_scalars(uint8_t *a, const uint8_t *b) { return secp256k1_ec_seckey_tweak_add(ctx, a, b); }
-
-int curve_mul_scalars(uint8_t *a, const uint8_t *b) { return secp256k1_ec_seckey_tweak_mul(ctx, a, b); }
 
 size_t curve_to_der(uint8_t *der, size_t room, const uint8_t *sig) {
 	secp256k1_ecdsa_signature parsed;

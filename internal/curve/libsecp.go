@@ -5,12 +5,6 @@ package curve
 #cgo nocallback curve_run
 #cgo noescape curve_valid_point
 #cgo nocallback curve_valid_point
-#cgo noescape curve_valid_secret
-#cgo nocallback curve_valid_secret
-#cgo noescape curve_add_scalars
-#cgo nocallback curve_add_scalars
-#cgo noescape curve_mul_scalars
-#cgo nocallback curve_mul_scalars
 #cgo noescape curve_to_der
 #cgo nocallback curve_to_der
 #cgo noescape curve_from_der
@@ -35,7 +29,7 @@ import (
 // This compiles only while the two definitions of a job have the same size.
 var _ [unsafe.Sizeof(job{})]byte = [C.sizeof_curve_job]byte{}
 
-func init() {
+func startLibsecp() {
 	// Blinding against side channels. It changes no result.
 	var seed [32]byte
 	rand.Read(seed[:])
@@ -49,7 +43,7 @@ func first(b []byte) *C.uint8_t { return (*C.uint8_t)(&b[0]) }
 // libsecp runs jobs one after another in a single call into C.
 type libsecp struct{}
 
-func (libsecp) name() string { return "libsecp256k1" }
+func (libsecp) name() string { return libsecpName }
 
 func (libsecp) run(jobs []job) {
 	C.curve_run((*C.curve_job)(unsafe.Pointer(&jobs[0])), C.size_t(len(jobs)))
@@ -57,24 +51,6 @@ func (libsecp) run(jobs []job) {
 
 // Valid reports whether p is a point on the curve.
 func Valid(p Point) bool { return C.curve_valid_point(first(p[:])) == 1 }
-
-func validSecret(s Scalar) bool { return C.curve_valid_secret(first(s[:])) == 1 }
-
-// AddScalars returns a+b modulo the group order, or zero if a is zero or either is out of range.
-func AddScalars(a, b Scalar) Scalar {
-	if C.curve_add_scalars(first(a[:]), first(b[:])) != 1 {
-		return Scalar{}
-	}
-	return a
-}
-
-// MulScalars returns a·b modulo the group order, or zero if either is out of range.
-func MulScalars(a, b Scalar) Scalar {
-	if C.curve_mul_scalars(first(a[:]), first(b[:])) != 1 {
-		return Scalar{}
-	}
-	return a
-}
 
 // SignRecoverable is Sign, and also returns the id from which Recover finds the public key.
 func SignRecoverable(secret Scalar, hash [32]byte) (Signature, byte) {

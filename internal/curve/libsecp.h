@@ -15,10 +15,6 @@ enum { CONTEXT_NONE = 1, EC_UNCOMPRESSED = 2, EC_COMPRESSED = 258 };
 secp256k1_context *secp256k1_context_create(unsigned flags);
 int secp256k1_context_randomize(secp256k1_context *, const uint8_t *seed);
 
-int secp256k1_ec_seckey_verify(const secp256k1_context *, const uint8_t *secret);
-int secp256k1_ec_seckey_tweak_add(const secp256k1_context *, uint8_t *secret, const uint8_t *tweak);
-int secp256k1_ec_seckey_tweak_mul(const secp256k1_context *, uint8_t *secret, const uint8_t *tweak);
-
 int secp256k1_ec_pubkey_parse(const secp256k1_context *, secp256k1_pubkey *, const uint8_t *in, size_t len);
 int secp256k1_ec_pubkey_serialize(const secp256k1_context *, uint8_t *out, size_t *len, const secp256k1_pubkey *, unsigned flags);
 int secp256k1_ec_pubkey_create(const secp256k1_context *, secp256k1_pubkey *, const uint8_t *secret);
@@ -43,7 +39,7 @@ int secp256k1_ecdsa_recover(const secp256k1_context *, secp256k1_pubkey *, const
 int secp256k1_ext_scalar_mul(const secp256k1_context *, uint8_t *xy, const uint8_t *secret);
 
 // These mirror kind and job in batch.go.
-enum { KIND_PUBLIC, KIND_TWEAK_ADD, KIND_COMBINE, KIND_MUL_ADD, KIND_MUL, KIND_SIGN, KIND_VERIFY };
+enum { KIND_PUBLIC, KIND_TWEAK_ADD, KIND_COMBINE, KIND_MUL_ADD, KIND_MUL, KIND_SIGN, KIND_VERIFY, KIND_VALID };
 typedef struct {
 	uint8_t kind, ok;
 	uint8_t p[33], q[33];
@@ -54,9 +50,6 @@ typedef struct {
 int curve_init(const uint8_t *seed);
 void curve_run(curve_job *jobs, size_t n);
 int curve_valid_point(const uint8_t *p);
-int curve_valid_secret(const uint8_t *secret);
-int curve_add_scalars(uint8_t *a, const uint8_t *b);
-int curve_mul_scalars(uint8_t *a, const uint8_t *b);
 size_t curve_to_der(uint8_t *der, size_t room, const uint8_t *sig);
 int curve_from_der(uint8_t *sig, const uint8_t *der, size_t len);
 int curve_sign_recoverable(uint8_t *sig, const uint8_t *secret, const uint8_t *hash);

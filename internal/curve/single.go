@@ -6,12 +6,14 @@ import (
 	"io"
 )
 
-// once runs a lone job, for which no back end beats the scalar one.
+// once runs a lone job.
 func once[T any](j job) (out T, ok bool) {
-	jobs := [1]job{j}
-	libsecp{}.run(jobs[:])
-	jobs[0].deliver(&out)
-	return out, jobs[0].ok
+	q := queues.Get().(*queue)
+	defer q.release()
+	q.jobs = append(q.jobs, j)
+	engine.run(q.jobs)
+	q.jobs[0].deliver(&out)
+	return out, q.jobs[0].ok
 }
 
 // Public returns secret's public key, or zero if secret is not a valid key.
@@ -48,7 +50,7 @@ func NewSecret(random io.Reader) Scalar {
 		if _, err := io.ReadFull(random, s[:]); err != nil {
 			panic(fmt.Errorf("drawing a secret key: %w", err))
 		}
-		if validSecret(s) {
+		if usable(s.number()) {
 			return s
 		}
 	}

@@ -1,0 +1,68 @@
+package lanes
+
+import (
+	"sync"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
+
+const baseMultiples = 1 << (baseWindow - 1)
+
+// baseRow holds the odd multiples of one window's power of G, by limb.
+type baseRow struct{ x, y [5][baseMultiples]uint64 }
+
+var generator = point{
+	x: toElement(modular.Int{0x59f2815b16f81798, 0x029bfcdb2dce28d9, 0x55a06295ce870b07, 0x79be667ef9dcbbac}),
+	y: toElement(modular.Int{0x9c47d08ffb10d4b8, 0xfd17b448a6855419, 0x5da4fbfc0e1108a8, 0x483ada7726a3c465}),
+	z: one,
+}
+
+var baseTable = sync.OnceValue(func() *[baseWindows]baseRow {
+	rows, m := aligned[[baseWindows]baseRow](), NewMachine()
+	table := make([]points, baseMultiples)
+	values := make([]point, Width*baseMultiples)
+	var all []*point
+	for i := range values {
+		all = append(all, &values[i])
+	}
+	var power points
+	power.set(0, &generator)
+	for first := 0; first < baseWindows; first += Width {
+		for l := range Width {
+			p := power.lane(0)
+			table[0].set(l, &p)
+			for range baseWindow {
+				double(&power, &power)
+			}
+		}
+		extend(table, &m.next)
+		for i := range values {
+			values[i] = table[i%baseMultiples].lane(i / baseMultiples)
+		}
+		m.normalize(all)
+		for i, p := range values[:min(Width, baseWindows-first)*baseMultiples] {
+			row := &rows[first+i/baseMultiples]
+			for limb := range p.x {
+				row.x[limb][i%baseMultiples], row.y[limb][i%baseMultiples] = p.x[limb], p.y[limb]
+			}
+		}
+	}
+	return rows
+})
+
+// addBase adds Base·G to up to Width sums.
+func (m *Machine) addBase(sums []*Sum) {
+	for l, s := range sums {
+		m.total.set(l, s.total())
+		m.digits[0].set(l, recodeBase(s.Base))
+	}
+	rows := baseTable()
+	for w := range rows {
+		word, shift := m.digits[0].at(w * baseWindow)
+		pickBase(&m.next, &rows[w], word, &shift)
+		addAffine(&m.total, &m.total, &m.next)
+	}
+	for l, s := range sums {
+		*s.total() = m.total.lane(l)
+	}
+}

@@ -1,0 +1,71 @@
+package lanes
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
+
+// normalize divides each point's x and y by its z, with one inversion for all. It leaves z as one, or
+// zero at infinity.
+func (m *Machine) normalize(all []*point) {
+	if len(all) == 0 {
+		return
+	}
+	n := (len(all) + Width - 1) / Width
+	zs := slices.Grow(m.products[:0], n)[:n]
+	before := slices.Grow(m.complements[:0], n)[:n]
+	m.products, m.complements = zs, before
+	zs[n-1].fill(one)
+	for i, p := range all {
+		// A zero would spoil every other point's inverse, so it is made a one.
+		z := p.z.least()
+		zero := z.Zero()
+		z[0] |= zero
+		p.z = toElement(z)
+		zs[i/Width].set(i%Width, &p.z)
+		p.z = element{1 - zero}
+	}
+
+	running, inverse := &m.next.z, &m.total.z
+	running.fill(one)
+	for v := range zs {
+		before[v] = *running
+		mul(running, running, &zs[v])
+	}
+	var lanes, scratch [Width]modular.Int
+	used := min(len(all), Width)
+	for l := range used {
+		lanes[l] = running.lane(l).least()
+	}
+	modular.P.InvertAll(lanes[:used], scratch[:])
+	for l := range used {
+		e := toElement(lanes[l])
+		running.set(l, &e)
+	}
+
+	for v := n - 1; v >= 0; v-- {
+		mul(inverse, running, &before[v])
+		mul(running, running, &zs[v])
+		chunk := all[v*Width : min(len(all), (v+1)*Width)]
+		for l, p := range chunk {
+			m.total.x.set(l, &p.x)
+			m.total.y.set(l, &p.y)
+		}
+		mul(&m.total.x, &m.total.x, inverse)
+		mul(&m.total.y, &m.total.y, inverse)
+		for l, p := range chunk {
+			p.x, p.y = m.total.x.lane(l), m.total.y.lane(l)
+		}
+	}
+	// How a point was scaled tells of the scalar that made it.
+	clear(zs)
+	clear(before)
+}
+
+// encode compresses a normalized point, and reports whether it is finite.
+func (p *point) encode() (out [33]byte, finite bool) {
+	out[0] = 2 | byte(p.y.least()[0]&1)
+	*(*[32]byte)(out[1:]) = p.x.least().Bytes()
+	return out, p.z[0] == 1
+}

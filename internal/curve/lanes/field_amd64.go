@@ -1,0 +1,70 @@
+package lanes
+
+import (
+	"unsafe"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
+
+// Width is the number of lanes.
+const Width = 8
+
+const limbBits = 52
+
+type (
+	vector [Width]uint64
+	// element is a number modulo p, not always the least, in four limbs of 52 bits and one of 49.
+	element [5]uint64
+	// elements holds one element in each lane.
+	elements [5]vector
+	// point is (x/z, y/z), or infinity if z is zero.
+	point  struct{ x, y, z element }
+	points struct{ x, y, z elements }
+)
+
+var (
+	one      = element{1}
+	infinity = point{y: one}
+)
+
+func toElement(a modular.Int) element {
+	const mask = 1<<limbBits - 1
+	return element{a[0] & mask, (a[0]>>52 | a[1]<<12) & mask, (a[1]>>40 | a[2]<<24) & mask, (a[2]>>28 | a[3]<<36) & mask, a[3] >> 16}
+}
+
+// least returns the element's value below p.
+func (e element) least() modular.Int {
+	low := modular.Int{e[0] | e[1]<<52, e[1]>>12 | e[2]<<40, e[2]>>24 | e[3]<<28, e[3]>>36 | e[4]<<16}
+	const wrap = 0x1000003d1 // 2^256 modulo p
+	return modular.P.Reduce(low.Add(modular.Int{-(e[4] >> 48) & wrap}))
+}
+
+func (v *elements) lane(l int) element {
+	return element{v[0][l], v[1][l], v[2][l], v[3][l], v[4][l]}
+}
+
+func (v *elements) set(l int, e *element) {
+	v[0][l], v[1][l], v[2][l], v[3][l], v[4][l] = e[0], e[1], e[2], e[3], e[4]
+}
+
+func (v *elements) fill(e element) {
+	for l := range Width {
+		v.set(l, &e)
+	}
+}
+
+func (v *points) lane(l int) point { return point{v.x.lane(l), v.y.lane(l), v.z.lane(l)} }
+
+func (v *points) set(l int, p *point) {
+	v.x.set(l, &p.x)
+	v.y.set(l, &p.y)
+	v.z.set(l, &p.z)
+}
+
+// aligned allocates a T, which must hold no pointers, at the start of a cache line. A vector that
+// straddles two takes twice as long to load.
+func aligned[T any]() *T {
+	const line = 64
+	room := make([]byte, unsafe.Sizeof(*new(T))+line)
+	return (*T)(unsafe.Pointer(&room[-uintptr(unsafe.Pointer(&room[0]))%line]))
+}

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"slices"
+
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+// soon is how near, in operations, a value's next use must be for loading it to be worth a register.
+const soon = 40
+
+// An allocator assigns registers and spills to the stack, which avo's does not do.
+type allocator struct {
+	holds [32]*value
+	uses  map[*value][]int // the positions of those still to come
+	slots []*value
+	code  []func() // held back until the size of the frame is known
+}
+
+var spillBase = reg.R8
+
+func zmm(r int) reg.Register { return reg.Vector.Lookup(reg.Index(r), reg.S512) }
+
+// emit writes the operations in the given order.
+func emit(order []*value) {
+	a := allocator{uses: map[*value][]int{}}
+	for at, v := range order {
+		for _, arg := range v.args {
+			a.uses[arg] = append(a.uses[arg], at)
+		}
+	}
+	for at, v := range order {
+		a.place(at, v)
+	}
+	if len(a.slots) > 0 {
+		frame := build.AllocLocal((len(a.slots) + 1) * vectorSize)
+		build.LEAQ(frame.Offset(vectorSize-1), spillBase)
+		build.ANDQ(operand.I8(-vectorSize), spillBase)
+	}
+	for _, write := range a.code {
+		write()
+	}
+}
+
+func (a *allocator) write(instruction func(...operand.Op), operands ...operand.Op) {
+	a.code = append(a.code, func() { instruction(operands...) })
+}
+
+func (a *allocator) register(v *value) int { return slices.Index(a.holds[:], v) }
+
+func (a *allocator) dead(v *value) bool { return len(a.uses[v]) == 0 }
+
+// vacate returns a free register, if need be by evicting the value whose next use is furthest off.
+func (a *allocator) vacate(keep []*value) int {
+	best := -1
+	for r, v := range a.holds {
+		switch {
+		case slices.Contains(keep, v):
+		case v == nil || a.dead(v):
+			return r
+		case best < 0 || a.uses[v][0] > a.uses[a.holds[best]][0]:
+			best = r
+		}
+	}
+	if v := a.holds[best]; v.home == nil {
+		slot := slices.IndexFunc(a.slots, func(old *value) bool { return a.dead(old) && !slices.Contains(keep, old) })
+		if slot < 0 {
+			slot, a.slots = len(a.slots), append(a.slots, nil)
+		}
+		a.slots[slot], v.home = v, &operand.Mem{Base: spillBase, Disp: slot * vectorSize}
+		a.write(build.VMOVDQU64, zmm(best), *v.home)
+	}
+	return best
+}
+
+// fetch puts a copy of v in register r.
+func (a *allocator) fetch(v *value, r int) {
+	switch from := a.register(v); {
+	case v.max == 0:
+		a.write(build.VPXORQ, zmm(r), zmm(r), zmm(r))
+	case from >= 0:
+		a.write(build.VMOVDQA64, zmm(from), zmm(r))
+	case v.broadcast:
+		a.write(build.VPBROADCASTQ, *v.home, zmm(r))
+	default:
+		a.write(build.VMOVDQU64, *v.home, zmm(r))
+	}
+}
+
+func (a *allocator) inRegister(v *value, keep []*value) reg.Register {
+	if a.register(v) < 0 {
+		r := a.vacate(keep)
+		a.fetch(v, r)
+		a.holds[r] = v
+	}
+	return zmm(a.register(v))
+}
+
+func (a *allocator) place(at int, v *value) {
+	for _, arg := range v.args {
+		a.uses[arg] = a.uses[arg][1:]
+	}
+	if v.op == opStore {
+		a.write(build.VMOVDQU64, a.inRegister(v.args[0], v.args), *v.home)
+		return
+	}
+	// Go's assembler lists the sources last to first, and only the last may be in memory.
+	sources := slices.Clone(v.args)
+	if v.op.overwrites {
+		sources = sources[1:]
+	}
+	slices.Reverse(sources)
+	leaveInMemory := func(s *value) bool { return a.register(s) < 0 && (a.dead(s) || a.uses[s][0] > at+soon) }
+	if v.op.commutes && !leaveInMemory(sources[0]) {
+		slices.Reverse(sources)
+	}
+	instruction := v.op.emit
+	var operands []operand.Op
+	if v.immediate != nil {
+		operands = append(operands, v.immediate)
+	}
+	for i, s := range sources {
+		if i > 0 || !leaveInMemory(s) {
+			operands = append(operands, a.inRegister(s, v.args))
+			continue
+		}
+		operands = append(operands, *s.home)
+		if s.broadcast {
+			instruction = v.op.emitBroadcast
+		}
+	}
+	r := a.register(v.args[0])
+	if r < 0 || !a.dead(v.args[0]) {
+		r = a.vacate(v.args)
+		if v.op.overwrites {
+			a.fetch(v.args[0], r)
+		}
+	}
+	a.holds[r] = v
+	a.write(instruction, append(operands, zmm(r))...)
+}

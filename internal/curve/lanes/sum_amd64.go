@@ -1,0 +1,121 @@
+package lanes
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
+
+// Term is a point in compressed form and, if Scaled, a factor below the group order.
+type Term struct {
+	Point  [33]byte
+	Scaled bool
+	Factor modular.Int
+
+	value point
+	valid bool
+}
+
+// Sum is the first Count of its Terms plus, if HasBase, Base·G.
+type Sum struct {
+	Terms   [2]Term
+	Count   int
+	HasBase bool
+	Base    modular.Int // below the group order
+
+	// OK is false if a term is not on the curve or the sum is at infinity. If not, Result is the
+	// sum in compressed form.
+	OK     bool
+	Result [33]byte
+}
+
+// total is where a sum is accumulated.
+func (s *Sum) total() *point { return &s.Terms[0].value }
+
+// Machine holds working memory. It is not safe for concurrent use.
+type Machine struct {
+	*registers
+	terms, scaled         []*Term
+	paired, based, moved  []*Sum
+	totals                []*point
+	products, complements []elements
+}
+
+// registers is the working memory that does not grow with the number of sums.
+type registers struct {
+	total, next points
+	digits      [2]digits
+	table       oddMultiples
+	roots       roots
+}
+
+// NewMachine must be called only where Supported.
+func NewMachine() *Machine { return &Machine{registers: aligned[registers]()} }
+
+// Run computes the sums. Each stage fills its lanes from all the sums that need it.
+func (m *Machine) Run(sums []Sum) {
+	m.terms, m.scaled = m.terms[:0], m.scaled[:0]
+	m.paired, m.based, m.moved, m.totals = m.paired[:0], m.based[:0], m.moved[:0], m.totals[:0]
+	for i := range sums {
+		for t := range sums[i].Count {
+			m.terms = append(m.terms, &sums[i].Terms[t])
+		}
+	}
+	m.decode(m.terms)
+	for i := range sums {
+		m.plan(&sums[i])
+	}
+	for terms := range slices.Chunk(m.scaled, Width) {
+		m.scale(terms)
+	}
+	for sums := range slices.Chunk(m.paired, Width) {
+		m.addPairs(sums)
+	}
+	for sums := range slices.Chunk(m.based, Width) {
+		m.addBase(sums)
+	}
+	m.normalize(m.totals)
+	for _, s := range m.moved {
+		s.Result, s.OK = s.total().encode()
+	}
+	m.total, m.next, m.digits = points{}, points{}, [2]digits{} // they hold secrets
+}
+
+// plan lists a sum for the stages that it needs. An invalid one goes no further.
+func (m *Machine) plan(s *Sum) {
+	terms := s.Terms[:s.Count]
+	for t := range terms {
+		if s.OK = terms[t].valid; !s.OK {
+			return
+		}
+	}
+	for t := range terms {
+		if terms[t].Scaled {
+			m.scaled = append(m.scaled, &terms[t])
+		}
+	}
+	switch {
+	case s.Count == 0:
+		*s.total() = infinity
+	case s.Count == 2:
+		m.paired = append(m.paired, s)
+	case !s.HasBase && !terms[0].Scaled:
+		s.Result = terms[0].Point
+		return
+	}
+	if s.HasBase {
+		m.based = append(m.based, s)
+	}
+	m.moved, m.totals = append(m.moved, s), append(m.totals, s.total())
+}
+
+func (m *Machine) addPairs(sums []*Sum) {
+	for l, s := range sums {
+		m.total.set(l, &s.Terms[0].value)
+		m.next.set(l, &s.Terms[1].value)
+	}
+	add(&m.total, &m.total, &m.next)
+	for l, s := range sums {
+		*s.total() = m.total.lane(l)
+	}
+}

@@ -1,0 +1,50 @@
+package curve
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+)
+
+// selfTest compares a back end with libsecp256k1 on every kind of job, on failures among them, and
+// on additions of equal and opposite points.
+func selfTest(candidate backend) error {
+	var x Scalar
+	draw := func() Scalar { x = sha256.Sum256(x[:]); return x }
+	secret, hash := draw(), draw()
+	made := []job{{kind: kindPublic, x: secret}, {kind: kindPublic, x: hash}, {kind: kindSign, x: secret, y: hash}}
+	libsecp{}.run(made)
+	p, q, sig := made[0].p, made[1].p, made[2].sig
+	opposite, offCurve := p, Point{0: 2, 32: 5}
+	opposite[0] ^= 1
+
+	jobs := []job{
+		{kind: kindVerify, p: p, y: hash, sig: sig},
+		{kind: kindVerify, p: offCurve, y: hash, sig: sig},
+		{kind: kindValid, p: offCurve},
+		{kind: kindTweakAdd, p: p, x: secret},
+		{kind: kindTweakAdd, p: opposite, x: secret},
+		{kind: kindCombine, p: p, x: hash, q: p, y: hash},
+		{kind: kindCombine, p: p, x: hash, q: opposite, y: hash},
+		{kind: kindSign, x: hash, y: secret},
+		{kind: kindSign},
+	}
+	for k := range kinds {
+		jobs = append(jobs, job{kind: k, p: q, q: p, x: draw(), y: draw(), sig: sig})
+	}
+	want := slices.Clone(jobs)
+	libsecp{}.run(want)
+	return differ(candidate, jobs, want)
+}
+
+// differ runs a copy of the jobs, and reports the first result that is not as wanted.
+func differ(candidate backend, jobs, want []job) error {
+	got := slices.Clone(jobs)
+	candidate.run(got)
+	for i := range got {
+		if got[i].ok != want[i].ok || got[i].ok && got[i] != want[i] {
+			return fmt.Errorf("job %d of %d, of kind %d, differs from libsecp256k1", i, len(jobs), jobs[i].kind)
+		}
+	}
+	return nil
+}
