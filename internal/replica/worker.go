@@ -32,14 +32,18 @@ type mailbox[T any] struct {
 }
 
 func (m *mailbox[T]) put(item T) bool {
+	defer m.ready.raise()
+	return m.leave(item)
+}
+
+// leave adds an item without waking the reader.
+func (m *mailbox[T]) leave(item T) bool {
 	m.mu.Lock()
-	open := !m.closed
-	if open {
+	defer m.mu.Unlock()
+	if !m.closed {
 		m.items = append(m.items, item)
 	}
-	m.mu.Unlock()
-	m.ready.raise()
-	return open
+	return !m.closed
 }
 
 // take returns all that waits, in exchange for the slice that it returned last time.
@@ -65,6 +69,8 @@ type worker struct {
 	core        *core.Core
 	inputs      mailbox[core.Input]
 	packetBytes atomic.Int64
+	// resting says that the worker's timer is set for its Apps' next turn.
+	resting atomic.Bool
 }
 
 func (w *worker) run() {
@@ -84,6 +90,7 @@ func (w *worker) run() {
 			}
 			return
 		}
+		w.resting.Store(false)
 		inputs = w.inputs.take(inputs)
 		for _, input := range inputs {
 			input.Enter(w.core)
@@ -99,12 +106,22 @@ func (w *worker) run() {
 			alarm = wake
 			timer.Reset(time.Until(wake))
 		}
+		w.resting.Store(w.core.Resting())
 	}
 }
 
 func (w *worker) Resume(input core.Input) {
 	if !w.inputs.put(input) {
 		core.Drop(input)
+	}
+}
+
+// offer is Resume for an input that only an App's Step can act on.
+func (w *worker) offer(input core.Input) {
+	if !w.inputs.leave(input) {
+		core.Drop(input)
+	} else if !w.resting.Load() {
+		w.inputs.ready.raise()
 	}
 }
 

@@ -89,17 +89,17 @@ type Core struct {
 	now   time.Time
 	err   error
 
-	groups    map[GroupID]*replica
-	ticking   []*replica // all groups, if there are other machines
-	nextTick  time.Time
-	changed   []*replica // since the last checkpoint
-	stirred   []*seat    // Raft may have work for these
-	runnable  []*replica
-	stalled   []*replica // would be runnable, but for maxUnflushed
-	gathering []*replica // would be runnable, but for gatherFor
-	alarms    alarms
-	life      uint64 // tells this Core's calls from all others
-	lastCall  uint64
+	groups   map[GroupID]*replica
+	ticking  []*replica // all groups, if there are other machines
+	nextTick time.Time
+	changed  []*replica // since the last checkpoint
+	stirred  []*seat    // Raft may have work for these
+	runnable []*replica
+	stalled  []*replica // would be runnable, but for maxUnflushed
+	pace     pace
+	alarms   alarms
+	life     uint64 // tells this Core's calls from all others
+	lastCall uint64
 
 	unflushed int
 	write     write
@@ -184,17 +184,15 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 	c.stepApps()
 	c.settle()
 
+	wake = c.nextTick
+	if next, resting := c.pace.restsUntil(now); resting {
+		return sooner(wake, next)
+	}
 	if len(c.runnable) > 0 {
 		return now
 	}
-	wake = c.nextTick
 	if len(c.alarms) > 0 {
 		wake = sooner(wake, c.alarms[0].wake)
-	}
-	for _, r := range c.gathering {
-		if r.reign != nil {
-			wake = sooner(wake, r.reign.proposedAt.Add(gatherFor))
-		}
 	}
 	return wake
 }

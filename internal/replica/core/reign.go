@@ -34,7 +34,6 @@ type reign struct {
 	next    time.Time
 
 	proposed     uint64 // the last entry
-	proposedAt   time.Time
 	backlogBytes int
 	gate         gate
 }
@@ -92,7 +91,7 @@ func (g *reign) finishStep() {
 	// A single replica cannot have been deposed, so a fence would prove nothing.
 	if g.Written() || g.fenced && !r.core.alone() {
 		record := g.Seal()
-		g.proposed, g.proposedAt = g.proposed+1, r.core.now
+		g.proposed++
 		g.backlogBytes += len(record)
 		r.propose(record)
 	}

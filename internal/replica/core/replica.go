@@ -27,7 +27,7 @@ type replica struct {
 
 	seat   *seat  // nil on a single machine, and on a machine that does not hold the group
 	reign  *reign // nil unless this replica leads
-	queued bool   // listed in Core.runnable, stalled or gathering
+	queued bool   // listed in Core.runnable or stalled
 	// soloFlushed is the last durable entry of a group that has one replica.
 	soloFlushed uint64
 

@@ -16,9 +16,6 @@ const (
 	// A Step gets this many events at most, and a turn takes on no further App once it has as many,
 	// so that acknowledgements and heartbeats never wait long.
 	maxTurnEvents = 512
-	// A replicated record has a high fixed cost. While one is under way, events gather for the next
-	// until it commits or this much time has passed.
-	gatherFor = time.Millisecond
 )
 
 // Submit queues an event for a group's App if it leads here, and drops it otherwise.
@@ -57,37 +54,30 @@ func (r *replica) schedule() {
 	}
 }
 
-func (g *reign) gathering(now time.Time) bool {
-	age := now.Sub(g.proposedAt)
-	return g.proposed > g.replica.applied && 0 <= age && age < gatherFor && len(g.inbox) < maxTurnEvents
-}
-
 // stepApps gives a Step to the Apps that have waited longest, all inside one curve batch.
 func (c *Core) stepApps() {
+	if c.Resting() {
+		return
+	}
 	for len(c.alarms) > 0 && !c.alarms[0].wake.After(c.now) {
 		g := c.alarms[0]
 		c.alarms.set(g, time.Time{})
 		g.due = true
 		g.replica.schedule()
 	}
-	if len(c.gathering) > 0 {
-		c.runnable, c.gathering = append(c.gathering, c.runnable...), nil
-	}
 	if c.unflushed >= maxUnflushed {
 		c.stalled, c.runnable = append(c.stalled, c.runnable...), nil
 	}
 	var turn []*reign
+	events := 0
 	for load := 0; len(c.runnable) > 0 && load < maxTurnEvents; c.runnable = c.runnable[1:] {
 		r := c.runnable[0]
 		if r.queued = false; !r.wantsStep() {
 			continue
 		}
-		if r.reign.gathering(c.now) {
-			r.queued, c.gathering = true, append(c.gathering, r)
-			continue
-		}
 		turn = append(turn, r.reign)
 		load += max(1, len(r.reign.inbox))
+		events += min(len(r.reign.inbox), maxTurnEvents)
 		if r.reign.app == nil && r.seat != nil {
 			load = maxTurnEvents // Loading a shard is slow, and several in a row could cost an election.
 		}
@@ -101,6 +91,9 @@ func (c *Core) stepApps() {
 	}
 	for _, g := range turn {
 		g.finishStep()
+	}
+	if c.pace.took(c.now, events); len(c.runnable) > 0 {
+		c.pace.rest = 0 // The turn was full.
 	}
 }
 

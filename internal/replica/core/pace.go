@@ -1,0 +1,45 @@
+package core
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Below calmRate events a second every event gets a turn at once. From there the rest between
+	// turns grows, and reaches longestRest at busyRate.
+	calmRate    = 500
+	busyRate    = 2500
+	longestRest = 20 * time.Millisecond
+	// rateMemory is the time over which the rate is averaged.
+	rateMemory = 100 * time.Millisecond
+)
+
+// pace spaces the turns of a busy Core. A turn has a high fixed cost: a record and a flush on three
+// machines, the wake-ups for them, and curve operations too few to fill the vector lanes.
+type pace struct {
+	rate float64
+	last time.Time
+	rest time.Duration
+}
+
+// took notes a turn that handled some events.
+func (p *pace) took(now time.Time, events int) {
+	age := max(0, now.Sub(p.last)).Seconds() / rateMemory.Seconds()
+	p.rate = p.rate*math.Exp(-age) + float64(events)/rateMemory.Seconds()
+	busy := min(max(p.rate-calmRate, 0)/(busyRate-calmRate), 1)
+	p.last, p.rest = now, time.Duration(busy*float64(longestRest))
+}
+
+// restsUntil returns the time of the next turn, if that is still to come.
+func (p *pace) restsUntil(now time.Time) (next time.Time, resting bool) {
+	next = p.last.Add(p.rest)
+	return next, now.Before(next) && !now.Before(p.last)
+}
+
+// Resting reports whether the last Run asked for another before any App can have a Step. Until
+// then, an event for an App is no reason to call Run.
+func (c *Core) Resting() bool {
+	_, resting := c.pace.restsUntil(c.now)
+	return resting
+}
