@@ -106,7 +106,7 @@ type Channel struct {
 	book
 	round
 	// sigs are the peer's for our current commitment.
-	sigs        []fundingSigs
+	sigs        sigList
 	revocations commit.Revocations
 	htlcs       []*htlc
 
@@ -130,7 +130,9 @@ type Channel struct {
 	// resumed is when the last pause ended.
 	resumed time.Time
 	unsaved unsaved
-	events  []any
+	// savedPoints is what the store has of round.points.
+	savedPoints [2]points
+	events      []any
 }
 
 // secrets derives the channel's keys on first use, so that loading many channels costs little.

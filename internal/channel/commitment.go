@@ -17,7 +17,6 @@ const maxBatch = 20
 
 // fundingSigs are the peer's signatures for our commitment on one funding.
 type fundingSigs struct {
-	_    struct{} `cbor:",toarray"`
 	TxID chainhash.Hash
 	Sigs commit.Sigs
 }

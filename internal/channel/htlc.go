@@ -17,13 +17,11 @@ const badOnion = 0x8000
 
 // cut is a point in both update logs: how many of our updates, and of the peer's, come before it.
 type cut struct {
-	_         struct{} `cbor:",toarray"`
 	Own, Peer uint64
 }
 
 // commitment is one side's commitment, on every funding.
 type commitment struct {
-	_      struct{} `cbor:",toarray"`
 	Number uint64
 	Cut    cut
 	Point  curve.Point
@@ -31,14 +29,12 @@ type commitment struct {
 
 // feeUpdate is an update_fee that is not yet irrevocable. Seq counts in the opener's log.
 type feeUpdate struct {
-	_    struct{} `cbor:",toarray"`
 	Seq  uint64
 	Rate ln.FeeRate
 }
 
 // round is the stored state that every commitment changes.
 type round struct {
-	_ struct{} `cbor:",toarray"`
 	// Ours and Theirs are the balances on the current funding, and Rate the fee rate, before any
 	// update that is still listed.
 	Ours, Theirs ln.Msat
@@ -72,7 +68,6 @@ func (r *round) settled() bool {
 
 // htlc is a payment from its addition until its removal is irrevocable.
 type htlc struct {
-	_        struct{} `cbor:",toarray"`
 	Incoming bool
 	ID       uint64
 	Amount   ln.Msat
@@ -95,7 +90,6 @@ type htlc struct {
 // removal is an HTLC's end. One of ours waits, without a place in the log, while the channel is
 // paused or offline.
 type removal struct {
-	_       struct{} `cbor:",toarray"`
 	Outcome Outcome
 	Logged  bool
 	// Seq counts in the log of the side that was offered the HTLC.

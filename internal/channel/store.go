@@ -29,6 +29,7 @@ const (
 	bookKind   = 'b'
 	htlcKind   = 'h' // then direction and id
 	onionKind  = 'o' // the same
+	pointsKind = 'p' // then the side
 	roundKind  = 'r'
 	sigsKind   = 's'
 	slotKind   = 'v' // then the slot
@@ -52,7 +53,6 @@ type unsaved struct {
 // pastHTLC is what punishing a revoked commitment needs to know of an HTLC that it may hold. The
 // amount is in the commitment itself.
 type pastHTLC struct {
-	_      struct{} `cbor:",toarray"`
 	Hash   ln.Hash
 	Expiry uint32
 	Since  uint64
@@ -103,7 +103,7 @@ func (c *Channel) Save() (viewChanged bool) {
 		store.Put(c.key(bookKind), codec.Marshal(&c.book))
 	}
 	if u.sigs {
-		store.Put(c.key(sigsKind), codec.Marshal(c.sigs))
+		store.Put(c.key(sigsKind), codec.Marshal(&c.sigs))
 	}
 	if u.frozen {
 		store.Put(c.key(frozenKind), codec.Marshal(c.frozen))
@@ -112,7 +112,13 @@ func (c *Channel) Save() (viewChanged bool) {
 		store.Put(c.key(closerKind), u.closer)
 	}
 	for _, slot := range u.slots {
-		store.Put(append(c.key(slotKind), byte(slot)), codec.Marshal(&c.revocations.Slots[slot]))
+		store.Put(append(c.key(slotKind), byte(slot)), codec.Marshal((*slotRecord)(&c.revocations.Slots[slot])))
+	}
+	for side, p := range c.points() {
+		if saved := &c.savedPoints[side]; p != *saved {
+			*saved = p
+			store.Put(append(c.key(pointsKind), byte(side)), codec.Marshal(saved))
+		}
 	}
 	if u.round {
 		store.Put(c.key(roundKind), codec.Marshal(&c.round))
@@ -137,12 +143,14 @@ func (c *Channel) saveHTLCs(u unsaved) {
 		store.Put(key, codec.Marshal(&pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since}))
 	}
 	for _, h := range c.htlcs {
-		if h.dirty {
+		if !h.stored {
+			store.Create(h.key(c.key(htlcKind)), codec.Marshal(h))
+		} else if h.dirty {
 			store.Put(h.key(c.key(htlcKind)), codec.Marshal(h))
-			h.dirty, h.stored = false, true
 		}
+		h.dirty, h.stored = false, true
 		if h.onion != nil && !h.onionIsSaved {
-			store.Put(h.key(c.key(onionKind)), h.onion)
+			store.Create(h.key(c.key(onionKind)), h.onion)
 		} else if h.onion == nil && h.onionIsSaved {
 			store.Delete(h.key(c.key(onionKind)))
 		}
@@ -194,12 +202,15 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 			h.onion, h.onionIsSaved = bytes.Clone(value), true
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)
+		case pointsKind: // sorts before the round
+			c.savedPoints[rest[0]] = *codec.Stored[points](value)
 		case roundKind:
 			c.round = *codec.Stored[round](value)
+			c.setPoints(c.savedPoints)
 		case sigsKind:
-			c.sigs = *codec.Stored[[]fundingSigs](value)
+			c.sigs = *codec.Stored[sigList](value)
 		case slotKind: // slots fill from the lowest
-			c.revocations.Slots = append(c.revocations.Slots, *codec.Stored[commit.Slot](value))
+			c.revocations.Slots = append(c.revocations.Slots, commit.Slot(*codec.Stored[slotRecord](value)))
 		}
 		return true
 	})

@@ -1,4 +1,5 @@
-// Package codec encodes stored records and the messages between a node's machines, as CBOR.
+// Package codec encodes stored records and the messages between a node's machines: as CBOR,
+// unless the type is Flat.
 package codec
 
 import (
@@ -26,10 +27,28 @@ func must[T any](v T, err error) T {
 }
 
 // Marshal encodes v. Only a type that CBOR cannot hold fails, and that is a bug, so it panics.
-func Marshal(v any) []byte { return must(encoder.Marshal(v)) }
+// A Flat must be passed as a pointer.
+func Marshal(v any) []byte { return appendValue(nil, v) }
+
+// appendValue returns head followed by v, in new memory.
+func appendValue(head []byte, v any) []byte {
+	if flat, ok := v.(Flat); ok {
+		return flatten(head, flat)
+	}
+	buf := bytes.NewBuffer(append(make([]byte, 0, 128), head...))
+	if err := encoder.MarshalToBuffer(v, buf); err != nil {
+		panic(err)
+	}
+	return buf.Bytes()
+}
 
 // Unmarshal decodes data into v.
-func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+func Unmarshal(data []byte, v any) error {
+	if flat, ok := v.(Flat); ok {
+		return unflatten(data, flat)
+	}
+	return decoder.Unmarshal(data, v)
+}
 
 // Stored decodes a record that this program wrote and the store has checksummed. Carrying on
 // without such a record could lose money, so a failure stops the process.
@@ -64,11 +83,7 @@ func Pack(v any) []byte {
 	if !ok {
 		panic(fmt.Sprintf("%T is not a registered message", v))
 	}
-	buf := bytes.NewBuffer(binary.BigEndian.AppendUint16(make([]byte, 0, 128), tag))
-	if err := encoder.MarshalToBuffer(v, buf); err != nil {
-		panic(err)
-	}
-	return buf.Bytes()
+	return appendValue([]byte{byte(tag >> 8), byte(tag)}, v)
 }
 
 // Unpack reverses Pack.

@@ -37,7 +37,6 @@ type Revocations struct{ Slots []Slot }
 
 // Slot is one stored secret.
 type Slot struct {
-	_      struct{} `cbor:",toarray"`
 	Number uint64
 	Secret curve.Scalar
 }

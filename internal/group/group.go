@@ -35,6 +35,8 @@ type Store interface {
 	Scan(prefix, from []byte, visit func(key, value []byte) bool)
 	// Put may keep value, which must not be empty or be changed afterwards. It copies key.
 	Put(key, value []byte)
+	// Create is Put for a key that is known to be absent. Deleting it soon then costs next to nothing.
+	Create(key, value []byte)
 	Delete(key []byte)
 }
 

@@ -22,7 +22,6 @@ const (
 
 // packet is all that one Step has to say to one group.
 type packet struct {
-	_ struct{} `cbor:",toarray"`
 	// First is the number of Letters[0], or of the next letter if there are none.
 	First   uint64
 	Letters [][]byte
@@ -31,6 +30,13 @@ type packet struct {
 	// Expected acknowledges every letter below it. Missing asks for the rest again.
 	Expected uint64
 	Missing  bool
+}
+
+func (p *packet) Walk(w *codec.Walker) {
+	codec.Number(w, &p.First)
+	codec.List(w, &p.Letters, func(letter *[]byte, w *codec.Walker) { codec.Bytes(w, letter) })
+	codec.Number(w, &p.Expected)
+	w.Flags(&p.Poll, &p.Missing)
 }
 
 func init() { codec.Register(300, &packet{}) }

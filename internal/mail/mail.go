@@ -33,9 +33,13 @@ func letterKey(peer group.Index, number uint64) []byte {
 
 // counters is the stored state of a link, apart from its letters.
 type counters struct {
-	_ struct{} `cbor:",toarray"`
 	// Oldest is the number of the first letter still stored. Expected is that of the next to come in.
 	Oldest, Expected uint64
+}
+
+func (c *counters) Walk(w *codec.Walker) {
+	codec.Number(w, &c.Oldest)
+	codec.Number(w, &c.Expected)
 }
 
 // Box is one group's end of all its links.
@@ -84,7 +88,7 @@ func (b *Box) touch(peer group.Index) *link {
 // once. Send never refuses: a caller that takes on new work checks Backlog first.
 func (b *Box) Send(to group.Index, body any) {
 	l, letter := b.touch(to), codec.Pack(body)
-	b.env.Put(letterKey(to, l.acked+uint64(len(l.queue))), letter)
+	b.env.Create(letterKey(to, l.acked+uint64(len(l.queue))), letter)
 	l.queue = append(l.queue, letter)
 	b.wrote = true
 }

@@ -19,7 +19,6 @@ const (
 
 // invoice is the stored form of one of ours, or of a keysend payment to us.
 type invoice struct {
-	_    struct{} `cbor:",toarray"`
 	Hash ln.Hash
 	// Preimage is nil for a hold invoice until it is settled.
 	Preimage         *ln.Preimage

@@ -20,7 +20,6 @@ const (
 
 // payment is the stored form of one of our own. It has at most one HTLC in flight.
 type payment struct {
-	_           struct{} `cbor:",toarray"`
 	Key         string
 	Hash        ln.Hash
 	Payee       ln.NodeID
@@ -38,7 +37,6 @@ type payment struct {
 
 // flight is what it takes to read a failure and go on to the next route.
 type flight struct {
-	_           struct{} `cbor:",toarray"`
 	Request     *op.Pay
 	Route       uint32
 	Secrets     []onion.Secret

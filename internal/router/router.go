@@ -42,7 +42,6 @@ const maxBacklog = 8192
 
 // Offer is an HTLC to add to one of our channels.
 type Offer struct {
-	_ struct{} `cbor:",toarray"`
 	// Channel is our alias, or a place in the chain that was given to Name. Channels only sees aliases.
 	// If it is zero, any usable channel of Peer will do. If both are set, the
 	// channel must be that peer's.
@@ -140,7 +139,6 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 type (
 	// resolution goes to the shard of an incoming HTLC.
 	resolution struct {
-		_       struct{} `cbor:",toarray"`
 		HTLC    htlcID
 		Outcome Outcome
 	}

@@ -31,7 +31,7 @@ func (s *Snapshot) Read(size int) (record []byte) {
 			s.Close()
 			break
 		}
-		record = appendField(appendField(record, key), value)
+		record = appendWrite(record, key, value, false)
 	}
 	return record
 }

@@ -55,8 +55,11 @@ func (c *cursor) next() (key, value []byte) {
 			c.behind = false
 		}
 		var lowest *cell
-		for _, layer := range c.layers {
-			if len(layer) > 0 && (lowest == nil || layer[0].key < lowest.key) {
+		for i, layer := range c.layers {
+			for len(layer) > 0 && layer[0].vanished() {
+				layer = layer[1:]
+			}
+			if c.layers[i] = layer; len(layer) > 0 && (lowest == nil || layer[0].key < lowest.key) {
 				lowest = layer[0]
 			}
 		}

@@ -1,8 +1,8 @@
 // Package store holds the keys and values of a machine's groups.
 //
 // Applied records go to a table in memory, and reach pebble only at a checkpoint. The write-ahead
-// log covers the time between, so pebble's own is off, and a key that is written and deleted
-// between two checkpoints costs pebble nothing but a look-up.
+// log covers the time between, so pebble's own is off, and a key that is created and deleted
+// between two checkpoints never reaches it.
 package store
 
 import (

@@ -18,7 +18,8 @@ type Draft struct {
 
 type draftCell struct {
 	cell
-	open    bool
+	// opened says whether the open record writes the key, and if so whether the key was absent before it.
+	opened  struct{ written, created bool }
 	records int // how many sealed records write it
 }
 
@@ -55,25 +56,30 @@ func (d *Draft) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 }
 
 // Put keeps value, which must not be empty.
-func (d *Draft) Put(key, value []byte) {
+func (d *Draft) Put(key, value []byte) { d.set(key, filled(value), false) }
+
+// Create is Put for a key that is absent.
+func (d *Draft) Create(key, value []byte) { d.set(key, filled(value), true) }
+
+func filled(value []byte) []byte {
 	if len(value) == 0 {
 		panic("store: Put of an empty value")
 	}
-	d.set(key, value)
+	return value
 }
 
 // Delete removes a key, if it is there.
-func (d *Draft) Delete(key []byte) { d.set(key, nil) }
+func (d *Draft) Delete(key []byte) { d.set(key, nil, false) }
 
-func (d *Draft) set(key, value []byte) {
+func (d *Draft) set(key, value []byte, created bool) {
 	c := d.ahead[string(key)]
 	if c == nil {
 		c = &draftCell{cell: cell{key: string(key)}}
 		d.ahead[c.key] = c
 	}
 	c.value = value
-	if !c.open {
-		c.open = true
+	if !c.opened.written {
+		c.opened.written, c.opened.created = true, created
 		d.open = append(d.open, c)
 	}
 }
@@ -89,18 +95,18 @@ func (d *Draft) Seal() []byte {
 	}
 	record := make([]byte, 0, size)
 	for _, c := range d.open {
-		record = appendField(appendField(record, c.key), c.value)
-		c.open = false
+		record = appendWrite(record, c.key, c.value, c.opened.created)
+		c.opened.written = false
 		c.records++
 	}
-	d.sealed, d.open = append(d.sealed, d.open), nil
+	d.sealed, d.open = append(d.sealed, d.open), make([]*draftCell, 0, len(d.open))
 	return record
 }
 
 // Retire says that the group has applied the oldest sealed record.
 func (d *Draft) Retire() {
 	for _, c := range d.sealed[0] {
-		if c.records--; c.records == 0 && !c.open {
+		if c.records--; c.records == 0 && !c.opened.written {
 			delete(d.ahead, c.key)
 		}
 	}

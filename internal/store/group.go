@@ -60,7 +60,7 @@ func (g *Group) Apply(record []byte) error {
 	if g.dirty == nil {
 		g.dirty = &table{cells: map[string]*cell{}}
 	}
-	return EachWrite(record, g.dirty.set)
+	return eachWrite(record, g.dirty.set)
 }
 
 // Get returns nil if there is no such key.
@@ -110,7 +110,7 @@ func (c *Checkpoint) fill(db *DB, b *pebble.Batch) (err error) {
 			key = append(c.key(key[:0], nil), cell.key...)
 			if cell.value != nil {
 				err = errors.Join(err, b.Set(key, cell.value, nil))
-			} else if db.get(key) != nil {
+			} else {
 				err = errors.Join(err, b.Delete(key, nil))
 			}
 		}

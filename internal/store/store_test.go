@@ -21,8 +21,8 @@ func open(t testing.TB, fs vfs.FS) *DB {
 }
 
 func record(pairs ...string) (r []byte) {
-	for _, field := range pairs {
-		r = appendField(r, field)
+	for pair := range slices.Chunk(pairs, 2) {
+		r = appendWrite(r, pair[0], []byte(pair[1]), false)
 	}
 	return r
 }
@@ -59,8 +59,12 @@ func TestLayersReadAsOneMap(t *testing.T) {
 		for step := range 3000 {
 			switch key := word(); random.IntN(12) {
 			case 0, 1, 2:
+				write := draft.Put
+				if model[key] == "" && random.IntN(3) > 0 {
+					write = draft.Create
+				}
 				model[key] = fmt.Sprint(step)
-				draft.Put([]byte(key), []byte(model[key]))
+				write([]byte(key), []byte(model[key]))
 			case 3, 4:
 				delete(model, key)
 				draft.Delete([]byte(key))
@@ -105,7 +109,7 @@ func TestShortLivedKeysNeverReachPebble(t *testing.T) {
 	db := open(t, vfs.NewMem())
 	g, _ := db.Group(1)
 	for i := range 1000 {
-		require.NoError(t, g.Apply(record(fmt.Sprint(i), "value")))
+		require.NoError(t, g.Apply(appendWrite(nil, fmt.Sprint(i), []byte("value"), true)))
 		require.NoError(t, g.Apply(record(fmt.Sprint(i), "")))
 	}
 	checkpoint(t, g, "mark")

@@ -49,6 +49,13 @@ func (e *env) Put(key, value []byte) {
 	e.write(key, value)
 }
 
+func (e *env) Create(key, value []byte) {
+	if e.Get(key) != nil {
+		panic("grouptest: Create of a key that exists")
+	}
+	e.Put(key, value)
+}
+
 func (e *env) write(key, value []byte) {
 	if e.scanning > 0 {
 		panic("grouptest: a write inside Scan")

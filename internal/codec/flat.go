@@ -1,0 +1,156 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+)
+
+// Flat is a type that every payment encodes, so that CBOR's reflection would cost too much. It is
+// stored as its fields in turn, without names. That holds only where it is encoded by itself, and not
+// inside a CBOR value.
+type Flat interface {
+	// Walk passes each field to w, which either writes it or fills it in.
+	Walk(w *Walker)
+}
+
+// Walker writes or reads the fields of a Flat, so that one method describes both.
+type Walker struct {
+	// data is what has been written, or what is left to read.
+	data            []byte
+	reading, broken bool
+}
+
+var errMalformed = errors.New("malformed record")
+
+var walkers = sync.Pool{New: func() any { return new(Walker) }}
+
+// maxKeptBuffer keeps one large value from pinning its memory in the pool.
+const maxKeptBuffer = 1 << 20
+
+// flatten returns head followed by v, in memory of just that size.
+func flatten(head []byte, v Flat) []byte {
+	w := walkers.Get().(*Walker)
+	w.data = append(w.data[:0], head...)
+	v.Walk(w)
+	out := append([]byte(nil), w.data...)
+	if cap(w.data) <= maxKeptBuffer {
+		walkers.Put(w)
+	}
+	return out
+}
+
+func unflatten(data []byte, v Flat) error {
+	w := &Walker{data: data, reading: true}
+	if v.Walk(w); w.broken || len(w.data) > 0 {
+		return errMalformed
+	}
+	return nil
+}
+
+// Reading reports whether the fields are being filled in.
+func (w *Walker) Reading() bool { return w.reading }
+
+func (w *Walker) take(n uint64) []byte {
+	if n > uint64(len(w.data)) {
+		w.data, w.broken = nil, true
+		return nil
+	}
+	taken := w.data[:n]
+	w.data = w.data[n:]
+	return taken
+}
+
+// Number walks an integer. A negative one takes ten bytes.
+func Number[T ~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](w *Walker, field *T) {
+	if !w.reading {
+		w.data = binary.AppendUvarint(w.data, uint64(*field))
+		return
+	}
+	n, size := binary.Uvarint(w.data)
+	if *field = T(n); size <= 0 || uint64(*field) != n {
+		w.data, w.broken = nil, true
+		return
+	}
+	w.data = w.data[size:]
+}
+
+// Flags walks up to 64 booleans.
+func (w *Walker) Flags(fields ...*bool) {
+	var bits uint64
+	for i, field := range fields {
+		if *field {
+			bits |= 1 << i
+		}
+	}
+	if Number(w, &bits); w.reading {
+		for i, field := range fields {
+			*field = bits>>i&1 == 1
+		}
+	}
+}
+
+// Array walks a field of fixed length.
+func (w *Walker) Array(field []byte) {
+	if w.reading {
+		copy(field, w.take(uint64(len(field))))
+	} else {
+		w.data = append(w.data, field...)
+	}
+}
+
+// Sparse walks a field of fixed length that is often all zero.
+func (w *Walker) Sparse(field *[32]byte) {
+	set := *field != [32]byte{}
+	if w.Flags(&set); set {
+		w.Array(field[:])
+	}
+}
+
+// Bytes walks a string or a slice of bytes. An empty slice reads back as nil.
+func Bytes[T ~string | ~[]byte](w *Walker, field *T) {
+	n := uint64(len(*field))
+	if Number(w, &n); !w.reading {
+		w.data = append(w.data, *field...)
+	} else if n > 0 {
+		*field = T(append([]byte(nil), w.take(n)...))
+	}
+}
+
+// Time walks an instant. It reads back in UTC.
+func (w *Walker) Time(field *time.Time) {
+	set := !field.IsZero()
+	if w.Flags(&set); !set {
+		return
+	}
+	seconds, nanos := field.Unix(), int64(field.Nanosecond())
+	Number(w, &seconds)
+	if Number(w, &nanos); w.reading {
+		*field = time.Unix(seconds, nanos).UTC()
+	}
+}
+
+// Present walks whether a pointer is set, and reports it. The caller then walks what it points to.
+func Present[T any](w *Walker, field **T) bool {
+	set := *field != nil
+	if w.Flags(&set); set && w.reading {
+		*field = new(T)
+	}
+	return set
+}
+
+// List walks a slice, each of whose elements must take at least a byte.
+func List[S ~[]T, T any](w *Walker, field *S, walk func(*T, *Walker)) {
+	n := uint64(len(*field))
+	if Number(w, &n); w.reading && n > 0 {
+		if n > uint64(len(w.data)) {
+			w.data, w.broken = nil, true
+			return
+		}
+		*field = make(S, n)
+	}
+	for i := range *field {
+		walk(&(*field)[i], w)
+	}
+}
