@@ -48,7 +48,8 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 	}, nil
 }
 
-// hello opens a link, and catches machines whose lists of addresses differ.
+// hello opens a link, and catches machines whose lists of addresses differ. A machine that is not
+// listed yet is heard, since it may be the only one that can tell this one of itself.
 type hello struct{ From, To, Machines uint16 }
 
 func (m *Mesh) greet(conn *tls.Conn, to int) error {
@@ -60,7 +61,7 @@ func (m *Mesh) greeted(conn *tls.Conn) (from int, err error) {
 	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
 		return 0, err
 	}
-	if int(h.To) != m.Self || int(h.Machines) != len(m.Machines) || h.From >= h.Machines || h.From == h.To {
+	if int(h.To) != m.Self || int(h.Machines) != len(m.Machines) || h.From >= MaxMachines || h.From == h.To {
 		return 0, fmt.Errorf("machine %d took this for machine %d of %d, but it is machine %d of %d",
 			h.From, h.To, h.Machines, m.Self, len(m.Machines))
 	}

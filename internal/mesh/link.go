@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,7 @@ const keptBuffer = 1 << 20
 type link struct {
 	mesh    *Mesh
 	machine int
+	addr    atomic.Pointer[string]
 	ready   chan struct{}
 
 	mu         sync.Mutex
@@ -59,26 +61,30 @@ func (l *link) keep() {
 	m := l.mesh
 	var warned time.Time
 	for {
-		err := l.connect()
+		addr := *l.addr.Load()
+		var err error
+		if addr != "" {
+			err = l.connect(addr)
+		}
 		if !sleep(m.ctx, redialEvery) {
 			return
 		}
-		if time.Since(warned) > 30*time.Second {
+		if err != nil && time.Since(warned) > 30*time.Second {
 			warned = time.Now()
-			m.Log.Warn("no link to a machine", "machine", l.machine, "address", m.Machines[l.machine], "error", err)
+			m.Log.Warn("no link to a machine", "machine", l.machine, "address", addr, "error", err)
 		}
 	}
 }
 
 // connect dials, and then writes until the connection fails.
-func (l *link) connect() error {
+func (l *link) connect(addr string) error {
 	m := l.mesh
 	ctx, cancel := context.WithCancelCause(m.ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
 
-	raw, err := m.Dial(ctx, m.Machines[l.machine])
+	raw, err := m.Dial(ctx, addr)
 	if err != nil {
 		return err
 	}

@@ -15,12 +15,15 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
+	// MaxMachines bounds the machines' numbers.
+	MaxMachines = 1024
 	// MaxMessage is the size of the largest message.
 	MaxMessage = 128 << 20
 	// maxQueued is how much may wait for one machine before messages to it are dropped.
@@ -37,7 +40,8 @@ const (
 
 // Config describes one machine's place in the mesh.
 type Config struct {
-	Self     int
+	Self int
+	// Machines has the addresses of those that the cluster began with. Relist adds later ones.
 	Machines []string
 	Secret   [32]byte
 	// Listener is closed with the Mesh.
@@ -52,7 +56,7 @@ type Config struct {
 type Mesh struct {
 	Config
 	tls      *tls.Config
-	links    []*link
+	links    [MaxMachines]atomic.Pointer[link]
 	ctx      context.Context
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
@@ -67,23 +71,37 @@ func Start(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{Config: cfg, tls: config, refusals: rate.Sometimes{Interval: 10 * time.Second}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	for machine := range cfg.Machines {
-		l := &link{mesh: m, machine: machine, ready: make(chan struct{}, 1)}
-		m.links = append(m.links, l)
-		if machine != cfg.Self {
-			m.running.Go(l.keep)
-		}
-	}
+	m.Relist(cfg.Machines)
 	m.running.Go(m.accept)
 	return m, nil
 }
 
+// Relist says where to dial each machine from now on. One without an address is not dialled again,
+// but is still heard. It must not run beside Close.
+func (m *Mesh) Relist(addrs []string) {
+	for machine, addr := range addrs {
+		if machine == m.Self {
+			continue
+		}
+		if l := m.link(machine); l.addr.Swap(&addr) == nil {
+			m.running.Go(l.keep)
+		}
+	}
+}
+
+func (m *Mesh) link(machine int) *link {
+	if m.links[machine].Load() == nil {
+		m.links[machine].CompareAndSwap(nil, &link{mesh: m, machine: machine, ready: make(chan struct{}, 1)})
+	}
+	return m.links[machine].Load()
+}
+
 // Send queues messages for a machine, or drops them. It never blocks.
-func (m *Mesh) Send(to int, messages [][]byte) { m.links[to].queue(messages) }
+func (m *Mesh) Send(to int, messages [][]byte) { m.link(to).queue(messages) }
 
 // Connected reports whether the link to a machine is up.
 func (m *Mesh) Connected(to int) bool {
-	l := m.links[to]
+	l := m.link(to)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.up
@@ -140,7 +158,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 		}
 		return
 	}
-	m.links[from].replaceInbound(cancel)
+	m.link(from).replaceInbound(cancel)
 	m.running.Go(func() {
 		for {
 			if _, err := conn.Write([]byte{0}); err != nil || !sleep(ctx, pulseEvery) {

@@ -85,7 +85,8 @@ func TestOnlyTheRightMachineIsHeard(t *testing.T) {
 		"wrong secret":       {[32]byte{2}, hello{1, 0, 2}, false},
 		"wrong machine":      {[32]byte{1}, hello{0, 1, 2}, false},
 		"wrong cluster size": {[32]byte{1}, hello{1, 0, 3}, false},
-		"no such machine":    {[32]byte{1}, hello{2, 0, 2}, false},
+		"no such machine":    {[32]byte{1}, hello{MaxMachines, 0, 2}, false},
+		"a later machine":    {[32]byte{1}, hello{2, 0, 2}, true},
 		"all correct":        {[32]byte{1}, hello{1, 0, 2}, true},
 	} {
 		config, err := newTLS(c.secret)
@@ -147,10 +148,13 @@ func FuzzHello(f *testing.F) {
 			_, _ = tls.Client(far, config).Write(data) // The reader may stop early.
 		}()
 		from, err := m.greeted(tls.Server(near, config))
-		greets := func(from byte) bool { return bytes.HasPrefix(data, []byte{0, from, 0, 1, 0, 3}) }
-		require.Equal(t, greets(0) || greets(2), err == nil, err)
+		greeter := MaxMachines
+		if len(data) >= 2 && bytes.HasPrefix(data[2:], []byte{0, 1, 0, 3}) {
+			greeter = int(binary.BigEndian.Uint16(data))
+		}
+		require.Equal(t, greeter < MaxMachines && greeter != 1, err == nil, err)
 		if err == nil {
-			require.True(t, greets(byte(from)))
+			require.Equal(t, greeter, from)
 		}
 	})
 }
