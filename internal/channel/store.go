@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -151,7 +150,7 @@ func (c *Channel) saveHTLCs(u unsaved) {
 		}
 		h.dirty, h.stored = false, true
 		if h.onion != nil && !h.onionIsSaved {
-			store.Create(h.key(c.key(onionKind)), onion.Stub(h.onion))
+			store.Create(h.key(c.key(onionKind)), h.onion)
 		} else if h.onion == nil && h.onionIsSaved {
 			store.Delete(h.key(c.key(onionKind)))
 		}
@@ -200,7 +199,7 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 			c.htlcs = append(c.htlcs, h)
 		case onionKind:
 			h := c.find(rest[0] == 1, binary.BigEndian.Uint64(rest[1:]))
-			h.onion, h.onionIsSaved = onion.Restore(value), true
+			h.onion, h.onionIsSaved = bytes.Clone(value), true
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)
 		case pointsKind: // sorts before the round

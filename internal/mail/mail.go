@@ -93,13 +93,6 @@ func (b *Box) Send(to group.Index, body any) {
 	b.wrote = true
 }
 
-// SendAs is Send for a letter that a later leader repeats in a shorter form.
-func (b *Box) SendAs(to group.Index, body, stored any) {
-	b.Send(to, stored)
-	l := b.links[to]
-	l.queue[len(l.queue)-1] = codec.Pack(body)
-}
-
 // Backlog counts the letters that a group has not acknowledged.
 func (b *Box) Backlog(to group.Index) int {
 	if l := b.links[to]; l != nil {

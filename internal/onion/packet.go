@@ -2,7 +2,6 @@
 package onion
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -167,9 +166,6 @@ func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
 	if secret == (Secret{}) {
 		return Layer{}, InvalidKey
 	}
-	if [macSize]byte(packet[headSize+room:]) == [macSize]byte{} {
-		return Layer{Secret: secret}, TemporaryChannelFailure
-	}
 	if sum := secret.mac("mu", body, data); !hmac.Equal(sum[:], packet[headSize+room:]) {
 		return Layer{}, InvalidHMAC
 	}
@@ -196,15 +192,4 @@ func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
 	b.Wait()
 	copy(layer.Next[1:], next[:])
 	return layer, 0
-}
-
-// Stub returns as much of a packet as it takes to refuse it.
-func Stub(packet []byte) []byte { return packet[:min(headSize, len(packet))] }
-
-// Restore returns a packet as it is, and a Stub as a packet that Peel refuses as a temporary failure.
-func Restore(stored []byte) []byte {
-	if len(stored) != headSize {
-		return bytes.Clone(stored)
-	}
-	return append(bytes.Clone(stored), make([]byte, PaymentSize-headSize)...)
 }

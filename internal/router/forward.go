@@ -21,10 +21,6 @@ func (r *Router) Committed(htlcs []Incoming) {
 			r.answer(from, Outcome{Malformed: uint16(codes[i]), OnionHash: sha256.Sum256(in.Onion)})
 			continue
 		}
-		if codes[i] == onion.TemporaryChannelFailure {
-			r.fail(from, onion.Failure{Code: codes[i]})
-			continue
-		}
 		if f := r.dispatch(from, in, layer); f != nil {
 			r.fail(from, *f)
 		}
@@ -80,9 +76,7 @@ func (r *Router) offer(o *Offer) *op.Error {
 	case r.congested(to):
 		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
 	}
-	stored := *o
-	stored.Onion = onion.Stub(o.Onion)
-	r.box.SendAs(to, o, &stored)
+	r.box.Send(to, o)
 	return nil
 }
 
@@ -94,7 +88,6 @@ func (r *Router) offerHere(o *Offer) *op.Error {
 	if _, alias := r.shardOfAlias(o.Channel); !alias && o.Channel != 0 {
 		return r.offerByPlace(*o)
 	}
-	o.Onion = onion.Restore(o.Onion)
 	return r.channels.Offer(*o)
 }
 
