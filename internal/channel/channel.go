@@ -231,6 +231,8 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	switch m := m.(type) {
 	case *lnwire.UpdateAddHTLC:
 		return c.receiveAdd(m)
+	case *lnwire.UpdateAddShort:
+		return c.receiveAdd(&m.UpdateAddHTLC)
 	case *lnwire.UpdateFulfillHTLC:
 		return c.receiveRemoval(m.HTLC, Outcome{Preimage: &m.Preimage})
 	case *lnwire.UpdateFailHTLC:

@@ -28,6 +28,8 @@ func (c *Channel) Offer(o router.Offer) *op.Error {
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
 	case c.session.pause.on():
 		return op.Errorf(op.Paused, "channel %v is paused for a splice", c.Alias)
+	case len(o.Onion) == lnwire.ShortOnionSize && !c.session.conn.Init.Has(lnwire.Settlements):
+		return op.Errorf(op.Unsupported, "the peer of channel %v takes no short onions", c.Alias)
 	case o.Expiry >= txscript.LockTimeThreshold:
 		return op.Errorf(op.Invalid, "the expiry is not a block height")
 	}
@@ -51,7 +53,13 @@ func (c *Channel) add(h *htlc) {
 }
 
 func (c *Channel) addMessage(h *htlc) lnwire.Message {
-	return &lnwire.UpdateAddHTLC{On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion}
+	m := &lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
+		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion,
+	}}
+	if len(h.onion) == lnwire.ShortOnionSize {
+		return m
+	}
+	return &m.UpdateAddHTLC
 }
 
 func (c *Channel) removalMessage(h *htlc) lnwire.Message {

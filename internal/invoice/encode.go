@@ -115,7 +115,7 @@ func (w *writer) number(tag byte, n uint64) { w.field(tag, appendNumber(nil, n, 
 
 func (w *writer) features(set []int) {
 	if set == nil {
-		set = []int{featureTLVOnion, featureSecret, featureMultiPart + 1}
+		set = standardFeatures()
 	}
 	if len(set) == 0 {
 		return

@@ -3,6 +3,7 @@ package invoice
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
@@ -53,6 +54,17 @@ const (
 	featureMetadata  = 48
 )
 
+// featureShortOnion is the optional bit by which a payee says that it speaks our extension.
+const featureShortOnion = 301
+
+// TakesShortOnions reports whether the payee said that it does.
+func (inv *Invoice) TakesShortOnions() bool { return slices.Contains(inv.Features, featureShortOnion) }
+
+// OwnFeatures lists the bits that this node's invoices set.
+func OwnFeatures() []int { return append(standardFeatures(), featureShortOnion) }
+
+func standardFeatures() []int { return []int{featureTLVOnion, featureSecret, featureMultiPart + 1} }
+
 // Invoice is a request for a payment. On-chain fallback addresses are skipped.
 type Invoice struct {
 	// Network is the currency prefix, as the function Network returns it.
@@ -75,7 +87,7 @@ type Invoice struct {
 	// DefaultFinalDelta.
 	FinalDelta uint32
 	Hints      [][]ln.Hop
-	// Features lists the bits that are set, lowest first. Encode reads nil as this node's.
+	// Features lists the bits that are set, lowest first. Encode reads nil as the usual ones.
 	Features []int
 }
 

@@ -20,7 +20,7 @@ const (
 	ScidAlias       Feature = 46
 	Keysend         Feature = 54
 	Splice          Feature = 62
-	// Settlements is our extension: shared splice transactions, and redirection to a shard's leader.
+	// Settlements is our extension: shared splice transactions, short onions, and redirection to a shard's leader.
 	Settlements Feature = 300
 )
 

@@ -51,8 +51,11 @@ func samples() (all []Message) {
 		m := kinds[t].make()
 		fill(reflect.ValueOf(m).Elem(), random)
 		m.extension().Extra = []Record{{101, []byte("kept")}, {1<<40 + 1, nil}}
-		if add, ok := m.(*UpdateAddHTLC); ok {
+		switch add := m.(type) {
+		case *UpdateAddHTLC:
 			add.Onion = bytes.Repeat([]byte{7}, OnionSize)
+		case *UpdateAddShort:
+			add.Onion = bytes.Repeat([]byte{7}, ShortOnionSize)
 		}
 		all = append(all, m)
 	}

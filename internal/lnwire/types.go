@@ -58,6 +58,7 @@ const (
 	TypeAskSignatures           Type = 41027
 	TypeCandidateSent           Type = 41029
 	TypeCandidateDead           Type = 41031
+	TypeUpdateAddShort          Type = 41032
 )
 
 var kinds = map[Type]struct {
@@ -115,6 +116,7 @@ var kinds = map[Type]struct {
 	TypeAskSignatures:           {"ask_signatures", func() Message { return new(AskSignatures) }},
 	TypeCandidateSent:           {"candidate_sent", func() Message { return new(CandidateSent) }},
 	TypeCandidateDead:           {"candidate_dead", func() Message { return new(CandidateDead) }},
+	TypeUpdateAddShort:          {"update_add_short", func() Message { return new(UpdateAddShort) }},
 }
 
 // String returns the name that the specification uses.
@@ -181,3 +183,4 @@ func (*AttemptAbort) Type() Type            { return TypeAttemptAbort }
 func (*AskSignatures) Type() Type           { return TypeAskSignatures }
 func (*CandidateSent) Type() Type           { return TypeCandidateSent }
 func (*CandidateDead) Type() Type           { return TypeCandidateDead }
+func (*UpdateAddShort) Type() Type          { return TypeUpdateAddShort }

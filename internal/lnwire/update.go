@@ -7,8 +7,11 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// OnionSize is the length of the onion in UpdateAddHTLC.
-const OnionSize = 1366
+// The lengths of the onion in UpdateAddHTLC and in UpdateAddShort.
+const (
+	OnionSize      = 1366
+	ShortOnionSize = 266
+)
 
 // UpdateAddHTLC offers an HTLC.
 type UpdateAddHTLC struct {
@@ -17,17 +20,24 @@ type UpdateAddHTLC struct {
 	Amount ln.Msat
 	Hash   ln.Hash
 	Expiry uint32
-	Onion  []byte // OnionSize bytes
+	Onion  []byte
 	Extension
 }
 
-func (m *UpdateAddHTLC) layout(c *Coder) {
+func (m *UpdateAddHTLC) layout(c *Coder) { m.withOnion(c, OnionSize) }
+
+// UpdateAddShort is our extension's UpdateAddHTLC, whose onion has room for only two hops.
+type UpdateAddShort struct{ UpdateAddHTLC }
+
+func (m *UpdateAddShort) layout(c *Coder) { m.withOnion(c, ShortOnionSize) }
+
+func (m *UpdateAddHTLC) withOnion(c *Coder, size int) {
 	m.code(c)
 	c.U64(&m.HTLC)
 	c.Msat("amount_msat", &m.Amount)
 	c.Fixed(m.Hash[:])
 	c.U32(&m.Expiry)
-	c.Sized(&m.Onion, OnionSize)
+	c.Sized(&m.Onion, size)
 }
 
 // UpdateFulfillHTLC claims an HTLC.

@@ -53,7 +53,7 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	inv := invoice.Invoice{
 		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
 		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
-		FinalDelta: router.DefaultFinalDelta, Hints: hints,
+		FinalDelta: router.DefaultFinalDelta, Hints: hints, Features: invoice.OwnFeatures(),
 	}
 	rand.Read(inv.Secret[:])
 	var preimage *ln.Preimage
@@ -165,6 +165,7 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 	return n.Pay(ctx, &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+		ShortOnion: inv.TakesShortOnions(),
 	})
 }
 

@@ -15,8 +15,11 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 )
 
-// PaymentSize is the length of the packet in update_add_htlc.
-const PaymentSize = 1366
+// The lengths of the packet in update_add_htlc, and in update_add_short.
+const (
+	PaymentSize = lnwire.OnionSize
+	ShortSize   = lnwire.ShortOnionSize
+)
 
 // A packet is a version byte, a public key, the hops' frames and a MAC.
 const (
@@ -67,20 +70,28 @@ type Hop struct {
 	Payload []byte
 }
 
+// Fits reports whether a packet of size bytes has room for the hops.
+func Fits(size int, hops []Hop) bool {
+	var length [9]byte
+	for _, hop := range hops {
+		size -= len(lnwire.AppendBigSize(length[:0], uint64(len(hop.Payload)))) + len(hop.Payload) + macSize
+	}
+	return size >= headSize+macSize
+}
+
 // Build makes a packet of size bytes that is bound to data, usually the payment hash. The hops'
 // secrets are needed to read a failure. session must be random and never used again. Build waits on b.
 func Build(b *curve.Batch, size int, session curve.Scalar, hops []Hop, data []byte) ([]byte, []Secret, error) {
 	if len(hops) == 0 {
 		return nil, nil, errors.New("the route has no hops")
 	}
-	room, used := size-headSize-macSize, 0
+	room := size - headSize - macSize
+	if !Fits(size, hops) {
+		return nil, nil, fmt.Errorf("the route does not fit in an onion's %d bytes", room)
+	}
 	frames := make([][]byte, len(hops))
 	for i, hop := range hops {
 		frames[i] = append(lnwire.AppendBigSize(nil, uint64(len(hop.Payload))), hop.Payload...)
-		used += len(frames[i]) + macSize
-	}
-	if used > room {
-		return nil, nil, fmt.Errorf("the route needs %d bytes and an onion holds %d", used, room)
 	}
 	first, secrets, err := shareSecrets(b, session, hops)
 	if err != nil {

@@ -12,7 +12,7 @@ func failureFor(refusal *op.Error) onion.Failure {
 	switch refusal.Code {
 	case op.NotFound:
 		f.Code = onion.UnknownNextPeer
-	case op.Rejected:
+	case op.Rejected, op.Unsupported:
 		f.Code = onion.PermanentChannelFailure
 	case op.Invalid:
 		f.Code = onion.AmountBelowMinimum

@@ -187,7 +187,12 @@ func (r *Router) prepare(p *payment, rt route) (*Offer, *op.Error) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	packet, secrets, err := onion.Build(r.env.Curve(), onion.PaymentSize, curve.NewSecret(r.env.Rand()), plan.hops, p.Hash[:])
+	// Nothing is known of the nodes between our peer and the payee.
+	size := onion.PaymentSize
+	if p.Flight.Request.ShortOnion && len(rt.hops) <= 1 && onion.Fits(onion.ShortSize, plan.hops) {
+		size = onion.ShortSize
+	}
+	packet, secrets, err := onion.Build(r.env.Curve(), size, curve.NewSecret(r.env.Rand()), plan.hops, p.Hash[:])
 	if err != nil {
 		return nil, op.Errorf(op.NoRoute, "%v", err)
 	}
@@ -207,6 +212,10 @@ func (p *payment) skip(err *op.Error) {
 // routes after it that begin the same way would fare no better.
 func (p *payment) refused(routes []route, err *op.Error) {
 	f := p.Flight
+	if err.Code == op.Unsupported && f.Request.ShortOnion {
+		f.Request.ShortOnion = false // and the same route is tried again
+		return
+	}
 	tried := routes[f.Route]
 	p.skip(err)
 	for err.Code != op.InsufficientFunds && err.Code != op.Invalid && int(f.Route) < len(routes) &&

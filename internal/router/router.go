@@ -85,7 +85,7 @@ type Outcome struct {
 // must not call the Router in turn.
 type Channels interface {
 	// Offer refuses with NotFound, Paused, PeerOffline, Busy (slots or the dust cap),
-	// InsufficientFunds, Invalid (below the peer's minimum) or Rejected (closing).
+	// InsufficientFunds, Invalid (below the peer's minimum), Unsupported (a short onion) or Rejected (closing).
 	Offer(Offer) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o Outcome)
