@@ -84,7 +84,7 @@ func New(w *workload.Workload, o Options) (*Bench, error) {
 	b.run.Policy = policy
 	b.run.Rig = record.Rig{
 		HubMachines: l.HubMachines, HubCores: l.HubCores, HubShards: l.HubShards, PeerProcesses: l.PeerProcesses,
-		Replicas: min(3, l.HubMachines), Curve: curve.Backend(), OnionBytes: onion.PaymentSize,
+		Replicas: min(3, l.HubMachines), Curve: curve.Backend(), OnionBytes: onion.ShortSize,
 	}
 	return b, nil
 }
