@@ -1,0 +1,160 @@
+package socket
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	coresPerPoller = 4
+	maxEvents      = 256
+)
+
+// pollers start as they are needed, and last as long as the process.
+var pollers struct {
+	sync.Mutex
+	all  []*poller
+	turn int
+}
+
+// nextPoller returns each poller in turn, or nil if the system will not give us one.
+func nextPoller() *poller {
+	pollers.Lock()
+	defer pollers.Unlock()
+	if len(pollers.all)*coresPerPoller < runtime.GOMAXPROCS(0) {
+		if p, err := newPoller(); err == nil {
+			pollers.all = append(pollers.all, p)
+			go p.run()
+		}
+	}
+	if len(pollers.all) == 0 {
+		return nil
+	}
+	pollers.turn = (pollers.turn + 1) % len(pollers.all)
+	return pollers.all[pollers.turn]
+}
+
+// poller is an epoll set, and the goroutine that serves its sockets.
+//
+// While idle it waits in Go's poller, like any goroutine. While busy it must not be there at all, or
+// each packet would wake a thread. So Go watches a second set, the bell, in which the first can be muted.
+type poller struct {
+	set, bell int
+	bellFile  syscall.RawConn
+
+	mu      sync.Mutex
+	sockets map[int32]*tcp
+
+	// Its goroutine's own.
+	pace   pace
+	events [maxEvents]unix.EpollEvent
+	ready  [maxEvents]*tcp
+}
+
+func newPoller() (_ *poller, err error) {
+	p := &poller{sockets: map[int32]*tcp{}}
+	if p.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, err
+	}
+	err = unix.SetNonblock(p.bell, true) // or Go would not poll it
+	file := os.NewFile(uintptr(p.bell), "epoll")
+	defer func() {
+		if err != nil {
+			file.Close()
+		}
+	}()
+	if err != nil {
+		return nil, err
+	}
+	if err = file.SetDeadline(time.Time{}); err != nil { // fails unless Go polls it
+		return nil, err
+	}
+	if p.bellFile, err = file.SyscallConn(); err != nil {
+		return nil, err
+	}
+	if p.set, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, err
+	}
+	if err = unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.set, &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
+		unix.Close(p.set)
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) add(t *tcp) error {
+	p.mu.Lock()
+	p.sockets[int32(t.fd)] = t
+	p.mu.Unlock()
+	const wanted = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	return unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, t.fd, &unix.EpollEvent{Events: wanted, Fd: int32(t.fd)})
+}
+
+// remove comes before the close that takes fd out of the set. An event that is already on its way
+// may reach the next socket with that number, which then tries for nothing.
+func (p *poller) remove(fd int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.sockets, int32(fd))
+}
+
+func (p *poller) run() {
+	for {
+		must(p.bellFile.Read(func(uintptr) bool { return p.serve() }))
+		p.ring(0)
+		for busy := true; busy; busy = p.serve() {
+			time.Sleep(pause)
+		}
+		p.ring(unix.EPOLLIN)
+	}
+}
+
+// ring sets which of the set's events reach the bell.
+func (p *poller) ring(events uint32) {
+	must(unix.EpollCtl(p.bell, unix.EPOLL_CTL_MOD, p.set, &unix.EpollEvent{Events: events}))
+}
+
+// serve signals every socket that has news, and reports whether the poller is busy.
+func (p *poller) serve() (busy bool) {
+	for {
+		events := p.collect()
+		busy = p.pace.busy(time.Now())
+		p.mu.Lock()
+		for i, e := range events {
+			p.ready[i] = p.sockets[e.Fd]
+		}
+		p.mu.Unlock()
+		for i, e := range events {
+			if t := p.ready[i]; t != nil {
+				p.ready[i] = nil
+				p.pace.hear(&t.heard)
+				t.signal(e.Events)
+			}
+		}
+		if len(events) < maxEvents {
+			return busy
+		}
+	}
+}
+
+// collect does not wait, so no signal can interrupt it.
+func (p *poller) collect() []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&p.events)), maxEvents, 0, 0, 0)
+	if errno != 0 {
+		must(errno)
+	}
+	return p.events[:n]
+}
+
+// must is for calls that fail only if something has closed the poller's own descriptors.
+func must(err error) {
+	if err != nil {
+		panic("socket poller: " + err.Error())
+	}
+}

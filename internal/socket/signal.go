@@ -1,0 +1,117 @@
+package socket
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// Signal tells one direction of a connection that it is worth another try.
+type Signal struct {
+	mu       sync.Mutex
+	raised   bool
+	err      error  // set once closed, and while the deadline has passed
+	waiter   func() // called once, when raised or err is set
+	deadline time.Time
+	timer    *time.Timer
+}
+
+// Raise runs the function that waits, if there is one. So the caller must hold no lock.
+func (s *Signal) Raise() {
+	s.mu.Lock()
+	waiter := s.waiter
+	s.raised, s.waiter = true, nil
+	s.mu.Unlock()
+	if waiter != nil {
+		waiter()
+	}
+}
+
+// take lowers the signal. It comes before the try, so that what arrives meanwhile raises it again.
+func (s *Signal) take() (raised bool, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		raised, s.raised = s.raised, false
+	}
+	return raised, s.err
+}
+
+func (s *Signal) notify(f func()) {
+	if !s.enlist(f) {
+		go f()
+	}
+}
+
+// enlist makes f the waiter, unless there is nothing to wait for.
+func (s *Signal) enlist(f func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.raised || s.err != nil {
+		return false
+	}
+	s.waiter = f
+	return true
+}
+
+func (s *Signal) wait() {
+	var woken sync.WaitGroup
+	if woken.Add(1); s.enlist(woken.Done) {
+		woken.Wait()
+	}
+}
+
+// fail needs mu.
+func (s *Signal) fail(err error) {
+	s.err = err
+	if s.waiter != nil {
+		go s.waiter()
+		s.waiter = nil
+	}
+}
+
+// clearDeadline needs mu.
+func (s *Signal) clearDeadline() {
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.deadline, s.timer = time.Time{}, nil
+}
+
+func (s *Signal) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clearDeadline()
+	s.fail(net.ErrClosed)
+}
+
+func (s *Signal) setDeadline(t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if errors.Is(s.err, net.ErrClosed) {
+		return s.err
+	}
+	s.deadline, s.err = t, nil
+	switch left := time.Until(t); {
+	case t.IsZero():
+		s.clearDeadline()
+	case left <= 0:
+		s.fail(os.ErrDeadlineExceeded)
+	case s.timer == nil:
+		s.timer = time.AfterFunc(left, s.expire)
+	default:
+		s.timer.Reset(left)
+	}
+	return nil
+}
+
+func (s *Signal) expire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The deadline may have moved while this waited for the lock.
+	if !s.deadline.IsZero() && time.Until(s.deadline) <= 0 {
+		s.fail(os.ErrDeadlineExceeded)
+	}
+}

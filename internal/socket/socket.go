@@ -1,0 +1,32 @@
+// Package socket lets a process hold many connections without a goroutine or a buffer for each.
+//
+// On Linux, TCP connections leave Go's poller for one that serves them in batches when the process
+// is busy. Any other connection, and any on another system, gets the same interface from a goroutine.
+package socket
+
+import "net"
+
+// Conn is a connection that can also be used without waiting. It has one reader and one writer.
+type Conn interface {
+	net.Conn
+	// TryRead returns what has arrived, which may be nothing.
+	TryRead(p []byte) (int, error)
+	// TryWrite sends what the connection takes at once, which may be nothing.
+	TryWrite(p []byte) (int, error)
+	// OnReadable calls f once, from another goroutine, when TryRead may have data or an error. Until
+	// then the caller must not read. Other connections wait while f runs, so it must not block.
+	OnReadable(f func())
+	// CloseWrite ends the stream that the other side reads, or returns errors.ErrUnsupported.
+	CloseWrite() error
+}
+
+// Adopt takes charge of conn, which the caller must not use again.
+func Adopt(conn net.Conn) Conn {
+	if adopted, ok := conn.(Conn); ok {
+		return adopted
+	}
+	if polled := poll(conn); polled != nil {
+		return polled
+	}
+	return &plain{Conn: conn}
+}

@@ -1,0 +1,125 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// tcp is the Wire of a TCP socket that a poller watches.
+type tcp struct {
+	conn          Driven
+	poller        *poller
+	local, remote net.Addr
+	// ended says that the stream's end has arrived. No later event will tell of it.
+	ended atomic.Bool
+	heard mark // the poller's own
+
+	// mu is held across each system call, so that none reaches a descriptor that has been reused.
+	mu sync.Mutex
+	fd int // -1 once closed
+}
+
+// poll moves a TCP connection to one of our pollers. It returns nil, and leaves conn as it was, if it cannot.
+func poll(conn net.Conn) Conn {
+	original, ok := conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	t := &tcp{poller: nextPoller(), local: conn.LocalAddr(), remote: conn.RemoteAddr()}
+	t.conn.Wire = t
+	raw, err := original.SyscallConn()
+	if t.poller == nil || err != nil {
+		return nil
+	}
+	// Go's poller lets go of a socket only when its descriptor is closed.
+	if raw.Control(func(fd uintptr) { t.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+		return nil
+	}
+	if t.poller.add(t) != nil {
+		t.Close()
+		return nil
+	}
+	original.Close()
+	return &t.conn
+}
+
+// transfer makes a system call that cannot block, so the scheduler need not hear of it. It returns
+// -1 if the socket is not ready.
+func (t *tcp) transfer(name string, call uintptr, p []byte, flags uintptr) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.fd >= 0 {
+		n, _, errno := unix.RawSyscall6(call, uintptr(t.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+		switch errno {
+		case 0:
+			return int(n), nil
+		case unix.EAGAIN:
+			return -1, nil
+		case unix.EINTR:
+		default:
+			return 0, os.NewSyscallError(name, errno)
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+// Receive trusts a short read to have emptied the socket, which saves the read that would say so.
+func (t *tcp) Receive(p []byte) (n int, more bool, err error) {
+	if len(p) == 0 {
+		return 0, true, nil
+	}
+	if n, err = t.transfer("read", unix.SYS_RECVFROM, p, 0); n == 0 && err == nil {
+		err = io.EOF
+	}
+	return max(n, 0), n == len(p) || n > 0 && t.ended.Load(), err
+}
+
+func (t *tcp) Send(p []byte) (int, error) {
+	n, err := t.transfer("write", unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
+	return max(n, 0), err
+}
+
+func (t *tcp) CloseWrite() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.fd < 0 {
+		return net.ErrClosed
+	}
+	return os.NewSyscallError("shutdown", unix.Shutdown(t.fd, unix.SHUT_WR))
+}
+
+func (t *tcp) Close() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fd := t.fd
+	if fd < 0 {
+		return net.ErrClosed
+	}
+	t.fd = -1
+	t.poller.remove(fd)
+	return os.NewSyscallError("close", unix.Close(fd))
+}
+
+func (t *tcp) LocalAddr() net.Addr { return t.local }
+
+func (t *tcp) RemoteAddr() net.Addr { return t.remote }
+
+// signal passes on what the poller learnt.
+func (t *tcp) signal(events uint32) {
+	const failed = unix.EPOLLHUP | unix.EPOLLERR
+	if events&(unix.EPOLLRDHUP|failed) != 0 {
+		t.ended.Store(true)
+	}
+	if events&(unix.EPOLLOUT|failed) != 0 {
+		t.conn.Writable.Raise()
+	}
+	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|failed) != 0 {
+		t.conn.Readable.Raise()
+	}
+}
