@@ -16,7 +16,7 @@ const (
 
 	headerSize = 2 + tagSize
 	maxFrame   = headerSize + MaxMessage + tagSize
-	// idleSize is the buffer that a connection waits on. It holds an HTLC and its commitment.
+	// idleSize is the buffer that Read waits on. It holds an HTLC and its commitment.
 	idleSize = 2048
 )
 
@@ -33,7 +33,7 @@ type Conn struct {
 	send   cipherState
 
 	receive cipherState
-	idle    []byte
+	idle    []byte          // nil unless Read has had to wait
 	lent    *[maxFrame]byte // replaces idle while a message is incomplete
 	unread  []byte          // within idle or lent
 	frame   int             // the next frame's size, or 0 until its header is decrypted
@@ -41,7 +41,7 @@ type Conn struct {
 }
 
 func newConn(socket io.ReadWriter, remote curve.Point, chain, send, receive [32]byte) *Conn {
-	c := &Conn{socket: socket, remote: remote, idle: make([]byte, idleSize)}
+	c := &Conn{socket: socket, remote: remote}
 	c.send.reset(chain, send)
 	c.receive.reset(chain, receive)
 	return c
@@ -51,7 +51,10 @@ func newConn(socket io.ReadWriter, remote curve.Point, chain, send, receive [32]
 func (c *Conn) Remote() curve.Point { return c.remote }
 
 // Write sends messages in one socket write for every 64 KiB. If one is too long it sends none.
-func (c *Conn) Write(messages [][]byte) error {
+func (c *Conn) Write(messages [][]byte) error { return c.WriteThrough(c.socket, messages) }
+
+// WriteThrough is Write for a caller that brings the bytes to the socket itself.
+func (c *Conn) WriteThrough(socket io.Writer, messages [][]byte) error {
 	for _, m := range messages {
 		if len(m) > MaxMessage {
 			return ErrTooLong
@@ -62,7 +65,7 @@ func (c *Conn) Write(messages [][]byte) error {
 	out := buf[:0]
 	for _, m := range messages {
 		if len(out)+headerSize+len(m)+tagSize > maxFrame {
-			if _, err := c.socket.Write(out); err != nil {
+			if _, err := socket.Write(out); err != nil {
 				return err
 			}
 			out = out[:0]
@@ -71,7 +74,7 @@ func (c *Conn) Write(messages [][]byte) error {
 		out = c.send.seal(out, length, nil)
 		out = c.send.seal(out, m, nil)
 	}
-	_, err := c.socket.Write(out)
+	_, err := socket.Write(out)
 	return err
 }
 
@@ -89,7 +92,7 @@ func (c *Conn) Ready() bool {
 // Read returns the next message, in memory that is the caller's. Errors are final.
 func (c *Conn) Read() ([]byte, error) {
 	for !c.Ready() {
-		c.fill()
+		c.await()
 	}
 	if c.err != nil {
 		return nil, c.err
@@ -100,22 +103,49 @@ func (c *Conn) Read() ([]byte, error) {
 	return message, c.err
 }
 
-// fill reads from the socket once.
-func (c *Conn) fill() {
-	buf := c.idle
-	if len(c.unread) > 0 {
-		if c.lent == nil {
-			c.lent = frames.Get().(*[maxFrame]byte)
-		}
-		buf = c.lent[:]
-	} else if c.lent != nil {
-		frames.Put(c.lent)
-		c.lent = nil
+// Poll is Ready after one call of read, which takes what the socket has without waiting.
+func (c *Conn) Poll(read func([]byte) (int, error)) bool {
+	if !c.Ready() {
+		c.idle = nil
+		c.fill(c.borrow(), read)
 	}
+	return c.Ready()
+}
+
+// Rest gives up the large buffer, unless input is waiting in it.
+func (c *Conn) Rest() {
+	if len(c.unread) == 0 && c.lent != nil {
+		frames.Put(c.lent)
+		c.lent, c.unread = nil, nil
+	}
+}
+
+func (c *Conn) borrow() []byte {
+	if c.lent == nil {
+		c.lent = frames.Get().(*[maxFrame]byte)
+	}
+	return c.lent[:]
+}
+
+// await reads from the socket once.
+func (c *Conn) await() {
+	read := func(p []byte) (int, error) { return io.ReadAtLeast(c.socket, p, 1) }
+	if len(c.unread) > 0 {
+		c.fill(c.borrow(), read)
+		return
+	}
+	c.Rest()
+	if c.idle == nil {
+		c.idle = make([]byte, idleSize)
+	}
+	c.fill(c.idle, read)
+}
+
+// fill moves the unread input to buf, and reads more behind it.
+func (c *Conn) fill(buf []byte, read func([]byte) (int, error)) {
 	// The copy costs nothing when a frame that trickles in is already in place.
 	have := copy(buf, c.unread)
-	c.unread = buf[:have]
-	n, err := io.ReadAtLeast(c.socket, buf[have:], 1)
+	n, err := read(buf[have:])
 	if have > 0 && errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}

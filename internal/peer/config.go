@@ -26,7 +26,7 @@ type Config struct {
 	// it does. It returns neither while no leader is known. It must be quick.
 	Locate func(ln.NodeID) (here bool, addr string)
 	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
-	// and one link's Down comes before the next link's Up.
+	// and one link's Down comes before the next link's Up. It must not block.
 	Deliver func(peer ln.NodeID, event any)
 	// Dial opens a connection. Nil means TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/socket"
 )
 
 // linger is how long a closing connection may take to hand over its last words.
@@ -64,8 +65,8 @@ func warning(reason error) *lnwire.Warning { return &lnwire.Warning{Data: []byte
 
 // closeWrite lets the peer read to the end of what was sent, and gives it a while to hang up.
 func (c *conn) closeWrite() bool {
-	socket, ok := c.socket.(interface{ CloseWrite() error })
-	return ok && socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(linger)) == nil
+	half, ok := c.socket.(socket.Conn)
+	return ok && half.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(linger)) == nil
 }
 
 // drain waits for the peer to hang up. Closing a socket with input unread resets it, and that
@@ -82,10 +83,11 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 	deadline := c.began.Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	var err error
-	if c.socket, err = m.cfg.Dial(ctx, addr); err != nil {
+	dialled, err := m.cfg.Dial(ctx, addr)
+	if err != nil {
 		return nil, err
 	}
+	c.socket = socket.Adopt(dialled)
 	if !m.track(c.socket, math.MaxInt) {
 		return nil, net.ErrClosed
 	}

@@ -183,10 +183,7 @@ func (k *keeper) dial(ctx context.Context, addr string, timeout time.Duration) (
 		k.m.release(c.socket)
 		return nil, next, err
 	}
-	go func() {
-		defer k.m.release(c.socket)
-		s.run()
-	}()
+	go s.start()
 	return s, "", nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/socket"
 )
 
 // acceptRetry is the pause after a failed accept, which usually means no descriptors are left.
@@ -28,10 +29,10 @@ func (m *Manager) Serve(listener net.Listener) error {
 	defer context.AfterFunc(m.ctx, func() { listener.Close() })()
 
 	for m.ctx.Err() == nil {
-		socket, err := listener.Accept()
+		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			m.admit(socket)
+			m.admit(socket.Adopt(accepted))
 		case m.ctx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -57,15 +58,20 @@ func (m *Manager) admit(socket net.Conn) {
 	}
 	v := &visitor{conn: &conn{socket: socket, began: time.Now()}}
 	go func() {
-		defer m.release(socket)
+		var s *session
 		err := m.identify(v)
 		leave()
 		if err == nil {
-			err = m.route(v)
+			s, err = m.route(v)
+		}
+		if s != nil {
+			s.start()
+			return
 		}
 		if err != nil {
 			m.cfg.Log.Debug("turned a connection away", "from", socket.RemoteAddr(), "error", err)
 		}
+		m.release(socket)
 	}()
 }
 
@@ -118,8 +124,9 @@ func (m *Manager) greet(v *visitor) error {
 	return v.send(m.ourInit())
 }
 
-// route brings a visitor to its shard's leader, and returns when its connection is over.
-func (m *Manager) route(v *visitor) error {
+// route brings a visitor to its shard's leader. It returns a link if that is here, and otherwise
+// returns when the connection is over.
+func (m *Manager) route(v *visitor) (*session, error) {
 	if !v.greeted {
 		addr, err := m.awaitLeader(m.ctx, v.peer)
 		switch {
@@ -130,18 +137,13 @@ func (m *Manager) route(v *visitor) error {
 			// Machines can disagree about the leader, so a second hop could go round in circles.
 			err = errElsewhere
 		case v.init.Has(lnwire.Settlements):
-			return v.send(&lnwire.Redirect{Addr: addr})
+			return nil, v.send(&lnwire.Redirect{Addr: addr})
 		default:
-			return m.relay(v, addr)
+			return nil, m.relay(v, addr)
 		}
 		if err != nil {
-			return fmt.Errorf("peer %v: %w", v.peer, err)
+			return nil, fmt.Errorf("peer %v: %w", v.peer, err)
 		}
 	}
-	s, err := m.link(v.conn, v.peer, v.init)
-	if err != nil {
-		return err
-	}
-	s.run()
-	return nil
+	return m.link(v.conn, v.peer, v.init)
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -14,6 +12,8 @@ const (
 	messageOverhead = 128
 	// pingWork is what a ping counts for against Limits.Rate, since it can ask for 64 KiB.
 	pingWork = 500
+	// turnWork is how much of one link's input is handled while other links wait.
+	turnWork = 256
 	// noPong, or more, in a ping asks for no answer.
 	noPong = 65532
 )
@@ -27,63 +27,102 @@ type input struct {
 	work     int // against Limits.Rate
 }
 
-// read delivers messages until the link ends, and returns why. A peer that is too fast for its
-// shard or its rate is not read for a while, so that TCP holds it back and nothing is lost.
-func (s *session) read() error {
-	allowance := rate.NewLimiter(rate.Limit(s.m.cfg.Limits.Rate), s.m.cfg.Limits.Rate)
-	for !s.ending() {
-		in, err := s.gather()
-		if len(in.messages) > 0 && !s.ending() {
-			s.deliver(in)
+// read takes one turn at the input, and arranges the next or ends the link. Only a tap can make it wait.
+func (s *session) read() {
+	for {
+		var in input
+		err := s.gather(&in)
+		s.conn.Rest()
+		open, over := s.account(&in)
+		if open && len(in.messages) > 0 {
+			s.deliver(&in)
 		}
+		switch {
+		case err != nil || !open:
+			go s.finish(err)
+		case over && s.pause():
+		case s.tapped():
+			continue
+		case s.conn.Ready():
+			go s.read()
+		default:
+			s.socket.OnReadable(s.reader)
+		}
+		return
+	}
+}
+
+// gather takes the messages that have arrived. From a tap it waits for one: a tap may hold messages
+// back, so what the connection has ready says nothing about it.
+func (s *session) gather(in *input) error {
+	for ready := s.tapped() || s.conn.Poll(s.socket.TryRead); ready; {
+		data, err := s.stream.Read()
 		if err != nil {
 			return err
 		}
-		now := time.Now()
-		wait := allowance.ReserveN(now, min(in.work, allowance.Burst())).DelayFrom(now)
-		for s.pause(wait > 0) {
-			if wait > 0 {
-				sleep(wait, s.stop, nil)
-				wait = 0
-				continue
-			}
-			select {
-			case <-s.handled:
-			case <-s.stop:
-			}
+		if err := s.take(in, data); err != nil {
+			s.Send(warning(err))
+			return err
 		}
+		ready = !s.tapped() && in.work < min(turnWork, s.m.cfg.Limits.Rate) && s.conn.Ready()
 	}
-	return errClosedHere
+	return nil
 }
 
-// pause notes that the peer was heard, and reports whether reading must wait.
-func (s *session) pause(overRate bool) bool {
+// account counts input against the link's bounds. It reports whether the link is still open, and
+// whether it is past a bound.
+func (s *session) account(in *input) (open, over bool) {
+	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.life.hear()
-	s.life.paused = s.reason == nil && (overRate || s.unread >= s.m.cfg.Limits.UnreadInput)
-	if s.life.paused {
-		s.life.checkBy(s.life.heard.Add(s.m.cfg.Limits.Probe))
+	if in.work > 0 {
+		s.life.hear(now)
 	}
-	return s.life.paused
+	s.unread += in.size
+	// An idle link saves up one second's allowance.
+	if saved := now.Add(-time.Second); s.allowedAt.Before(saved) {
+		s.allowedAt = saved
+	}
+	rate := s.m.cfg.Limits.Rate
+	s.allowedAt = s.allowedAt.Add(time.Duration(min(in.work, rate)) * time.Second / time.Duration(rate))
+	return s.reason == nil, s.held(now)
 }
 
-// gather waits for one message, and adds those that have already arrived.
-func (s *session) gather() (in input, err error) {
-	// A tap may hold messages back, so what the connection has ready says nothing about it.
-	untapped := s.stream == Stream(s.conn)
-	for {
-		data, err := s.stream.Read()
-		if err != nil {
-			return in, err
-		}
-		if err := s.take(&in, data); err != nil {
-			s.Send(warning(err))
-			return in, err
-		}
-		if !untapped || !s.conn.Ready() || in.work >= s.m.cfg.Limits.Rate {
-			return in, nil
-		}
+// held reports whether reading must wait. The caller holds mu.
+func (s *session) held(now time.Time) bool {
+	return s.reason == nil && (s.unread >= s.m.cfg.Limits.UnreadInput || s.allowedAt.After(now))
+}
+
+// pause stops reading from a peer that is too fast for its shard or its rate, so that TCP holds it
+// back and nothing is lost. It reports whether it did.
+func (s *session) pause() bool {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.held(now) {
+		return false
+	}
+	s.life.paused = true
+	s.life.checkBy(now.Add(s.m.cfg.Limits.Probe))
+	if wait := s.allowedAt.Sub(now); wait > 0 {
+		time.AfterFunc(wait, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.resume()
+		})
+	}
+	return true
+}
+
+// resume ends a pause, if nothing holds the link any longer. The caller holds mu.
+func (s *session) resume() {
+	if !s.life.paused {
+		return
+	}
+	if now := time.Now(); !s.held(now) {
+		s.life.paused = false
+		s.life.hear(now)
+		go s.read()
 	}
 }
 
@@ -108,22 +147,33 @@ func (s *session) take(in *input, data []byte) error {
 		}
 	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Redirect, *lnwire.Relay:
 	default:
+		if in.messages == nil {
+			in.messages = make([]lnwire.Message, 0, 4)
+		}
 		in.messages = append(in.messages, message)
 		in.size += len(data) + messageOverhead
 	}
 	return nil
 }
 
-func (s *session) deliver(in input) {
-	size := in.size
+// delivery is a Received, and what it counts for until it is handled.
+type delivery struct {
+	Received
+	session *session
+	size    int
+}
+
+func (s *session) deliver(in *input) {
+	d := &delivery{Received{Link: s, Messages: in.messages}, s, in.size}
+	d.Done = d.done
+	s.m.cfg.Deliver(s.peer, &d.Received)
+}
+
+func (d *delivery) done() {
+	s := d.session
 	s.mu.Lock()
-	s.unread += size
-	s.mu.Unlock()
-	s.m.cfg.Deliver(s.peer, &Received{Link: s, Messages: in.messages, Done: func() {
-		s.mu.Lock()
-		s.unread -= size
-		size = 0
-		s.mu.Unlock()
-		s.handled.raise()
-	}})
+	defer s.mu.Unlock()
+	s.unread -= d.size
+	d.size = 0
+	s.resume()
 }

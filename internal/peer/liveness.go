@@ -20,13 +20,13 @@ type liveness struct {
 	paused bool      // we are not reading, so silence means nothing
 }
 
-func (l *liveness) hear() { l.heard, l.asked, l.pinged = time.Now(), time.Time{}, time.Time{} }
+func (l *liveness) hear(now time.Time) { l.heard, l.asked, l.pinged = now, time.Time{}, time.Time{} }
 
 func (s *session) watch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.reason == nil {
-		s.life.hear()
+		s.life.hear(time.Now())
 		s.life.due = s.life.heard.Add(s.idleLimit())
 		s.life.sent = s.life.heard
 		s.life.timer = time.AfterFunc(s.idleLimit(), s.check)
@@ -72,7 +72,7 @@ func (s *session) check() {
 	l.due = time.Time{}
 	if l.paused {
 		// The peer's pings are stuck behind its other messages, so tell it that we are alive.
-		s.queue(&lnwire.Ping{PongBytes: noPong})
+		s.send(&lnwire.Ping{PongBytes: noPong})
 		l.checkBy(now.Add(limits.Probe))
 		return
 	}
@@ -82,7 +82,7 @@ func (s *session) check() {
 			return
 		}
 		l.pinged = now
-		s.queue(&lnwire.Ping{})
+		s.send(&lnwire.Ping{})
 	}
 	if deadline := l.pinged.Add(limits.Pong); deadline.After(now) {
 		l.checkBy(deadline)

@@ -92,7 +92,7 @@ func (m *Manager) track(socket net.Conn, most int) bool {
 	return true
 }
 
-// release closes a tracked socket, once its goroutine has no more to do.
+// release closes a tracked socket, once there is no more to do with it.
 func (m *Manager) release(socket net.Conn) {
 	socket.Close()
 	m.mu.Lock()

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/socket"
 )
 
 const (
@@ -23,6 +24,24 @@ type outbox struct {
 	next    *batch // nil when nothing waits
 	writing bool   // a goroutine is emptying it
 	size    int    // bytes in next and in the write under way
+	eager   eagerWriter
+}
+
+// eagerWriter gives a socket what it takes without waiting, and keeps the rest.
+type eagerWriter struct {
+	socket socket.Conn
+	rest   []byte
+}
+
+func (w *eagerWriter) Write(p []byte) (_ int, err error) {
+	sent := 0
+	if len(w.rest) == 0 {
+		if sent, err = w.socket.TryWrite(p); err != nil {
+			return sent, err
+		}
+	}
+	w.rest = append(w.rest, p[sent:]...)
+	return len(p), nil
 }
 
 // batch is encoded messages that go out in one write.
@@ -55,7 +74,7 @@ func (b *batch) recycle() {
 func (s *session) Send(messages ...lnwire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queue(messages...) {
+	if s.send(messages...) {
 		s.expectAnswer()
 	}
 }
@@ -67,7 +86,17 @@ func (s *session) pong(size int) {
 		if s.out.next.pongs += size + messageOverhead; s.out.next.pongs > maxQueuedPongs {
 			s.endLocked(errNotReading, 0)
 		}
+		s.flush()
 	}
+}
+
+// send reports whether the link took the messages and is still open. The caller holds mu.
+func (s *session) send(messages ...lnwire.Message) bool {
+	if !s.queue(messages...) {
+		return false
+	}
+	s.flush()
+	return s.reason == nil
 }
 
 // queue adds to the outbox, unless the link is ending. The caller holds mu.
@@ -91,33 +120,63 @@ func (s *session) queue(messages ...lnwire.Message) bool {
 		return false
 	}
 	s.life.sent = time.Now()
-	if !s.out.writing {
-		s.out.writing = true
-		s.writer.Go(s.write)
-	}
 	return true
 }
 
-// write empties the outbox. It runs only while there is something to send.
-func (s *session) write() {
+// flush empties the outbox. Usually the socket takes it all at once. A goroutine does the waiting if
+// it does not, or if a tap might stall. The caller holds mu.
+func (s *session) flush() {
+	if s.out.writing {
+		return
+	}
+	if !s.tapped() {
+		b := s.out.next
+		s.out.next = nil
+		s.written(b, s.conn.WriteThrough(&s.out.eager, b.split()))
+	}
+	if rest := s.out.eager.rest; len(rest) > 0 || s.out.next != nil {
+		s.out.writing, s.out.eager.rest = true, nil
+		s.out.size += len(rest)
+		s.writer.Go(func() { s.write(rest) })
+	}
+}
+
+// write sends rest, which is already encrypted, and then the outbox until that is empty.
+func (s *session) write(rest []byte) {
+	var err error
+	if len(rest) > 0 {
+		_, err = s.socket.Write(rest)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.out.size -= len(rest)
+	s.failIf(err)
 	for s.out.next != nil {
 		b := s.out.next
 		s.out.next = nil
 		s.mu.Unlock()
 		err := s.stream.Write(b.split())
-		size := len(b.data)
-		b.recycle()
-		if errors.Is(err, noise.ErrTooLong) {
-			s.m.cfg.Log.Error("cannot send to a peer", "peer", s.peer, "error", err)
-		}
 		s.mu.Lock()
-		s.out.size -= size
-		if err != nil {
-			s.out.next = nil
-			s.endLocked(err, 0)
-		}
+		s.written(b, err)
 	}
 	s.out.writing = false
+}
+
+// written needs mu.
+func (s *session) written(b *batch, err error) {
+	s.out.size -= len(b.data)
+	b.recycle()
+	s.failIf(err)
+}
+
+// failIf ends the link after a failed write. The caller holds mu.
+func (s *session) failIf(err error) {
+	if err == nil {
+		return
+	}
+	if errors.Is(err, noise.ErrTooLong) {
+		s.m.cfg.Log.Error("cannot send to a peer", "peer", s.peer, "error", err)
+	}
+	s.out.next = nil
+	s.endLocked(err, 0)
 }

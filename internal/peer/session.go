@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/socket"
 )
 
 var (
@@ -14,44 +15,45 @@ var (
 	errReplaced   = errors.New("replaced by a newer link")
 )
 
-// session implements Link. While idle it costs one goroutine, which reads, and one timer.
+// session implements Link. While idle it has one timer, and no goroutine or buffer.
 type session struct {
 	m       *Manager
 	conn    *conn
-	stream  Stream // conn, or the tap around it
+	socket  socket.Conn // conn's
+	stream  Stream      // conn, or the tap around it
 	peer    ln.NodeID
 	init    *lnwire.Init
 	began   time.Time
 	dialled bool
 
 	old     *session      // the link that this one displaces
-	stop    chan struct{} // closed when the link starts to end
 	gone    chan struct{} // closed once Down is delivered
-	handled signal        // the shard has called Done
+	reader  func()        // read, bound once
 	writer  sync.WaitGroup
-	cut     func() // closes the stream, once
+	cutOnce sync.Once
 
-	mu       sync.Mutex
-	reason   error // why it ends; nil until then
-	cutTimer *time.Timer
-	unread   int // cost of the input that the shard has not finished with
-	out      outbox
-	life     liveness
+	mu        sync.Mutex
+	reason    error // why it ends; nil until then
+	cutTimer  *time.Timer
+	unread    int       // cost of the input that the shard has not finished with
+	allowedAt time.Time // when the input so far is within Limits.Rate
+	out       outbox
+	life      liveness
 }
 
-// link turns a connection into its peer's link. The caller must then call run.
+// link turns a connection into its peer's link. The caller must then call start.
 func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, error) {
 	if err := c.socket.SetDeadline(time.Time{}); err != nil {
 		return nil, err
 	}
 	s := &session{
 		m: m, conn: c, stream: c, peer: peer, init: init, began: c.began, dialled: c.dialled,
-		stop: make(chan struct{}), gone: make(chan struct{}), handled: newSignal(),
+		socket: socket.Adopt(c.socket), gone: make(chan struct{}),
 	}
+	s.reader, s.out.eager.socket = s.read, s.socket
 	if m.cfg.Tap != nil {
 		s.stream = m.cfg.Tap(peer, c)
 	}
-	s.cut = sync.OnceFunc(func() { s.stream.Close() })
 	var err error
 	if s.old, err = m.register(s); err != nil {
 		s.cut()
@@ -60,8 +62,8 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 	return s, nil
 }
 
-// run delivers the link's events, from Up to Down, and then closes it.
-func (s *session) run() {
+// start delivers Up and begins to read. From here on the link releases its own socket.
+func (s *session) start() {
 	if s.old != nil {
 		s.old.end(errReplaced, 0)
 		<-s.old.gone
@@ -69,7 +71,13 @@ func (s *session) run() {
 	}
 	s.watch()
 	s.m.cfg.Deliver(s.peer, &Up{Link: s})
-	s.end(s.read(), linger)
+	s.read()
+}
+
+// finish follows the last read. It delivers Down and closes the link.
+func (s *session) finish(reason error) {
+	defer s.m.release(s.socket)
+	s.end(reason, linger)
 	s.m.cfg.Deliver(s.peer, &Down{Link: s})
 	s.m.unregister(s)
 	close(s.gone)
@@ -80,6 +88,10 @@ func (s *session) run() {
 	s.cutTimer.Stop()
 	s.cut()
 }
+
+func (s *session) cut() { s.cutOnce.Do(func() { s.stream.Close() }) }
+
+func (s *session) tapped() bool { return s.stream != Stream(s.conn) }
 
 func (s *session) Peer() ln.NodeID { return s.peer }
 
@@ -106,16 +118,13 @@ func (s *session) endLocked(reason error, grace time.Duration) {
 	if s.life.timer != nil {
 		s.life.timer.Stop()
 	}
-	close(s.stop)
+	s.resume()
 	// This wakes the reader. It fails only on a closed socket, which wakes it too.
-	_ = s.conn.socket.SetReadDeadline(time.Now())
+	_ = s.socket.SetReadDeadline(time.Now())
 }
 
 func (s *session) ending() bool {
-	select {
-	case <-s.stop:
-		return true
-	default:
-		return false
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reason != nil
 }
