@@ -1,7 +1,7 @@
 package wan
 
 import (
-	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -9,133 +9,94 @@ import (
 // line is one direction: a queue whose bytes can be taken a fixed time after they were put.
 type line struct {
 	delay time.Duration
+	// arrived is called when data or the line's end falls due, and drained when a full line has room again.
+	arrived, drained func()
 
-	mu             sync.Mutex
-	chunks         []chunk
-	bytes          int
-	reader, writer waiter
+	mu     sync.Mutex
+	chunks []chunk
+	bytes  int
+	// refused says that the writer found the line full, and waits for drained.
+	refused bool
 	// err ends the line, for the writer at once and for the reader at errDue, after the last chunk.
 	err    error
-	errDue time.Time
+	errDue time.Duration
 }
 
 type chunk struct {
 	data []byte
-	due  time.Time
+	due  time.Duration
 }
 
-// waiter is an end of a line.
-type waiter struct {
-	sync.Cond
-	timer    *time.Timer
-	deadline time.Time
+// full reports whether the writer must wait for drained.
+func (l *line) full() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refused = l.bytes >= window
+	return l.refused
 }
 
-func newLine(delay time.Duration) *line {
-	l := &line{delay: delay}
-	l.reader.L, l.writer.L = &l.mu, &l.mu
-	return l
-}
-
-// wait sleeps until woken, or until the deadline or due, whichever is set and sooner.
-func (w *waiter) wait(due time.Time) {
-	if due.IsZero() || !w.deadline.IsZero() && w.deadline.Before(due) {
-		due = w.deadline
-	}
-	if !due.IsZero() {
-		if w.timer == nil {
-			w.timer = time.AfterFunc(time.Until(due), func() {
-				w.L.Lock()
-				defer w.L.Unlock()
-				w.Broadcast()
-			})
-		} else {
-			w.timer.Reset(time.Until(due))
-		}
-	}
-	w.Wait()
-}
-
-func (w *waiter) late(now time.Time) bool { return !w.deadline.IsZero() && !now.Before(w.deadline) }
-
+// put copies data to the line.
 func (l *line) put(data []byte) error {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	for {
-		now := time.Now()
-		switch {
-		case l.err != nil:
-			return l.err
-		case l.writer.late(now):
-			return os.ErrDeadlineExceeded
-		case len(data) == 0:
-			return nil
-		case l.bytes < window:
-			l.chunks = append(l.chunks, chunk{append([]byte(nil), data...), now.Add(l.delay)})
-			if l.bytes += len(data); len(l.chunks) == 1 {
-				l.reader.Broadcast()
-			}
-			return nil
-		}
-		l.writer.wait(time.Time{})
+	due, err := after(l.delay), l.err
+	if err != nil || len(data) == 0 {
+		l.mu.Unlock()
+		return err
 	}
+	l.chunks = append(l.chunks, chunk{slices.Clone(data), due})
+	l.bytes += len(data)
+	l.mu.Unlock()
+	at(due, l.arrived)
+	return nil
 }
 
-func (l *line) get(most int) ([]byte, error) {
+// get takes what is due, and reports whether it left any of that behind.
+func (l *line) get(p []byte) (n int, more bool, err error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	for {
-		now, due := time.Now(), l.errDue
-		if len(l.chunks) > 0 {
-			due = l.chunks[0].due
+	t, taken := now(), 0
+	for ; taken < len(l.chunks) && l.chunks[taken].due <= t; taken++ {
+		c := &l.chunks[taken]
+		copied := copy(p[n:], c.data)
+		n, c.data = n+copied, c.data[copied:]
+		if more = len(c.data) > 0; more {
+			break
 		}
-		switch {
-		case l.reader.late(now):
-			return nil, os.ErrDeadlineExceeded
-		case due.IsZero() || now.Before(due):
-			l.reader.wait(due)
-		case len(l.chunks) == 0:
-			return nil, l.err
-		default:
-			first := &l.chunks[0]
-			data := first.data[:min(most, len(first.data))]
-			if first.data = first.data[len(data):]; len(first.data) == 0 {
-				*first, l.chunks = chunk{}, l.chunks[1:]
-			}
-			l.bytes -= len(data)
-			l.writer.Broadcast()
-			return data, nil
+	}
+	l.chunks = slices.Delete(l.chunks, 0, taken)
+	l.bytes -= n
+	if len(l.chunks) == 0 && l.err != nil && l.errDue <= t {
+		if more = n > 0; !more {
+			err = l.err
 		}
+	}
+	l.unlock()
+	return n, more, err
+}
+
+// unlock lets a waiting writer go on, if there is room.
+func (l *line) unlock() {
+	room := l.refused && l.bytes < window
+	l.refused = l.refused && !room
+	l.mu.Unlock()
+	if room {
+		l.drained()
 	}
 }
 
 // finish ends the line behind the data that is on its way.
 func (l *line) finish(err error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	due := after(l.delay)
 	if l.err == nil {
-		l.end(err, time.Now().Add(l.delay))
+		l.err, l.errDue = err, due
 	}
+	l.mu.Unlock()
+	at(due, l.arrived)
 }
 
 // cut ends the line now.
 func (l *line) cut(err error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.chunks, l.bytes = nil, 0
-	l.end(err, time.Now())
-}
-
-func (l *line) end(err error, due time.Time) {
-	l.err, l.errDue = err, due
-	l.reader.Broadcast()
-	l.writer.Broadcast()
-}
-
-func (l *line) setDeadline(w *waiter, t time.Time) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	w.deadline = t
-	w.Broadcast()
-	return nil
+	l.chunks, l.bytes, l.err, l.errDue = nil, 0, err, 0
+	l.unlock()
 }

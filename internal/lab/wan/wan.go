@@ -6,22 +6,24 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"harborlane.example/spliced/internal/socket"
 )
 
 // window is how many bytes may be on their way in one direction before the sender has to wait.
 const window = 1 << 20
 
-// Conn adds half a round trip in each direction. Data in flight overlaps, as on a real link.
-type Conn struct {
-	net.Conn
-	in, out *line
-	once    sync.Once
-	closed  func()
+type buffer [64 << 10]byte
 
-	mu sync.Mutex
-	// silentUntil, if set, is when the other side may learn that this one has gone.
-	silentUntil time.Time
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// Conn adds at least half a round trip in each direction. Data in flight overlaps, as on a real link.
+// Close returns at once: the other side gets what was written, then the end of the stream.
+type Conn struct {
+	socket.Driven
+	path path
 }
 
 // Dial connects over TCP, taking one round trip to do so. It calls closed when the Conn is closed.
@@ -31,83 +33,126 @@ func Dial(ctx context.Context, addr string, rtt time.Duration, closed func()) (*
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: socket, in: newLine(rtt / 2), out: newLine(rtt / 2), closed: closed}
-	go c.receive()
-	go c.send()
+	c := new(Conn)
+	p := &c.path
+	c.Wire, p.tcp, p.closed, p.receiver = p, socket.Adopt(tcp), closed, p.receive
+	p.in = line{delay: rtt / 2, arrived: c.Readable.Raise, drained: p.listen}
+	p.out = line{delay: rtt / 2, arrived: p.send, drained: c.Writable.Raise}
+	p.listen()
 	return c, nil
-}
-
-func (c *Conn) receive() {
-	buf := make([]byte, 4096)
-	for {
-		n, err := c.Conn.Read(buf)
-		// Once the line is cut, what arrives is thrown away.
-		_ = c.in.put(buf[:n])
-		if err != nil {
-			c.in.finish(err)
-			return
-		}
-	}
-}
-
-func (c *Conn) send() {
-	for {
-		data, err := c.out.get(window)
-		if err == nil {
-			_, err = c.Conn.Write(data)
-		}
-		if err != nil {
-			c.out.cut(err)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			time.AfterFunc(time.Until(c.silentUntil), func() { c.Conn.Close() })
-			return
-		}
-	}
-}
-
-func (c *Conn) Read(p []byte) (int, error) {
-	data, err := c.in.get(len(p))
-	return copy(p, data), err
-}
-
-func (c *Conn) Write(p []byte) (int, error) {
-	if err := c.out.put(p); err != nil {
-		return 0, err
-	}
-	return len(p), nil
-}
-
-// Close returns at once. The other side gets what was written, then the end of the stream.
-func (c *Conn) Close() error {
-	c.once.Do(func() {
-		c.in.cut(net.ErrClosed)
-		c.out.finish(net.ErrClosed)
-		c.closed()
-	})
-	return nil
 }
 
 // Vanish closes the connection without notice: the other side hears nothing, not even that it has
 // ended, until the given time.
 func (c *Conn) Vanish(until time.Time) {
-	c.mu.Lock()
-	c.silentUntil = until
-	c.mu.Unlock()
+	c.path.silentUntil.Store(&until)
 	c.Close()
 }
 
-// SetDeadline implements net.Conn.
-func (c *Conn) SetDeadline(t time.Time) error {
-	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+// path is the socket.Wire of a Conn: a socket with a line in each direction.
+type path struct {
+	tcp      socket.Conn
+	in, out  line
+	receiver func() // receive, bound once
+	once     sync.Once
+	closed   func()
+	// sends counts the calls of send that its one runner has yet to cover.
+	sends atomic.Int32
+	// silentUntil, if set, is when the other side may learn that this one has gone.
+	silentUntil atomic.Pointer[time.Time]
 }
 
-// SetReadDeadline implements net.Conn.
-func (c *Conn) SetReadDeadline(t time.Time) error { return c.in.setDeadline(&c.in.reader, t) }
+func (p *path) listen() { p.tcp.OnReadable(p.receiver) }
 
-// SetWriteDeadline implements net.Conn.
-func (c *Conn) SetWriteDeadline(t time.Time) error { return c.out.setDeadline(&c.out.writer, t) }
+// receive moves input from the socket to its line.
+func (p *path) receive() {
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	n, err := p.tcp.TryRead(buf[:])
+	// Once the line is cut, what arrives is thrown away.
+	_ = p.in.put(buf[:n])
+	if err != nil {
+		p.in.finish(err)
+	} else if !p.in.full() {
+		p.listen()
+	}
+}
+
+// send moves the output that is due from its line to the socket.
+func (p *path) send() {
+	if p.sends.Add(1) == 1 {
+		p.sendDue()
+	}
+}
+
+func (p *path) sendDue() {
+	buf := buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	for {
+		covered := p.sends.Load()
+		n, more, err := p.out.get(buf[:])
+		sent := 0
+		if n > 0 {
+			sent, err = p.tcp.TryWrite(buf[:n])
+		}
+		switch {
+		case err != nil:
+			p.hangUp(err)
+			return
+		case sent < n:
+			go p.sendSlowly(append([]byte(nil), buf[sent:n]...))
+			return
+		case !more && p.sends.Add(-covered) == 0:
+			return
+		}
+	}
+}
+
+// sendSlowly waits for the socket to have room.
+func (p *path) sendSlowly(rest []byte) {
+	if _, err := p.tcp.Write(rest); err != nil {
+		p.hangUp(err)
+		return
+	}
+	p.sendDue()
+}
+
+func (p *path) hangUp(err error) {
+	p.out.cut(err)
+	if until := p.silentUntil.Load(); until != nil {
+		time.AfterFunc(time.Until(*until), func() { p.tcp.Close() })
+		return
+	}
+	p.tcp.Close()
+}
+
+func (p *path) Receive(data []byte) (int, bool, error) { return p.in.get(data) }
+
+func (p *path) Send(data []byte) (int, error) {
+	if p.out.full() {
+		return 0, nil
+	}
+	if err := p.out.put(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (p *path) Close() error {
+	p.once.Do(func() {
+		p.in.cut(net.ErrClosed)
+		p.out.finish(net.ErrClosed)
+		p.closed()
+	})
+	return nil
+}
+
+func (p *path) CloseWrite() error { return errors.ErrUnsupported }
+
+func (p *path) LocalAddr() net.Addr { return p.tcp.LocalAddr() }
+
+func (p *path) RemoteAddr() net.Addr { return p.tcp.RemoteAddr() }
