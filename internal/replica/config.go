@@ -34,6 +34,8 @@ type Config struct {
 	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
 	// The default is 64 MiB in a cluster, and 16 MiB on one machine.
 	SegmentBytes int64
+	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
+	CacheBytes int64
 	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
 	// that machine needs a copy of the group's state. The default is 16 MiB.
 	RetainBytes int
@@ -62,8 +64,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("machines: %d are listed, and a node has one, or from 3 to %d", n, maxMachines)
 	case c.Self < 0 || c.Self >= n:
 		return fmt.Errorf("machine %d is not among the %d listed, which count from 0", c.Self, n)
-	case c.Workers < 0 || c.SegmentBytes < 0 || c.RetainBytes < 0:
-		return errors.New("workers, segment bytes and retain bytes cannot be negative")
+	case c.Workers < 0 || c.SegmentBytes < 0 || c.CacheBytes < 0 || c.RetainBytes < 0:
+		return errors.New("workers, segment bytes, cache bytes and retain bytes cannot be negative")
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default
@@ -75,6 +77,7 @@ func (c *Config) complete() error {
 	}
 	c.Workers = cmp.Or(c.Workers, min(runtime.GOMAXPROCS(0), 16))
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(64<<20, 16<<20))
+	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	return nil

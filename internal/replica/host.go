@@ -86,7 +86,7 @@ func (h *Host) open() (err error) {
 	if h.dir, err = cfg.claim(false); err != nil {
 		return err
 	}
-	db, err := store.Open(cfg.FS, h.dir.State, cfg.bySize(128<<20, 8<<20))
+	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)
 	if err != nil {
 		return err
 	}
