@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,7 +31,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "bench FILE", Short: "Run a workload on this host, audit it and measure it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "peer-processes"} {
+			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "peer-processes"} {
 				if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
 					return fmt.Errorf("%s: must be at least 1", name)
 				}
@@ -51,14 +53,15 @@ func benchCommand() *cobra.Command {
 	flags.Float64Var(&options.Scale, "scale", 1, "multiplies peer counts, rates and splice requests")
 	flags.Float64Var(&options.Load, "load", 1, "multiplies rates only")
 	flags.IntVar(&options.HubMachines, "hub-machines", 0, "hub processes (default 3)")
-	flags.IntVar(&options.HubCores, "hub-cores", 0, "cores for the whole hub, enforced by CPU affinity (default half of them)")
-	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default about one per hub core)")
+	flags.IntVar(&options.HubCores, "hub-cores", 0, "cores for the whole hub, enforced by CPU affinity (default a third of them)")
+	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default about one per 2.5 hub cores)")
+	flags.IntVar(&options.HubWorkers, "hub-workers", 0, "goroutines that run groups on each hub machine (default one per shard that it leads)")
 	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
 	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
 	flags.StringVar(&options.Dir, "dir", "", "keep the logs and data in this new or empty `DIR`")
-	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU profile beside its log")
+	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU and heap profiles beside its log")
 	return cmd
 }
 
@@ -76,6 +79,7 @@ func readWorkload(path string) (*workload.Workload, error) {
 }
 
 func runWorkload(ctx context.Context, w *workload.Workload, options bench.Options, files outputs) error {
+	options.Keep = files.history != ""
 	b, err := bench.New(w, options)
 	if err != nil {
 		return err
@@ -137,11 +141,19 @@ func summarise(w io.Writer, r *audit.Result) {
 			fmt.Fprintf(w, "  %-10s %d, p50 %v, p99 %v\n", class, n, r.P50[class], r.P99[class])
 		}
 	}
+	if len(r.Refusals) > 0 {
+		fmt.Fprintf(w, "  refusals   %s\n", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(r.Refusals), "map["), "]"))
+	}
 	fmt.Fprintf(w, "settlements  %d confirmed, the largest of %d members; %d splices locked; up to %d candidates at once\n",
 		r.Settlements, r.LargestSettlement, r.Locked, r.MaxCandidates)
+	if len(r.Broadcasts) > 0 {
+		slowest := slices.MaxFunc(r.Broadcasts, func(a, b audit.Broadcast) int { return cmp.Compare(a.Took, b.Took) })
+		fmt.Fprintf(w, "  broadcast  %v after the first order, and %v at the most\n", r.Broadcasts[0].Took, slowest.Took)
+	}
 	fmt.Fprintf(w, "pauses       longest %v, p99 %v; longest convergence %.1f s; drain %.1f s\n", r.MaxPause, r.P99Pause, r.MaxConverge, r.Drain)
 	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB; ran %.0f s and waited %.0f s for a core\n",
 		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)
+	fmt.Fprintf(w, "peers        %.0f us of CPU per payment; their channels took %.1f s to open\n", r.PeerCPUPerPayment, r.Opening)
 	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet\n", r.Scheduled, r.CommitmentsChecked)
 	if r.Faults+r.Misbehaviours+r.Reorgs > 0 {
 		fmt.Fprintf(w, "faults       %d, with %d misbehaviours and %d reorgs; %d unflushed bytes lost; %d restarts and %d reconnections of a channel checked\n",

@@ -6,6 +6,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -64,8 +65,8 @@ type channel struct {
 	peerGain, hubGain ln.Msat
 }
 
-// Judge audits a run and measures it. plan must hold every payment.
-func Judge(plan *workload.Schedule, run *record.Run) *Result {
+// Judge audits a run and measures it. It reads the payments once, in order, and keeps none.
+func Judge(plan *workload.Schedule, run *record.Run, pages iter.Seq[record.Page]) *Result {
 	a := &auditor{plan: plan, run: run, result: NewResult(plan, run.Rig), ledger: newLedger(run.Chain)}
 	a.sort()
 	for _, e := range run.Errors {
@@ -76,7 +77,7 @@ func Judge(plan *workload.Schedule, run *record.Run) *Result {
 	}
 	a.measureConvergence()
 	a.measurePauses()
-	a.judgePayments()
+	a.judgePayments(pages)
 	a.checkCommitments()
 	a.checkBalances()
 	a.checkHistories()
@@ -191,9 +192,4 @@ func endName(hub bool) string {
 		return "hub"
 	}
 	return "peer"
-}
-
-// percentile is nearest-rank, of values that are sorted and not empty.
-func percentile(sorted []time.Duration, percent int) time.Duration {
-	return sorted[(len(sorted)*percent+99)/100-1]
 }

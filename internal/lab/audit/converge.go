@@ -251,7 +251,9 @@ func (a *auditor) measurePauses() {
 			}
 		}
 	}
-	if slices.Sort(lengths); len(lengths) > 0 {
-		a.result.MaxPause, a.result.P99Pause = Millis(percentile(lengths, 100)), Millis(percentile(lengths, 99))
+	var all histogram
+	for _, length := range lengths {
+		all.add(length)
 	}
+	a.result.MaxPause, a.result.P99Pause = all.percentile(100), all.percentile(99)
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,8 +61,9 @@ func (s *scene) pause(channel int, hub bool, start, end float64) {
 
 // pay adds a payment from channel 0 to channel 1 that succeeds at end, after the given refusals.
 func (s *scene) pay(at, end float64, refusals ...span) {
-	n := len(s.plan.Payments)
-	s.plan.Payments = append(s.plan.Payments, workload.Payment{Number: n, At: sec(at), Amount: 1000, From: 0, To: 1})
+	n := s.plan.Count
+	s.plan.Count++
+	s.run.Scheduled = append(s.run.Scheduled, workload.Payment{Number: n, At: sec(at), Amount: 1000, From: 0, To: 1})
 	sent := record.Sent{Number: n, Preimage: record.Preimage(0, n), Stored: op.PaymentSucceeded}
 	last := during(at, end)
 	for _, r := range refusals {
@@ -73,7 +75,7 @@ func (s *scene) pay(at, end float64, refusals ...span) {
 }
 
 func (s *scene) judge() (*Result, string) {
-	r := Judge(&s.plan, &s.run)
+	r := Judge(&s.plan, &s.run, slices.Values([]record.Page{s.run.Page}))
 	return r, strings.Join(r.Failures, "\n")
 }
 
@@ -107,6 +109,7 @@ func TestClassesAndTheirClocks(t *testing.T) {
 		require.Equal(t, Millis(sec(want)), r.P99[class], class)
 	}
 	require.Equal(t, 2, r.Retries)
+	require.Equal(t, map[op.Code]int{op.Paused: 2}, r.Refusals)
 }
 
 func TestLatencyIsJudgedFromTwoHundredPayments(t *testing.T) {
@@ -127,7 +130,7 @@ func TestLatePaymentHasInfiniteLatency(t *testing.T) {
 	s := newScene()
 	s.pay(1, 35)
 	s.pay(2, 35)
-	s.plan.Payments[0].Hold = sec(5)
+	s.run.Scheduled[0].Hold = sec(5)
 	r, failures := s.judge()
 	require.Contains(t, failures, "Only 1 of 2 undisturbed payments succeeded")
 	require.Equal(t, 0.01, r.PaymentsPerS)

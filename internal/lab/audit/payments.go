@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -35,41 +36,65 @@ const (
 
 // tally adds up the payments.
 type tally struct {
-	latencies              map[Class][]time.Duration
-	besideBacklogs         [][]time.Duration
-	lags                   []time.Duration
+	latencies              map[Class]*histogram
+	besideBacklogs         []histogram
+	lags                   histogram
 	undisturbed, succeeded int
 	dust                   int
 }
 
-func (a *auditor) judgePayments() {
-	sent := make([]*record.Sent, len(a.plan.Payments))
-	for i, s := range a.run.Sent {
-		if sent[s.Number] != nil {
-			a.fail("Payment %d has two outcomes at its payer", s.Number)
-		}
-		sent[s.Number] = &a.run.Sent[i]
-	}
-	received := make([]record.Received, len(a.plan.Payments))
-	for _, r := range a.run.Received {
-		received[r.Number] = r
-	}
+func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 	for _, b := range a.plan.Backlogs {
 		for _, n := range b.Channels {
 			a.channels[n].backlogs = append(a.channels[n].backlogs, span{Start: b.At, End: b.At + backlogFor})
 		}
 	}
-
-	t := &tally{latencies: map[Class][]time.Duration{}, besideBacklogs: make([][]time.Duration, len(a.plan.Backlogs))}
-	for n := range a.plan.Payments {
-		if sent[n] == nil || len(sent[n].Attempts) == 0 {
-			a.fail("Payment %d was never started", n)
-			continue
-		}
-		pay := &a.plan.Payments[n]
-		a.count(t, pay, sent[n], a.checkOutcome(pay, sent[n], received[n]))
+	t := &tally{latencies: map[Class]*histogram{}, besideBacklogs: make([]histogram, len(a.plan.Backlogs))}
+	for _, class := range Classes {
+		t.latencies[class] = new(histogram)
+	}
+	seen := 0
+	for page := range pages {
+		a.judgePage(t, page, seen)
+		seen += len(page.Scheduled)
+	}
+	if seen != a.plan.Count {
+		a.fail("The audit saw %d of the %d payments", seen, a.plan.Count)
 	}
 	a.judgeTally(t)
+}
+
+// judgePage takes the payments from number first on.
+func (a *auditor) judgePage(t *tally, page record.Page, first int) {
+	belongs := func(n int) bool {
+		if n < first || n >= first+len(page.Scheduled) {
+			a.fail("Payment %d has a record where the schedule has none", n)
+			return false
+		}
+		return true
+	}
+	sent := make([]*record.Sent, len(page.Scheduled))
+	for i := range page.Sent {
+		if s := &page.Sent[i]; belongs(s.Number) {
+			if sent[s.Number-first] != nil {
+				a.fail("Payment %d has two outcomes at its payer", s.Number)
+			}
+			sent[s.Number-first] = s
+		}
+	}
+	received := make([]record.Received, len(page.Scheduled))
+	for _, r := range page.Received {
+		if belongs(r.Number) {
+			received[r.Number-first] = r
+		}
+	}
+	for i := range page.Scheduled {
+		if pay := &page.Scheduled[i]; sent[i] == nil || len(sent[i].Attempts) == 0 {
+			a.fail("Payment %d was never started", pay.Number)
+		} else {
+			a.count(t, pay, sent[i], a.checkOutcome(pay, sent[i], received[i]))
+		}
+	}
 }
 
 // checkOutcome compares the two ends of a payment, and books it if it was paid. It reports whether
@@ -157,7 +182,12 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 	class, start := a.classify(pay, sent.Attempts)
 
 	a.result.Retries += len(sent.Attempts) - 1
-	t.lags = append(t.lags, sent.Attempts[0].Start-pay.At)
+	for _, attempt := range sent.Attempts {
+		if attempt.Code != "" {
+			a.result.Refusals[attempt.Code]++
+		}
+	}
+	t.lags.add(sent.Attempts[0].Start - pay.At)
 	if pay.Amount < workload.DustLimitSat {
 		t.dust++
 	}
@@ -179,24 +209,24 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 	if succeeded && !pay.Reject {
 		a.result.Payments++
 	}
-	t.latencies[class] = append(t.latencies[class], latency)
+	t.latencies[class].add(latency)
 	for i, b := range a.plan.Backlogs {
 		if class == Clear && b.At <= pay.At && pay.At < b.At+besideBacklog {
-			t.besideBacklogs[i] = append(t.besideBacklogs[i], latency)
+			t.besideBacklogs[i].add(latency)
 		}
 	}
 }
 
 func (a *auditor) judgeTally(t *tally) {
 	r, limits := a.result, a.plan.Limits
-	judge := func(name string, latencies []time.Duration, limit time.Duration) {
-		if slices.Sort(latencies); len(latencies) >= leastJudged && percentile(latencies, 99) > limit {
-			a.fail("The p99 latency of "+name+" is %v, over the limit of %v", Millis(percentile(latencies, 99)), Millis(limit))
+	judge := func(name string, latencies *histogram, limit time.Duration) {
+		if p99 := latencies.percentile(99); latencies.count >= leastJudged && p99 > Millis(limit) {
+			a.fail("The p99 latency of "+name+" is %v, over the limit of %v", p99, Millis(limit))
 		}
 	}
 	for _, class := range Classes {
 		latencies := t.latencies[class]
-		if len(latencies) == 0 {
+		if latencies.count == 0 {
 			continue
 		}
 		limit := limits.SlowP99
@@ -207,10 +237,10 @@ func (a *auditor) judgeTally(t *tally) {
 			limit = limits.P99
 		}
 		judge(string(class)+" payments", latencies, limit)
-		r.ClassPayments[class], r.P50[class], r.P99[class] = len(latencies), Millis(percentile(latencies, 50)), Millis(percentile(latencies, 99))
+		r.ClassPayments[class], r.P50[class], r.P99[class] = latencies.count, latencies.percentile(50), latencies.percentile(99)
 	}
-	for _, latencies := range t.besideBacklogs {
-		judge("clear payments just after a backlog", latencies, limits.P99)
+	for i := range t.besideBacklogs {
+		judge("clear payments just after a backlog", &t.besideBacklogs[i], limits.P99)
 	}
 
 	r.SettledShare = 1
@@ -222,8 +252,8 @@ func (a *auditor) judgeTally(t *tally) {
 	}
 	r.PaymentsPerS = float64(r.Payments) / (a.plan.Duration - a.plan.Warmup).Seconds()
 	r.PaymentsPerCoreS = r.PaymentsPerS / float64(r.HubCores)
-	if slices.Sort(t.lags); len(t.lags) > 0 {
-		r.DustShare = float64(t.dust) / float64(len(t.lags))
-		r.P99Lag, r.MaxLag = Millis(percentile(t.lags, 99)), Millis(percentile(t.lags, 100))
+	if t.lags.count > 0 {
+		r.DustShare = float64(t.dust) / float64(t.lags.count)
+		r.P99Lag, r.MaxLag = t.lags.percentile(99), t.lags.percentile(100)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/op"
 )
 
 // Result is a run's verdict and figures. docs/lab.md describes the keys.
@@ -21,6 +22,7 @@ type Result struct {
 	HubMachines   int     `json:"hub_machines"`
 	HubCores      int     `json:"hub_cores"`
 	HubShards     int     `json:"hub_shards"`
+	HubWorkers    int     `json:"hub_workers"`
 	Channels      int     `json:"channels"`
 	PeerProcesses int     `json:"peer_processes"`
 	Replicas      int     `json:"replicas"`
@@ -28,6 +30,7 @@ type Result struct {
 	OnionBytes    int     `json:"onion_bytes"`
 	Curve         string  `json:"curve"`
 	Connections   int     `json:"connections"`
+	Opening       float64 `json:"open_s"`
 
 	Scheduled        int              `json:"payments_scheduled"`
 	Payments         int              `json:"payments_measured"`
@@ -36,6 +39,7 @@ type Result struct {
 	SettledShare     float64          `json:"settled_share"`
 	DustShare        float64          `json:"dust_share"`
 	Retries          int              `json:"retries"`
+	Refusals         map[op.Code]int  `json:"refusals"`
 	ClassPayments    map[Class]int    `json:"class_payments"`
 	P50              map[Class]Millis `json:"p50_ms"`
 	P99              map[Class]Millis `json:"p99_ms"`
@@ -48,6 +52,7 @@ type Result struct {
 	HubBytesPerPayment  float64 `json:"hub_disk_bytes_per_payment"`
 	HubPeakRSS          int64   `json:"hub_peak_rss_bytes"`
 	HubForwardingIncome int64   `json:"hub_forwarding_fees_msat"`
+	PeerCPUPerPayment   float64 `json:"peer_cpu_us_per_payment"`
 
 	MaxPause           Millis  `json:"max_pause_ms"`
 	P99Pause           Millis  `json:"p99_pause_ms"`
@@ -68,7 +73,18 @@ type Result struct {
 	Reconnections  int   `json:"reconnections_checked"`
 	Closed         int   `json:"channels_closed"`
 
-	Timeline []Second `json:"timeline"`
+	Broadcasts []Broadcast `json:"broadcasts"`
+	Timeline   []Second    `json:"timeline"`
+}
+
+// Broadcast is the time from an order until the chain had the transaction that it asked for.
+type Broadcast struct {
+	Settlement uint64 `json:"settlement"`
+	// Round is 0 for the order to settle, and n for the nth bump.
+	Round   int     `json:"round"`
+	Ordered float64 `json:"ordered_s"`
+	Members int     `json:"members"`
+	Took    Millis  `json:"took_ms"`
 }
 
 // Second is what happened in the second from T.
@@ -78,6 +94,10 @@ type Second struct {
 	HubCPU       int64 `json:"hub_cpu_us"`
 	HubWait      int64 `json:"hub_cpu_wait_us"`
 	HubDiskBytes int64 `json:"hub_disk_bytes"`
+	HubRSS       int64 `json:"hub_rss_bytes"`
+	HubHeap      int64 `json:"hub_heap_bytes"`
+	HubLiveHeap  int64 `json:"hub_live_heap_bytes"`
+	PeerCPU      int64 `json:"peer_cpu_us"`
 }
 
 // Millis is a time that is written in milliseconds, or as null if it is infinite.
@@ -101,10 +121,11 @@ func (m Millis) String() string {
 // NewResult returns a result that has not passed and has no measurements.
 func NewResult(plan *workload.Schedule, rig record.Rig) *Result {
 	return &Result{
-		Failures: []string{}, Scale: plan.Scale, Load: plan.Load, Channels: len(plan.Channels), Scheduled: len(plan.Payments),
-		HubMachines: rig.HubMachines, HubCores: rig.HubCores, HubShards: rig.HubShards, PeerProcesses: rig.PeerProcesses,
+		Failures: []string{}, Scale: plan.Scale, Load: plan.Load, Channels: len(plan.Channels), Scheduled: plan.Count,
+		HubMachines: rig.HubMachines, HubCores: rig.HubCores, HubShards: rig.HubShards, HubWorkers: rig.HubWorkers, PeerProcesses: rig.PeerProcesses,
 		Replicas: rig.Replicas, FileSystem: rig.FileSystem, OnionBytes: rig.OnionBytes, Curve: rig.Curve,
 		ClassPayments: map[Class]int{}, P50: map[Class]Millis{}, P99: map[Class]Millis{}, Timeline: []Second{},
+		Refusals: map[op.Code]int{}, Broadcasts: []Broadcast{},
 	}
 }
 
@@ -123,20 +144,25 @@ func (a *auditor) second(t time.Duration) *Second {
 func (a *auditor) measureUsage() {
 	r, usage := a.result, a.run.Usage
 	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
-	var bytes float64
+	r.Opening = a.run.Opening.Seconds()
+	var bytes, peerSeconds float64
 	for i := 1; i < len(usage); i++ {
 		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes
 		wait, start := usage[i].Wait-usage[i-1].Wait, time.Duration(i-1)*time.Second
+		peerCPU := usage[i].PeerCPU - usage[i-1].PeerCPU
 		if s := a.second(start); s != nil {
+			s.HubRSS, s.HubHeap, s.HubLiveHeap, s.PeerCPU = usage[i].RSS, usage[i].Heap, usage[i].LiveHeap, peerCPU.Microseconds()
 			s.HubCPU, s.HubWait, s.HubDiskBytes = cpu.Microseconds(), wait.Microseconds(), written
 		}
 		measured := max(0, min(start+time.Second, a.plan.Duration)-max(start, a.plan.Warmup)).Seconds()
 		r.HubCPUSeconds += measured * cpu.Seconds()
 		r.HubWaitSeconds += measured * wait.Seconds()
 		bytes += measured * float64(written)
+		peerSeconds += measured * peerCPU.Seconds()
 	}
 	if r.Payments > 0 {
 		r.HubCPUPerPayment, r.HubBytesPerPayment = r.HubCPUSeconds*1e6/float64(r.Payments), bytes/float64(r.Payments)
+		r.PeerCPUPerPayment = peerSeconds * 1e6 / float64(r.Payments)
 	}
 
 	type change struct {

@@ -34,6 +34,23 @@ func (a *auditor) checkSettlements() {
 		if o.Round == 0 && o.Code != "" {
 			a.fail("The order to settle at %.1f s failed with %s", o.Start.Seconds(), o.Code)
 		}
+		a.timeBroadcasts(o)
+	}
+}
+
+// timeBroadcasts finds, for each settlement of an order, the first transaction that carried it out.
+func (a *auditor) timeBroadcasts(o record.Order) {
+	for _, s := range a.run.Settlements {
+		if !slices.Contains(o.Settlements, s.ID) {
+			continue
+		}
+		b := Broadcast{Settlement: s.ID, Round: o.Round, Ordered: o.Start.Seconds(), Took: Millis(workload.Forever)}
+		for _, r := range slices.Backward(s.Released) {
+			if tx := a.ledger.byID[r.TxID]; tx != nil && o.Start <= tx.At && r.FeeRate >= o.FeeRate {
+				b.Members, b.Took = r.Members, Millis(tx.At-o.Start)
+			}
+		}
+		a.result.Broadcasts = append(a.result.Broadcasts, b)
 	}
 }
 

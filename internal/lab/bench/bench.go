@@ -47,8 +47,9 @@ type Bench struct {
 	Record *record.Run
 
 	layout
-	run   record.Run
-	clock record.Clock
+	run    record.Run
+	result *audit.Result
+	clock  record.Clock
 	// whole lasts as long as the run and its helpers, and abort ends it.
 	whole   context.Context
 	abort   context.CancelCauseFunc
@@ -60,7 +61,7 @@ type Bench struct {
 	chain    *proc.Child
 	access   miner.Access
 	machines []*machine
-	peers    []*proc.Child
+	peers    []*hand
 
 	// mu guards what follows, the machines, the progress lines and the parts of run that tasks share.
 	mu       sync.Mutex
@@ -69,7 +70,7 @@ type Bench struct {
 
 // New plans a run and starts nothing. An error means that the workload or the options are at fault.
 func New(w *workload.Workload, o Options) (*Bench, error) {
-	plan, err := w.Plan(o.Scale, o.Load, nil)
+	plan, err := w.Plan(o.Scale, o.Load)
 	if err != nil {
 		return nil, err
 	}
@@ -83,13 +84,13 @@ func New(w *workload.Workload, o Options) (*Bench, error) {
 	b := &Bench{Plan: plan, layout: l, children: map[*proc.Child]string{}}
 	b.run.Policy = policy
 	b.run.Rig = record.Rig{
-		HubMachines: l.HubMachines, HubCores: l.HubCores, HubShards: l.HubShards, PeerProcesses: l.PeerProcesses,
+		HubMachines: l.HubMachines, HubCores: l.HubCores, HubShards: l.HubShards, HubWorkers: l.HubWorkers, PeerProcesses: l.PeerProcesses,
 		Replicas: min(3, l.HubMachines), Curve: curve.Backend(), OnionBytes: onion.ShortSize,
 	}
 	return b, nil
 }
 
-// Run runs the workload, stops all that it started, and audits. A run that breaks off has failed.
+// Run runs the workload, audits it, and stops all that it started. A run that breaks off has failed.
 func (b *Bench) Run(ctx context.Context) *audit.Result {
 	temporary := b.Dir == ""
 	err := b.makeDir()
@@ -100,8 +101,7 @@ func (b *Bench) Run(ctx context.Context) *audit.Result {
 	if err != nil {
 		result.Failures = append(result.Failures, fmt.Sprintf("The run broke off: %v.", err))
 	} else {
-		b.say("auditing")
-		b.Record, result = &b.run, audit.Judge(b.Plan, &b.run)
+		b.Record, result = &b.run, b.result
 	}
 	if temporary && (result.Pass || ctx.Err() != nil) {
 		os.RemoveAll(b.Dir)
@@ -153,7 +153,7 @@ func (b *Bench) conduct(ctx context.Context) error {
 	defer b.stopAll()
 	defer b.helpers.Wait()
 	defer b.abort(nil)
-	for _, phase := range []func(context.Context) error{b.setUp, b.play, b.collect, b.closeSample} {
+	for _, phase := range []func(context.Context) error{b.setUp, b.play, b.collect, b.closeSample, b.judge} {
 		if err := phase(ctx); errors.Is(err, proc.ErrGone) {
 			// Whoever waits for that child is about to say which one it was.
 			<-ctx.Done()
@@ -225,7 +225,7 @@ func (b *Bench) say(format string, args ...any) {
 
 // patiently bounds a part of the run that the workload gives no limit for.
 func (b *Bench) patiently(ctx context.Context, what string) (context.Context, context.CancelFunc) {
-	limit := 2*time.Minute + time.Duration(len(b.Plan.Channels))*20*time.Millisecond + time.Duration(len(b.Plan.Payments))*200*time.Microsecond
+	limit := 2*time.Minute + time.Duration(len(b.Plan.Channels))*20*time.Millisecond + time.Duration(b.Plan.Count)*200*time.Microsecond
 	return context.WithTimeoutCause(ctx, limit, fmt.Errorf("%s took over %v", what, limit.Round(time.Second)))
 }
 

@@ -64,7 +64,7 @@ func requireNoChildren(t *testing.T) {
 }
 
 func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
-	b, err := newBench(t, small, Options{HubShards: 3, PeerProcesses: 2, Close: 4, Dir: t.TempDir()})
+	b, err := newBench(t, small, Options{HubShards: 3, PeerProcesses: 2, Close: 4, Keep: true, Dir: t.TempDir()})
 	require.NoError(t, err)
 	result := b.Run(t.Context())
 	require.Empty(t, result.Failures)
@@ -72,6 +72,8 @@ func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
 	require.Equal(t, 6, result.Locked)
 	require.GreaterOrEqual(t, result.MaxCandidates, 2)
 	require.Equal(t, 4, result.Closed)
+	require.Len(t, result.Broadcasts, len(b.Record.Orders))
+	require.Equal(t, 6, result.Broadcasts[0].Members)
 	requireNoChildren(t)
 	checkHistory(t, b)
 
@@ -81,7 +83,7 @@ func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
 		var run record.Run
 		require.NoError(t, gob.NewDecoder(bytes.NewReader(honest.Bytes())).Decode(&run))
 		d.doctor(&run)
-		result := audit.Judge(b.Plan, &run)
+		result := audit.Judge(b.Plan, &run, slices.Values([]record.Page{run.Page}))
 		require.False(t, result.Pass, d.want)
 		require.Contains(t, strings.Join(result.Failures, "\n"), d.want)
 	}
@@ -175,6 +177,8 @@ var doctorings = []struct {
 	doctor func(*record.Run)
 }{
 	{"was never started", func(r *record.Run) { r.Sent = r.Sent[1:] }},
+	{"The audit saw", func(r *record.Run) { r.Scheduled = r.Scheduled[:len(r.Scheduled)-1] }},
+	{"where the schedule has none", func(r *record.Run) { r.Sent[0].Number = len(r.Scheduled) }},
 	{"two outcomes", func(r *record.Run) { r.Sent = append(r.Sent, r.Sent[0]) }},
 	{"left in flight", func(r *record.Run) { lastAttempt(paid(r)).Code = record.Undecided }},
 	{"left in flight", func(r *record.Run) { invoice(r, op.InvoiceCancelled).Stored = op.InvoiceHeld }},
@@ -265,7 +269,7 @@ func TestInterruptedRunLeavesNothingBehind(t *testing.T) {
 func TestChildThatDiesFailsTheRunByName(t *testing.T) {
 	b, err := newBench(t, small, Options{Dir: t.TempDir()})
 	require.NoError(t, err)
-	b.Progress = onLine{"ready", func() { go b.peers[0].Kill() }}
+	b.Progress = onLine{"ready", func() { go b.peers[0].child.Kill() }}
 	require.Contains(t, b.Run(t.Context()).Failures[0], "process peers-0 ended")
 	requireNoChildren(t)
 }

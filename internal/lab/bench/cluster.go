@@ -101,7 +101,12 @@ func (b *Bench) measure() (sum record.Usage) {
 		}
 		total := m.total()
 		sum.CPU, sum.Wait, sum.DiskBytes = sum.CPU+total.CPU, sum.Wait+total.Wait, sum.DiskBytes+total.DiskBytes
+		sum.RSS, sum.Heap, sum.LiveHeap = sum.RSS+m.now.RSS, sum.Heap+m.heap.InUse, sum.LiveHeap+m.heap.Live
 		b.run.PeakRSS += total.PeakRSS
+	}
+	for _, h := range b.peers {
+		used, _ := h.child.Usage() // its death ends the run
+		sum.PeerCPU += used.CPU
 	}
 	return sum
 }
@@ -115,17 +120,20 @@ func (b *Bench) watchHub(ctx context.Context) {
 			m.turn.Lock()
 			defer m.turn.Unlock()
 			if child := b.awake(m); child != nil {
-				b.watch(ctx, child)
+				b.watch(ctx, m, child)
 			}
 		})
 	}
 	all.Wait()
 }
 
-func (b *Bench) watch(ctx context.Context, child *proc.Child) {
+func (b *Bench) watch(ctx context.Context, m *machine, child *proc.Child) {
 	// Events are handed over once, so the call is not abandoned. It fails only with its process.
 	if seen, err := hub.Watch.Call(context.WithoutCancel(ctx), child, b.clock); err == nil {
-		b.locked(func() { b.run.Watched.Add(seen) })
+		b.locked(func() {
+			b.run.Watched.Add(seen.Watched)
+			m.heap = seen.Heap
+		})
 	}
 }
 
@@ -147,13 +155,13 @@ func askHub[A, R any](ctx context.Context, b *Bench, method proc.Method[A, R], a
 	return answer, err
 }
 
-func (b *Bench) processOf(peer int) *proc.Child { return b.peers[peer%len(b.peers)] }
+func (b *Bench) processOf(peer int) *proc.Child { return b.peers[peer%len(b.peers)].child }
 
 // askPeers calls every peer process at once.
 func askPeers[A, R any](ctx context.Context, b *Bench, method proc.Method[A, R], args A) ([]R, error) {
 	answers := make([]R, len(b.peers))
 	return answers, inParallel(ctx, len(b.peers), len(b.peers), func(ctx context.Context, i int) (err error) {
-		answers[i], err = method.Call(ctx, b.peers[i], args)
+		answers[i], err = method.Call(ctx, b.peers[i].child, args)
 		return err
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -40,6 +41,7 @@ type machine struct {
 	lose  context.CancelFunc
 	// past is what its earlier processes used, and now what the present one has.
 	past, now proc.Usage
+	heap      headroom.Heap
 }
 
 // image is a machine's disk from some time on.
@@ -95,7 +97,7 @@ func (b *Bench) boot(ctx context.Context, m *machine, first bool) (id ln.NodeID,
 	if child == nil || err != nil {
 		return id, err
 	}
-	cfg := hub.Config{Seed: b.Plan.Seed, Format: first, Self: m.number, PeerAddrs: b.doors(), Shards: b.HubShards, Policy: policy, Chain: b.access}
+	cfg := hub.Config{Seed: b.Plan.Seed, Format: first, Self: m.number, PeerAddrs: b.doors(), Shards: b.HubShards, Workers: b.HubWorkers, Policy: policy, Chain: b.access}
 	for _, other := range b.machines {
 		cfg.MeshAddrs = append(cfg.MeshAddrs, other.mesh.Addr)
 	}
@@ -117,7 +119,7 @@ func (b *Bench) mount(ctx context.Context, m *machine) (*proc.Child, error) {
 	if b.locked(func() { due = m.off == 0 && m.child == nil }); !due {
 		return nil, nil
 	}
-	child, err := b.start(m.name(), proc.Spec{Role: hub.Role, Cores: b.hubCPUs, Threads: b.hubThreads})
+	child, err := b.start(m.name(), proc.Spec{Role: hub.Role, Cores: b.hubCPUs, Threads: b.hubThreads, Headroom: int64(b.hubThreads) * hubHeadroom})
 	if err != nil {
 		return nil, err
 	}
@@ -143,10 +145,10 @@ func (b *Bench) powerOff(ctx context.Context, m *machine, kind workload.FaultKin
 		}
 	}
 	b.measure()
-	b.watch(ctx, child)
+	b.watch(ctx, m, child)
 	b.alter(m, func() {
 		m.child, m.started, m.paused = nil, false, false
-		m.past, m.now = m.total(), proc.Usage{}
+		m.past, m.now, m.heap = m.total(), proc.Usage{}, headroom.Heap{}
 	})
 	b.kill(child)
 

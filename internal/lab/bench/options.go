@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"harborlane.example/spliced/internal/lab/proc"
@@ -13,14 +14,16 @@ import (
 
 // Options is what is chosen at run time. A zero count is chosen to suit the host and the workload.
 type Options struct {
-	Scale, Load                                     float64
-	HubMachines, HubCores, HubShards, PeerProcesses int
+	Scale, Load                                                 float64
+	HubMachines, HubCores, HubShards, HubWorkers, PeerProcesses int
+	// Keep holds on to the record of every payment, which the audit otherwise reads and forgets.
+	Keep bool
 	// Close is how many channels the audit ends by force-closing.
 	Close int
 	// Dir is where to keep the run's logs and data. If empty, they go in a temporary directory that
 	// is removed at the end, except for the logs of a run that failed.
 	Dir string
-	// Profile writes each process's CPU profile, from the end of the warm-up, beside its log.
+	// Profile writes each process's CPU profile of the measured interval, and its heap profile at the end, beside its log.
 	Profile bool
 	// Progress gets a line now and then.
 	Progress io.Writer
@@ -32,6 +35,12 @@ const (
 	maxConnections = 18_000
 	// peersPerProcess is the most that share a process by default.
 	peersPerProcess = 8000
+	// Two peers do about twice the hub's work for a payment, so the hub gets one core in three.
+	coresPerHubCore = 3
+	// coresPerShard leaves a shard's worker the cores that its sockets, log and store need.
+	coresPerShard = 2.5
+	// A heap may grow by this much for each thread between collections.
+	hubHeadroom, peerHeadroom = 64 << 20, 256 << 20
 )
 
 // layout is how a run is spread over the host.
@@ -61,13 +70,14 @@ func (o Options) spread(plan *workload.Schedule) (layout, error) {
 		return nil
 	}
 	if err := errors.Join(inRange("hub-machines", o.HubMachines, 64), inRange("hub-cores", o.HubCores, len(cpus)),
-		inRange("hub-shards", o.HubShards, 1024), inRange("peer-processes", o.PeerProcesses, min(peers, maxProcesses))); err != nil {
+		inRange("hub-shards", o.HubShards, 1024), inRange("hub-workers", o.HubWorkers, 1024),
+		inRange("peer-processes", o.PeerProcesses, min(peers, maxProcesses))); err != nil {
 		return layout{}, err
 	}
 
 	l := layout{Options: o}
 	l.HubMachines = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections)))
-	l.HubCores = cmp.Or(o.HubCores, max(1, len(cpus)/2))
+	l.HubCores = cmp.Or(o.HubCores, max(1, len(cpus)/coresPerHubCore))
 	l.hubCPUs, l.peerCPUs = cpus[:l.HubCores], cpus[l.HubCores:]
 	if len(l.peerCPUs) == 0 {
 		l.peerCPUs = cpus
@@ -75,7 +85,8 @@ func (o Options) spread(plan *workload.Schedule) (layout, error) {
 	l.PeerProcesses = cmp.Or(o.PeerProcesses, min(peers, max(ceilDiv(len(l.peerCPUs), 4), ceilDiv(peers, peersPerProcess))))
 	l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
 	l.peerThreads = ceilDiv(len(l.peerCPUs), l.PeerProcesses)
-	l.HubShards = cmp.Or(o.HubShards, l.HubMachines*l.hubThreads)
+	l.HubShards = cmp.Or(o.HubShards, l.HubMachines*max(1, int(math.Round(float64(l.HubCores)/float64(l.HubMachines)/coresPerShard))))
+	l.HubWorkers = cmp.Or(o.HubWorkers, min(l.hubThreads, ceilDiv(l.HubShards, l.HubMachines)))
 
 	switch {
 	case l.HubMachines == 2:

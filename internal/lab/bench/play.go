@@ -7,33 +7,40 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-// readsAtOnce is how many channels are read at once for the audit.
-const readsAtOnce = 128
+// readsAtOnce is how many channels the hub is asked for in one call.
+const readsAtOnce = 1024
 
 var errDrained = errors.New("the drain is over")
 
 // play runs from time 0 to the end of the drain.
 func (b *Bench) play(ctx context.Context) error {
-	b.say("ready: %s over %v", count(len(b.Plan.Payments), "payment"), b.Plan.Duration)
+	b.say("ready: %s over %v", count(b.Plan.Count, "payment"), b.Plan.Duration)
 	// The margin is for handing every process the list of channels.
 	margin := 200*time.Millisecond + time.Duration(len(b.Plan.Channels)*len(b.peers))*2*time.Microsecond
 	b.locked(func() { b.clock = record.Clock{Zero: time.Now().Add(peers.InvoiceLead + margin).Round(0)} })
 	if _, err := miner.Begin.Call(ctx, b.chain, miner.Timetable{Clock: b.clock, Seed: b.Plan.Seed, Chain: b.Plan.Chain, Splices: b.Plan.Splices}); err != nil {
 		return err
 	}
-	if _, err := askPeers(ctx, b, peers.Begin, peers.Orders{Clock: b.clock, Channels: b.run.Channels}); err != nil {
+	err := inParallel(ctx, len(b.peers), len(b.peers), func(ctx context.Context, i int) error {
+		_, err := peers.Begin.Call(ctx, b.peers[i].child, peers.Orders{Clock: b.clock, Channels: b.peers[i].channels(b.run.Channels)})
+		return err
+	})
+	if err != nil {
 		return err
 	}
 
@@ -70,15 +77,19 @@ func (b *Bench) profile(ctx context.Context) error {
 	}
 	for _, at := range []time.Duration{b.Plan.Warmup, b.Plan.Duration} {
 		b.clock.Until(ctx, at)
+		var all sync.WaitGroup
 		for child, name := range b.running() {
-			path := ""
-			if at == b.Plan.Warmup {
-				path = filepath.Join(b.Dir, name+".pprof")
+			method, path := proc.StartProfile, name+".pprof"
+			if at == b.Plan.Duration {
+				method, path = proc.EndProfile, name+".heap.pprof"
 			}
-			if _, err := proc.Profile.Call(context.WithoutCancel(ctx), child, path); err != nil {
-				b.say("no profile of %s: %v", name, err)
-			}
+			all.Go(func() {
+				if _, err := method.Call(context.WithoutCancel(ctx), child, filepath.Join(b.Dir, path)); err != nil {
+					b.say("no profile of %s: %v", name, err)
+				}
+			})
 		}
+		all.Wait()
 	}
 	return nil
 }
@@ -142,8 +153,8 @@ func (b *Bench) drain(ctx context.Context) error {
 // unfinished describes what is still under way, if anything.
 func (b *Bench) unfinished(ctx context.Context) (string, error) {
 	p, err := b.pollPeers(ctx)
-	if err != nil || p.Paid+p.Unpaid < int64(len(b.Plan.Payments)) || p.Splicing > 0 {
-		return fmt.Sprintf("%s and %s unfinished", count(int64(len(b.Plan.Payments))-p.Paid-p.Unpaid, "payment"), count(p.Splicing, "splice")), err
+	if err != nil || p.Paid+p.Unpaid < int64(b.Plan.Count) || p.Splicing > 0 {
+		return fmt.Sprintf("%s and %s unfinished", count(int64(b.Plan.Count)-p.Paid-p.Unpaid, "payment"), count(p.Splicing, "splice")), err
 	}
 	if left := b.faultsLeft.Load(); left > 0 {
 		return count(left, "fault") + " not over", nil
@@ -172,15 +183,19 @@ func (b *Bench) collect(ctx context.Context) error {
 	if b.run.HubWallet, err = b.bury(ctx); err != nil {
 		return err
 	}
-	finals := make([][]record.Snapshot, len(b.run.Channels))
-	err = inParallel(ctx, len(finals), readsAtOnce, func(ctx context.Context, i int) (err error) {
-		finals[i], err = b.snapshots(ctx, i)
+	batches := slices.Collect(slices.Chunk(b.run.Channels, readsAtOnce))
+	err = inParallel(ctx, len(batches), 2*b.HubMachines, func(ctx context.Context, i int) error {
+		reading := hub.Reading{Clock: b.clock}
+		for _, c := range batches[i] {
+			reading.Channels = append(reading.Channels, c.Hint.Channel)
+		}
+		finals, err := askHub(ctx, b, hub.Snapshots, reading)
+		b.locked(func() { b.run.Finals = append(b.run.Finals, finals...) })
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	b.run.Finals = slices.Concat(finals...)
 	reports, err := askPeers(ctx, b, peers.Collect, proc.None{})
 	if err != nil {
 		return err
@@ -189,6 +204,7 @@ func (b *Bench) collect(ctx context.Context) error {
 	for _, r := range reports {
 		b.run.Clients.Add(r.Clients)
 		b.run.Watched.Add(r.Watched)
+		b.run.Finals = append(b.run.Finals, r.Finals...)
 	}
 	b.run.Chain, err = miner.Collect.Call(ctx, b.chain, proc.None{})
 	return err
@@ -196,23 +212,27 @@ func (b *Bench) collect(ctx context.Context) error {
 
 // snapshots reads a channel's stored commitments at both ends.
 func (b *Bench) snapshots(ctx context.Context, channel int) ([]record.Snapshot, error) {
-	var both []record.Snapshot
-	for _, atHub := range []bool{false, true} {
-		var held *op.Commitments
-		call, err := b.clock.Time(func() (err error) {
-			if atHub {
-				held, err = askHub(ctx, b, hub.ReadCommitments, &op.ReadCommitments{Channel: b.run.Channels[channel].Hint.Channel})
-			} else {
-				held, err = peers.ReadCommitments.Call(ctx, b.processOf(b.Plan.Channels[channel].Peer), channel)
-			}
-			return err
-		})
-		if call.Code == op.NotFound || call.Code == op.Conflict {
-			continue // It is closing or closed, which is for the audit to judge.
-		} else if err != nil {
-			return nil, fmt.Errorf("channel %d: %w", channel, err)
-		}
-		both = append(both, record.Snapshot{Hub: atHub, Span: call.Span, Commitments: *held})
+	atPeer, err := peers.Snapshots.Call(ctx, b.processOf(b.Plan.Channels[channel].Peer), []int{channel})
+	if err != nil {
+		return nil, err
 	}
-	return both, nil
+	atHub, err := askHub(ctx, b, hub.Snapshots, hub.Reading{Clock: b.clock, Channels: []ln.ShortID{b.run.Channels[channel].Hint.Channel}})
+	return append(atPeer, atHub...), err
+}
+
+// judge audits the run, while the peers' processes still hold the records of their payments.
+func (b *Bench) judge(ctx context.Context) (err error) {
+	b.say("auditing")
+	fetch := func(ctx context.Context, n int) ([]record.Packed, error) { return askPeers(ctx, b, peers.TakePage, n) }
+	b.result = audit.Judge(b.Plan, &b.run, func(yield func(record.Page) bool) {
+		for page := range pages(ctx, b.Plan, fetch, &err) {
+			if b.Keep {
+				b.run.Page.Add(page)
+			}
+			if !yield(page) {
+				return
+			}
+		}
+	})
+	return err
 }

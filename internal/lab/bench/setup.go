@@ -56,6 +56,8 @@ func (b *Bench) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	b.say("opening %d channels in %s", len(b.Plan.Channels), count(len(opens), "transaction"))
+	began := time.Now()
+	defer func() { b.run.Opening = time.Since(began) }()
 	aliases := make([][]ln.ShortID, len(opens))
 	err = inParallel(ctx, len(opens), opensAtOnce, func(ctx context.Context, i int) error {
 		opened, err := askHub(ctx, b, hub.Open, opens[i])
@@ -71,16 +73,26 @@ func (b *Bench) setUp(ctx context.Context) (err error) {
 }
 
 func (b *Bench) startPeers(ctx context.Context) (map[int]peers.Identity, error) {
-	b.peers = make([]*proc.Child, b.PeerProcesses)
+	for i := range b.PeerProcesses {
+		name := fmt.Sprint("peers-", i)
+		b.peers = append(b.peers, &hand{name: name, payments: b.dataDir(name + ".payments")})
+	}
+	holders := make([]*hand, len(b.Plan.Peers))
+	for n := range holders {
+		holders[n] = b.peers[n%len(b.peers)]
+		holders[n].peers = append(holders[n].peers, n)
+	}
+	if err := deal(b.Plan, b.peers, holders); err != nil {
+		return nil, err
+	}
 	identities := map[int]peers.Identity{}
 	return identities, inParallel(ctx, len(b.peers), len(b.peers), func(ctx context.Context, i int) (err error) {
-		name := fmt.Sprint("peers-", i)
-		if b.peers[i], err = b.start(name, proc.Spec{Role: peers.Role, Cores: b.peerCPUs, Threads: b.peerThreads}); err != nil {
+		h := b.peers[i]
+		spec := proc.Spec{Role: peers.Role, Cores: b.peerCPUs, Threads: b.peerThreads, Headroom: int64(len(b.peerCPUs)) * peerHeadroom / int64(len(b.peers))}
+		if h.child, err = b.start(h.name, spec); err != nil {
 			return err
 		}
-		started, err := peers.Start.Call(ctx, b.peers[i], peers.Config{
-			Workload: b.Plan.Workload, Scale: b.Scale, Load: b.Load, Self: i, Processes: len(b.peers), Dir: b.dataDir(name), Chain: b.access,
-		})
+		started, err := peers.Start.Call(ctx, h.child, peers.Config{Part: b.Plan.Part(h.peers), Payments: h.payments, Dir: b.dataDir(h.name), Chain: b.access})
 		b.locked(func() { maps.Copy(identities, started) })
 		return err
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -35,7 +36,7 @@ type Config struct {
 	Self   int
 	// MeshAddrs and PeerAddrs hold every machine's addresses.
 	MeshAddrs, PeerAddrs []string
-	Shards               int
+	Shards, Workers      int
 	Policy               ln.Policy
 	Chain                miner.Access
 }
@@ -46,6 +47,18 @@ type Conditions struct {
 	Flush time.Duration
 	// Partitioned cuts it off from the other machines, and Shut keeps new peers waiting.
 	Partitioned, Shut bool
+}
+
+// Sight is a machine as it is now, and its events since it was last looked at.
+type Sight struct {
+	record.Watched
+	Heap headroom.Heap
+}
+
+// Reading names channels by the hub's aliases.
+type Reading struct {
+	Clock    record.Clock
+	Channels []ln.ShortID
 }
 
 // machine is the hardware under the node.
@@ -65,8 +78,8 @@ const (
 	// Snapshot answers with what is durable. Cut also lets no flush complete from then on.
 	Snapshot proc.Method[proc.None, disk.Image] = "snapshot"
 	Cut      proc.Method[proc.None, disk.Image] = "cut"
-	// Watch answers with the events since the last call.
-	Watch proc.Method[record.Clock, record.Watched] = "watch"
+	// Watch looks at the machine.
+	Watch proc.Method[record.Clock, Sight] = "watch"
 
 	// Start starts the node and answers with its id.
 	Start proc.Method[Config, ln.NodeID] = "start"
@@ -78,13 +91,14 @@ const (
 	Behind proc.Method[proc.None, string] = "behind"
 	// Override is the operator's order to go on without the machines that do not answer.
 	Override proc.Method[proc.None, int] = "override"
+	// Snapshots reads the hub's ends of some channels.
+	Snapshots proc.Method[Reading, []record.Snapshot] = "snapshots"
 
 	NewAddress      proc.Method[*op.NewAddress, *op.Address]          = "new address"
 	GetWallet       proc.Method[*op.GetWallet, *op.Wallet]            = "get wallet"
 	Open            proc.Method[*op.Open, *op.Opened]                 = "open"
 	CloseChannel    proc.Method[*op.Close, *op.Channel]               = "close channel"
 	ListChannels    proc.Method[*op.ListChannels, []op.Channel]       = "list channels"
-	ReadCommitments proc.Method[*op.ReadCommitments, *op.Commitments] = "read commitments"
 	Settle          proc.Method[*op.Settle, *op.Settlements]          = "settle"
 	BumpSettlement  proc.Method[*op.BumpSettlement, *op.Settlement]   = "bump settlement"
 	ListSettlements proc.Method[*op.ListSettlements, *op.Settlements] = "list settlements"
@@ -106,7 +120,9 @@ func Register(s *proc.Server) {
 	})
 	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
 	Cut.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Cut() })
-	Watch.Handle(s, func(_ context.Context, c record.Clock) (record.Watched, error) { return m.watcher.Take(c), nil })
+	Watch.Handle(s, func(_ context.Context, c record.Clock) (Sight, error) {
+		return Sight{m.watcher.Take(c), headroom.Read()}, nil
+	})
 	Start.Handle(s, func(ctx context.Context, cfg Config) (ln.NodeID, error) {
 		m.watcher.Machine = cfg.Self
 		n, host, err := m.start(ctx, cfg)
@@ -125,7 +141,11 @@ func Register(s *proc.Server) {
 		Open.Handle(s, n.Open)
 		CloseChannel.Handle(s, n.CloseChannel)
 		ListChannels.Handle(s, n.ListChannels)
-		ReadCommitments.Handle(s, n.ReadCommitments)
+		Snapshots.Handle(s, func(ctx context.Context, r Reading) ([]record.Snapshot, error) {
+			return r.Clock.Snapshots(len(r.Channels), true, func(i int) (*op.Commitments, error) {
+				return n.ReadCommitments(ctx, &op.ReadCommitments{Channel: r.Channels[i]})
+			})
+		})
 		Settle.Handle(s, n.Settle)
 		BumpSettlement.Handle(s, n.BumpSettlement)
 		ListSettlements.Handle(s, n.ListSettlements)
@@ -148,7 +168,7 @@ func (m *machine) start(ctx context.Context, cfg Config) (*node.Node, *replica.H
 	if err != nil {
 		return nil, nil, err
 	}
-	replicas := replica.Config{Dir: m.dir, FS: m.disk, Self: cfg.Self, Dial: m.mesh.Dial, Log: log}
+	replicas := replica.Config{Dir: m.dir, FS: m.disk, Self: cfg.Self, Workers: cfg.Workers, Dial: m.mesh.Dial, Log: log}
 	if len(cfg.MeshAddrs) > 1 {
 		listener, err := net.Listen("tcp", cfg.MeshAddrs[cfg.Self])
 		if err != nil {

@@ -1,97 +1,157 @@
 package peers
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-func (p *process) collect(ctx context.Context, _ proc.None) (Report, error) {
+// readsPerPeer is how many records are asked of one node at once.
+const readsPerPeer = 128
+
+func (p *process) collect(ctx context.Context, _ proc.None) (report Report, err error) {
 	p.note(p.stop)
 	p.tasks.Wait()
-	report := Report{Watched: p.watcher.Take(p.clock())}
+	if report.Finals, err = p.snapshots(ctx, slices.Collect(maps.Keys(p.owners))); err != nil {
+		return report, err
+	}
+	report.Watched = p.watcher.Take(p.clock())
 	p.note(func() { report.Clients.Add(p.log) })
-
-	var g errgroup.Group
-	g.SetLimit(4 * callsAtOnce)
-	for _, peer := range p.peers {
-		peer.mu.Lock()
-		for _, start := range peer.conns {
-			report.Connections = append(report.Connections, workload.Span{Start: start, End: workload.Forever})
-		}
-		for _, m := range peer.members {
-			report.Splices = append(report.Splices, m.Splice)
-		}
-		for _, t := range peer.heard {
-			report.Debts = append(report.Debts, t.debts...)
-		}
-		for _, in := range peer.invoices {
-			report.Received = append(report.Received, in.Received)
-		}
-		peer.mu.Unlock()
-		report.Wallets = append(report.Wallets, record.Wallet{Peer: peer.number})
-	}
-	for i := range report.Sent {
-		g.Go(func() error { return p.readPayment(ctx, &report.Sent[i]) })
-	}
-	for i := range report.Received {
-		g.Go(func() error { return p.readInvoice(ctx, &report.Received[i]) })
-	}
-	for i := range report.Splices {
-		g.Go(func() error { return p.readSplice(ctx, &report.Splices[i]) })
-	}
-	for i := range report.Wallets {
-		g.Go(func() error { return p.readWallet(ctx, &report.Wallets[i]) })
-	}
-	return report, g.Wait()
+	err = p.eachPeer(func(peer *peer) error {
+		own, err := peer.report(ctx)
+		p.note(func() { report.Clients.Add(own) })
+		return errors.Join(err, peer.readPayments(ctx))
+	})
+	return report, err
 }
 
-// unlessMissing drops the error for a record that a node lacks, which is for the audit to judge.
-func unlessMissing(err error) error {
-	if refusal, ok := errors.AsType[*op.Error](err); ok && refusal.Code == op.NotFound {
-		return nil
+// report returns what only the peer has recorded, with its splices and its wallet as they are stored.
+func (p *peer) report(ctx context.Context) (own record.Clients, err error) {
+	p.locked(func() {
+		for _, start := range p.conns {
+			own.Connections = append(own.Connections, workload.Span{Start: start, End: workload.Forever})
+		}
+		for _, m := range p.members {
+			own.Splices = append(own.Splices, m.Splice)
+		}
+		for _, t := range p.heard {
+			own.Debts = append(own.Debts, t.debts...)
+		}
+	})
+	for i := range own.Splices {
+		r := &own.Splices[i]
+		stored, err := p.node().ListSplices(ctx, &op.ListSplices{Channel: p.channel(r.Channel).PeerAlias})
+		if err != nil {
+			return own, err
+		}
+		for _, s := range stored {
+			if s.Key == spliceKey(r) {
+				r.Stored = s
+			}
+		}
 	}
-	return err
-}
-
-func (p *process) readPayment(ctx context.Context, r *record.Sent) error {
-	hash := record.Preimage(p.plan.Seed, r.Number).Hash()
-	stored, err := p.peerOf(int(p.plan.Payment(r.Number).From)).node().GetPayment(ctx, &op.GetPayment{Hash: hash})
+	wallet, err := p.node().GetWallet(ctx, &op.GetWallet{})
 	if err == nil {
-		r.Stored = stored.Status
+		own.Wallets = []record.Wallet{{Peer: p.number, Wallet: *wallet}}
 	}
-	return unlessMissing(err)
+	return own, err
 }
 
-func (p *process) readInvoice(ctx context.Context, r *record.Received) error {
-	hash := record.Preimage(p.plan.Seed, r.Number).Hash()
-	stored, err := p.peerOf(int(p.plan.Payment(r.Number).To)).node().GetInvoice(ctx, &op.GetInvoice{Hash: hash})
-	if err == nil {
-		r.Stored, r.Amount = stored.Status, stored.Received
-	}
-	return unlessMissing(err)
-}
-
-func (p *process) readSplice(ctx context.Context, r *record.Splice) error {
-	stored, err := p.peerOf(r.Channel).node().ListSplices(ctx, &op.ListSplices{Channel: p.channel(r.Channel).PeerAlias})
-	for _, s := range stored {
-		if s.Key == spliceKey(r) {
-			r.Stored = s
+// readPayments adds to each of the peer's records what its node has stored, and files it under its page.
+func (p *peer) readPayments(ctx context.Context) error {
+	var own record.Page
+	var packed record.Packed
+	p.locked(func() {
+		for _, in := range p.invoices {
+			own.Received = append(own.Received, in.Received)
 		}
+		packed, p.done = p.done, nil
+	})
+	if err := packed.Unpack(&own); err != nil {
+		return err
 	}
-	return err
+	sentErr := readBack(p.plan.Seed, own.Sent, func(r *record.Sent) int { return r.Number }, func(r *record.Sent, hash ln.Hash) error {
+		stored, err := p.node().GetPayment(ctx, &op.GetPayment{Hash: hash})
+		if err == nil {
+			r.Stored = stored.Status
+		}
+		return err
+	})
+	receivedErr := readBack(p.plan.Seed, own.Received, func(r *record.Received) int { return r.Number }, func(r *record.Received, hash ln.Hash) error {
+		stored, err := p.node().GetInvoice(ctx, &op.GetInvoice{Hash: hash})
+		if err == nil {
+			r.Stored, r.Amount = stored.Status, stored.Received
+		}
+		return err
+	})
+	p.note(func() {
+		for i := range own.Sent {
+			p.page(own.Sent[i].Number).AddSent(&own.Sent[i])
+		}
+		for i := range own.Received {
+			p.page(own.Received[i].Number).AddReceived(&own.Received[i])
+		}
+	})
+	return errors.Join(sentErr, receivedErr)
 }
 
-func (p *process) readWallet(ctx context.Context, r *record.Wallet) error {
-	stored, err := p.peers[r.Peer].node().GetWallet(ctx, &op.GetWallet{})
-	if err == nil {
-		r.Wallet = *stored
+// readBack reads in the order of the hashes, which is the store's, so that each of its blocks is
+// fetched once. A record that the node lacks is for the audit to judge.
+func readBack[R any](seed int64, records []R, number func(*R) int, read func(*R, ln.Hash) error) error {
+	type keyed struct {
+		hash   ln.Hash
+		record *R
 	}
-	return err
+	order := make([]keyed, len(records))
+	for i := range records {
+		order[i] = keyed{record.Preimage(seed, number(&records[i])).Hash(), &records[i]}
+	}
+	slices.SortFunc(order, func(a, b keyed) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	// A node answers all that waits in one step, and rests between steps.
+	var readers errgroup.Group
+	for first := range min(len(order), readsPerPeer) {
+		readers.Go(func() error {
+			for i := first; i < len(order); i += readsPerPeer {
+				err := read(order[i].record, order[i].hash)
+				if refusal, ok := errors.AsType[*op.Error](err); err != nil && (!ok || refusal.Code != op.NotFound) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return readers.Wait()
+}
+
+// page returns the page of the payment with that number. It needs mu.
+func (p *process) page(payment int) *record.Packed {
+	n := payment / record.PageSize
+	if p.pages[n] == nil {
+		p.pages[n] = new(record.Packed)
+	}
+	return p.pages[n]
+}
+
+func (p *process) takePage(_ context.Context, n int) (page record.Packed, _ error) {
+	p.note(func() {
+		page = *p.page(n * record.PageSize)
+		delete(p.pages, n)
+	})
+	return page, nil
+}
+
+func (p *process) snapshots(ctx context.Context, channels []int) ([]record.Snapshot, error) {
+	return p.clock().Snapshots(len(channels), false, func(i int) (*op.Commitments, error) {
+		return p.owners[channels[i]].node().ReadCommitments(ctx, &op.ReadCommitments{Channel: p.channel(channels[i]).PeerAlias})
+	})
 }

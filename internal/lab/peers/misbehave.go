@@ -129,7 +129,7 @@ func (p *peer) doubleSpend(m *member) error {
 func (p *process) phones(context.Context, proc.None) (connected []int, _ error) {
 	for n, peer := range p.peers {
 		peer.locked(func() {
-			if p.plan.IsPhone(n) && len(peer.conns) > 0 {
+			if peer.Phone && len(peer.conns) > 0 {
 				connected = append(connected, n)
 			}
 		})

@@ -1,7 +1,9 @@
 package peers
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"time"
 
@@ -20,46 +22,71 @@ const (
 	retryJitter  = 0.25
 	// spareBlocks is how far a payment's expiry lies beyond the end of the run.
 	spareBlocks = 144
+	// A wake-up costs more than starting a payment, so the generator wakes at most this often.
+	startEvery    = time.Millisecond
+	announceEvery = 5 * time.Millisecond
 )
 
 // invoice is a payment that a peer expects.
 type invoice struct {
 	record.Received
-	payment  *workload.Payment
-	answered bool
+	payment workload.Payment
+	// calls counts those that are under way for it. With none, an invoice that has ended is packed.
+	calls           int
+	answered, ended bool
 }
 
-// announcePayments tells both ends of each payment ahead of its time.
+// pace hands over each of the process's payments at its time less the lead, and never earlier.
+func (p *process) pace(lead, every time.Duration, wanted func(*workload.Payment) bool, act func(*workload.Payment)) {
+	file, err := os.Open(p.payments)
+	if err == nil {
+		defer file.Close()
+		clock, woke := p.clock(), -workload.Forever
+		err = workload.ReadPayments(file, func(pay workload.Payment) bool {
+			if !wanted(&pay) {
+				return true
+			}
+			if at := pay.At - lead; at > woke && at > clock.Now() {
+				clock.Until(p.ctx, max(at, woke+every))
+				woke = clock.Now()
+			}
+			if p.ctx.Err() != nil {
+				return false
+			}
+			act(&pay)
+			return true
+		})
+	}
+	if err != nil {
+		p.blame(fmt.Sprintf("the generator could not read its payments: %q", err))
+	}
+}
+
+// announcePayments tells both ends of each payment ahead of its time. Like startPayments it is a task
+// itself, and so can add tasks without spawn's lock.
 func (p *process) announcePayments() {
-	for i := range p.plan.Payments {
-		pay := &p.plan.Payments[i]
-		if !p.clock().Until(p.ctx, pay.At-InvoiceLead) {
-			return
-		}
-		if payer := p.peerOf(int(pay.From)); payer != nil {
+	p.pace(InvoiceLead, announceEvery, func(*workload.Payment) bool { return true }, func(pay *workload.Payment) {
+		if payer := p.owners[int(pay.From)]; payer != nil {
 			payer.setDue(pay, true)
 		}
-		if payee := p.peerOf(int(pay.To)); payee != nil {
+		if payee := p.owners[int(pay.To)]; payee != nil {
 			payee.setDue(pay, true)
-			p.spawn(func() { payee.addInvoice(pay) })
+			p.tasks.Go(func() { payee.addInvoice(pay) })
 		}
-	}
+	})
 }
 
 // startPayments starts each payment at its time, whatever is still unfinished.
 func (p *process) startPayments() {
-	for i := range p.plan.Payments {
-		pay := &p.plan.Payments[i]
-		if payer := p.peerOf(int(pay.From)); payer != nil {
-			if !p.clock().Until(p.ctx, pay.At) {
-				return
-			}
-			p.spawn(func() { payer.pay(pay) })
-		}
-	}
+	p.pace(0, startEvery, func(pay *workload.Payment) bool { return p.owners[int(pay.From)] != nil }, func(pay *workload.Payment) {
+		p.tasks.Go(func() { p.owners[int(pay.From)].pay(pay) })
+	})
 }
 
 func (p *peer) setDue(pay *workload.Payment, due bool) {
+	if p.AlwaysOn() {
+		return
+	}
 	p.mu.Lock()
 	now := p.now()
 	if due {
@@ -83,7 +110,7 @@ func (p *peer) pay(pay *workload.Payment) {
 		Channel:    p.channel(int(pay.From)).PeerAlias,
 		FinalDelta: uint32((p.plan.Duration+p.plan.Limits.Converge-pay.At)/p.plan.Chain.BlockEvery) + spareBlocks,
 	}
-	sent := record.Sent{Number: pay.Number}
+	sent := record.Sent{Number: pay.Number, Attempts: make([]record.Call, 0, 1)}
 	outcome := &p.unpaid
 	for wait := firstRetry; ; wait = min(2*wait, longestRetry) {
 		attempt, err := p.clock().Time(func() error {
@@ -108,7 +135,7 @@ func (p *peer) pay(pay *workload.Payment) {
 			break
 		}
 	}
-	p.note(func() { p.log.Sent = append(p.log.Sent, sent) })
+	p.locked(func() { p.done.AddSent(&sent) })
 	p.setDue(pay, false)
 	outcome.Add(1)
 }
@@ -120,27 +147,45 @@ func (p *peer) addInvoice(pay *workload.Payment) {
 	if pay.Hold == 0 && !pay.Reject {
 		request.Preimage = &preimage
 	}
-	in := &invoice{Received: record.Received{Number: pay.Number}, payment: pay}
-	p.mu.Lock()
-	p.invoices[request.Hash] = in
-	p.mu.Unlock()
-	in.Added = p.must("add an invoice", func() error {
+	in := &invoice{Received: record.Received{Number: pay.Number}, payment: *pay, calls: 1}
+	p.locked(func() { p.invoices[request.Hash] = in })
+	added := p.must("add an invoice", func() error {
 		_, err := p.node().AddInvoice(p.ctx, request)
 		return err
 	})
+	p.locked(func() {
+		in.Added, in.calls = added, in.calls-1
+		p.retire(request.Hash, in)
+	})
+}
+
+// retire packs an invoice to which nothing more can happen. It needs mu.
+func (p *peer) retire(hash ln.Hash, in *invoice) {
+	if in.ended && in.calls == 0 {
+		p.done.AddReceived(&in.Received)
+		delete(p.invoices, hash)
+	}
 }
 
 func (p *peer) invoiceChanged(e *op.Invoice) {
-	p.mu.Lock()
-	in := p.invoices[e.Hash]
-	first := e.Status == op.InvoiceHeld && !in.answered
-	in.answered = in.answered || first
-	p.mu.Unlock()
-	if first {
+	var in *invoice
+	var held, ended bool
+	p.locked(func() {
+		if in = p.invoices[e.Hash]; in == nil {
+			return
+		}
+		if held = e.Status == op.InvoiceHeld && !in.answered; held {
+			in.answered, in.calls = true, in.calls+1
+		} else if ended = e.Status == op.InvoicePaid || e.Status == op.InvoiceCancelled; ended {
+			in.ended = true
+			p.retire(e.Hash, in)
+		}
+	})
+	if held {
 		at := p.now() + in.payment.Hold
 		p.spawn(func() { p.answer(in, at) })
-	} else if e.Status == op.InvoicePaid || e.Status == op.InvoiceCancelled {
-		p.setDue(in.payment, false)
+	} else if ended {
+		p.setDue(&in.payment, false)
 	}
 }
 
@@ -149,12 +194,16 @@ func (p *peer) answer(in *invoice, at time.Duration) {
 		return
 	}
 	preimage := record.Preimage(p.plan.Seed, in.Number)
-	in.Answer = p.must("answer a held payment", func() (err error) {
+	answer := p.must("answer a held payment", func() (err error) {
 		if in.payment.Reject {
 			_, err = p.node().CancelInvoice(p.ctx, &op.CancelInvoice{Hash: preimage.Hash()})
 		} else {
 			_, err = p.node().SettleInvoice(p.ctx, &op.SettleInvoice{Preimage: preimage})
 		}
 		return err
+	})
+	p.locked(func() {
+		in.Answer, in.calls = answer, in.calls-1
+		p.retire(preimage.Hash(), in)
 	})
 }

@@ -43,6 +43,8 @@ type peer struct {
 	// due holds the unfinished payments to and from the peer, from a little before their time.
 	due      map[int]*workload.Payment
 	invoices map[ln.Hash]*invoice
+	// done has the records of those that are over.
+	done record.Packed
 	// conns holds the open connections and when each began.
 	conns map[*wan.Conn]time.Duration
 	// lastBusy is when its last payment ended.
@@ -57,7 +59,7 @@ type peer struct {
 
 func newPeer(p *process, number int) *peer {
 	return &peer{
-		process: p, Peer: &p.plan.Peers[number], number: number, poked: make(chan struct{}, 1),
+		process: p, Peer: p.plan.Peers[number], number: number, poked: make(chan struct{}, 1),
 		due: map[int]*workload.Payment{}, invoices: map[ln.Hash]*invoice{}, conns: map[*wan.Conn]time.Duration{},
 		heard: map[ln.ChannelID]*transcript{},
 	}
@@ -109,11 +111,7 @@ func (p *peer) now() time.Duration {
 func (p *peer) must(what string, call func() error) record.Call {
 	made, err := p.clock().Time(call)
 	if err != nil && p.ctx.Err() == nil {
-		p.note(func() {
-			if len(p.log.Errors) < maxErrors {
-				p.log.Errors = append(p.log.Errors, fmt.Sprintf("peer %d could not %s: %q", p.number, what, err))
-			}
-		})
+		p.blame(fmt.Sprintf("peer %d could not %s: %q", p.number, what, err))
 	}
 	return made
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -33,13 +34,12 @@ import (
 // Role names the process.
 const Role = "peers"
 
-// Config describes a process. It runs the peers whose number leaves Self when divided by Processes.
+// Config describes a process.
 type Config struct {
-	Workload        *workload.Workload
-	Scale, Load     float64
-	Self, Processes int
-	Dir             string
-	Chain           miner.Access
+	Part workload.Part
+	// Payments is a file of those that its peers send or receive, for workload.ReadPayments.
+	Payments, Dir string
+	Chain         miner.Access
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -57,8 +57,9 @@ type Hub struct {
 
 // Orders starts the run.
 type Orders struct {
-	Clock    record.Clock
-	Channels []record.Channel
+	Clock record.Clock
+	// Channels has those that the peers own or pay, by number.
+	Channels map[int]*record.Channel
 }
 
 // Progress is how far a process has got.
@@ -83,10 +84,11 @@ type Outage struct {
 	Until  time.Duration
 }
 
-// Report is all that a process recorded.
+// Report is all that a process recorded but its payments.
 type Report struct {
 	record.Clients
 	record.Watched
+	Finals []record.Snapshot
 }
 
 // The process's methods, in the order of a run.
@@ -110,10 +112,12 @@ const (
 	Drop   proc.Method[Outage, proc.None] = "drop"
 	// Told answers with what the hub's messages have committed it to so far, by channel.
 	Told proc.Method[proc.None, map[ln.ChannelID]record.Position] = "told"
-	// ReadCommitments reads the peer's end of the channel with the given number.
-	ReadCommitments proc.Method[int, *op.Commitments] = "read commitments"
+	// Snapshots reads the peers' ends of the channels with the given numbers.
+	Snapshots proc.Method[[]int, []record.Snapshot] = "snapshots"
 	// Collect stops following the schedule, and reads back what the nodes have stored.
 	Collect proc.Method[proc.None, Report] = "collect"
+	// TakePage then hands over the records of one page of payments.
+	TakePage proc.Method[int, record.Packed] = "take page"
 	// ForceClose closes the channel with the given number from the peer's end.
 	ForceClose proc.Method[int, *op.Channel] = "force-close"
 	// GetWallet reads a peer's wallet.
@@ -123,9 +127,19 @@ const (
 // callsAtOnce bounds the calls of set-up and audit, and is enough to fill the log's group commits.
 const callsAtOnce = 256
 
+// Peers that share a Host pool the cache and the log that each would have alone, up to a limit.
+const (
+	phoneCache, mostCache     = 8 << 20, 512 << 20
+	phoneSegment, mostSegment = 16 << 20, 128 << 20
+)
+
 type process struct {
-	plan    *workload.Schedule
-	peers   map[int]*peer
+	plan     workload.Part
+	payments string
+	// peers is by their numbers, and owners by those of their channels.
+	peers, owners map[int]*peer
+	// members has the peers that are in a wave.
+	members []*peer
 	watcher record.Watcher
 	hub     Hub
 	miners  *simchain.Control
@@ -138,13 +152,14 @@ type process struct {
 
 	paid, unpaid, connections atomic.Int64
 
-	mu  sync.Mutex
-	log record.Clients
+	mu    sync.Mutex
+	log   record.Clients
+	pages map[int]*record.Packed
 }
 
 // Register sets up the process.
 func Register(s *proc.Server) {
-	p := &process{peers: map[int]*peer{}, watcher: record.Watcher{Machine: record.AtPeer}}
+	p := &process{peers: map[int]*peer{}, owners: map[int]*peer{}, pages: map[int]*record.Packed{}, watcher: record.Watcher{Machine: record.AtPeer}}
 	p.log.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	Start.Handle(s, p.start)
@@ -153,14 +168,15 @@ func Register(s *proc.Server) {
 	ListChannels.Handle(s, p.listChannels)
 	Begin.Handle(s, p.begin)
 	Poll.Handle(s, p.poll)
-	ReadCommitments.Handle(s, p.readCommitments)
+	Snapshots.Handle(s, p.snapshots)
+	TakePage.Handle(s, p.takePage)
 	Took.Handle(s, p.took)
 	Phones.Handle(s, p.phones)
 	Drop.Handle(s, p.drop)
 	Told.Handle(s, p.told)
 	Collect.Handle(s, p.collect)
 	ForceClose.Handle(s, func(ctx context.Context, channel int) (*op.Channel, error) {
-		return p.peerOf(channel).node().CloseChannel(ctx, &op.Close{Channel: p.channel(channel).PeerAlias, Force: true})
+		return p.owners[channel].node().CloseChannel(ctx, &op.Close{Channel: p.channel(channel).PeerAlias, Force: true})
 	})
 	GetWallet.Handle(s, func(ctx context.Context, peer int) (*op.Wallet, error) {
 		return p.peers[peer].node().GetWallet(ctx, &op.GetWallet{})
@@ -168,40 +184,42 @@ func Register(s *proc.Server) {
 }
 
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
-	ours := func(peer int) bool { return peer%cfg.Processes == cfg.Self }
-	var err error
-	p.plan, err = cfg.Workload.Plan(cfg.Scale, cfg.Load, func(payer, payee int) bool { return ours(payer) || ours(payee) })
-	if err != nil {
-		return nil, err
-	}
+	p.plan, p.payments = cfg.Part, cfg.Payments
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	source, err := cfg.Chain.Dial(ctx)
 	if err != nil {
 		return nil, err
 	}
 	p.miners = simchain.NewControl(cfg.Chain.URL, cfg.Chain.User, cfg.Chain.Password)
-	host, err := hub.OpenHost(replica.Config{Dir: cfg.Dir, FS: vfs.Default, Log: log}, true)
+	shared := int64(len(p.plan.Peers))
+	host, err := hub.OpenHost(replica.Config{
+		Dir: cfg.Dir, FS: vfs.Default, CacheBytes: min(shared*phoneCache, mostCache), SegmentBytes: min(shared*phoneSegment, mostSegment), Log: log,
+	}, true)
 	if err != nil {
 		return nil, err
 	}
-	for n := cfg.Self; n < len(p.plan.Peers); n += cfg.Processes {
-		p.peers[n] = newPeer(p, n)
+	// The Host deals tenants to its workers in turn, so their numbers must have no stride.
+	for tenant, n := range slices.Sorted(maps.Keys(p.plan.Peers)) {
+		peer := newPeer(p, n)
+		peer.config = node.Config{
+			Seed: record.Derive(p.plan.Seed, "peer", n), Params: &chaincfg.RegressionNetParams, Host: host, Tenant: uint32(tenant), Chain: source,
+			Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", n),
+		}
+		p.peers[n] = peer
+		for _, channel := range peer.Channels {
+			p.owners[channel] = peer
+		}
 	}
 	for i := range p.plan.Waves {
 		for _, m := range p.plan.Waves[i].Members {
-			if peer := p.peerOf(m.Channel); peer != nil {
-				peer.enrol(i, m)
+			peer := p.owners[m.Channel]
+			if peer.enrol(i, m); len(peer.members) == 1 {
+				p.members = append(p.members, peer)
 			}
 		}
 	}
 	identities := map[int]Identity{}
 	return identities, p.eachPeer(func(peer *peer) error {
-		peer.config = node.Config{
-			Seed: record.Derive(p.plan.Seed, "peer", peer.number), Params: &chaincfg.RegressionNetParams,
-			// The Host deals tenants to its workers in turn, so their numbers must have no stride.
-			Host: host, Tenant: uint32(peer.number / cfg.Processes), Chain: source,
-			Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", peer.number),
-		}
 		if err := peer.boot(); err != nil {
 			return err
 		}
@@ -222,9 +240,6 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 		return nil
 	})
 }
-
-// peerOf returns the channel's peer, or nil if another process runs it.
-func (p *process) peerOf(channel int) *peer { return p.peers[p.plan.Channels[channel].Peer] }
 
 func (p *process) eachPeer(do func(*peer) error) error {
 	var g errgroup.Group
@@ -247,6 +262,15 @@ func (p *process) note(change func()) {
 	change()
 }
 
+// blame records something that should have worked.
+func (p *process) blame(what string) {
+	p.note(func() {
+		if len(p.log.Errors) < maxErrors {
+			p.log.Errors = append(p.log.Errors, what)
+		}
+	})
+}
+
 // spawn runs a task, unless the run is over.
 func (p *process) spawn(task func()) {
 	p.note(func() {
@@ -257,7 +281,7 @@ func (p *process) spawn(task func()) {
 }
 
 func (p *process) clock() record.Clock           { return p.orders.Load().Clock }
-func (p *process) channel(n int) *record.Channel { return &p.orders.Load().Channels[n] }
+func (p *process) channel(n int) *record.Channel { return p.orders.Load().Channels[n] }
 
 func (p *process) connect(ctx context.Context, h Hub) (proc.None, error) {
 	p.hub = h
@@ -302,15 +326,9 @@ func (p *process) begin(_ context.Context, orders Orders) (proc.None, error) {
 
 func (p *process) poll(context.Context, proc.None) (Progress, error) {
 	progress := Progress{Paid: p.paid.Load(), Unpaid: p.unpaid.Load(), Connections: p.connections.Load()}
-	for _, peer := range p.peers {
-		if len(peer.members) > 0 {
-			peer.countSplices(&progress)
-		}
+	for _, peer := range p.members {
+		peer.countSplices(&progress)
 	}
 	p.note(func() { progress.Episodes = slices.Clone(p.log.Episodes) })
 	return progress, nil
-}
-
-func (p *process) readCommitments(ctx context.Context, channel int) (*op.Commitments, error) {
-	return p.peerOf(channel).node().ReadCommitments(ctx, &op.ReadCommitments{Channel: p.channel(channel).PeerAlias})
 }

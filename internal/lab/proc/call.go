@@ -9,9 +9,10 @@ import (
 	"net"
 	"net/rpc"
 	"os"
-	"runtime/pprof"
+	"strconv"
 	"sync"
 
+	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -105,9 +106,6 @@ func (s *Server) Answer(request Request, response *Response) (err error) {
 	return err
 }
 
-// Profile makes any child write a CPU profile to the given path. An empty path finishes it.
-const Profile Method[string, None] = "profile"
-
 // Serve is the body of a child: it answers the methods that register sets up. It returns only if
 // the process was not started by Start.
 func Serve(register func(*Server)) error {
@@ -117,17 +115,9 @@ func Serve(register func(*Server)) error {
 	}
 	s := new(Server)
 	register(s)
-	Profile.Handle(s, func(_ context.Context, path string) (None, error) {
-		if path == "" {
-			pprof.StopCPUProfile()
-			return None{}, nil
-		}
-		file, err := os.Create(path)
-		if err != nil {
-			return None{}, err
-		}
-		return None{}, pprof.StartCPUProfile(file)
-	})
+	handleProfiles(s)
+	room, _ := strconv.ParseInt(os.Getenv(headroomVariable), 10, 64) // Start wrote it
+	headroom.Keep(room)
 	server := rpc.NewServer()
 	if err := server.Register(s); err != nil {
 		return err

@@ -19,6 +19,8 @@ import (
 // Command is the first argument of a child.
 const Command = "child"
 
+const headroomVariable = "SPLICELAB_HEADROOM"
+
 // Spec describes a child.
 type Spec struct {
 	Role string
@@ -28,6 +30,8 @@ type Spec struct {
 	Cores []int
 	// Threads is how many threads may run Go code at once.
 	Threads int
+	// Headroom is how many bytes its heap may grow by between collections, at least.
+	Headroom int64
 }
 
 // Child is a running child.
@@ -58,7 +62,7 @@ func Start(spec Spec) (*Child, error) {
 	cmd := exec.Command(program, Command, spec.Role)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{theirs}
 	// In a build with the race detector, a race must end the child, or only its log would show it.
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", spec.Threads), "GORACE=halt_on_error=1")
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", spec.Threads), fmt.Sprint(headroomVariable, "=", spec.Headroom), "GORACE=halt_on_error=1")
 	cmd.SysProcAttr = childAttributes()
 	c := &Child{client: rpc.NewClient(ours), done: make(chan struct{})}
 	started := make(chan error)
@@ -138,7 +142,7 @@ type Usage struct {
 	// Wait is how long its threads were ready to run and had no core.
 	Wait time.Duration
 	// DiskBytes counts bytes sent, or due to be sent, to storage.
-	DiskBytes, PeakRSS int64
+	DiskBytes, RSS, PeakRSS int64
 }
 
 // Usage reads the child's figures from /proc.
@@ -159,6 +163,6 @@ func (c *Child) Usage() (Usage, error) {
 	return Usage{
 		Wait:      wait,
 		CPU:       time.Duration(stat.CPUTime() * float64(time.Second)),
-		DiskBytes: int64(io.WriteBytes), PeakRSS: int64(status.VmHWM),
+		DiskBytes: int64(io.WriteBytes), RSS: int64(status.VmRSS), PeakRSS: int64(status.VmHWM),
 	}, errors.Join(statErr, ioErr, statusErr, threadsErr)
 }

@@ -43,6 +43,7 @@ func peerName(n int) string { return fmt.Sprint("peer ", n) }
 func (h *history) owner(channel int) string { return peerName(h.plan.Channels[channel].Peer) }
 
 // WriteHistory writes what every client sent and got back as JSON Lines, in order of sending.
+// The run must have kept its payments.
 func WriteHistory(w io.Writer, plan *workload.Schedule, run *Run) error {
 	h := &history{plan: plan, run: run}
 	h.addChannels()
@@ -127,7 +128,7 @@ func (h *history) addPayments() {
 	}
 	for i := range h.run.Sent {
 		s := &h.run.Sent[i]
-		pay := h.plan.Payment(s.Number)
+		pay := &h.run.Scheduled[s.Number]
 		payer := h.owner(int(pay.From))
 		for _, attempt := range s.Attempts {
 			h.add(attempt, payer, "pay", func() (_, _ fields) {
@@ -138,7 +139,7 @@ func (h *history) addPayments() {
 	}
 	for i := range h.run.Received {
 		r := &h.run.Received[i]
-		pay := h.plan.Payment(r.Number)
+		pay := &h.run.Scheduled[r.Number]
 		payee := h.owner(int(pay.To))
 		h.add(r.Added, payee, "add_invoice", func() (_, _ fields) { return request(pay, pay.To), nil })
 		if answer := "settle_invoice"; r.Answer != (Call{}) {

@@ -21,6 +21,10 @@ type Run struct {
 	// Channels is in the schedule's order.
 	Channels []Channel
 	Funds    Funds
+	// Opening is how long it took from the first order to open channels until all could be used.
+	Opening time.Duration
+	// Page has every payment if the run was told to keep them, and is otherwise empty.
+	Page
 	Watched
 	Clients
 	Operator
@@ -37,16 +41,16 @@ type Run struct {
 	Closing *Closing
 	// Overrides counts the times that the operator told the hub to go on without a machine.
 	Overrides int
-	// Usage has the hub's totals at each whole second.
+	// Usage has the totals at each whole second.
 	Usage   []Usage
 	PeakRSS int64
 }
 
 // Rig is what the run was given.
 type Rig struct {
-	HubMachines, HubCores, HubShards, PeerProcesses, Replicas int
-	FileSystem, Curve                                         string
-	OnionBytes                                                int
+	HubMachines, HubCores, HubShards, HubWorkers, PeerProcesses, Replicas int
+	FileSystem, Curve                                                     string
+	OnionBytes                                                            int
 }
 
 // Channel is a channel as it was opened.
@@ -65,10 +69,12 @@ type Funds struct {
 	Peers map[int]ln.Sat
 }
 
-// Usage is what the operating system has charged a process, or several, so far.
+// Usage is what the operating system has charged the hub so far, and the peers.
 type Usage struct {
-	CPU, Wait time.Duration
-	DiskBytes int64
+	CPU, Wait, PeerCPU time.Duration
+	DiskBytes          int64
+	// These are the hub's bytes at that moment.
+	RSS, Heap, LiveHeap int64
 }
 
 // Call is one request to a node. Code is empty if it succeeded.
@@ -82,8 +88,6 @@ const Undecided op.Code = "undecided"
 
 // Clients is what the peers did.
 type Clients struct {
-	Sent         []Sent
-	Received     []Received
 	Splices      []Splice
 	Steps        []Step
 	Sleeps       []Sleep
@@ -102,8 +106,6 @@ type Clients struct {
 
 // Add merges another process's records.
 func (c *Clients) Add(o Clients) {
-	c.Sent = append(c.Sent, o.Sent...)
-	c.Received = append(c.Received, o.Received...)
 	c.Splices = append(c.Splices, o.Splices...)
 	c.Steps = append(c.Steps, o.Steps...)
 	c.Sleeps = append(c.Sleeps, o.Sleeps...)
@@ -118,30 +120,6 @@ func (c *Clients) Add(o Clients) {
 	c.Connections = append(c.Connections, o.Connections...)
 	c.Wallets = append(c.Wallets, o.Wallets...)
 	c.Errors = append(c.Errors, o.Errors...)
-}
-
-// Sent is a payment as its payer saw it.
-type Sent struct {
-	Number   int
-	Attempts []Call
-	// Preimage and Fee come with the answer to an attempt that succeeded.
-	Preimage ln.Preimage
-	Fee      ln.Msat
-	// Reason is the message of a refusal that ended the payment.
-	Reason string
-	// Stored is what the payer's node said at the audit, or is empty if it has no such payment.
-	Stored op.PaymentStatus
-}
-
-// Received is a payment as its payee saw it.
-type Received struct {
-	Number int
-	Added  Call
-	// Answer settles or cancels a held payment. It is zero if there was none.
-	Answer Call
-	// Stored and Amount are what the payee's node said at the audit.
-	Stored op.InvoiceStatus
-	Amount ln.Msat
 }
 
 // Splice is a member's request.
@@ -254,13 +232,6 @@ type Closing struct {
 type Wallet struct {
 	Peer int
 	op.Wallet
-}
-
-// Snapshot is one end's stored commitments, read at some moment of the span.
-type Snapshot struct {
-	Hub bool
-	workload.Span
-	op.Commitments
 }
 
 // Operator is what the hub's operator ordered, and what came of it.

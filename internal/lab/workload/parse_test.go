@@ -109,13 +109,13 @@ func TestBadFilesAreRefusedByKey(t *testing.T) {
 
 func TestSharedWorkloadsArePlanned(t *testing.T) {
 	for name, scale := range map[string]float64{"harbor": 0.01, "restart-storm": 0.01, "slow-disk": 0.01, "saturate": 0.0004, "three-candidates": 0.0004} {
-		plan, err := parse(t, string(sharedtest.Read(t, "workloads/"+name+".toml"))).Plan(scale, 1, nil)
+		plan, err := parse(t, string(sharedtest.Read(t, "workloads/"+name+".toml"))).Plan(scale, 1)
 		require.NoError(t, err, name)
 		var want float64
 		for _, f := range plan.Flows {
 			want += f.Rate.area(plan.Duration.Seconds()) * scale
 		}
-		require.InEpsilon(t, want, len(plan.Payments), 0.05, name)
+		require.InEpsilon(t, want, plan.Count, 0.05, name)
 	}
 }
 
@@ -137,7 +137,7 @@ func FuzzParse(f *testing.F) {
 		if !small || w.Phones.On > 0 && w.Phones.On < time.Second {
 			return
 		}
-		if plan, err := w.Plan(1, 1, nil); err == nil {
+		if plan, err := w.Plan(1, 1); err == nil {
 			checkPlan(t, plan)
 		}
 	})

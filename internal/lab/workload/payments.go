@@ -77,8 +77,13 @@ func (a *arrivals) advance(factor float64) {
 	a.next = a.Rate.advance(a.next, gap/factor)
 }
 
-// drawPayments merges the flows and the backlogs in time order.
-func (s *Schedule) drawPayments(emit func(Payment)) error {
+// drawPayments merges the flows and the backlogs in time order, until yield returns false.
+func (s *Schedule) drawPayments(yield func(Payment) bool) error {
+	number := 0
+	emit := func(p Payment) bool {
+		p.Number, number = number, number+1
+		return yield(p)
+	}
 	flows := make([]*arrivals, len(s.Flows))
 	for i, f := range s.Flows {
 		flows[i] = &arrivals{Flow: f, index: i, rand: s.stream(streamFlows + i),
@@ -86,7 +91,7 @@ func (s *Schedule) drawPayments(emit func(Payment)) error {
 		flows[i].advance(s.Scale * s.Load)
 	}
 	caps := buckets{rate: s.ChannelCap, fullAt: make([]float64, len(s.Channels))}
-	for fault := 0; ; {
+	for backlogs := s.Backlogs; ; {
 		a := flows[0]
 		for _, other := range flows[1:] {
 			if other.next < a.next {
@@ -94,8 +99,13 @@ func (s *Schedule) drawPayments(emit func(Payment)) error {
 			}
 		}
 		at := seconds(min(a.next, s.Duration.Seconds()+1))
-		for ; fault < len(s.Faults) && s.Faults[fault].At <= at; fault++ {
-			s.drawBacklog(fault, emit)
+		for ; len(backlogs) > 0 && backlogs[0].At <= at; backlogs = backlogs[1:] {
+			ring := backlogs[0].Channels
+			for i, c := range ring {
+				if !emit(Payment{At: backlogs[0].At, From: c, To: ring[(i+1)%len(ring)], Amount: backlogSat}) {
+					return nil
+				}
+			}
 		}
 		if at >= s.Duration {
 			return nil
@@ -104,13 +114,15 @@ func (s *Schedule) drawPayments(emit func(Payment)) error {
 		if err != nil {
 			return fmt.Errorf("flow[%d]: at %.1f s %w", a.index+1, at.Seconds(), err)
 		}
-		emit(Payment{
+		if !emit(Payment{
 			At: at, From: int32(from), To: int32(to),
 			Amount: max(1, ln.Sat(math.Round(a.AmountSat.draw(a.rand)))),
 			Hold:   seconds(a.HoldSeconds.draw(a.rand)),
 			Wake:   seconds(s.Phones.WakeSeconds.draw(a.rand)),
 			Reject: a.rand.Float64() < a.RejectShare,
-		})
+		}) {
+			return nil
+		}
 		a.advance(s.Scale * s.Load)
 	}
 }
@@ -176,9 +188,9 @@ func (b buckets) take(channels []int, now float64) (channel int, ok bool) {
 	return channel, true
 }
 
-// drawBacklog makes the ring of payments that starts a slow_disk fault. It takes one channel from
+// drawBacklog chooses the ring of payments that starts a slow_disk fault. It takes one channel from
 // each peer, so that nobody pays itself.
-func (s *Schedule) drawBacklog(fault int, emit func(Payment)) {
+func (s *Schedule) drawBacklog(fault int) {
 	f := s.Faults[fault]
 	size := scaled(f.Backlog, s.Scale)
 	if f.Kind != SlowDisk || size < 2 {
@@ -195,7 +207,4 @@ func (s *Schedule) drawBacklog(fault int, emit func(Payment)) {
 		return
 	}
 	s.Backlogs = append(s.Backlogs, Backlog{At: f.At, Channels: ring})
-	for i, c := range ring {
-		emit(Payment{At: f.At, From: c, To: ring[(i+1)%len(ring)], Amount: backlogSat})
-	}
 }

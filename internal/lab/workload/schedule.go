@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -27,8 +28,8 @@ type Schedule struct {
 	Channels []Channel
 	Waves    []Wave
 	Backlogs []Backlog
-	// Payments is in time order, and holds those that Plan was told to keep.
-	Payments []Payment
+	// Count is the number of payments. They are not kept, but drawn again by Payments.
+	Count int
 
 	phones int
 }
@@ -47,7 +48,8 @@ func (s Span) Length() time.Duration { return s.End - s.Start }
 
 // Peer is a phone or a merchant.
 type Peer struct {
-	RTT time.Duration
+	Phone bool
+	RTT   time.Duration
 	// Sessions lists its periods online, in order.
 	Sessions []Span
 	Channels []int
@@ -58,6 +60,9 @@ func (p *Peer) InSession(t time.Duration) bool {
 	next, _ := slices.BinarySearchFunc(p.Sessions, t+1, func(s Span, t time.Duration) int { return cmp.Compare(s.Start, t) })
 	return next > 0 && t < p.Sessions[next-1].End
 }
+
+// AlwaysOn reports whether the peer is online throughout.
+func (p *Peer) AlwaysOn() bool { return len(p.Sessions) > 0 && p.Sessions[0] == Span{0, Forever} }
 
 // Channel joins a peer to the hub.
 type Channel struct {
@@ -103,26 +108,25 @@ func (s *Schedule) stream(id int) *rand.Rand {
 	return rand.New(rand.NewPCG(uint64(s.Seed), uint64(id)*0x9e3779b97f4a7c15))
 }
 
-// Plan makes the schedule. It keeps the payments for which keep, given the paying and the paid peer,
-// returns true, or all of them if keep is nil.
-func (w *Workload) Plan(scale, load float64, keep func(payer, payee int) bool) (*Schedule, error) {
+// Plan makes the schedule.
+func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 	if err := w.checkSize(scale, load); err != nil {
 		return nil, err
 	}
 	s := &Schedule{Workload: w, Scale: scale, Load: load}
-	s.populate(w.Phones, s.stream(streamPeers))
+	s.populate(w.Phones, true, s.stream(streamPeers))
 	s.phones = len(s.Peers)
-	s.populate(w.Merchants, s.stream(streamPeers+1))
+	s.populate(w.Merchants, false, s.stream(streamPeers+1))
 
-	number := 0
-	err := s.drawPayments(func(p Payment) {
+	for fault := range s.Faults {
+		s.drawBacklog(fault)
+	}
+	err := s.drawPayments(func(p Payment) bool {
 		from, to := &s.Channels[p.From], &s.Channels[p.To]
 		from.payments, from.sent = from.payments+1, from.sent+p.Amount
 		to.payments, to.got = to.payments+1, to.got+p.Amount
-		p.Number, number = number, number+1
-		if keep == nil || keep(from.Peer, to.Peer) {
-			s.Payments = append(s.Payments, p)
-		}
+		s.Count++
+		return true
 	})
 	if err == nil {
 		err = s.drawWaves()
@@ -174,9 +178,9 @@ func (w *Workload) checkSize(scale, load float64) error {
 	return nil
 }
 
-func (s *Schedule) populate(p Population, r *rand.Rand) {
+func (s *Schedule) populate(p Population, phones bool, r *rand.Rand) {
 	for range max(2, scaled(p.Count, s.Scale)) {
-		peer := Peer{RTT: seconds(p.RTTMillis.draw(r) / 1000), Sessions: drawSessions(p, s.Duration, r)}
+		peer := Peer{Phone: phones, RTT: seconds(p.RTTMillis.draw(r) / 1000), Sessions: drawSessions(p, s.Duration, r)}
 		for range p.Channels {
 			peer.Channels = append(peer.Channels, len(s.Channels))
 			s.Channels = append(s.Channels, Channel{Peer: len(s.Peers), Opening: ln.Sat(p.CapacitySat+1) / 2})
@@ -203,14 +207,9 @@ func drawSessions(p Population, until time.Duration, r *rand.Rand) []Span {
 	return sessions
 }
 
-// IsPhone tells phones from merchants.
-func (s *Schedule) IsPhone(peer int) bool { return peer < s.phones }
-
-// Payment returns the kept payment with that number, or nil.
-func (s *Schedule) Payment(number int) *Payment {
-	i, ok := slices.BinarySearchFunc(s.Payments, number, func(p Payment, n int) int { return cmp.Compare(p.Number, n) })
-	if !ok {
-		return nil
+// Payments draws the payments, in time order.
+func (s *Schedule) Payments() iter.Seq[Payment] {
+	return func(yield func(Payment) bool) {
+		_ = s.drawPayments(yield) // the same draws worked in Plan
 	}
-	return &s.Payments[i]
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,18 +15,22 @@ import (
 
 func plan(t *testing.T, file string, scale, load float64) *Schedule {
 	t.Helper()
-	s, err := parse(t, file).Plan(scale, load, nil)
+	s, err := parse(t, file).Plan(scale, load)
 	require.NoError(t, err)
 	checkPlan(t, s)
 	return s
 }
 
+func payments(s *Schedule) []Payment { return slices.Collect(s.Payments()) }
+
 // checkPlan checks what holds for every schedule.
 func checkPlan(t *testing.T, s *Schedule) {
 	sent, got := make([]ln.Sat, len(s.Channels)), make([]ln.Sat, len(s.Channels))
-	for n, p := range s.Payments {
+	all := payments(s)
+	require.Len(t, all, s.Count)
+	for n, p := range all {
 		payer := s.Channels[p.From].Peer
-		if p.Number != n || p.At < 0 || p.At >= s.Duration || n > 0 && p.At < s.Payments[n-1].At ||
+		if p.Number != n || p.At < 0 || p.At >= s.Duration || n > 0 && p.At < all[n-1].At ||
 			p.Amount < 1 || payer == s.Channels[p.To].Peer || !s.Peers[payer].InSession(p.At) {
 			t.Fatalf("payment %d is %+v", n, p)
 		}
@@ -47,22 +52,38 @@ func checkPlan(t *testing.T, s *Schedule) {
 	}
 }
 
-func TestEveryProcessDrawsTheSameSchedule(t *testing.T) {
+func TestEveryHostDrawsTheSameSchedule(t *testing.T) {
 	file := edited("count = 40", "count = 40\nsession_s = [10, 20]") + "[[splice]]\nat_s = 20\nrequests = 9\npick = 'busiest'\n"
 	whole := plan(t, file, 1, 1)
-	part, err := whole.Plan(1, 1, func(payer, _ int) bool { return payer == 3 })
-	require.NoError(t, err)
-	require.NotEmpty(t, part.Payments)
-	require.Equal(t, slices.DeleteFunc(slices.Clone(whole.Payments), func(p Payment) bool { return p.From != 3 }), part.Payments)
-	require.Equal(t, []any{whole.Peers, whole.Channels, whole.Waves}, []any{part.Peers, part.Channels, part.Waves})
-	require.Equal(t, &part.Payments[1], part.Payment(part.Payments[1].Number))
-	require.NotEqual(t, whole.Payments, plan(t, edited("seed = 7", "seed = 8"), 1, 1).Payments)
+	again := plan(t, file, 1, 1)
+	require.Equal(t, whole, again)
+	require.Equal(t, payments(whole), payments(again))
+	require.NotEqual(t, payments(whole), payments(plan(t, edited("seed = 7", "seed = 8"), 1, 1)))
+
+	member := whole.Waves[0].Members[0]
+	peer := whole.Channels[member.Channel].Peer
+	part := whole.Part([]int{peer})
+	require.Equal(t, map[int]*Peer{peer: &whole.Peers[peer]}, part.Peers)
+	require.Equal(t, []Member{member}, part.Waves[0].Members)
+}
+
+func TestPaymentsAreReadAsTheyWereWritten(t *testing.T) {
+	want := []Payment{{}, {Number: 1 << 27, At: time.Hour, Hold: 2, Wake: 3, Amount: 4, From: 5, To: 6, Reject: true}}
+	file := AppendPayment(AppendPayment(nil, &want[0]), &want[1])
+	var got []Payment
+	keep := func(p Payment) bool {
+		got = append(got, p)
+		return true
+	}
+	require.NoError(t, ReadPayments(bytes.NewReader(file), keep))
+	require.Equal(t, want, got)
+	require.Error(t, ReadPayments(bytes.NewReader(file[:len(file)-1]), keep))
 }
 
 func TestArrivalsFollowTheCurve(t *testing.T) {
 	s := plan(t, edited("rate = 20", "rate = [[10, 0], [20, 100], [30, 100], [40, 0]]"), 10, 2)
 	var counts [6]int
-	for _, p := range s.Payments {
+	for _, p := range payments(s) {
 		counts[p.At/(10*time.Second)]++
 	}
 	for i, want := range []float64{0, 10_000, 20_000, 10_000, 0, 0} {
@@ -95,12 +116,12 @@ func TestPhonesAreOnlineForTheirShare(t *testing.T) {
 func TestBusiestChannelsSitAtTheCap(t *testing.T) {
 	s := plan(t, smallest+"to_zipf = 3", 1, 10)
 	counts := make([]int, len(s.Channels))
-	for _, p := range s.Payments {
+	for _, p := range payments(s) {
 		counts[p.To]++
 	}
 	require.InDelta(t, 50*60, slices.Max(counts), 10)
 
-	_, err := s.Plan(1, 40, nil)
+	_, err := s.Plan(1, 40)
 	require.ErrorContains(t, err, "flow[1]: at ")
 	require.ErrorContains(t, err, "channel_cap")
 }
@@ -108,8 +129,8 @@ func TestBusiestChannelsSitAtTheCap(t *testing.T) {
 func TestEvenFlowFillsEveryChannelAlike(t *testing.T) {
 	file := edited(`to = "merchants"`, "to = 'phones'\neven = true")
 	s := plan(t, file, 1, 2)
-	require.InDelta(t, 2400, len(s.Payments), 1)
-	for round := range slices.Chunk(s.Payments[:2360], 40) {
+	require.InDelta(t, 2400, s.Count, 1)
+	for round := range slices.Chunk(payments(s)[:2360], 40) {
 		paid := map[int32]bool{}
 		for i, p := range round {
 			require.EqualValues(t, i, p.From)
@@ -118,7 +139,7 @@ func TestEvenFlowFillsEveryChannelAlike(t *testing.T) {
 		}
 		require.Len(t, paid, 40)
 	}
-	_, err := s.Plan(1, 51, nil)
+	_, err := s.Plan(1, 51)
 	require.ErrorContains(t, err, "flow[1].rate:")
 }
 
@@ -145,7 +166,7 @@ func TestWavesScale(t *testing.T) {
 
 func TestBacklogIsARing(t *testing.T) {
 	s := plan(t, smallest+"[[fault]]\nat_s = 30\nkind = 'slow_disk'\nbacklog = 10\n", 2, 1)
-	ring := slices.DeleteFunc(slices.Clone(s.Payments), func(p Payment) bool { return p.At != 30*time.Second })
+	ring := slices.DeleteFunc(payments(s), func(p Payment) bool { return p.At != 30*time.Second })
 	require.Len(t, ring, 20)
 	for i, p := range ring {
 		require.Equal(t, ring[(i+1)%20].From, p.To)
@@ -155,7 +176,7 @@ func TestBacklogIsARing(t *testing.T) {
 func TestImpossibleSizesAreRefusedAtOnce(t *testing.T) {
 	w := parse(t, smallest)
 	for factors, want := range map[[2]float64]string{{0, 1}: "scale:", {1, math.NaN()}: "load:", {1e6, 1}: "scale:", {100, 1e6}: "flow:"} {
-		_, err := w.Plan(factors[0], factors[1], nil)
+		_, err := w.Plan(factors[0], factors[1])
 		require.ErrorContains(t, err, want)
 	}
 }

@@ -1,6 +1,6 @@
 // Package workload reads a workload file and turns it into a schedule: who pays whom and when, who
 // is online, and who splices. The schedule depends on the file, the scale and the load alone, so
-// every process of a run computes it for itself.
+// every host of a run computes it for itself.
 package workload
 
 import "time"

@@ -1,0 +1,23 @@
+package headroom
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASmallHeapGetsTheHeadroomAndALargeOneDoubles(t *testing.T) {
+	require.Equal(t, 400, percent(1<<30, 256<<20))
+	require.Equal(t, 100, percent(1<<30, 4<<30))
+	require.Equal(t, percent(1<<30, leastLive), percent(1<<30, 0))
+}
+
+func TestReadSeesWhatIsKept(t *testing.T) {
+	kept := make([]byte, 64<<20)
+	runtime.GC()
+	heap := Read()
+	require.GreaterOrEqual(t, heap.Live, int64(len(kept)))
+	require.GreaterOrEqual(t, heap.InUse, int64(len(kept)))
+	runtime.KeepAlive(kept)
+}

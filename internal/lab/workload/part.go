@@ -1,0 +1,69 @@
+package workload
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Part is the schedule of some peers, without their payments. Its size does not depend on the run's.
+type Part struct {
+	*Workload
+	// Peers is by number.
+	Peers map[int]*Peer
+	// Waves has every wave, with only these peers' members.
+	Waves []Wave
+}
+
+// Part returns the schedule of the peers with the given numbers.
+func (s *Schedule) Part(peers []int) Part {
+	part := Part{Workload: s.Workload, Peers: map[int]*Peer{}}
+	for _, n := range peers {
+		part.Peers[n] = &s.Peers[n]
+	}
+	for _, w := range s.Waves {
+		w.Members = slices.DeleteFunc(slices.Clone(w.Members), func(m Member) bool { return part.Peers[s.Channels[m.Channel].Peer] == nil })
+		part.Waves = append(part.Waves, w)
+	}
+	return part
+}
+
+// AppendPayment encodes a payment for ReadPayments.
+func AppendPayment(b []byte, p *Payment) []byte {
+	var reject int64
+	if p.Reject {
+		reject = 1
+	}
+	for _, field := range [paymentFields]int64{int64(p.Number), int64(p.At), int64(p.Hold), int64(p.Wake), int64(p.Amount), int64(p.From), int64(p.To), reject} {
+		b = binary.AppendUvarint(b, uint64(field))
+	}
+	return b
+}
+
+const paymentFields = 8
+
+// ReadPayments passes on each payment that r holds, until use returns false.
+func ReadPayments(r io.Reader, use func(Payment) bool) error {
+	for in := bufio.NewReader(r); ; {
+		var f [paymentFields]uint64
+		for i := range f {
+			var err error
+			if f[i], err = binary.ReadUvarint(in); errors.Is(err, io.EOF) && i == 0 {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		if !use(Payment{
+			Number: int(f[0]), At: time.Duration(f[1]), Hold: time.Duration(f[2]), Wake: time.Duration(f[3]),
+			Amount: ln.Sat(f[4]), From: int32(f[5]), To: int32(f[6]), Reject: f[7] == 1,
+		}) {
+			return nil
+		}
+	}
+}
