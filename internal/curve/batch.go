@@ -132,10 +132,14 @@ func (b *Batch) Wait() {
 }
 
 func (q *queue) release() {
-	clear(q.jobs) // they hold secrets
-	clear(q.outs)
-	q.jobs, q.outs = q.jobs[:0], q.outs[:0]
+	q.jobs, q.outs = wiped(q.jobs), wiped(q.outs)
 	queues.Put(q)
+}
+
+// wiped empties a slice for reuse, and leaves no secret or pointer in it.
+func wiped[T any](s []T) []T {
+	clear(s)
+	return s[:0]
 }
 
 func (j *job) deliver(out any) {

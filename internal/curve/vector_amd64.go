@@ -33,7 +33,10 @@ type pass struct {
 	machine *lanes.Machine
 	jobs    []*job      // those whose scalars are in range
 	sums    []lanes.Sum // one for each of those
-	// Each signature to make or check has one number to invert, its nonce or its s, in job order.
+	// Signatures to make and to check, as indexes of those. Each needs one inverse, of its nonce or
+	// of its s; the nonces' come first.
+	signs, checks     []int
+	nonces            []lanes.Nonce
 	inverses, scratch []modular.Int
 }
 
@@ -42,37 +45,48 @@ func (p *pass) run(jobs []job) {
 		jobs[i].ok = false
 		p.admit(&jobs[i])
 	}
-	p.scratch = slices.Grow(p.scratch[:0], len(p.inverses))[:len(p.inverses)]
-	modular.N.InvertAll(p.inverses, p.scratch)
-	inverses := p.inverses
-	for i, j := range p.jobs {
-		if s := &p.sums[i]; j.kind == kindVerify {
-			s.Base = modular.N.Mul(s.Base, inverses[0])
-			s.Terms[0].Factor = modular.N.Mul(s.Terms[0].Factor, inverses[0])
-		}
-		if j.kind == kindVerify || j.kind == kindSign {
-			inverses = inverses[1:]
-		}
-	}
+	p.machine.Nonces(p.nonces)
+	p.invert()
 	p.machine.Run(p.sums)
-	inverses = p.inverses
+	p.finish()
+	p.jobs, p.sums, p.signs, p.checks = wiped(p.jobs), wiped(p.sums), p.signs[:0], p.checks[:0]
+	p.nonces, p.inverses, p.scratch = wiped(p.nonces), wiped(p.inverses), wiped(p.scratch)
+}
+
+// invert completes the sums of the signatures.
+func (p *pass) invert() {
+	for n, i := range p.signs {
+		// A nonce out of range becomes zero, whose multiple fails. It must not spoil the other inverses.
+		k, inverse := p.nonces[n].K, p.nonces[n].K
+		if !usable(k) {
+			k, inverse = modular.Int{}, modular.Small(1)
+		}
+		p.sums[i].Base, p.inverses = k, append(p.inverses, inverse)
+	}
+	for _, i := range p.checks {
+		p.inverses = append(p.inverses, p.jobs[i].sig.s().number())
+	}
+	p.scratch = append(p.scratch, p.inverses...)
+	modular.N.InvertAll(p.inverses, p.scratch)
+	for n, i := range p.checks {
+		s, inverse := &p.sums[i], p.inverses[len(p.signs)+n]
+		s.Base, s.Terms[0].Factor = modular.N.Mul(s.Base, inverse), modular.N.Mul(s.Terms[0].Factor, inverse)
+	}
+}
+
+func (p *pass) finish() {
+	for n, i := range p.signs {
+		p.jobs[i].finishSignature(&p.sums[i], p.inverses[n])
+	}
 	for i, j := range p.jobs {
 		switch s := &p.sums[i]; j.kind {
 		case kindSign:
-			j.finishSignature(s, inverses[0])
-			inverses = inverses[1:]
 		case kindVerify:
 			j.ok = s.OK && xModN(s) == j.sig.r().number()
-			inverses = inverses[1:]
 		default:
 			j.ok, j.p = s.OK, s.Result
 		}
 	}
-	clear(p.jobs)
-	clear(p.sums) // they hold secrets
-	clear(p.inverses)
-	clear(p.scratch)
-	p.jobs, p.sums, p.inverses = p.jobs[:0], p.sums[:0], p.inverses[:0]
 }
 
 // admit states a job as a sum, unless one of its scalars makes it fail.
@@ -103,17 +117,12 @@ func (p *pass) admit(j *job) {
 	case j.kind == kindMul && usable(x):
 		term(j.p, x, true)
 	case j.kind == kindSign && usable(x):
-		nonce := firstNonce(j.x, j.y.reduced().Bytes())
-		if !usable(nonce.number()) {
-			j.runAlone()
-			return
-		}
-		base(nonce.number())
-		p.inverses = append(p.inverses, nonce.number())
+		s.HasBase = true
+		p.signs, p.nonces = append(p.signs, len(p.jobs)), append(p.nonces, lanes.Nonce{Secret: x, Hash: j.y.reduced()})
 	case j.kind == kindVerify && usable(r) && usable(sigS) && modular.N.Smaller(sigS) == sigS:
 		term(j.p, r, true)
 		base(j.y.reduced())
-		p.inverses = append(p.inverses, sigS)
+		p.checks = append(p.checks, len(p.jobs))
 	default:
 		return
 	}
@@ -129,16 +138,12 @@ func (j *job) finishSignature(noncePoint *lanes.Sum, nonceInverse modular.Int) {
 	n := modular.N
 	r := xModN(noncePoint)
 	s := n.Smaller(n.Mul(nonceInverse, n.Add(j.y.reduced(), n.Mul(r, j.x.number()))))
-	if r.Zero()|s.Zero() == 1 {
-		j.runAlone()
+	if !noncePoint.OK || r.Zero()|s.Zero() == 1 {
+		// One signature in 2^127 needs RFC 6979's second nonce.
+		alone := [1]job{*j}
+		libsecp{}.run(alone[:])
+		*j = alone[0]
 		return
 	}
 	j.ok, *j.sig.r(), *j.sig.s() = true, r.Bytes(), s.Bytes()
-}
-
-// runAlone leaves to libsecp256k1 a signature that needs RFC 6979's second nonce: one in 2^127.
-func (j *job) runAlone() {
-	alone := [1]job{*j}
-	libsecp{}.run(alone[:])
-	*j = alone[0]
 }

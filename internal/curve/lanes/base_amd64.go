@@ -12,8 +12,8 @@ const baseMultiples = 1 << (baseWindow - 1)
 type baseRow struct{ x, y [5][baseMultiples]uint64 }
 
 var generator = point{
-	x: toElement(modular.Int{0x59f2815b16f81798, 0x029bfcdb2dce28d9, 0x55a06295ce870b07, 0x79be667ef9dcbbac}),
-	y: toElement(modular.Int{0x9c47d08ffb10d4b8, 0xfd17b448a6855419, 0x5da4fbfc0e1108a8, 0x483ada7726a3c465}),
+	x: toElement(modular.FromWords(0x59f2815b16f81798, 0x029bfcdb2dce28d9, 0x55a06295ce870b07, 0x79be667ef9dcbbac)),
+	y: toElement(modular.FromWords(0x9c47d08ffb10d4b8, 0xfd17b448a6855419, 0x5da4fbfc0e1108a8, 0x483ada7726a3c465)),
 	z: one,
 }
 
@@ -50,18 +50,24 @@ var baseTable = sync.OnceValue(func() *[baseWindows]baseRow {
 	return rows
 })
 
-// addBase adds Base·G to up to Width sums.
+// addBase adds Base·G to up to half of Width sums. Each half of a scalar takes its own lane, so one
+// table serves both.
 func (m *Machine) addBase(sums []*Sum) {
+	d := &m.digits[0]
 	for l, s := range sums {
+		v1, v2 := baseLadder.split(s.Base)
 		m.total.set(l, s.total())
-		m.digits[0].set(l, recodeBase(s.Base))
+		m.total.set(half+l, &infinity)
+		d.set(l, baseLadder, v1)
+		d.set(half+l, baseLadder, v2)
 	}
 	rows := baseTable()
 	for w := range rows {
-		word, shift := m.digits[0].at(w * baseWindow)
+		word, shift := d.at(baseLadder, w)
 		pickBase(&m.next, &rows[w], word, &shift)
-		addAffine(&m.total, &m.total, &m.next)
+		m.addNext(addAffine)
 	}
+	m.joinHalves()
 	for l, s := range sums {
 		*s.total() = m.total.lane(l)
 	}

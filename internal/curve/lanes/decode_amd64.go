@@ -29,7 +29,7 @@ func (m *Machine) decode(terms []*Term) {
 			v, l := i/Width, i%Width
 			t.valid = t.valid && r.spare[v].lane(l).least() == r.yy[v].lane(l).least()
 			y := r.y[v].lane(l).least()
-			if byte(y[0])&1 != t.Point[0]&1 {
+			if byte(y.Odd()) != t.Point[0]&1 {
 				y = modular.P.Sub(modular.Int{}, y)
 			}
 			t.value.y = toElement(y)

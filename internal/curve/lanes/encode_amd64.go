@@ -21,8 +21,8 @@ func (m *Machine) normalize(all []*point) {
 		// A zero would spoil every other point's inverse, so it is made a one.
 		z := p.z.least()
 		zero := z.Zero()
-		z[0] |= zero
 		p.z = toElement(z)
+		p.z[0] |= zero
 		zs[i/Width].set(i%Width, &p.z)
 		p.z = element{1 - zero}
 	}
@@ -65,7 +65,7 @@ func (m *Machine) normalize(all []*point) {
 
 // encode compresses a normalized point, and reports whether it is finite.
 func (p *point) encode() (out [33]byte, finite bool) {
-	out[0] = 2 | byte(p.y.least()[0]&1)
+	out[0] = 2 | byte(p.y.least().Odd())
 	*(*[32]byte)(out[1:]) = p.x.least().Bytes()
 	return out, p.z[0] == 1
 }

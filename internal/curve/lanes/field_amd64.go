@@ -29,14 +29,15 @@ var (
 
 func toElement(a modular.Int) element {
 	const mask = 1<<limbBits - 1
-	return element{a[0] & mask, (a[0]>>52 | a[1]<<12) & mask, (a[1]>>40 | a[2]<<24) & mask, (a[2]>>28 | a[3]<<36) & mask, a[3] >> 16}
+	w0, w1, w2, w3 := a.Words()
+	return element{w0 & mask, (w0>>52 | w1<<12) & mask, (w1>>40 | w2<<24) & mask, (w2>>28 | w3<<36) & mask, w3 >> 16}
 }
 
 // least returns the element's value below p.
 func (e element) least() modular.Int {
-	low := modular.Int{e[0] | e[1]<<52, e[1]>>12 | e[2]<<40, e[2]>>24 | e[3]<<28, e[3]>>36 | e[4]<<16}
+	low := modular.FromWords(e[0]|e[1]<<52, e[1]>>12|e[2]<<40, e[2]>>24|e[3]<<28, e[3]>>36|e[4]<<16)
 	const wrap = 0x1000003d1 // 2^256 modulo p
-	return modular.P.Reduce(low.Add(modular.Int{-(e[4] >> 48) & wrap}))
+	return modular.P.Reduce(low.Add(modular.Small(-(e[4] >> 48) & wrap)))
 }
 
 func (v *elements) lane(l int) element {

@@ -4,8 +4,10 @@ import "golang.org/x/sys/cpu"
 
 // Supported reports whether this processor can run the kernels.
 func Supported() bool {
-	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA && hasSHA()
 }
+
+func hasSHA() bool
 
 // The output of a kernel may be one of its inputs.
 
@@ -42,3 +44,8 @@ func pickPoint(out *points, table *oddMultiples, word *vector, shift *uint64)
 //
 //go:noescape
 func pickBase(out *points, table *baseRow, word *vector, shift *uint64)
+
+// compress runs SHA-256 on one block, given in two halves.
+//
+//go:noescape
+func compress(out, state, first, second *words)

@@ -1,5 +1,8 @@
 package lanes
 
+// half is the distance between the two lanes that take the halves of one scalar.
+const half = Width / 2
+
 // oddMultiples holds P, 3P, 5P and so on.
 type oddMultiples [1 << (pointWindow - 1)]points
 
@@ -17,37 +20,65 @@ func extend(table []points, twice *points) {
 	}
 }
 
-// scale multiplies up to Width terms by their factors.
+// scale multiplies up to Width terms by their factors. With lanes to spare, each half of a factor
+// takes its own, which saves half the additions.
 func (m *Machine) scale(terms []*Term) {
+	apart := len(terms) <= half
+	first, second := &m.digits[0], &m.digits[1]
 	for l, t := range terms {
+		v1, v2 := pointLadder.split(t.Factor)
 		m.table[0].set(l, &t.value)
-		v1, v2 := recodePoint(t.Factor)
-		m.digits[0].set(l, v1)
-		m.digits[1].set(l, v2)
+		first.set(l, pointLadder, v1)
+		if apart {
+			m.table[0].set(half+l, &t.value)
+			first.set(half+l, pointLadder, v2)
+		} else {
+			second.set(l, pointLadder, v2)
+		}
 	}
-	m.climb()
+	extend(m.table[:], &m.next)
+	for w := pointLadder.windows - 1; w >= 0; w-- {
+		word, shift := first.at(pointLadder, w)
+		if w == pointLadder.windows-1 {
+			pickPoint(&m.total, &m.table, word, &shift)
+		} else {
+			pickPoint(&m.next, &m.table, word, &shift)
+			for range pointWindow {
+				double(&m.total, &m.total)
+			}
+			m.addNext(add)
+		}
+		if !apart {
+			word, _ = second.at(pointLadder, w)
+			pickPoint(&m.next, &m.table, word, &shift)
+			m.addLambdaNext()
+		}
+	}
+	if apart {
+		m.joinHalves()
+	}
 	for l, t := range terms {
 		t.value = m.total.lane(l)
 	}
 }
 
-// climb sets total to the multiple of the table's first entry that the digits spell.
-func (m *Machine) climb() {
-	extend(m.table[:], &m.next)
-	for w := pointWindows - 1; w >= 0; w-- {
-		word, shift := m.digits[0].at(w * pointWindow)
-		if w == pointWindows-1 {
-			pickPoint(&m.total, &m.table, word, &shift)
-		} else {
-			for range pointWindow {
-				double(&m.total, &m.total)
-			}
-			pickPoint(&m.next, &m.table, word, &shift)
-			add(&m.total, &m.total, &m.next)
-		}
-		word, _ = m.digits[1].at(w * pointWindow)
-		pickPoint(&m.next, &m.table, word, &shift)
-		mul(&m.next.x, &m.next.x, betas)
-		add(&m.total, &m.total, &m.next)
+func (m *Machine) addNext(kernel func(out, p, q *points)) {
+	if m.watch != nil {
+		m.watch()
 	}
+	kernel(&m.total, &m.total, &m.next)
+}
+
+func (m *Machine) addLambdaNext() {
+	mul(&m.next.x, &m.next.x, betas)
+	m.addNext(add)
+}
+
+// joinHalves adds λ times each upper lane to its lower one.
+func (m *Machine) joinHalves() {
+	for l := range half {
+		upper := m.total.lane(half + l)
+		m.next.set(l, &upper)
+	}
+	m.addLambdaNext()
 }

@@ -39,6 +39,7 @@ type Machine struct {
 	paired, based, moved  []*Sum
 	totals                []*point
 	products, complements []elements
+	watch                 func() // lets tests see which points each addition meets
 }
 
 // registers is the working memory that does not grow with the number of sums.
@@ -47,6 +48,7 @@ type registers struct {
 	digits      [2]digits
 	table       oddMultiples
 	roots       roots
+	drawings    [4]drawing
 }
 
 // NewMachine must be called only where Supported.
@@ -71,7 +73,7 @@ func (m *Machine) Run(sums []Sum) {
 	for sums := range slices.Chunk(m.paired, Width) {
 		m.addPairs(sums)
 	}
-	for sums := range slices.Chunk(m.based, Width) {
+	for sums := range slices.Chunk(m.based, half) {
 		m.addBase(sums)
 	}
 	m.normalize(m.totals)
@@ -114,7 +116,7 @@ func (m *Machine) addPairs(sums []*Sum) {
 		m.total.set(l, &s.Terms[0].value)
 		m.next.set(l, &s.Terms[1].value)
 	}
-	add(&m.total, &m.total, &m.next)
+	m.addNext(add)
 	for l, s := range sums {
 		*s.total() = m.total.lane(l)
 	}

@@ -7,8 +7,17 @@ import (
 	"math/bits"
 )
 
-// Int is a 256-bit number, lowest word first.
-type Int [4]uint64
+// Int is a 256-bit number. It is a struct because the compiler keeps no array in registers.
+type Int struct{ w0, w1, w2, w3 uint64 }
+
+// FromWords takes the lowest word first.
+func FromWords(w0, w1, w2, w3 uint64) Int { return Int{w0, w1, w2, w3} }
+
+// Words reverses FromWords.
+func (a Int) Words() (w0, w1, w2, w3 uint64) { return a.w0, a.w1, a.w2, a.w3 }
+
+// Small returns w as an Int.
+func Small(w uint64) Int { return Int{w0: w} }
 
 // FromBytes reads a big-endian number.
 func FromBytes(b *[32]byte) Int {
@@ -18,76 +27,69 @@ func FromBytes(b *[32]byte) Int {
 
 // Bytes reverses FromBytes.
 func (a Int) Bytes() (b [32]byte) {
-	for i, word := range a {
-		binary.BigEndian.PutUint64(b[24-8*i:], word)
-	}
+	be := binary.BigEndian
+	be.PutUint64(b[24:], a.w0)
+	be.PutUint64(b[16:], a.w1)
+	be.PutUint64(b[8:], a.w2)
+	be.PutUint64(b[:], a.w3)
 	return b
 }
 
 // Add returns a+b modulo 2^256, and the carry.
 func (a Int) Add(b Int) (sum Int, carry uint64) {
-	s0, carry := bits.Add64(a[0], b[0], 0)
-	s1, carry := bits.Add64(a[1], b[1], carry)
-	s2, carry := bits.Add64(a[2], b[2], carry)
-	s3, carry := bits.Add64(a[3], b[3], carry)
-	return Int{s0, s1, s2, s3}, carry
+	sum.w0, carry = bits.Add64(a.w0, b.w0, 0)
+	sum.w1, carry = bits.Add64(a.w1, b.w1, carry)
+	sum.w2, carry = bits.Add64(a.w2, b.w2, carry)
+	sum.w3, carry = bits.Add64(a.w3, b.w3, carry)
+	return
 }
 
 // Sub returns a-b modulo 2^256, and the borrow.
 func (a Int) Sub(b Int) (difference Int, borrow uint64) {
-	d0, borrow := bits.Sub64(a[0], b[0], 0)
-	d1, borrow := bits.Sub64(a[1], b[1], borrow)
-	d2, borrow := bits.Sub64(a[2], b[2], borrow)
-	d3, borrow := bits.Sub64(a[3], b[3], borrow)
-	return Int{d0, d1, d2, d3}, borrow
+	difference.w0, borrow = bits.Sub64(a.w0, b.w0, 0)
+	difference.w1, borrow = bits.Sub64(a.w1, b.w1, borrow)
+	difference.w2, borrow = bits.Sub64(a.w2, b.w2, borrow)
+	difference.w3, borrow = bits.Sub64(a.w3, b.w3, borrow)
+	return
 }
 
 // Mul returns the two halves of a·b.
 func (a Int) Mul(b Int) (high, low Int) {
-	var t0, t1, t2, t3 uint64
-	for i, word := range b {
-		low[i], t0, t1, t2, t3 = addRow(t0, t1, t2, t3, &a, word)
-	}
-	return Int{t0, t1, t2, t3}, low
+	low.w0, high = addRow(high, a, b.w0)
+	low.w1, high = addRow(high, a, b.w1)
+	low.w2, high = addRow(high, a, b.w2)
+	low.w3, high = addRow(high, a, b.w3)
+	return high, low
 }
 
-// addRow returns t + a·word.
-func addRow(t0, t1, t2, t3 uint64, a *Int, word uint64) (_, _, _, _, _ uint64) {
-	h0, l0 := bits.Mul64(a[0], word)
-	h1, l1 := bits.Mul64(a[1], word)
-	h2, l2 := bits.Mul64(a[2], word)
-	h3, l3 := bits.Mul64(a[3], word)
-	l1, carry := bits.Add64(l1, h0, 0)
-	l2, carry = bits.Add64(l2, h1, carry)
-	l3, carry = bits.Add64(l3, h2, carry)
-	h3, _ = bits.Add64(h3, 0, carry)
-	t0, carry = bits.Add64(t0, l0, 0)
-	t1, carry = bits.Add64(t1, l1, carry)
-	t2, carry = bits.Add64(t2, l2, carry)
-	t3, carry = bits.Add64(t3, l3, carry)
-	h3, _ = bits.Add64(h3, 0, carry)
-	return t0, t1, t2, t3, h3
+// addRow returns the lowest word of t + a·word, and the rest.
+func addRow(t, a Int, word uint64) (lowest uint64, rest Int) {
+	h0, l0 := bits.Mul64(a.w0, word)
+	h1, l1 := bits.Mul64(a.w1, word)
+	h2, l2 := bits.Mul64(a.w2, word)
+	h3, l3 := bits.Mul64(a.w3, word)
+	t, carry := t.Add(Int{l0, l1, l2, l3})
+	rest, _ = Int{t.w1, t.w2, t.w3, carry}.Add(Int{h0, h1, h2, h3})
+	return t.w0, rest
 }
 
-// Bits returns the n bits from position at on, where bits beyond the end are zero. The position is
-// not secret.
-func (a *Int) Bits(at, n uint) uint64 {
-	word, shift := at/64, at%64
-	b := a[word] >> shift
-	if word < 3 {
-		b |= a[word+1] << (64 - shift)
-	}
-	return b & (1<<n - 1)
+// Shift returns the lowest n bits of a, and a without them. The count is from 1 to 63, and not secret.
+func (a Int) Shift(n uint) (lowest uint64, rest Int) {
+	down, up := n%64, -n%64
+	return a.w0 << up >> up, Int{a.w0>>down | a.w1<<up, a.w1>>down | a.w2<<up, a.w2>>down | a.w3<<up, a.w3 >> down}
 }
+
+// Odd returns the lowest bit.
+func (a Int) Odd() uint64 { return a.w0 & 1 }
 
 // Zero returns 1 if a is zero, and 0 if not.
 func (a Int) Zero() uint64 {
-	_, borrow := bits.Sub64(a[0]|a[1]|a[2]|a[3], 1, 0)
+	_, borrow := bits.Sub64(a.w0|a.w1|a.w2|a.w3, 1, 0)
 	return borrow
 }
 
 // Choose returns a if bit is 0, and b if it is 1.
 func Choose(bit uint64, a, b Int) Int {
 	mask := -bit
-	return Int{a[0] ^ mask&(a[0]^b[0]), a[1] ^ mask&(a[1]^b[1]), a[2] ^ mask&(a[2]^b[2]), a[3] ^ mask&(a[3]^b[3])}
+	return Int{a.w0 ^ mask&(a.w0^b.w0), a.w1 ^ mask&(a.w1^b.w1), a.w2 ^ mask&(a.w2^b.w2), a.w3 ^ mask&(a.w3^b.w3)}
 }

@@ -13,7 +13,9 @@ type signed [9]int64
 
 func toSigned(a Int) (s signed) {
 	for i := range s {
-		s[i] = int64(a.Bits(uint(i)*stepBits, stepBits))
+		var limb uint64
+		limb, a = a.Shift(stepBits)
+		s[i] = int64(limb)
 	}
 	return s
 }
@@ -70,7 +72,7 @@ func (t matrix) apply(a, b, m *signed, ma, mb int64) {
 }
 
 // fromSigned takes a number in (-2m, m).
-func (m *Modulus) fromSigned(s *signed) (a Int) {
+func (m *Modulus) fromSigned(s *signed) Int {
 	for range 2 {
 		negative := s[8] >> 63
 		for i := range 8 {
@@ -80,6 +82,7 @@ func (m *Modulus) fromSigned(s *signed) (a Int) {
 		}
 		s[8] += m.limbs[8] & negative
 	}
+	var a [4]uint64
 	for i, limb := range s {
 		word, shift := i*stepBits/64, i*stepBits%64
 		a[word] |= uint64(limb) << shift
@@ -87,5 +90,5 @@ func (m *Modulus) fromSigned(s *signed) (a Int) {
 			a[word+1] |= uint64(limb) >> (64 - shift)
 		}
 	}
-	return a
+	return Int{a[0], a[1], a[2], a[3]}
 }

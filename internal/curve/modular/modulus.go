@@ -1,7 +1,5 @@
 package modular
 
-import "math/bits"
-
 // Modulus is a prime just below 2^256. Its methods take and return numbers below it, unless they
 // say otherwise.
 type Modulus struct {
@@ -19,9 +17,9 @@ var (
 )
 
 func newModulus(prime Int) *Modulus {
-	m := &Modulus{m: prime, inverse: 1, rr: Int{1}, limbs: toSigned(prime)}
+	m := &Modulus{m: prime, inverse: 1, rr: Small(1), limbs: toSigned(prime)}
 	for range 6 { // Newton's method doubles the correct bits
-		m.inverse *= 2 - prime[0]*m.inverse
+		m.inverse *= 2 - prime.w0*m.inverse
 	}
 	for range 512 {
 		m.rr = m.Add(m.rr, m.rr)
@@ -53,8 +51,10 @@ func (m *Modulus) Sub(a, b Int) Int {
 
 // Half returns a/2.
 func (m *Modulus) Half(a Int) Int {
-	a, carry := a.Add(Choose(a[0]&1, Int{}, m.m))
-	return Int{a[0]>>1 | a[1]<<63, a[1]>>1 | a[2]<<63, a[2]>>1 | a[3]<<63, a[3]>>1 | carry<<63}
+	a, carry := a.Add(Choose(a.Odd(), Int{}, m.m))
+	_, a = a.Shift(1)
+	a.w3 |= carry << 63
+	return a
 }
 
 // Smaller returns the smaller of a and -a.
@@ -69,15 +69,12 @@ func (m *Modulus) Mul(a, b Int) Int { return m.montgomery(m.montgomery(a, b), m.
 
 // montgomery returns a·b/2^256.
 func (m *Modulus) montgomery(a, b Int) Int {
-	var t0, t1, t2, t3, t4 uint64
-	for _, word := range b {
-		var top, over uint64
-		t0, t1, t2, t3, top = addRow(t0, t1, t2, t3, &a, word)
-		_, t0, t1, t2, t3 = addRow(t0, t1, t2, t3, &m.m, -t0*m.inverse)
-		t3, over = bits.Add64(t3, top, t4)
-		t4 = over
+	t, low := a.Mul(b)
+	// Adding multiples of m clears the low half word by word, and leaves what it adds to the high half.
+	for range 4 {
+		_, low = addRow(low, m.m, -low.w0*m.inverse)
 	}
-	return m.Reduce(Int{t0, t1, t2, t3}, t4)
+	return m.Reduce(t.Add(low))
 }
 
 // InvertAll inverts each number for the price of one inversion. None may be zero, and scratch must be

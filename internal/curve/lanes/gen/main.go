@@ -13,7 +13,7 @@ import (
 )
 
 // reach is how far the scheduler looks ahead.
-const reach = 80
+const reach = 200
 
 // kernel writes a function of pointers. Its output may be the same as an input of the same type.
 func kernel(name, params string, body func(p []operand.Mem) []*value) {
@@ -63,5 +63,7 @@ func main() {
 		x, y := pickBase(p[1], loadDigit(p[2], loadShift(p[3]), baseWindow))
 		return storeElements(p[0], x, y)
 	})
+	compress()
+	hasSHA()
 	build.Generate()
 }

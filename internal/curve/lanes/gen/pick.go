@@ -9,7 +9,7 @@ import (
 // These match the constants of the same names in package lanes.
 const (
 	pointWindow = 5
-	baseWindow  = 6
+	baseWindow  = 7
 )
 
 // A digit is w bits b that stand for the odd number 2b + 1 - 2^w.
