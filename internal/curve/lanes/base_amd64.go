@@ -50,25 +50,37 @@ var baseTable = sync.OnceValue(func() *[baseWindows]baseRow {
 	return rows
 })
 
-// addBase adds Base·G to up to half of Width sums. Each half of a scalar takes its own lane, so one
-// table serves both.
+// addBase adds Base·G to up to Width sums. One table serves both halves of a scalar, since the second
+// half's total can be multiplied by λ afterwards.
 func (m *Machine) addBase(sums []*Sum) {
-	d := &m.digits[0]
+	apart := len(sums) <= half
 	for l, s := range sums {
-		v1, v2 := baseLadder.split(s.Base)
 		m.total.set(l, s.total())
-		m.total.set(half+l, &infinity)
-		d.set(l, baseLadder, v1)
-		d.set(half+l, baseLadder, v2)
+		if apart {
+			m.total.set(half+l, &infinity)
+		}
+		m.setDigits(l, baseLadder, s.Base, apart)
 	}
+	m.addRows(&m.digits[0])
+	if apart {
+		m.joinHalves()
+	} else {
+		// λ³ is one, so what is there already comes through unchanged.
+		timesLambda(&m.total)
+		timesLambda(&m.total)
+		m.addRows(&m.digits[1])
+		timesLambda(&m.total)
+	}
+	for l, s := range sums {
+		*s.total() = m.total.lane(l)
+	}
+}
+
+func (m *Machine) addRows(d *digits) {
 	rows := baseTable()
 	for w := range rows {
 		word, shift := d.at(baseLadder, w)
 		pickBase(&m.next, &rows[w], word, &shift)
 		m.addNext(addAffine)
-	}
-	m.joinHalves()
-	for l, s := range sums {
-		*s.total() = m.total.lane(l)
 	}
 }

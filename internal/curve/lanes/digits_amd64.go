@@ -28,6 +28,18 @@ func (d *digits) set(lane int, l ladder, v modular.Int) {
 	}
 }
 
+// setDigits gives a lane the first half of k. The second goes to the upper lane if apart, and to the
+// second set of digits if not.
+func (m *Machine) setDigits(lane int, l ladder, k modular.Int, apart bool) {
+	v1, v2 := l.split(k)
+	m.digits[0].set(lane, l, v1)
+	if apart {
+		m.digits[0].set(half+lane, l, v2)
+	} else {
+		m.digits[1].set(lane, l, v2)
+	}
+}
+
 // at locates window w.
 func (d *digits) at(l ladder, w int) (word *vector, shift uint64) {
 	perWord := 64 / l.window

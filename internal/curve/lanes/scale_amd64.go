@@ -26,15 +26,11 @@ func (m *Machine) scale(terms []*Term) {
 	apart := len(terms) <= half
 	first, second := &m.digits[0], &m.digits[1]
 	for l, t := range terms {
-		v1, v2 := pointLadder.split(t.Factor)
 		m.table[0].set(l, &t.value)
-		first.set(l, pointLadder, v1)
 		if apart {
 			m.table[0].set(half+l, &t.value)
-			first.set(half+l, pointLadder, v2)
-		} else {
-			second.set(l, pointLadder, v2)
 		}
+		m.setDigits(l, pointLadder, t.Factor, apart)
 	}
 	extend(m.table[:], &m.next)
 	for w := pointLadder.windows - 1; w >= 0; w-- {
@@ -51,7 +47,8 @@ func (m *Machine) scale(terms []*Term) {
 		if !apart {
 			word, _ = second.at(pointLadder, w)
 			pickPoint(&m.next, &m.table, word, &shift)
-			m.addLambdaNext()
+			timesLambda(&m.next)
+			m.addNext(add)
 		}
 	}
 	if apart {
@@ -69,10 +66,7 @@ func (m *Machine) addNext(kernel func(out, p, q *points)) {
 	kernel(&m.total, &m.total, &m.next)
 }
 
-func (m *Machine) addLambdaNext() {
-	mul(&m.next.x, &m.next.x, betas)
-	m.addNext(add)
-}
+func timesLambda(p *points) { mul(&p.x, &p.x, betas) }
 
 // joinHalves adds λ times each upper lane to its lower one.
 func (m *Machine) joinHalves() {
@@ -80,5 +74,6 @@ func (m *Machine) joinHalves() {
 		upper := m.total.lane(half + l)
 		m.next.set(l, &upper)
 	}
-	m.addLambdaNext()
+	timesLambda(&m.next)
+	m.addNext(add)
 }

@@ -73,7 +73,7 @@ func (m *Machine) Run(sums []Sum) {
 	for sums := range slices.Chunk(m.paired, Width) {
 		m.addPairs(sums)
 	}
-	for sums := range slices.Chunk(m.based, half) {
+	for sums := range slices.Chunk(m.based, Width) {
 		m.addBase(sums)
 	}
 	m.normalize(m.totals)

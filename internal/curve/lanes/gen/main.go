@@ -13,7 +13,7 @@ import (
 )
 
 // reach is how far the scheduler looks ahead.
-const reach = 200
+const reach = 140
 
 // kernel writes a function of pointers. Its output may be the same as an input of the same type.
 func kernel(name, params string, body func(p []operand.Mem) []*value) {
