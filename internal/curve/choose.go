@@ -13,12 +13,12 @@ const (
 	vectorName      = "avx512-ifma"
 )
 
-var engine = startEngine()
+var engine backend
 
 // Backend names the implementation in use.
 func Backend() string { return engine.name() }
 
-func startEngine() backend {
+func init() {
 	startLibsecp()
 	fast, supported := vectorBackend()
 	chosen, err := choose(os.Getenv(backendVariable), fast, supported)
@@ -26,7 +26,7 @@ func startEngine() backend {
 		fmt.Fprintln(os.Stderr, "spliced:", err)
 		os.Exit(2)
 	}
-	return chosen
+	engine = chosen
 }
 
 // choose prefers the fast back end. If that cannot be used, it is an error only to have asked for it.

@@ -236,3 +236,75 @@ func TestCarryStressMatchesLibsecp(t *testing.T) {
 	s.Shuffle(len(jobs), func(a, b int) { jobs[a], jobs[b] = jobs[b], jobs[a] })
 	agree(t, jobs)
 }
+
+// failures returns a job for each way to fail.
+func (s *source) failures() (all []job) {
+	for k := range kinds {
+		badPoint, badScalars := s.job(k), s.job(k)
+		badPoint.p = offCurve
+		badScalars.x, *(*Scalar)(badScalars.sig[32:]) = order, Scalar{}
+		if k != kindPublic && k != kindSign {
+			all = append(all, badPoint)
+		}
+		if k != kindValid {
+			all = append(all, badScalars)
+		}
+	}
+	key, forged := s.keys[0], s.job(kindVerify)
+	forged.y[0] ^= 1
+	r := Scalar(forged.sig[:32])
+	return append(all, forged,
+		// Each of these sums to infinity.
+		job{kind: kindTweakAdd, p: key.p, x: negate(key.x)},
+		job{kind: kindMulAdd, p: key.p, x: one, y: negate(key.x)},
+		job{kind: kindCombine, p: key.p, x: r, q: key.p, y: negate(r)},
+		job{kind: kindVerify, p: key.p, y: negate(MulScalars(r, key.x)), sig: forged.sig})
+}
+
+func TestOneBadJobFailsAlone(t *testing.T) {
+	fast, s := needVector(t), newSource(0)
+	for _, size := range []int{2, 19} {
+		good := make([]job, size)
+		for i := range good {
+			good[i] = s.job((kindSign + kind(i)) % kinds)
+		}
+		results := agree(t, good)
+		require.False(t, slices.ContainsFunc(results, func(j job) bool { return !j.ok }))
+		for _, bad := range s.failures() {
+			require.False(t, oracle([]job{bad})[0].ok)
+			for at := range size + 1 {
+				jobs, want := slices.Insert(slices.Clone(good), at, bad), slices.Insert(slices.Clone(results), at, job{})
+				require.NoError(t, differ(fast, jobs, want))
+			}
+		}
+	}
+}
+
+// Recover finds the key for any signature, so these can have values that signing never gives.
+func TestRareSignaturesMatchLibsecp(t *testing.T) {
+	s, n := newSource(0), btcec.S256().N
+	var jobs []job
+	var wrapped int
+	largestS := toScalar(new(big.Int).Rsh(n, 1))
+	for r := range byte(12) {
+		for _, hash := range []Scalar{{}, order, negate(one), toScalar(btcec.S256().P), s.scalar()} {
+			for _, sigS := range []Scalar{one, largestS, AddScalars(largestS, one)} {
+				for id := range byte(4) {
+					sig := Signature(append(append(make([]byte, 31), r), sigS[:]...))
+					p, err := Recover(hash, sig, id)
+					if err != nil {
+						continue
+					}
+					j := job{kind: kindVerify, p: p, y: hash, sig: sig}
+					require.Equal(t, sigS == one || sigS == largestS, oracle([]job{j})[0].ok)
+					wrapped += int(id / 2) // the nonce point's x is r + n
+					jobs = append(jobs, j)
+					*(*Scalar)(j.sig[:32]) = toScalar(new(big.Int).Add(n, big.NewInt(int64(r))))
+					jobs = append(jobs, j)
+				}
+			}
+		}
+	}
+	require.Positive(t, wrapped)
+	agree(t, jobs)
+}

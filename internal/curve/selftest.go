@@ -7,7 +7,8 @@ import (
 )
 
 // selfTest compares a back end with libsecp256k1 on every kind of job, on failures among them, and
-// on additions of equal and opposite points.
+// on additions of equal and opposite points. Each stage gets a full vector and a nearly empty one,
+// which take different paths.
 func selfTest(candidate backend) error {
 	var x Scalar
 	draw := func() Scalar { x = sha256.Sum256(x[:]); return x }
@@ -22,6 +23,7 @@ func selfTest(candidate backend) error {
 		{kind: kindVerify, p: p, y: hash, sig: sig},
 		{kind: kindVerify, p: offCurve, y: hash, sig: sig},
 		{kind: kindValid, p: offCurve},
+		{kind: kindValid, p: opposite},
 		{kind: kindTweakAdd, p: p, x: secret},
 		{kind: kindTweakAdd, p: opposite, x: secret},
 		{kind: kindCombine, p: p, x: hash, q: p, y: hash},

@@ -6,18 +6,18 @@ import (
 	"harborlane.example/spliced/internal/curve/modular"
 )
 
-// A square root is one long chain, so several run side by side to keep the multipliers busy.
-const rootVectors = 4
+// A square root is one long chain, so two run side by side to keep the multipliers busy.
+type pair = [2]elements
 
 type roots struct {
-	x, yy, y                [rootVectors]elements
-	x2, x3, x22, x44, spare [rootVectors]elements // xN is yy to the power of N ones in binary
+	x, yy, y                pair
+	x2, x3, x22, x44, spare pair // xN is yy to the power of N ones in binary
 }
 
 // decode sets each term's value and says whether it is valid.
 func (m *Machine) decode(terms []*Term) {
 	r := &m.roots
-	for terms := range slices.Chunk(terms, rootVectors*Width) {
+	for terms := range slices.Chunk(terms, 2*Width) {
 		for i, t := range terms {
 			x := modular.FromBytes((*[32]byte)(t.Point[1:]))
 			t.valid = t.Point[0]|1 == 3 && modular.P.Holds(x)
@@ -37,15 +37,14 @@ func (m *Machine) decode(terms []*Term) {
 	}
 }
 
-// find raises x³ + 7 to (p+1)/4, which gives its root y if it has one, and leaves y² in spare.
+// find raises x³ + 7 to (p+1)/4 in n vectors, which gives its root y if it has one. It leaves y² in spare.
 func (r *roots) find(n int) {
 	// step sets out to a, squared so many times, times b.
-	step := func(out, a *[rootVectors]elements, squarings int, b *[rootVectors]elements) {
-		for range squarings {
-			for v := range n {
-				square(&out[v], &a[v])
-			}
-			a = out
+	step := func(out, a *pair, squarings int, b *pair) {
+		if n == 2 {
+			squareTwo(out, a, squarings)
+		} else {
+			squareOne(&out[0], &a[0], squarings)
 		}
 		for v := 0; v < n && b != nil; v++ {
 			mul(&out[v], &out[v], &b[v])

@@ -13,9 +13,9 @@ func (m *Machine) normalize(all []*point) {
 		return
 	}
 	n := (len(all) + Width - 1) / Width
-	zs := slices.Grow(m.products[:0], n)[:n]
-	before := slices.Grow(m.complements[:0], n)[:n]
-	m.products, m.complements = zs, before
+	zs := slices.Grow(m.zs[:0], n)[:n]
+	before := slices.Grow(m.products[:0], n)[:n]
+	m.zs, m.products = zs, before
 	zs[n-1].fill(one)
 	for i, p := range all {
 		// A zero would spoil every other point's inverse, so it is made a one.

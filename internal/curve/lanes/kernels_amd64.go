@@ -14,8 +14,13 @@ func hasSHA() bool
 //go:noescape
 func mul(out, a, b *elements)
 
+// squareOne squares a one or more times, and squareTwo does so for two vectors.
+//
 //go:noescape
-func square(out, a *elements)
+func squareOne(out, a *elements, times int)
+
+//go:noescape
+func squareTwo(out, a *pair, times int)
 
 // ySquared computes x³ + 7.
 //

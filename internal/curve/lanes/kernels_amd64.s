@@ -153,24 +153,32 @@ TEXT ·mul(SB), $0-24
 	VZEROUPPER
 	RET
 
-// func square(out *byte, a *byte)
+// func squareOne(out *byte, a *byte, times int)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·square(SB), $0-16
-	MOVQ             out+0(FP), AX
-	MOVQ             a+8(FP), BX
-	VMOVDQU64        192(BX), Z0
-	VMOVDQU64        256(BX), Z1
+TEXT ·squareOne(SB), $0-24
+	MOVQ      out+0(FP), AX
+	MOVQ      a+8(FP), BX
+	MOVQ      times+16(FP), CX
+	VMOVDQU64 (BX), Z31
+	VMOVDQU64 64(BX), Z30
+	VMOVDQU64 128(BX), Z29
+	VMOVDQU64 192(BX), Z28
+	VMOVDQU64 256(BX), Z27
+
+again:
+	VMOVDQU64        Z28, Z0
+	VMOVDQU64        Z27, Z1
 	VPXORQ           Z2, Z2, Z2
 	VPMADD52LUQ      Z0, Z1, Z2
 	VPXORQ           Z3, Z3, Z3
 	VPMADD52HUQ      Z0, Z1, Z3
-	VMOVDQU64        128(BX), Z4
+	VMOVDQU64        Z29, Z4
 	VPXORQ           Z5, Z5, Z5
 	VPMADD52LUQ      Z4, Z1, Z5
-	VMOVDQU64        64(BX), Z6
+	VMOVDQU64        Z30, Z6
 	VPXORQ           Z7, Z7, Z7
 	VPMADD52LUQ      Z6, Z1, Z7
-	VMOVDQU64        (BX), Z8
+	VMOVDQU64        Z31, Z8
 	VPXORQ           Z9, Z9, Z9
 	VPMADD52LUQ      Z8, Z1, Z9
 	VPXORQ           Z10, Z10, Z10
@@ -237,20 +245,253 @@ TEXT ·square(SB), $0-16
 	VPBROADCASTQ     constants<>+16(SB), Z2
 	VPANDQ           Z1, Z2, Z1
 	VPADDQ           Z12, Z0, Z12
-	VMOVDQU64        Z1, (AX)
+	VMOVDQU64        Z1, Z31
 	VPSRLQ           $0x34, Z12, Z0
 	VPANDQ           Z12, Z2, Z12
 	VPADDQ           Z11, Z0, Z11
-	VMOVDQU64        Z12, 64(AX)
+	VMOVDQU64        Z12, Z30
 	VPSRLQ           $0x34, Z11, Z0
 	VPANDQ           Z11, Z2, Z11
 	VPADDQ           Z10, Z0, Z10
-	VMOVDQU64        Z11, 128(AX)
+	VMOVDQU64        Z11, Z29
 	VPSRLQ           $0x34, Z10, Z0
 	VPANDQ           Z10, Z2, Z10
 	VPADDQ           Z9, Z0, Z9
-	VMOVDQU64        Z10, 192(AX)
-	VMOVDQU64        Z9, 256(AX)
+	VMOVDQU64        Z10, Z28
+	VMOVDQU64        Z9, Z27
+	DECQ             CX
+	JNZ              again
+	VMOVDQU64        Z31, (AX)
+	VMOVDQU64        Z30, 64(AX)
+	VMOVDQU64        Z29, 128(AX)
+	VMOVDQU64        Z28, 192(AX)
+	VMOVDQU64        Z27, 256(AX)
+	VZEROUPPER
+	RET
+
+// func squareTwo(out *byte, a *byte, times int)
+// Requires: AVX, AVX512F, AVX512IFMA
+TEXT ·squareTwo(SB), $320-24
+	MOVQ      out+0(FP), AX
+	MOVQ      a+8(FP), BX
+	MOVQ      times+16(FP), CX
+	VMOVDQU64 (BX), Z31
+	VMOVDQU64 64(BX), Z30
+	VMOVDQU64 128(BX), Z29
+	VMOVDQU64 192(BX), Z28
+	VMOVDQU64 256(BX), Z27
+	VMOVDQU64 320(BX), Z26
+	VMOVDQU64 384(BX), Z25
+	VMOVDQU64 448(BX), Z24
+	VMOVDQU64 512(BX), Z23
+	VMOVDQU64 576(BX), Z22
+
+again:
+	LEAQ             63(SP), R8
+	ANDQ             $-64, R8
+	VMOVDQU64        Z28, Z0
+	VMOVDQU64        Z27, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z0, Z1, Z2
+	VPXORQ           Z3, Z3, Z3
+	VPMADD52HUQ      Z0, Z1, Z3
+	VMOVDQU64        Z29, Z4
+	VPXORQ           Z5, Z5, Z5
+	VPMADD52LUQ      Z4, Z1, Z5
+	VMOVDQU64        Z30, Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52LUQ      Z6, Z1, Z7
+	VMOVDQU64        Z31, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52LUQ      Z8, Z1, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z8, Z0, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52LUQ      Z8, Z4, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z8, Z6, Z12
+	VPMADD52HUQ      Z4, Z1, Z2
+	VPADDQ           Z3, Z3, Z3
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z1, Z1, Z13
+	VPMADD52HUQ      Z6, Z1, Z5
+	VPMADD52HUQ      Z8, Z1, Z7
+	VPMADD52LUQ      Z6, Z0, Z9
+	VPMADD52LUQ      Z6, Z4, Z10
+	VPMADD52HUQ      Z8, Z6, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z1, Z1, Z3
+	VPADDQ           Z2, Z2, Z2
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52LUQ      Z8, Z8, Z1
+	VMOVDQU64        Z23, Z14
+	VMOVDQU64        Z22, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z14, Z15, Z16
+	VPMADD52LUQ      Z4, Z0, Z7
+	VPMADD52HUQ      Z4, Z0, Z5
+	VPMADD52HUQ      Z8, Z0, Z9
+	VPMADD52HUQ      Z8, Z4, Z10
+	VPADDQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z0, Z0, Z2
+	VPMADD52HUQ      Z8, Z8, Z12
+	VPSRLQ           $0x34, Z3, Z8
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z14, Z15, Z17
+	VMOVDQU64        Z24, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z18, Z15, Z19
+	VPMADD52HUQ      Z6, Z0, Z7
+	VPADDQ           Z5, Z5, Z5
+	VPMADD52LUQ      Z6, Z6, Z11
+	VPADDQ           Z13, Z8, Z13
+	VPMADD52HUQ      Z6, Z4, Z9
+	VPADDQ           Z10, Z10, Z10
+	VPMADD52HUQ      Z18, Z15, Z16
+	VPMADD52LUQ      Z0, Z0, Z5
+	VPSRLQ           $0x34, Z2, Z0
+	VMOVDQU64        Z25, Z8
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z8, Z15, Z20
+	VPMADD52HUQ      Z6, Z6, Z10
+	VPMADD52HUQ      Z8, Z15, Z19
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z7, Z7, Z7
+	VPBROADCASTQ     constants<>+8(SB), Z6
+	VPMADD52LUQ      Z2, Z6, Z11
+	VMOVDQU64        Z26, Z21
+	VMOVDQU64        Z17, (R8)
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52LUQ      Z21, Z15, Z17
+	VPADDQ           Z9, Z9, Z9
+	VMOVDQU64        Z0, 64(R8)
+	VPXORQ           Z0, Z0, Z0
+	VPMADD52LUQ      Z21, Z14, Z0
+	VMOVDQU64        Z1, 128(R8)
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52LUQ      Z21, Z18, Z1
+	VPADDQ           Z16, Z16, Z16
+	VPMADD52HUQ      Z4, Z4, Z7
+	VPMADD52LUQ      Z5, Z6, Z12
+	VMOVDQU64        Z16, 192(R8)
+	VPSRLQ           $0x34, Z5, Z16
+	VPMADD52LUQ      Z4, Z4, Z9
+	VPMADD52LUQ      Z3, Z6, Z10
+	VPMADD52HUQ      Z5, Z6, Z11
+	VPMADD52HUQ      Z21, Z15, Z20
+	VPMADD52HUQ      Z18, Z14, Z19
+	VPMADD52LUQ      Z8, Z14, Z17
+	VPMADD52HUQ      Z13, Z6, Z7
+	VPMADD52LUQ      Z8, Z18, Z0
+	VPMADD52LUQ      Z13, Z6, Z9
+	VPMADD52HUQ      Z2, Z6, Z10
+	VPMADD52LUQ      Z16, Z6, Z11
+	VPMADD52LUQ      Z18, Z14, Z20
+	VPMADD52HUQ      Z21, Z14, Z17
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z21, Z8, Z2
+	VPADDQ           Z19, Z19, Z19
+	VMOVDQU64        128(R8), Z4
+	VPMADD52LUQ      Z7, Z6, Z4
+	VPMADD52HUQ      Z7, Z6, Z12
+	VPSRLQ           $0x34, Z7, Z7
+	VPMADD52HUQ      Z3, Z6, Z9
+	VPMADD52LUQ      64(R8), Z6, Z10
+	VPMADD52HUQ      Z8, Z14, Z20
+	VPMADD52HUQ      Z21, Z18, Z0
+	VPMADD52HUQ      Z8, Z18, Z17
+	VPMADD52HUQ      Z21, Z8, Z1
+	VPADDQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z7, Z6, Z12
+	VMOVDQU64        (R8), Z3
+	VPMADD52LUQ      Z15, Z15, Z3
+	VPSRLQ           $0x30, Z9, Z5
+	VPANDQ.BCST      constants<>+24(SB), Z9, Z9
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z15, Z15, Z7
+	VPMADD52LUQ      Z14, Z14, Z19
+	VPADDQ           Z0, Z0, Z0
+	VPADDQ           Z20, Z20, Z20
+	VMOVDQU64        192(R8), Z13
+	VPMADD52HUQ      Z14, Z14, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z21, Z21, Z14
+	VPMADD52LUQ.BCST constants<>+32(SB), Z5, Z4
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z21, Z21, Z2
+	VPMADD52HUQ      Z18, Z18, Z20
+	VPMADD52HUQ      Z8, Z8, Z0
+	VPSRLQ           $0x34, Z3, Z5
+	VPMADD52LUQ      Z18, Z18, Z17
+	VPMADD52LUQ      Z8, Z8, Z1
+	VPSRLQ           $0x34, Z19, Z8
+	VPADDQ           Z7, Z5, Z7
+	VPSRLQ           $0x34, Z13, Z5
+	VPSRLQ           $0x34, Z4, Z15
+	VPBROADCASTQ     constants<>+16(SB), Z16
+	VPANDQ           Z4, Z16, Z4
+	VPMADD52LUQ      Z19, Z6, Z2
+	VPMADD52HUQ      Z7, Z6, Z20
+	VPMADD52LUQ      Z3, Z6, Z0
+	VPADDQ           Z12, Z15, Z12
+	VMOVDQU64        Z4, Z31
+	VPMADD52LUQ      Z7, Z6, Z17
+	VPMADD52LUQ      Z13, Z6, Z1
+	VPSRLQ           $0x34, Z12, Z4
+	VPANDQ           Z12, Z16, Z12
+	VPMADD52HUQ      Z13, Z6, Z0
+	VPMADD52LUQ      Z20, Z6, Z14
+	VPSRLQ           $0x34, Z20, Z7
+	VPADDQ           Z11, Z4, Z11
+	VMOVDQU64        Z12, Z30
+	VPMADD52HUQ      Z3, Z6, Z17
+	VPMADD52HUQ      Z19, Z6, Z1
+	VPMADD52HUQ      Z20, Z6, Z2
+	VPSRLQ           $0x34, Z11, Z3
+	VPANDQ           Z11, Z16, Z11
+	VPMADD52LUQ      Z5, Z6, Z0
+	VPADDQ           Z10, Z3, Z10
+	VMOVDQU64        Z11, Z29
+	VPMADD52LUQ      Z8, Z6, Z1
+	VPSRLQ           $0x30, Z17, Z3
+	VPANDQ.BCST      constants<>+24(SB), Z17, Z17
+	VPMADD52LUQ      Z7, Z6, Z2
+	VPSRLQ           $0x34, Z10, Z4
+	VPANDQ           Z10, Z16, Z10
+	VPMADD52LUQ.BCST constants<>+32(SB), Z3, Z14
+	VPADDQ           Z9, Z4, Z9
+	VMOVDQU64        Z10, Z28
+	VMOVDQU64        Z9, Z27
+	VPSRLQ           $0x34, Z14, Z3
+	VPANDQ           Z14, Z16, Z14
+	VPADDQ           Z2, Z3, Z2
+	VMOVDQU64        Z14, Z26
+	VPSRLQ           $0x34, Z2, Z3
+	VPANDQ           Z2, Z16, Z2
+	VPADDQ           Z1, Z3, Z1
+	VMOVDQU64        Z2, Z25
+	VPSRLQ           $0x34, Z1, Z2
+	VPANDQ           Z1, Z16, Z1
+	VPADDQ           Z0, Z2, Z0
+	VMOVDQU64        Z1, Z24
+	VPSRLQ           $0x34, Z0, Z1
+	VPANDQ           Z0, Z16, Z0
+	VPADDQ           Z17, Z1, Z17
+	VMOVDQU64        Z0, Z23
+	VMOVDQU64        Z17, Z22
+	DECQ             CX
+	JNZ              again
+	VMOVDQU64        Z31, (AX)
+	VMOVDQU64        Z30, 64(AX)
+	VMOVDQU64        Z29, 128(AX)
+	VMOVDQU64        Z28, 192(AX)
+	VMOVDQU64        Z27, 256(AX)
+	VMOVDQU64        Z26, 320(AX)
+	VMOVDQU64        Z25, 384(AX)
+	VMOVDQU64        Z24, 448(AX)
+	VMOVDQU64        Z23, 512(AX)
+	VMOVDQU64        Z22, 576(AX)
 	VZEROUPPER
 	RET
 

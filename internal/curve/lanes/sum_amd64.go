@@ -35,11 +35,11 @@ func (s *Sum) total() *point { return &s.Terms[0].value }
 // Machine holds working memory. It is not safe for concurrent use.
 type Machine struct {
 	*registers
-	terms, scaled         []*Term
-	paired, based, moved  []*Sum
-	totals                []*point
-	products, complements []elements
-	watch                 func() // lets tests see which points each addition meets
+	terms, scaled        []*Term
+	paired, based, moved []*Sum
+	totals               []*point
+	zs, products         []elements
+	watch                func() // lets tests see which points each addition meets
 }
 
 // registers is the working memory that does not grow with the number of sums.

@@ -13,7 +13,7 @@ const soon = 40
 
 // An allocator assigns registers and spills to the stack, which avo's does not do.
 type allocator struct {
-	holds [32]*value
+	holds []*value
 	uses  map[*value][]int // the positions of those still to come
 	slots []*value
 	code  []func() // held back until the size of the frame is known
@@ -23,9 +23,9 @@ var spillBase = reg.R8
 
 func zmm(r int) reg.Register { return reg.Vector.Lookup(reg.Index(r), reg.S512) }
 
-// emit writes the operations in the given order.
-func emit(order []*value) {
-	a := allocator{uses: map[*value][]int{}}
+// emit writes the operations in the given order, in the first so many registers.
+func emit(order []*value, registers int) {
+	a := allocator{holds: make([]*value, registers), uses: map[*value][]int{}}
 	for at, v := range order {
 		for _, arg := range v.args {
 			a.uses[arg] = append(a.uses[arg], at)
@@ -48,7 +48,7 @@ func (a *allocator) write(instruction func(...operand.Op), operands ...operand.O
 	a.code = append(a.code, func() { instruction(operands...) })
 }
 
-func (a *allocator) register(v *value) int { return slices.Index(a.holds[:], v) }
+func (a *allocator) register(v *value) int { return slices.Index(a.holds, v) }
 
 func (a *allocator) dead(v *value) bool { return len(a.uses[v]) == 0 }
 
@@ -69,8 +69,8 @@ func (a *allocator) vacate(keep []*value) int {
 		if slot < 0 {
 			slot, a.slots = len(a.slots), append(a.slots, nil)
 		}
-		a.slots[slot], v.home = v, &operand.Mem{Base: spillBase, Disp: slot * vectorSize}
-		a.write(build.VMOVDQU64, zmm(best), *v.home)
+		a.slots[slot], v.home = v, operand.Mem{Base: spillBase, Disp: slot * vectorSize}
+		a.write(build.VMOVDQU64, zmm(best), v.home)
 	}
 	return best
 }
@@ -83,9 +83,9 @@ func (a *allocator) fetch(v *value, r int) {
 	case from >= 0:
 		a.write(build.VMOVDQA64, zmm(from), zmm(r))
 	case v.broadcast:
-		a.write(build.VPBROADCASTQ, *v.home, zmm(r))
+		a.write(build.VPBROADCASTQ, v.home, zmm(r))
 	default:
-		a.write(build.VMOVDQU64, *v.home, zmm(r))
+		a.write(build.VMOVDQU64, v.home, zmm(r))
 	}
 }
 
@@ -103,7 +103,7 @@ func (a *allocator) place(at int, v *value) {
 		a.uses[arg] = a.uses[arg][1:]
 	}
 	if v.op == opStore {
-		a.write(build.VMOVDQU64, a.inRegister(v.args[0], v.args), *v.home)
+		a.write(build.VMOVDQU64, a.inRegister(v.args[0], v.args), v.home)
 		return
 	}
 	// Go's assembler lists the sources last to first, and only the last may be in memory.
@@ -126,7 +126,7 @@ func (a *allocator) place(at int, v *value) {
 			operands = append(operands, a.inRegister(s, v.args))
 			continue
 		}
-		operands = append(operands, *s.home)
+		operands = append(operands, s.home)
 		if s.broadcast {
 			instruction = v.op.emitBroadcast
 		}

@@ -33,14 +33,19 @@ func loadElement(from operand.Mem) element {
 	return limbwise(func(i int) *value { return load(from.Offset(i*vectorSize), tight[i]) })
 }
 
+// checked returns an element that is about to be stored.
+func (a element) checked() element {
+	for i, limb := range a {
+		must(limb.max <= tight[i], "a stored element is not tight")
+	}
+	return a
+}
+
 // storeElements writes elements one after another.
 func storeElements(to operand.Mem, elements ...element) (stores []*value) {
 	for _, e := range elements {
-		for i, limb := range e {
-			must(limb.max <= tight[i], "a stored element is not tight")
-			s := store(to.Offset(len(stores)*vectorSize), limb)
-			s.serial = limb.serial // as soon as it is ready, to free its register
-			stores = append(stores, s)
+		for _, limb := range e.checked() {
+			stores = append(stores, store(to.Offset(len(stores)*vectorSize), limb))
 		}
 	}
 	return stores

@@ -1,5 +1,5 @@
-// Command gen writes the assembly of package lanes. Every kernel is straight-line code whose
-// addresses are fixed offsets from its arguments, so none can branch on a secret or index by one.
+// Command gen writes the assembly of package lanes. No kernel can branch on a secret or index by one:
+// every address is a fixed offset from an argument, and the only branch counts squarings.
 package main
 
 import (
@@ -12,8 +12,10 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// reach is how far the scheduler looks ahead.
-const reach = 140
+const (
+	reach     = 140 // how far the scheduler looks ahead
+	registers = 32
+)
 
 // kernel writes a function of pointers. Its output may be the same as an input of the same type.
 func kernel(name, params string, body func(p []operand.Mem) []*value) {
@@ -23,7 +25,36 @@ func kernel(name, params string, body func(p []operand.Mem) []*value) {
 		r := []reg.Register{reg.RAX, reg.RBX, reg.RCX, reg.RDX}[i]
 		pointers = append(pointers, operand.Mem{Base: build.Load(build.Param(param), r)})
 	}
-	emit(schedule(body(pointers), reach))
+	emit(schedule(body(pointers), reach), registers)
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// squarings writes a loop that keeps its vectors in registers, since a trip through memory would add
+// a seventh to each squaring's latency.
+func squarings(name string, vectors int) {
+	build.TEXT(name, 0, "func(out, a *byte, times int)")
+	out := operand.Mem{Base: build.Load(build.Param("out"), reg.RAX)}
+	a := operand.Mem{Base: build.Load(build.Param("a"), reg.RBX)}
+	count := build.Load(build.Param("times"), reg.RCX)
+	held := func(limb int) reg.Register { return zmm(registers - 1 - limb) }
+	for limb := range 5 * vectors {
+		build.VMOVDQU64(a.Offset(limb*vectorSize), held(limb))
+	}
+	var stores []*value
+	for v := range vectors {
+		before := limbwise(func(i int) *value { return load(held(5*v+i), tight[i]) })
+		for i, limb := range square(before).tightened().checked() {
+			stores = append(stores, store(held(5*v+i), limb))
+		}
+	}
+	build.Label("again")
+	emit(schedule(stores, reach), registers-5*vectors)
+	build.DECQ(count)
+	build.JNZ(operand.LabelRef("again"))
+	for limb := range 5 * vectors {
+		build.VMOVDQU64(held(limb), out.Offset(limb*vectorSize))
+	}
 	build.VZEROUPPER()
 	build.RET()
 }
@@ -39,9 +70,8 @@ func main() {
 	kernel("mul", "out, a, b", func(p []operand.Mem) []*value {
 		return storeElements(p[0], product(loadElement(p[1]), loadElement(p[2])).tightened())
 	})
-	kernel("square", "out, a", func(p []operand.Mem) []*value {
-		return storeElements(p[0], square(loadElement(p[1])).tightened())
-	})
+	squarings("squareOne", 1)
+	squarings("squareTwo", 2)
 	kernel("ySquared", "out, x", func(p []operand.Mem) []*value {
 		x := loadElement(p[1])
 		return storeElements(p[0], small(curveB).widened().plusProduct(square(x).tightened(), x).tightened())

@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"slices"
+
+	"github.com/mmcloughlin/avo/operand"
 )
 
 // schedule orders the operations that the stores need, so that independent multiplications overlap.
@@ -63,18 +65,24 @@ func needed(stores []*value) (all []*value) {
 
 // overwritten gives, for each store, the operations that must come first if the output is also an input.
 func overwritten(all []*value) map[*value][]*value {
-	readers := map[int][]*value{}
+	place := func(v *value) operand.Op {
+		if m, ok := v.home.(operand.Mem); ok {
+			return operand.Mem{Disp: m.Disp}
+		}
+		return v.home
+	}
+	readers := map[operand.Op][]*value{}
 	for _, v := range all {
 		for _, arg := range v.args {
 			if arg.op == nil && !arg.broadcast {
-				readers[arg.home.Disp] = append(readers[arg.home.Disp], v)
+				readers[place(arg)] = append(readers[place(arg)], v)
 			}
 		}
 	}
 	after := map[*value][]*value{}
 	for _, v := range all {
 		if v.op == opStore {
-			after[v] = readers[v.home.Disp]
+			after[v] = readers[place(v)]
 		}
 	}
 	return after

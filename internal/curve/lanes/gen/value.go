@@ -50,9 +50,9 @@ type value struct {
 	args      []*value
 	immediate operand.Op
 	min, max  uint64
-	serial    int          // order of creation
-	home      *operand.Mem // where it lies in memory, or where a store goes
-	broadcast bool         // home holds one lane for all
+	serial    int        // order of creation
+	home      operand.Op // where it lies outside the allocator's registers, or where a store goes
+	broadcast bool       // home holds one lane for all
 }
 
 const (
@@ -86,16 +86,16 @@ func constant(c uint64) *value {
 	if constants[c] == nil {
 		home := pool.Offset(8 * len(constants))
 		build.DATA(home.Disp, operand.U64(c))
-		constants[c] = &value{min: c, max: c, home: &home, broadcast: true}
+		constants[c] = &value{min: c, max: c, home: home, broadcast: true}
 	}
 	return constants[c]
 }
 
-func load(from operand.Mem, largest uint64) *value { return &value{max: largest, home: &from} }
+func load(from operand.Op, largest uint64) *value { return &value{max: largest, home: from} }
 
-func store(to operand.Mem, v *value) *value {
+func store(to operand.Op, v *value) *value {
 	s := apply(opStore, 0, v)
-	s.home = &to
+	s.home, s.serial = to, v.serial // as soon as it is ready, to free its register
 	return s
 }
 

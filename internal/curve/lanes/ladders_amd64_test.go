@@ -1,0 +1,185 @@
+package lanes
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
+
+// lattice returns i·(a1, -b1) + j·(a2, a1).
+func lattice(i, j int64) (x, y *big.Int) {
+	combine := func(a *big.Int, i int64, b *big.Int) *big.Int {
+		return a.Add(a.Mul(a, big.NewInt(i)), b.Mul(b, big.NewInt(j)))
+	}
+	return combine(toBig(a1), i, toBig(a2)), combine(toBig(b1), -i, toBig(a1))
+}
+
+func withLambda(k1, k2 *big.Int) modular.Int {
+	return toInt(new(big.Int).Add(k1, new(big.Int).Mul(k2, toBig(lambda))), order)
+}
+
+func TestSplitFitsAndAddsUp(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var scalars []modular.Int
+	for range 2000 {
+		scalars = append(scalars, drawScalar(random))
+	}
+	// The halves are largest at the corners of the lattice's cell, which lie next to zero.
+	for i := range int64(81) {
+		scalars = append(scalars, withLambda(big.NewInt(i/9-4), big.NewInt(i%9-4)))
+	}
+	for _, l := range []ladder{pointLadder, baseLadder} {
+		length := l.window * l.windows
+		spelled := func(v modular.Int) *big.Int {
+			n := toBig(v)
+			require.LessOrEqual(t, n.BitLen(), length)
+			return n.Sub(n.SetBit(n.Lsh(n, 1), 0, 1), new(big.Int).Lsh(big.NewInt(1), uint(length)))
+		}
+		for _, k := range scalars {
+			v1, v2 := l.split(k)
+			require.Equal(t, k, withLambda(spelled(v1), spelled(v2)))
+		}
+	}
+}
+
+// A meeting is the two points of one addition.
+type meeting struct{ total, next model }
+
+var exceptions = map[string]func(next model) (total model){
+	"equal":    func(next model) model { return next },
+	"opposite": model.negated,
+	"infinity": func(model) model { return model{} },
+}
+
+// observe returns what the first lane's additions meet during a stage.
+func observe(t *testing.T, stage func(m *Machine)) (met []meeting) {
+	m := NewMachine()
+	m.watch = func() {
+		next := m.next.lane(0)
+		if btcec.S256().IsOnCurve(next.x.big(), next.y.big()) {
+			next.z = one // pickBase leaves it unset
+		}
+		met = append(met, meeting{m.total.lane(0).model(t), next.model(t)})
+	}
+	stage(m)
+	return met
+}
+
+// bothLayouts runs a test with a scalar's halves in two lanes, and in one.
+func bothLayouts(t *testing.T, test func(t *testing.T, count int)) {
+	needLanes(t)
+	for _, count := range []int{half, Width} {
+		t.Run(fmt.Sprint(count, " at once"), func(t *testing.T) { test(t, count) })
+	}
+}
+
+// The point that the fixed-base ladder starts from is free, so any of its additions can be steered.
+func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
+	bothLayouts(t, func(t *testing.T, count int) {
+		random := rand.New(rand.NewPCG(1, 1))
+		k, start := drawScalar(random), modelG.times(drawScalar(random))
+		kG := modelG.times(k)
+		run := func(start model) []meeting {
+			sums := make([]*Sum, count)
+			for i := range sums {
+				sums[i] = &Sum{Base: k, Terms: [2]Term{{value: start.point()}}}
+			}
+			met := observe(t, func(m *Machine) { m.addBase(sums) })
+			for _, s := range sums {
+				require.Equal(t, start.plus(kG), s.total().model(t))
+			}
+			return met
+		}
+		ordinary := run(start)
+		require.Greater(t, len(ordinary), baseWindows)
+		for i, was := range ordinary {
+			for name, wanted := range exceptions {
+				nudge := wanted(was.next).plus(was.total.negated())
+				if count > half && i >= baseWindows {
+					nudge = nudge.times(lambda) // by then the start has been multiplied by λ²
+				}
+				require.Equal(t, meeting{wanted(was.next), was.next}, run(start.plus(nudge))[i], "%s at addition %d", name, i)
+			}
+		}
+	})
+}
+
+// Here the total is a multiple of P too small to wrap around the group until the last window.
+func TestVariableBaseLadderMeetsEveryException(t *testing.T) {
+	bothLayouts(t, func(t *testing.T, count int) {
+		p, seen := modelG.times(modular.Small(7)), map[string]bool{}
+		run := func(p model, k modular.Int) {
+			terms := make([]*Term, count)
+			for i := range terms {
+				terms[i] = &Term{Factor: k, value: p.point()}
+			}
+			for _, met := range observe(t, func(m *Machine) { m.scale(terms) }) {
+				for name, wanted := range exceptions {
+					seen[name] = seen[name] || met.total == wanted(met.next)
+				}
+			}
+			want := model{}
+			if p != want {
+				want = p.times(k)
+			}
+			for _, term := range terms {
+				require.Equal(t, want, term.value.model(t))
+			}
+		}
+		for d := range int64(63) { // twice the last digit of the second half, or zero
+			run(p, withLambda(new(big.Int), big.NewInt(2*(d-31))))
+		}
+		for i := range int64(25) { // halves that give the same point
+			x, _ := lattice(i/5-2, i%5-2)
+			run(p, toInt(x.Lsh(x, 1), order))
+		}
+		require.True(t, seen["equal"])
+		require.True(t, seen["opposite"])
+		run(model{}, lambda) // no job can give it this point
+		require.True(t, seen["infinity"])
+	})
+}
+
+func TestPairsMeetEveryException(t *testing.T) {
+	needLanes(t)
+	all := []model{{}, modelG, modelG.negated(), modelG.times(lambda), modelG.times(lambda).negated()}
+	for _, p := range all {
+		for _, q := range all {
+			s := &Sum{Terms: [2]Term{{value: p.point()}, {value: q.point()}}}
+			NewMachine().addPairs([]*Sum{s})
+			require.Equal(t, p.plus(q), s.total().model(t))
+		}
+	}
+}
+
+func TestInfinitySpoilsNoOtherInverse(t *testing.T) {
+	needLanes(t)
+	// Zero has several forms: 0, p and 2p.
+	zeros := []element{{}, {0xffffefffffc2f, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}, {0xffffdfffff85e, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<49 - 1}}
+	const count = 2*Width + 3
+	for at := range count {
+		for _, zero := range zeros {
+			require.Zero(t, zero.big().Sign())
+			var all []*point
+			for i := range uint64(count) {
+				z := modular.Small(i + 2)
+				all = append(all, &point{toElement(modular.P.Mul(modelG.x, z)), toElement(modular.P.Mul(modelG.y, z)), toElement(z)})
+			}
+			all[at] = &point{y: one, z: zero}
+			NewMachine().normalize(all)
+			_, finite := all[at].encode()
+			require.False(t, finite)
+			for _, p := range slices.Delete(all, at, at+1) {
+				require.Equal(t, one, p.z)
+				require.Equal(t, modelG, p.model(t))
+			}
+		}
+	}
+}
