@@ -89,7 +89,8 @@ func (l *link) connect(addr string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { raw.Close() })
-	conn := tls.Client(raw, m.tls)
+	bulk := newBulkWriter(raw)
+	conn := tls.Client(bulk, m.tls)
 	if err := m.greet(conn, l.machine); err != nil {
 		return err
 	}
@@ -118,7 +119,7 @@ func (l *link) connect(addr string) error {
 		l.mu.Lock()
 		buffer, l.queued = l.queued, buffer[:0]
 		l.mu.Unlock()
-		if _, err := conn.Write(buffer); err != nil {
+		if err := bulk.send(conn, buffer); err != nil {
 			return err
 		}
 		if cap(buffer) > keptBuffer {

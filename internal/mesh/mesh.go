@@ -147,7 +147,8 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { raw.Close() })
 
-	conn := tls.Server(raw, m.tls)
+	bulk := &bulkReader{Conn: raw}
+	conn := tls.Server(bulk, m.tls)
 	slow := time.AfterFunc(patience, cancel)
 	from, err := m.greeted(conn)
 	slow.Stop()
@@ -166,7 +167,9 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 			}
 		}
 	})
-	for in := bufio.NewReaderSize(conn, 64<<10); ; {
+	bulk.start()
+	// The buffer is small, so that most of a long message is not copied through it.
+	for in := bufio.NewReaderSize(conn, 512); ; {
 		message, err := readMessage(in)
 		if err != nil {
 			return

@@ -36,7 +36,9 @@ func (s silenced) Read(b []byte) (int, error) {
 	}
 }
 
-func pair(t *testing.T) (machines [2]*machine) {
+func pair(t *testing.T) [2]*machine { return pairWith(t, func(*Config) {}) }
+
+func pairWith(t testing.TB, adjust func(*Config)) (machines [2]*machine) {
 	var listeners [2]net.Listener
 	var addrs []string
 	for i := range listeners {
@@ -47,15 +49,17 @@ func pair(t *testing.T) (machines [2]*machine) {
 	}
 	for i := range machines {
 		m := &machine{received: make(chan []byte, 1000)}
-		var err error
-		m.Mesh, err = Start(Config{
+		cfg := Config{
 			Self: i, Machines: addrs, Secret: [32]byte{1}, Listener: listeners[i], Log: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 				return silenced{conn, m, m.outages.Load()}, err
 			},
 			Receive: func(from int, message []byte) { m.received <- append(message, byte(from)) },
-		})
+		}
+		adjust(&cfg)
+		var err error
+		m.Mesh, err = Start(cfg)
 		require.NoError(t, err)
 		t.Cleanup(m.Close)
 		machines[i] = m
