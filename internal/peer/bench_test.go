@@ -73,7 +73,7 @@ func BenchmarkStorm(b *testing.B) {
 			phones[i].Keep(hub, []string{front.addr})
 		}
 		for range phones {
-			next[Up](leader)
+			next[Up](leader).Handled()
 		}
 		b.ReportMetric(crowd/time.Since(began).Seconds(), "links/s")
 		b.ReportMetric((inUse()-before)/crowd, "B/link")

@@ -54,6 +54,10 @@ type Limits struct {
 	// Handshake is how long a connection may take to send init (10 s). While others wait for its
 	// place it has a fifth of that.
 	Handshake time.Duration
+	// Admissions is the most new links whose Up the shards have not handled (512).
+	Admissions int
+	// Admission is how long a link counts as one of those (500 ms).
+	Admission time.Duration
 	// LeaderWait is how long a connection waits for its shard to have a leader (1 s).
 	LeaderWait time.Duration
 	// Idle is the silence after which the side that dialled pings (20 s). The other side waits half
@@ -77,6 +81,8 @@ func (l Limits) withDefaults() Limits {
 		Sockets:      cmp.Or(l.Sockets, socketsAllowed()),
 		Handshakes:   cmp.Or(l.Handshakes, 1024),
 		Handshake:    cmp.Or(l.Handshake, 10*time.Second),
+		Admissions:   cmp.Or(l.Admissions, 512),
+		Admission:    cmp.Or(l.Admission, 500*time.Millisecond),
 		LeaderWait:   cmp.Or(l.LeaderWait, time.Second),
 		Idle:         cmp.Or(l.Idle, 20*time.Second),
 		Probe:        cmp.Or(l.Probe, 3*time.Second),

@@ -36,9 +36,12 @@ func benchmarkCrowd(b *testing.B, rtt time.Duration, perSecond int) {
 	const crowd, seconds = 4000, 3
 	hub := start(b, hubKey, func(c *Config) {
 		c.Deliver = func(_ ln.NodeID, event any) {
-			if r, ok := event.(*Received); ok {
-				r.Link.Send(r.Messages...)
-				r.Done()
+			switch e := event.(type) {
+			case *Up:
+				e.Handled()
+			case *Received:
+				e.Link.Send(e.Messages...)
+				e.Done()
 			}
 		}
 	})

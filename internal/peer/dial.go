@@ -17,6 +17,8 @@ const (
 	// The pause before a retry starts at firstRetry, grows by half, and is jittered by 0.5 to 1.25.
 	firstRetry = 200 * time.Millisecond
 	lastRetry  = 3 * time.Second
+	// preferredFailures stops the pause growing, at about a second, for a peer that is mid-splice.
+	preferredFailures = 4
 	// firstDialTimeout moves on from a frozen machine quickly. Later tries allow longer, up to
 	// Limits.Handshake, so that a slow path or a busy hub still gets through.
 	firstDialTimeout = 3 * time.Second
@@ -39,9 +41,9 @@ type keeper struct {
 	// Guarded by m.mu.
 	addrs  []string
 	wanted time.Time // when Keep was last called, or the shard last led here
+	last   string    // where the last link was made
 
 	// Its goroutine's own.
-	last   string // where the last link was made
 	silent string // where the last link died without a word
 }
 
@@ -56,6 +58,9 @@ func (m *Manager) Keep(peer ln.NodeID, addrs []string) {
 	if k == nil {
 		ctx, cancel := context.WithCancel(m.ctx)
 		k = &keeper{m: m, peer: peer, cancel: cancel, urged: newSignal()}
+		if p := m.parted; p != nil && p.peer == peer && slices.Equal(p.addrs, addrs) {
+			k.last = p.last
+		}
 		m.kept[peer] = k
 		m.running.Go(func() { k.run(ctx) })
 	} else {
@@ -70,6 +75,7 @@ func (m *Manager) Forget(peer ln.NodeID) {
 	defer m.mu.Unlock()
 	if k := m.kept[peer]; k != nil {
 		k.forget()
+		m.parted = k
 	}
 }
 
@@ -99,7 +105,9 @@ func (k *keeper) run(ctx context.Context) {
 				return
 			}
 			if s.dialled && errors.Is(s.reason, errSilent) {
+				k.m.mu.Lock()
 				k.silent = k.last
+				k.m.mu.Unlock()
 			}
 			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
 			if time.Since(linked) > lastRetry {
@@ -107,10 +115,18 @@ func (k *keeper) run(ctx context.Context) {
 			}
 		}
 		// Keep cuts the pause short, but cannot make us spin.
-		if !sleep(retryPause(failures), ctx.Done(), k.urged) || !sleep(firstRetry/2-time.Since(began), ctx.Done(), nil) {
+		if !sleep(k.pause(failures), ctx.Done(), k.urged) || !sleep(firstRetry/2-time.Since(began), ctx.Done(), nil) {
 			return
 		}
 	}
+}
+
+// pause is shorter for a preferred peer, so that it is among the first to find a hub that is back.
+func (k *keeper) pause(failures int) time.Duration {
+	if k.m.admission.prefers(k.peer) {
+		failures = min(failures, preferredFailures)
+	}
+	return retryPause(failures)
 }
 
 func retryPause(failures int) time.Duration {
@@ -137,7 +153,7 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 			var s *session
 			var next string
 			if s, next, err = k.dial(ctx, addr, timeout); s != nil {
-				k.last = addr
+				k.remember(addr)
 				return s, nil
 			}
 			if errors.Is(err, errDuplicate) {
@@ -149,8 +165,14 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 			err, addr = fmt.Errorf("%q: %w", addr, err), next
 		}
 	}
-	k.last = ""
+	k.remember("")
 	return nil, err
+}
+
+func (k *keeper) remember(addr string) {
+	k.m.mu.Lock()
+	defer k.m.mu.Unlock()
+	k.last = addr
 }
 
 // addresses lists where to dial, if the peer's shard leads here.

@@ -104,6 +104,7 @@ func (m *Manager) identify(v *visitor) (err error) {
 			return v.refuse(errors.New("a node cannot connect to itself"))
 		}
 		v.peer, v.relayed = relay.Peer, true
+		m.handshakes.trust(v.socket)
 	}
 	// Some clients wait for our init before they send theirs.
 	if here, _ := m.cfg.Locate(v.peer); here {

@@ -3,57 +3,140 @@ package peer
 import (
 	"container/list"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
+)
+
+const (
+	// A source crowds the door if it holds over 1/crowdingShare of the places, and one of them has
+	// taken 1/crowdingGrace of its grace. Honest phones behind one address finish sooner than that.
+	crowdingShare = 8
+	crowdingGrace = 4
+	// maxOwnSources bounds the addresses that are remembered as our own machines'.
+	maxOwnSources = 4096
 )
 
 // handshakes bounds the accepted connections that have not yet said who they are.
 //
 // At the bound a newcomer waits, and those behind it wait in the kernel's queue, so a storm of honest
 // peers is served in order. It takes the oldest one's place once that has had its grace, so silent
-// connections cannot keep the door shut.
+// connections cannot keep the door shut. Nobody waits for a source that crowds the door: others take
+// its places, and its own newcomers are turned away, so that they do not hold up the kernel's queue.
 type handshakes struct {
 	most  int
 	grace time.Duration
 	freed signal
 
 	mu      sync.Mutex
-	pending list.List // of handshake, oldest first
+	pending list.List // of *handshake, oldest first
+	held    map[source]int
+	own     map[source]struct{}
+}
+
+func newHandshakes(l Limits) *handshakes {
+	return &handshakes{
+		most: l.Handshakes, grace: l.Handshake / 5, freed: newSignal(), held: map[source]int{}, own: map[source]struct{}{},
+	}
+}
+
+// source is an IPv4 address or an IPv6 network. Connections with the zero source are never singled out.
+type source netip.Prefix
+
+func sourceOf(socket net.Conn) source {
+	tcp, ok := socket.RemoteAddr().(*net.TCPAddr)
+	if !ok || tcp.IP.IsLoopback() {
+		return source{}
+	}
+	addr := tcp.AddrPort().Addr().Unmap()
+	prefix, _ := addr.Prefix(min(addr.BitLen(), 64)) // the length is in range
+	return source(prefix)
 }
 
 type handshake struct {
 	socket net.Conn
+	source source
 	began  time.Time
+	place  *list.Element // nil once given up
 }
 
-// enter waits for a place, and returns the function that gives it up, or nil if stopped.
+// trust exempts the address of a connection that has proved to come from one of our machines.
+func (h *handshakes) trust(socket net.Conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.own) < maxOwnSources {
+		h.own[sourceOf(socket)] = struct{}{}
+	}
+}
+
+// enter waits for a place, and returns the function that gives it up, or nil if stopped or turned away.
 func (h *handshakes) enter(socket net.Conn, stop <-chan struct{}) (leave func()) {
+	newcomer := &handshake{socket: socket, source: sourceOf(socket)}
 	for {
-		place, wait := h.try(socket)
-		if place != nil {
+		switch placed, wait := h.try(newcomer, time.Now()); {
+		case placed:
 			return func() {
 				h.mu.Lock()
-				h.pending.Remove(place)
+				h.remove(newcomer)
 				h.mu.Unlock()
 				h.freed.raise()
 			}
-		}
-		if !sleep(wait, stop, h.freed) {
+		case wait == 0 || !sleep(wait, stop, h.freed):
 			return nil
 		}
 	}
 }
 
-func (h *handshakes) try(socket net.Conn) (place *list.Element, wait time.Duration) {
+// try gives newcomer a place, or says when to try again. No wait means that it is turned away.
+func (h *handshakes) try(newcomer *handshake, now time.Time) (placed bool, wait time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.pending.Len() >= h.most {
-		oldest := h.pending.Front().Value.(handshake)
-		if wait = h.grace - time.Since(oldest.began); wait > 0 {
-			return nil, wait
+		oldest := h.pending.Front().Value.(*handshake)
+		left := h.grace - now.Sub(oldest.began)
+		victim := h.crowding(now)
+		switch {
+		case victim != nil && victim.source != newcomer.source:
+		case left <= 0:
+			victim = oldest
+		case victim != nil:
+			return false, 0
+		default:
+			return false, min(left, h.grace/crowdingGrace/2)
 		}
-		h.pending.Remove(h.pending.Front())
-		oldest.socket.Close()
+		h.remove(victim)
+		victim.socket.Close()
 	}
-	return h.pending.PushBack(handshake{socket, time.Now()}), 0
+	newcomer.began, newcomer.place = now, h.pending.PushBack(newcomer)
+	h.held[newcomer.source]++
+	return true, 0
+}
+
+// crowding returns the oldest handshake of the source that crowds the door most, or nil. It needs mu.
+func (h *handshakes) crowding(now time.Time) (worst *handshake) {
+	most := max(1, h.most/crowdingShare)
+	for e := h.pending.Front(); e != nil; e = e.Next() {
+		p := e.Value.(*handshake)
+		if now.Sub(p.began) < h.grace/crowdingGrace {
+			break
+		}
+		if held := h.held[p.source]; held > most && p.source != (source{}) {
+			if _, own := h.own[p.source]; !own {
+				worst, most = p, held
+			}
+		}
+	}
+	return worst
+}
+
+// remove needs mu.
+func (h *handshakes) remove(p *handshake) {
+	if p.place == nil {
+		return
+	}
+	h.pending.Remove(p.place)
+	p.place = nil
+	if h.held[p.source]--; h.held[p.source] == 0 {
+		delete(h.held, p.source)
+	}
 }

@@ -22,7 +22,13 @@ type Link interface {
 }
 
 // Up is a link's first event. If the peer has an older link, the shard closes that one.
-type Up struct{ Link Link }
+type Up struct {
+	Link   Link
+	ticket *ticket
+}
+
+// Handled lets another new link in. It should wait until the answer to this one has been stored.
+func (u *Up) Handled() { u.ticket.release() }
 
 // Received carries messages in order. Init, ping, pong and unknown messages are not among them.
 type Received struct {

@@ -11,26 +11,24 @@ var errSilent = errors.New("the peer did not answer a ping")
 
 // liveness notices a dead link. Any message is a sign of life, so a busy link sends no pings.
 type liveness struct {
-	timer  *time.Timer
-	due    time.Time // when it fires
-	sent   time.Time
-	heard  time.Time
-	asked  time.Time // the first Send since then, or zero
-	pinged time.Time // the first ping since then, or zero
-	paused bool      // we are not reading, so silence means nothing
+	timer   *time.Timer
+	due     time.Time // when it fires
+	sent    time.Time
+	heard   time.Time
+	asked   time.Time // the first Send since then, or zero
+	pinged  time.Time // the first ping since then, or zero
+	paused  bool      // we are not reading, so silence means nothing
+	waiting bool      // the same, because the link is not yet admitted
 }
 
 func (l *liveness) hear(now time.Time) { l.heard, l.asked, l.pinged = now, time.Time{}, time.Time{} }
 
+// watch starts the clocks. The caller holds mu.
 func (s *session) watch() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.reason == nil {
-		s.life.hear(time.Now())
-		s.life.due = s.life.heard.Add(s.idleLimit())
-		s.life.sent = s.life.heard
-		s.life.timer = time.AfterFunc(s.idleLimit(), s.check)
-	}
+	s.life.hear(time.Now())
+	s.life.due = s.life.heard.Add(s.idleLimit())
+	s.life.sent = s.life.heard
+	s.life.timer = time.AfterFunc(s.idleLimit(), s.check)
 }
 
 func (s *session) idleLimit() time.Duration {
@@ -70,7 +68,7 @@ func (s *session) check() {
 	}
 	l, limits, now := &s.life, &s.m.cfg.Limits, time.Now()
 	l.due = time.Time{}
-	if l.paused {
+	if l.paused || l.waiting {
 		// The peer's pings are stuck behind its other messages, so tell it that we are alive.
 		s.send(&lnwire.Ping{PongBytes: noPong})
 		l.checkBy(now.Add(limits.Probe))

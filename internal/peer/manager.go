@@ -18,7 +18,9 @@ import (
 const (
 	// crossingWindow is how close in time two opposite dials must be to count as simultaneous.
 	crossingWindow = 5 * time.Second
-	leaderPoll     = 20 * time.Millisecond
+	// The wait for a leader looks ever less often, since thousands may be waiting.
+	firstLeaderPoll = 20 * time.Millisecond
+	lastLeaderPoll  = 160 * time.Millisecond
 )
 
 var (
@@ -31,7 +33,8 @@ var (
 type Manager struct {
 	cfg        Config
 	identity   *noise.Identity
-	handshakes handshakes
+	handshakes *handshakes
+	admission  *admission
 	crowded    rate.Sometimes
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -41,6 +44,9 @@ type Manager struct {
 	sockets map[net.Conn]struct{}
 	links   map[ln.NodeID]*session
 	kept    map[ln.NodeID]*keeper
+	// parted is the keeper that was last forgotten. A phone comes back to the same hub, and what it
+	// knew then saves it a redirect.
+	parted *keeper
 }
 
 // NewManager returns a Manager with no connections.
@@ -55,7 +61,8 @@ func NewManager(cfg Config) *Manager {
 	m := &Manager{
 		cfg:        cfg,
 		identity:   noise.NewIdentity(cfg.Key),
-		handshakes: handshakes{most: cfg.Limits.Handshakes, grace: cfg.Limits.Handshake / 5, freed: newSignal()},
+		handshakes: newHandshakes(cfg.Limits),
+		admission:  newAdmission(cfg.Limits),
 		crowded:    rate.Sometimes{Interval: time.Minute},
 		sockets:    map[net.Conn]struct{}{},
 		links:      map[ln.NodeID]*session{},
@@ -148,14 +155,14 @@ func (m *Manager) linkTo(peer ln.NodeID) *session {
 // awaitLeader is Locate with a short wait for an election to finish. It returns "" for here.
 func (m *Manager) awaitLeader(ctx context.Context, peer ln.NodeID) (addr string, err error) {
 	deadline := time.Now().Add(m.cfg.Limits.LeaderWait)
-	for {
+	for poll := firstLeaderPoll; ; poll = min(2*poll, lastLeaderPoll) {
 		here, addr := m.cfg.Locate(peer)
 		switch {
 		case here:
 			return "", nil
 		case addr != "":
 			return addr, nil
-		case time.Now().After(deadline) || !sleep(leaderPoll, ctx.Done(), nil):
+		case time.Now().After(deadline) || !sleep(poll, ctx.Done(), nil):
 			return "", errNoLeader
 		}
 	}

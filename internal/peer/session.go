@@ -27,7 +27,7 @@ type session struct {
 	dialled bool
 
 	old     *session      // the link that this one displaces
-	gone    chan struct{} // closed once Down is delivered
+	gone    chan struct{} // closed once its last event is delivered
 	reader  func()        // read, bound once
 	writer  sync.WaitGroup
 	cutOnce sync.Once
@@ -37,6 +37,7 @@ type session struct {
 	cutTimer  *time.Timer
 	unread    int       // cost of the input that the shard has not finished with
 	allowedAt time.Time // when the input so far is within Limits.Rate
+	ticket    *ticket
 	out       outbox
 	life      liveness
 }
@@ -69,16 +70,46 @@ func (s *session) start() {
 		<-s.old.gone
 		s.old = nil
 	}
-	s.watch()
-	s.m.cfg.Deliver(s.peer, &Up{Link: s})
+	ticket := s.awaitAdmission()
+	if ticket == nil {
+		s.dismantle()
+		return
+	}
+	s.m.cfg.Deliver(s.peer, &Up{Link: s, ticket: ticket})
 	s.read()
 }
 
-// finish follows the last read. It delivers Down and closes the link.
+// awaitAdmission returns nil if the link ends first.
+func (s *session) awaitAdmission() *ticket {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reason != nil {
+		return nil
+	}
+	s.watch()
+	if s.ticket, s.life.waiting = s.m.admission.ask(s.peer); s.life.waiting {
+		s.life.checkBy(time.Now().Add(s.m.cfg.Limits.Probe))
+		s.mu.Unlock()
+		<-s.ticket.called
+		s.mu.Lock()
+		if s.life.waiting = false; s.reason != nil {
+			return nil
+		}
+		s.life.hear(time.Now())
+	}
+	return s.ticket
+}
+
+// finish follows the last read.
 func (s *session) finish(reason error) {
-	defer s.m.release(s.socket)
 	s.end(reason, linger)
 	s.m.cfg.Deliver(s.peer, &Down{Link: s})
+	s.dismantle()
+}
+
+// dismantle makes way for the peer's next link, and closes this one after its last words.
+func (s *session) dismantle() {
+	defer s.m.release(s.socket)
 	s.m.unregister(s)
 	close(s.gone)
 	s.m.cfg.Log.Debug("link ended", "peer", s.peer, "reason", s.reason)
@@ -118,6 +149,7 @@ func (s *session) endLocked(reason error, grace time.Duration) {
 	if s.life.timer != nil {
 		s.life.timer.Stop()
 	}
+	s.ticket.release()
 	s.resume()
 	// This wakes the reader. It fails only on a closed socket, which wakes it too.
 	_ = s.socket.SetReadDeadline(time.Now())
