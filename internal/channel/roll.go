@@ -70,6 +70,11 @@ func (c *Channel) free() string {
 	return ""
 }
 
+// Splicing reports whether a splice has begun, and has neither locked nor been given up.
+func (c *Channel) Splicing() bool {
+	return c.Stage < onChain && (c.Part != nil || len(c.Candidates) > 0)
+}
+
 // Waiting reports whether the hub should call this channel to its next settlement.
 func (c *Channel) Waiting() bool {
 	return c.isHub() && c.live() && c.Part == nil && (c.session.request != 0 || c.settling() != nil) && c.free() == ""

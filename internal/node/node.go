@@ -109,7 +109,7 @@ func Start(cfg Config) (*Node, error) {
 		Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
-		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers,
+		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Observer: cfg.Observer, Log: cfg.Log,
 	})

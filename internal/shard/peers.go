@@ -27,6 +27,7 @@ type remote struct {
 	id       ln.NodeID
 	addrs    []string
 	channels []*entry
+	splicing int // how many of them are mid-splice
 	// payout is what its commitments pay us to, once that has been needed.
 	payout []byte
 	// link and conn are nil while it is not connected.

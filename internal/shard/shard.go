@@ -35,6 +35,8 @@ type Config struct {
 	Shards int
 	Chain  chain.Source
 	Dialer peer.Dialer
+	// Prefer, if set, is told which peers are in the middle of a splice.
+	Prefer func(ln.NodeID, bool)
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
@@ -79,6 +81,7 @@ type shard struct {
 type entry struct {
 	*channel.Channel
 	remote                   *remote
+	isSplicing               bool
 	isReady, isTouched       bool
 	isTimed, isWaiting, gone bool
 	wake                     time.Time
@@ -174,6 +177,7 @@ func (s *shard) handle(event any) {
 		s.received(e)
 	case *peer.Up:
 		s.up(e.Link)
+		s.env.After(e.Handled)
 	case *peer.Down:
 		s.down(e.Link)
 	case *group.Message:
@@ -250,6 +254,7 @@ func (s *shard) save() {
 				s.waiting--
 			}
 		}
+		s.noteSplicing(e, e.Splicing())
 		s.flush(e.remote)
 		if e.Gone() {
 			s.remove(e)
@@ -304,6 +309,9 @@ func (s *shard) sweep() {
 // Stop implements group.App.
 func (s *shard) Stop() {
 	s.follower.Stop()
+	for _, e := range s.channels {
+		s.noteSplicing(e, false)
+	}
 	for _, link := range s.leaving {
 		link.Close()
 	}

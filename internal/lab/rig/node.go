@@ -60,6 +60,8 @@ type Node struct {
 	// Broadcast lists what it has published. While Mute is set, that does not reach the chain.
 	Broadcast []*wire.MsgTx
 	Mute      bool
+	// Preferred holds the peers that its shards say are mid-splice.
+	Preferred map[ln.NodeID]bool
 	// Lookups, if set, is given the chain's answer to each look-up, to pass on late or changed.
 	Lookups func(outputs []chain.Output, done func([]chain.Output))
 
@@ -77,10 +79,11 @@ func (w *World) Node(name string, o Options) *Node {
 	}
 	ring := keys.NewRing(sha256.Sum256([]byte(name)))
 	n := &Node{Options: o, Name: name, ID: ring.NodeID(), Ring: ring, Mail: w.Sim.NewNode(), world: w, wires: map[ln.NodeID]*Wire{}}
+	n.Preferred = map[ln.NodeID]bool{}
 	n.view = &view{Source: w.Chain.Source(), node: n}
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
-		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{},
+		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, Alone: o.Alone, Observer: n.observe, Log: log,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
@@ -103,6 +106,12 @@ type noDialer struct{}
 
 func (noDialer) Keep(ln.NodeID, []string) {}
 func (noDialer) Forget(ln.NodeID)         {}
+
+func (n *Node) prefer(id ln.NodeID, preferred bool) {
+	if n.Preferred[id] = preferred; !preferred {
+		delete(n.Preferred, id)
+	}
+}
 
 func (n *Node) init() *lnwire.Init { return &lnwire.Init{Features: n.Features, Coordinator: n.Hub} }
 
@@ -238,6 +247,7 @@ func (n *Node) Channels() (channels []op.Channel) {
 // onDisk asks a copy of a shard that has only its committed records, and sees no chain.
 func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
 	cfg := n.shard
+	cfg.Prefer = nil
 	cfg.Observer, cfg.Log, cfg.Chain = nil, nil, &view{Source: n.view.Source, node: &Node{Mute: true}, blindAt: &chain.Cursor{}}
 	return grouptest.New(0).NewNode().Add(g.Env().Self(), func(env group.Env) group.App {
 		for _, key := range g.Keys("") {
