@@ -89,8 +89,7 @@ func (l *link) connect(addr string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { raw.Close() })
-	bulk := newBulkWriter(raw)
-	conn := tls.Client(bulk, m.tls)
+	conn := tls.Client(raw, m.tls)
 	if err := m.greet(conn, l.machine); err != nil {
 		return err
 	}
@@ -119,7 +118,7 @@ func (l *link) connect(addr string) error {
 		l.mu.Lock()
 		buffer, l.queued = l.queued, buffer[:0]
 		l.mu.Unlock()
-		if err := bulk.send(conn, buffer); err != nil {
+		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}
 		if cap(buffer) > keptBuffer {

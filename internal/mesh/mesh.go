@@ -147,8 +147,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { raw.Close() })
 
-	bulk := &bulkReader{Conn: raw}
-	conn := tls.Server(bulk, m.tls)
+	conn := tls.Server(raw, m.tls)
 	slow := time.AfterFunc(patience, cancel)
 	from, err := m.greeted(conn)
 	slow.Stop()
@@ -167,9 +166,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 			}
 		}
 	})
-	bulk.start()
-	// The buffer is small, so that most of a long message is not copied through it.
-	for in := bufio.NewReaderSize(conn, 512); ; {
+	for in := bufio.NewReaderSize(conn, 64<<10); ; {
 		message, err := readMessage(in)
 		if err != nil {
 			return
