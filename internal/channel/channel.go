@@ -112,6 +112,7 @@ type Channel struct {
 
 	env     *Env
 	keys    *commit.Secrets
+	chain   commit.Generator
 	session *session
 	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
 	unsure bool
@@ -143,6 +144,9 @@ func (c *Channel) secrets() *commit.Secrets {
 	}
 	return c.keys
 }
+
+// secret returns the per-commitment secret of one of our commitments.
+func (c *Channel) secret(number uint64) curve.Scalar { return c.chain.Secret(c.secrets().Seed, number) }
 
 func (c *Channel) serial() uint64 {
 	c.Serial++

@@ -46,7 +46,7 @@ func (c *Channel) template(local bool, at commitment, fundings []*funding) (*com
 		Number: at.Number, Point: at.Point, FeeRate: v.rate, HTLCs: make([]commit.HTLC, len(v.htlcs)),
 	}
 	if local {
-		secret := commit.CommitmentSecret(c.secrets().Seed, at.Number)
+		secret := c.secret(at.Number)
 		spec.Owner, spec.Other, spec.PointSecret = spec.Other, spec.Owner, &secret
 	} else {
 		spec.RevocationSecret = &c.secrets().Revocation
@@ -168,7 +168,7 @@ func (c *Channel) acceptCommitment(offered []fundingSigs) error {
 	}
 	next := commitment{Number: c.Held.Number + 1, Cut: c.nextHeld(), Point: c.NextLocalPoint}
 	var following curve.Point
-	c.env.Curve.Public(commit.CommitmentSecret(c.secrets().Seed, next.Number+1), &following)
+	c.env.Curve.Public(c.secret(next.Number+1), &following)
 	t, on := c.template(true, next, fundings)
 	if err := t.Verify(c.env.Curve, on, sigs); err != nil {
 		return fmt.Errorf("commitment %d: %w", next.Number, err)
@@ -182,16 +182,19 @@ func (c *Channel) acceptCommitment(offered []fundingSigs) error {
 }
 
 func (c *Channel) sendRevocation() {
-	c.send(&lnwire.RevokeAndAck{On: c.on(), Secret: commit.CommitmentSecret(c.secrets().Seed, c.Held.Number-1), NextPoint: c.NextLocalPoint})
+	c.send(&lnwire.RevokeAndAck{On: c.on(), Secret: c.secret(c.Held.Number - 1), NextPoint: c.NextLocalPoint})
 }
 
 func (c *Channel) receiveRevocation(m *lnwire.RevokeAndAck) error {
-	switch {
-	case c.Signed == nil:
+	if c.Signed == nil {
 		return errors.New("revoke_and_ack without a new commitment")
-	case !curve.Valid(m.NextPoint):
+	}
+	var valid bool
+	c.env.Curve.Valid(m.NextPoint, &valid)
+	switch revealed := c.public(m.Secret); {
+	case !valid:
 		return errors.New("the next per-commitment point is not on the curve")
-	case c.public(m.Secret) != c.Acked.Point:
+	case revealed != c.Acked.Point:
 		return fmt.Errorf("wrong secret for commitment %d", c.Acked.Number)
 	}
 	slot, err := c.revocations.Add(c.Acked.Number, m.Secret)

@@ -82,9 +82,10 @@ type htlc struct {
 	Preimage *ln.Preimage
 	Removal  *removal
 
-	// onion is stored apart, and only until it has been forwarded or acknowledged.
-	onion                       []byte
-	dirty, stored, onionIsSaved bool
+	// onion is kept until it has been forwarded or acknowledged. Dropping it is not worth a write.
+	onion []byte
+
+	dirty, stored bool
 }
 
 // removal is an HTLC's end. One of ours waits, without a place in the log, while the channel is
@@ -224,6 +225,14 @@ func (c *Channel) passOn(before cut) {
 				Refuse: tooMuchDust || c.session.shutdownSent || c.uprooted(),
 			})
 		}
-		h.onion = nil
+	}
+	c.dropOnions()
+}
+
+func (c *Channel) dropOnions() {
+	for _, h := range c.htlcs {
+		if h.addedBy(c.Acked.Cut) {
+			h.onion = nil
+		}
 	}
 }

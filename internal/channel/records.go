@@ -86,6 +86,7 @@ func (h *htlc) Walk(w *codec.Walker) {
 	codec.Number(w, &h.AddSeq)
 	codec.Number(w, &h.Since)
 	codec.Bytes(w, &h.Origin)
+	codec.Bytes(w, &h.onion)
 	if codec.Present(w, &h.Preimage) {
 		w.Array(h.Preimage[:])
 	}

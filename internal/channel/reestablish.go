@@ -98,7 +98,7 @@ var errWrongSecret = errors.New("channel_reestablish has the wrong per-commitmen
 func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	var secret curve.Scalar
 	if n := m.NextRevocation; n > 0 && n <= commit.MaxNumber {
-		secret = commit.CommitmentSecret(c.secrets().Seed, n-1)
+		secret = c.secret(n - 1)
 	}
 	least := c.Acked.Number + 1
 	if m.NextFunding != nil && c.Acked.Number > 0 {

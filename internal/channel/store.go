@@ -28,7 +28,6 @@ const (
 const (
 	bookKind   = 'b'
 	htlcKind   = 'h' // then direction and id
-	onionKind  = 'o' // the same
 	pointsKind = 'p' // then the side
 	roundKind  = 'r'
 	sigsKind   = 's'
@@ -134,9 +133,6 @@ func (c *Channel) saveHTLCs(u unsaved) {
 		if h.stored {
 			store.Delete(h.key(c.key(htlcKind)))
 		}
-		if h.onionIsSaved {
-			store.Delete(h.key(c.key(onionKind)))
-		}
 	}
 	for _, h := range u.retired {
 		key := h.key(historyKey(c.Alias, c.Acked.Number))
@@ -149,12 +145,6 @@ func (c *Channel) saveHTLCs(u unsaved) {
 			store.Put(h.key(c.key(htlcKind)), codec.Marshal(h))
 		}
 		h.dirty, h.stored = false, true
-		if h.onion != nil && !h.onionIsSaved {
-			store.Create(h.key(c.key(onionKind)), h.onion)
-		} else if h.onion == nil && h.onionIsSaved {
-			store.Delete(h.key(c.key(onionKind)))
-		}
-		h.onionIsSaved = h.onion != nil
 	}
 }
 
@@ -197,9 +187,6 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 			h := codec.Stored[htlc](value)
 			h.stored = true
 			c.htlcs = append(c.htlcs, h)
-		case onionKind:
-			h := c.find(rest[0] == 1, binary.BigEndian.Uint64(rest[1:]))
-			h.onion, h.onionIsSaved = bytes.Clone(value), true
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)
 		case pointsKind: // sorts before the round
@@ -207,6 +194,7 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 		case roundKind:
 			c.round = *codec.Stored[round](value)
 			c.setPoints(c.savedPoints)
+			c.dropOnions()
 		case sigsKind:
 			c.sigs = *codec.Stored[sigList](value)
 		case slotKind: // slots fill from the lowest

@@ -20,6 +20,25 @@ func CommitmentSecret(seed [32]byte, number uint64) curve.Scalar {
 	return descend(seed, numberBits, number)
 }
 
+// nearBits is how many levels of the tree a Generator walks for each secret.
+const nearBits = 6
+
+// Generator is CommitmentSecret for numbers that lie close together, at a tenth of the hashing.
+type Generator struct {
+	// branch is the secret that yields those of all numbers that share the high bits of number.
+	branch curve.Scalar
+	number uint64
+}
+
+// Secret must be given the same seed each time.
+func (g *Generator) Secret(seed [32]byte, number uint64) curve.Scalar {
+	const near = 1<<nearBits - 1
+	if g.number != number|near {
+		g.branch, g.number = CommitmentSecret(seed, number|near), number|near
+	}
+	return descend(g.branch, nearBits, number)
+}
+
 // descend walks down the given number of levels of the tree of secrets.
 func descend(secret curve.Scalar, levels int, number uint64) curve.Scalar {
 	for bit := levels - 1; bit >= 0; bit-- {

@@ -24,7 +24,7 @@ const (
 type packet struct {
 	// First is the number of Letters[0], or of the next letter if there are none.
 	First   uint64
-	Letters [][]byte
+	Letters bundle
 	// Poll asks for an answer at once.
 	Poll bool
 	// Expected acknowledges every letter below it. Missing asks for the rest again.
@@ -34,7 +34,7 @@ type packet struct {
 
 func (p *packet) Walk(w *codec.Walker) {
 	codec.Number(w, &p.First)
-	codec.List(w, &p.Letters, func(letter *[]byte, w *codec.Walker) { codec.Bytes(w, letter) })
+	p.Letters.Walk(w)
 	codec.Number(w, &p.Expected)
 	w.Flags(&p.Poll, &p.Missing)
 }
@@ -53,6 +53,9 @@ type link struct {
 	acked           uint64
 	sent, flying    int
 	pollAt, pruneAt time.Time
+	// bundles holds where each stored bundle begins, and bundled where the last one ends.
+	bundles []uint64
+	bundled uint64
 
 	expected uint64
 	ackAt    time.Time
@@ -62,9 +65,20 @@ type link struct {
 	missing, inGap bool
 }
 
+// end is the number of the next letter to be sent.
+func (l *link) end() uint64 { return l.acked + uint64(len(l.queue)) }
+
+// afterOldest is where the oldest stored bundle ends.
+func (l *link) afterOldest() uint64 {
+	if len(l.bundles) > 1 {
+		return l.bundles[1]
+	}
+	return l.bundled
+}
+
 // receive returns the letters of p that are new.
 func (l *link) receive(p *packet, now time.Time) [][]byte {
-	if p.Expected > l.acked+uint64(len(l.queue)) {
+	if p.Expected > l.bundled {
 		// It answers letters that a later leader sent, so its own would make no sense to this one.
 		return nil
 	}

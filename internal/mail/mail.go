@@ -42,6 +42,13 @@ func (c *counters) Walk(w *codec.Walker) {
 	codec.Number(w, &c.Expected)
 }
 
+// bundle is the letters of one Step to one group. It is stored under the number of the first.
+type bundle [][]byte
+
+func (b *bundle) Walk(w *codec.Walker) {
+	codec.List(w, b, func(letter *[]byte, w *codec.Walker) { codec.Bytes(w, letter) })
+}
+
 // Box is one group's end of all its links.
 type Box struct {
 	env   group.Env
@@ -59,11 +66,12 @@ func Open(env group.Env) *Box {
 	env.Scan([]byte{keyPrefix}, nil, func(key, value []byte) bool {
 		l := b.touch(group.Index(binary.BigEndian.Uint16(key[2:])))
 		if key[1] == letterKind {
-			l.queue = append(l.queue, slices.Clone(value))
+			l.queue = append(l.queue, *codec.Stored[bundle](value)...)
+			l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
 			return true
 		}
 		l.stored = *codec.Stored[counters](value)
-		l.acked, l.expected = l.stored.Oldest, l.stored.Expected
+		l.acked, l.bundled, l.expected = l.stored.Oldest, l.stored.Oldest, l.stored.Expected
 		// What was on its way to the last leader is gone, so ask for it without waiting for a poll.
 		l.missing = true
 		return true
@@ -87,9 +95,8 @@ func (b *Box) touch(peer group.Index) *link {
 // Send stores a letter with this Step's record. body is a registered pointer, and is encoded at
 // once. Send never refuses: a caller that takes on new work checks Backlog first.
 func (b *Box) Send(to group.Index, body any) {
-	l, letter := b.touch(to), codec.Pack(body)
-	b.env.Create(letterKey(to, l.acked+uint64(len(l.queue))), letter)
-	l.queue = append(l.queue, letter)
+	l := b.touch(to)
+	l.queue = append(l.queue, codec.Pack(body))
 	b.wrote = true
 }
 
@@ -140,15 +147,19 @@ func (b *Box) Flush() (wake time.Time) {
 }
 
 func (b *Box) save(l *link) {
-	current := counters{Oldest: l.acked, Expected: l.expected}
-	if current == l.stored {
-		return
+	if l.bundled < l.end() {
+		b.env.Create(letterKey(l.peer, l.bundled), codec.Marshal(new(bundle(l.queue[l.bundled-l.acked:]))))
+		l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
 	}
-	for number := l.stored.Oldest; number < l.acked; number++ {
-		b.env.Delete(letterKey(l.peer, number))
+	current := counters{Oldest: l.stored.Oldest, Expected: l.expected}
+	for len(l.bundles) > 0 && l.afterOldest() <= l.acked {
+		b.env.Delete(letterKey(l.peer, l.bundles[0]))
+		current.Oldest, l.bundles = l.afterOldest(), l.bundles[1:]
 	}
-	b.env.Put(counterKey(l.peer), codec.Marshal(&current))
-	l.stored, l.pruneAt = current, time.Time{}
+	if l.pruneAt = (time.Time{}); current != l.stored {
+		b.env.Put(counterKey(l.peer), codec.Marshal(&current))
+		l.stored = current
+	}
 }
 
 func (b *Box) post(to group.Index, p *packet) {

@@ -19,6 +19,7 @@ type cursor struct {
 
 // open starts at from, which is not below prefix. newest lies over everything that is applied.
 func (g *Group) open(prefix, from []byte, newest []*cell) *cursor {
+	g.fold()
 	c := &cursor{db: g.db, prefix: prefix}
 	c.layers = [][]*cell{newest, g.dirty.from(string(from)), g.frozen.from(string(from))}
 	if !g.inPebble {

@@ -47,6 +47,8 @@ func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.fail(info.Details) },
 		},
 	}
+	// Keys, hashes and signatures do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return db, db.await(func() (err error) {
 		db.pebble, err = pebble.Open(dir, options)

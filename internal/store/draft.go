@@ -2,32 +2,57 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"strings"
 )
 
 // Draft is a leader's view of its group: the applied state, under the writes that are not applied
 // yet. Dropping the Draft undoes them.
+//
+// A write only extends a record. A hub's shards seldom read, so records are indexed when somebody does.
 type Draft struct {
-	base   *Group
-	ahead  map[string]*draftCell
-	open   []*draftCell   // written since the last Seal
-	sealed [][]*draftCell // one list for each record that is not applied, oldest first
+	base *Group
+	// records holds those that are not applied, oldest first. The last one is open.
+	records [][]byte
+	retired uint64
+	// usual is the size that a new record starts with.
+	usual int
+
+	// ahead has the writes that come before offset in records[indexed].
+	ahead           map[string]*draftCell
+	indexed, offset int
 }
 
 type draftCell struct {
 	cell
-	// opened says whether the open record writes the key, and if so whether the key was absent before it.
-	opened  struct{ written, created bool }
-	records int // how many sealed records write it
+	record uint64 // the last that writes it, counted from the Draft's first
 }
 
 // NewDraft starts from what g has applied.
-func NewDraft(g *Group) *Draft { return &Draft{base: g, ahead: map[string]*draftCell{}} }
+func NewDraft(g *Group) *Draft {
+	return &Draft{base: g, records: [][]byte{nil}, ahead: map[string]*draftCell{}}
+}
+
+func (d *Draft) index() {
+	for ; ; d.indexed, d.offset = d.indexed+1, 0 {
+		record := d.records[d.indexed]
+		eachKnownWrite(record[d.offset:], func(key, value []byte, _ bool) {
+			c := d.ahead[string(key)]
+			if c == nil {
+				c = &draftCell{cell: cell{key: string(key)}}
+				d.ahead[c.key] = c
+			}
+			c.value, c.record = value, d.retired+uint64(d.indexed)
+		})
+		if d.offset = len(record); d.indexed == len(d.records)-1 {
+			return
+		}
+	}
+}
 
 // Get returns nil if there is no such key. The caller must not change the result.
 func (d *Draft) Get(key []byte) []byte {
+	d.index()
 	if c := d.ahead[string(key)]; c != nil {
 		return c.value
 	}
@@ -39,6 +64,7 @@ func (d *Draft) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
+	d.index()
 	var ahead []*cell
 	for key, c := range d.ahead {
 		if key >= string(from) && strings.HasPrefix(key, string(prefix)) {
@@ -55,11 +81,11 @@ func (d *Draft) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	}
 }
 
-// Put keeps value, which must not be empty.
-func (d *Draft) Put(key, value []byte) { d.set(key, filled(value), false) }
+// Put stores value, which must not be empty.
+func (d *Draft) Put(key, value []byte) { d.write(key, filled(value), false) }
 
 // Create is Put for a key that is absent.
-func (d *Draft) Create(key, value []byte) { d.set(key, filled(value), true) }
+func (d *Draft) Create(key, value []byte) { d.write(key, filled(value), true) }
 
 func filled(value []byte) []byte {
 	if len(value) == 0 {
@@ -69,47 +95,41 @@ func filled(value []byte) []byte {
 }
 
 // Delete removes a key, if it is there.
-func (d *Draft) Delete(key []byte) { d.set(key, nil, false) }
+func (d *Draft) Delete(key []byte) { d.write(key, nil, false) }
 
-func (d *Draft) set(key, value []byte, created bool) {
-	c := d.ahead[string(key)]
-	if c == nil {
-		c = &draftCell{cell: cell{key: string(key)}}
-		d.ahead[c.key] = c
+func (d *Draft) open() *[]byte { return &d.records[len(d.records)-1] }
+
+func (d *Draft) write(key, value []byte, created bool) {
+	open := d.open()
+	if *open == nil {
+		*open = make([]byte, 0, d.usual)
 	}
-	c.value = value
-	if !c.opened.written {
-		c.opened.written, c.opened.created = true, created
-		d.open = append(d.open, c)
-	}
+	*open = appendWrite(*open, key, value, created)
 }
 
 // Written reports whether anything has been written since the last Seal.
-func (d *Draft) Written() bool { return len(d.open) > 0 }
+func (d *Draft) Written() bool { return len(*d.open()) > 0 }
 
-// Seal returns those writes as one record, which holds each key once.
+// Seal returns those writes as one record.
 func (d *Draft) Seal() []byte {
-	size := 0
-	for _, c := range d.open {
-		size += len(c.key) + len(c.value) + binary.MaxVarintLen32
-	}
-	record := make([]byte, 0, size)
-	for _, c := range d.open {
-		record = appendWrite(record, c.key, c.value, c.opened.created)
-		c.opened.written = false
-		c.records++
-	}
-	d.sealed, d.open = append(d.sealed, d.open), make([]*draftCell, 0, len(d.open))
+	record := *d.open()
+	d.records, d.usual = append(d.records, nil), len(record)+len(record)/4+256
 	return record
 }
 
 // Retire says that the group has applied the oldest sealed record.
 func (d *Draft) Retire() {
-	for _, c := range d.sealed[0] {
-		if c.records--; c.records == 0 && !c.opened.written {
+	known := d.records[0]
+	if d.indexed == 0 {
+		known, d.offset = known[:d.offset], 0
+	} else {
+		d.indexed--
+	}
+	eachKnownWrite(known, func(key, _ []byte, _ bool) {
+		if c := d.ahead[string(key)]; c != nil && c.record == d.retired {
 			delete(d.ahead, c.key)
 		}
-	}
-	d.sealed[0] = nil
-	d.sealed = d.sealed[1:]
+	})
+	d.records = slices.Delete(d.records, 0, 1)
+	d.retired++
 }

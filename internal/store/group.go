@@ -44,6 +44,9 @@ type Group struct {
 	inPebble bool   // false spares a young group all look-ups
 	dirty    *table // written since the last Freeze
 	frozen   *table // on its way into pebble
+	// pending holds the applied records that dirty does not show yet.
+	pending      [][]byte
+	pendingBytes int
 }
 
 // Group loads a group, with the mark of its last checkpoint, or nil if it has had none.
@@ -57,14 +60,36 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 
 // Apply carries out a record that a Draft made. The record must not be changed afterwards.
 func (g *Group) Apply(record []byte) error {
-	if g.dirty == nil {
+	if err := eachWrite(record, func([]byte, []byte, bool) {}); err != nil {
+		return err
+	}
+	g.pending = append(g.pending, record)
+	if g.pendingBytes += len(record); g.pendingBytes > maxPendingBytes || len(g.pending) > maxPendingRecords {
+		g.fold()
+	}
+	return nil
+}
+
+// Records wait until somebody reads, or up to these bounds. Taken together they find the table in the
+// processor's cache, where one at a time they would not.
+const (
+	maxPendingBytes   = 2 << 20
+	maxPendingRecords = 256
+)
+
+func (g *Group) fold() {
+	if g.dirty == nil && len(g.pending) > 0 {
 		g.dirty = &table{cells: map[string]*cell{}}
 	}
-	return eachWrite(record, g.dirty.set)
+	for _, record := range g.pending {
+		eachKnownWrite(record, g.dirty.set)
+	}
+	g.pending, g.pendingBytes = nil, 0
 }
 
 // Get returns nil if there is no such key.
 func (g *Group) Get(key []byte) []byte {
+	g.fold()
 	for _, t := range [...]*table{g.dirty, g.frozen} {
 		if c := t.find(key); c != nil {
 			return c.value
@@ -86,6 +111,7 @@ type Checkpoint struct {
 
 // Freeze begins a checkpoint. The one before it must have been released.
 func (g *Group) Freeze(mark []byte) *Checkpoint {
+	g.fold()
 	g.dirty, g.frozen, g.inPebble = nil, g.dirty, true
 	return &Checkpoint{g, g.space, g.frozen, mark}
 }

@@ -118,3 +118,10 @@ func eachWrite(record []byte, visit func(key, value []byte, created bool)) error
 	}
 	return nil
 }
+
+// eachKnownWrite is eachWrite for a record that was made here, or has been checked.
+func eachKnownWrite(record []byte, visit func(key, value []byte, created bool)) {
+	if err := eachWrite(record, visit); err != nil {
+		panic(err)
+	}
+}
