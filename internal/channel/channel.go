@@ -79,6 +79,8 @@ type session struct {
 	owed   uint64
 	synced bool
 	batch  *batch
+	// signed is when we last signed a new commitment.
+	signed time.Time
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
 	// told says that our latest channel_update has been sent.
@@ -192,6 +194,9 @@ func (c *Channel) Events() []any {
 
 func (c *Channel) live() bool { return c.session != nil && c.session.live }
 
+// Online reports whether the channel is re-established on a connection.
+func (c *Channel) Online() bool { return c.live() }
+
 // Gone reports whether the channel needs no more input.
 func (c *Channel) Gone() bool { return c.Stage >= closed }
 
@@ -291,7 +296,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		// Ending a pause releases the removals that it held.
 		c.sendUpdates()
 		c.noteSynced()
-		wake = mail.Sooner(wake, c.session.pause.deadline())
+		wake = mail.Sooner(wake, mail.Sooner(c.session.pause.deadline(), c.restsUntil()))
 	}
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()

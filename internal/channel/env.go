@@ -2,6 +2,7 @@ package channel
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -46,6 +47,14 @@ type Conn struct {
 	Out []lnwire.Message
 	// HangUp, once set, says why the connection must end after Out is sent.
 	HangUp string
+}
+
+// Urgent reports whether Out holds anything but new HTLCs. Those are of no use to the peer until the
+// signature that follows them, so they can share its socket write.
+func (c *Conn) Urgent() bool {
+	return slices.ContainsFunc(c.Out, func(m lnwire.Message) bool {
+		return m.Type() != lnwire.TypeUpdateAddHTLC && m.Type() != lnwire.TypeUpdateAddShort
+	})
 }
 
 // The events that a channel raises. Besides these it raises *router.Incoming when an HTLC is

@@ -53,8 +53,8 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 
 func (c *Channel) checkRequest(r *op.RequestSplice) *op.Error {
 	switch {
-	case c.status() != op.ChannelOpen:
-		return op.Errorf(op.Conflict, "channel %v is %s", c.Alias, c.status())
+	case c.Status() != op.ChannelOpen:
+		return op.Errorf(op.Conflict, "channel %v is %s", c.Alias, c.Status())
 	case !c.Splices:
 		return op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", c.Alias)
 	case c.Request != nil:

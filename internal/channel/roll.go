@@ -62,7 +62,7 @@ func (c *Channel) layout() *settlement.Part {
 // free says why the channel cannot enter a settlement, or returns "".
 func (c *Channel) free() string {
 	switch {
-	case c.status() != op.ChannelOpen:
+	case c.Status() != op.ChannelOpen:
 		return "it is closing"
 	case len(c.Candidates) > 0 || c.session.pause.on():
 		return "it has another splice open"

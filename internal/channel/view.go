@@ -9,7 +9,7 @@ import (
 // View describes the channel.
 func (c *Channel) View() *op.Channel {
 	v := &op.Channel{
-		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.status(), Opener: c.Opener,
+		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
 		Online: c.live(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.htlcs), Settled: c.settled(), LocalNumber: c.Held.Number, RemoteNumber: c.latest().Number,
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(),
@@ -60,7 +60,8 @@ func (c *Channel) likeliest() (best *candidate) {
 // Closed reports whether all the channel's money is in the wallet for good. It is still watched for a while.
 func (c *Channel) Closed() bool { return c.Gone() || c.Closing.Progress.Settled }
 
-func (c *Channel) status() op.ChannelStatus {
+// Status says where the channel is in its life.
+func (c *Channel) Status() op.ChannelStatus {
 	switch {
 	case c.Closed():
 		return op.ChannelClosed

@@ -27,6 +27,17 @@ type Relay struct {
 
 func (m *Relay) layout(c *Coder) { c.Fixed(m.Peer[:]) }
 
+// WholeShare is what the Share of a Throttle is counted out of.
+const WholeShare = 1 << 16
+
+// Throttle asks the receiver to send only a share of its new payments, and to refuse the rest itself.
+type Throttle struct {
+	Share uint16
+	Extension
+}
+
+func (m *Throttle) layout(c *Coder) { c.U16(&m.Share) }
+
 // SpliceRequest asks the coordinator for a place in a settlement. A negative Amount takes money out.
 type SpliceRequest struct {
 	On

@@ -59,6 +59,7 @@ const (
 	TypeCandidateSent           Type = 41029
 	TypeCandidateDead           Type = 41031
 	TypeUpdateAddShort          Type = 41032
+	TypeThrottle                Type = 41033
 )
 
 var kinds = map[Type]struct {
@@ -117,6 +118,7 @@ var kinds = map[Type]struct {
 	TypeCandidateSent:           {"candidate_sent", func() Message { return new(CandidateSent) }},
 	TypeCandidateDead:           {"candidate_dead", func() Message { return new(CandidateDead) }},
 	TypeUpdateAddShort:          {"update_add_short", func() Message { return new(UpdateAddShort) }},
+	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 }
 
 // String returns the name that the specification uses.
@@ -184,3 +186,4 @@ func (*AskSignatures) Type() Type           { return TypeAskSignatures }
 func (*CandidateSent) Type() Type           { return TypeCandidateSent }
 func (*CandidateDead) Type() Type           { return TypeCandidateDead }
 func (*UpdateAddShort) Type() Type          { return TypeUpdateAddShort }
+func (*Throttle) Type() Type                { return TypeThrottle }

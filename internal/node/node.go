@@ -50,6 +50,9 @@ type Config struct {
 	MaxMembers int
 	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
 	Policy ln.Policy
+	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
+	// on a hub, and a negative time that it is refused at once.
+	HoldFor time.Duration
 	// Birth is for a node restored from its seed: a height from before its first coin or channel. It
 	// finds its coins from there, and its money in the commitments of each peer that it connects to.
 	Birth int32
@@ -70,6 +73,9 @@ type Config struct {
 
 // DefaultExpiryDelta is the blocks that a node keeps for itself to claim a forwarded payment.
 const DefaultExpiryDelta = 80
+
+// DefaultHold gives a phone time to be woken and to connect.
+const DefaultHold = 20 * time.Second
 
 // Node is a running node, as seen from one of its machines.
 type Node struct {
@@ -92,6 +98,9 @@ func Start(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("a node has 1 to %d shards, not %d", ln.MaxShards, cfg.Shards)
 	}
 	cfg.Policy.ExpiryDelta = cmp.Or(cfg.Policy.ExpiryDelta, DefaultExpiryDelta)
+	if cfg.Coordinator {
+		cfg.HoldFor = cmp.Or(cfg.HoldFor, DefaultHold)
+	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.Observer == nil {
 		cfg.Observer = func(any) {}
@@ -110,7 +119,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
-		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
+		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Observer: cfg.Observer, Log: cfg.Log,
 	})
 	for i := range cfg.Shards {

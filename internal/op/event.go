@@ -12,6 +12,7 @@ import (
 //   - *Channel, when anything changes other than by a payment
 //   - *Splice, *Settlement, *Invoice or *Payment, when its status changes
 //   - *Pause, when one ends
+//   - *Wake, when a payment begins to wait for a peer that is offline
 type Observer func(event any)
 
 // Pause is a time in which one end of a channel took no new payments because of a splice.
@@ -19,4 +20,13 @@ type Pause struct {
 	Channel    ln.ChannelID
 	Peer       ln.NodeID
 	Start, End time.Time
+}
+
+// Wake says that a payment waits for a peer to connect, and is refused if it has not by Until.
+type Wake struct {
+	Peer    ln.NodeID
+	Channel ln.ShortID
+	Hash    ln.Hash
+	Amount  ln.Msat
+	Until   time.Time
 }

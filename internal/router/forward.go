@@ -3,6 +3,8 @@ package router
 import (
 	"crypto/sha256"
 
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
@@ -64,10 +66,8 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 
 // offer returns a refusal that is known at once. Otherwise the outcome comes through Resolved.
 func (r *Router) offer(o *Offer) *op.Error {
-	to, ok := r.shardOfAlias(o.Channel)
-	if o.Channel == 0 {
-		to = r.shardOf(o.Peer[:])
-	} else if !ok {
+	to, ok := r.shardOfChannel(o.Channel, o.Peer)
+	if !ok {
 		to = r.shardOfPlace(o.Channel)
 	}
 	switch {
@@ -78,6 +78,14 @@ func (r *Router) offer(o *Offer) *op.Error {
 	}
 	r.box.Send(to, o)
 	return nil
+}
+
+// shardOfChannel returns false for a channel that is named by its place in the chain.
+func (r *Router) shardOfChannel(channel ln.ShortID, peer ln.NodeID) (group.Index, bool) {
+	if channel == 0 {
+		return r.shardOf(peer[:]), true
+	}
+	return r.shardOfAlias(channel)
 }
 
 func (r *Router) offerHere(o *Offer) *op.Error {

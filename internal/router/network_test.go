@@ -84,7 +84,9 @@ type testShard struct {
 }
 
 func (s *testShard) Height() int32 { return s.node.net.height }
-func (s *testShard) Stop()         {}
+
+func (s *testShard) Bars(ln.ShortID, ln.NodeID) *op.Error { return nil }
+func (s *testShard) Stop()                                {}
 
 func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {
 	for _, e := range s.node.net.ends {

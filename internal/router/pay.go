@@ -166,8 +166,9 @@ func (r *Router) await(p *payment, c *group.Call) {
 // tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
 func (r *Router) tryRoutes(p *payment, routes []route) {
 	for f := p.Flight; int(f.Route) < len(routes); {
-		offer, err := r.prepare(p, routes[f.Route])
-		if err != nil {
+		if err := r.barred(routes[f.Route]); err != nil {
+			p.refused(routes, err)
+		} else if offer, err := r.prepare(p, routes[f.Route]); err != nil {
 			p.skip(err)
 		} else if err = r.offer(offer); err != nil {
 			p.refused(routes, err)
@@ -180,6 +181,15 @@ func (r *Router) tryRoutes(p *payment, routes []route) {
 		p.Failure = op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
 	}
 	r.finish(p, op.PaymentFailed)
+}
+
+// barred asks a route's first channel, if that is on this shard.
+func (r *Router) barred(rt route) *op.Error {
+	peer := rt.node(0)
+	if to, named := r.shardOfChannel(rt.channel, peer); named && to == r.env.Self() {
+		return r.channels.Bars(rt.channel, peer)
+	}
+	return nil
 }
 
 func (r *Router) prepare(p *payment, rt route) (*Offer, *op.Error) {

@@ -87,6 +87,9 @@ type Channels interface {
 	// Offer refuses with NotFound, Paused, PeerOffline, Busy (slots or the dust cap),
 	// InsufficientFunds, Invalid (below the peer's minimum), Unsupported (a short onion) or Rejected (closing).
 	Offer(Offer) *op.Error
+	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
+	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
+	Bars(channel ln.ShortID, peer ln.NodeID) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o Outcome)
 	Height() int32

@@ -31,6 +31,7 @@ func (s *shard) collect(channels []*entry) {
 	for _, e := range channels {
 		for _, event := range e.Events() {
 			if in, ok := event.(*router.Incoming); ok {
+				in.Refuse = in.Refuse || s.swamped()
 				committed = append(committed, *in)
 			} else {
 				s.act(e, event)
@@ -98,13 +99,27 @@ func (l *links) Resolve(alias ln.ShortID, id uint64, o router.Outcome) {
 	}
 }
 
+var errNoChannel = op.Errorf(op.NotFound, "there is no such channel")
+
+// choices lists the channels that an Offer may use.
+func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
+	if e := l.byAlias[channel]; e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
+		return []*entry{e}
+	}
+	if r := l.peers[peer]; r != nil && channel == 0 {
+		return r.channels
+	}
+	return nil
+}
+
 // Offer implements router.Channels. Of several refusals, it reports one that is worth retrying.
 func (l *links) Offer(o router.Offer) (refusal *op.Error) {
-	var choices []*entry
-	if e := l.byAlias[o.Channel]; e != nil && (o.Peer == ln.NodeID{} || o.Peer == e.Peer) {
-		choices = []*entry{e}
-	} else if r := l.peers[o.Peer]; r != nil && o.Channel == 0 {
-		choices = r.channels
+	choices := l.choices(o.Channel, o.Peer)
+	if len(choices) == 0 {
+		return errNoChannel
+	}
+	if (*shard)(l).swamped() {
+		return errSwamped
 	}
 	for _, e := range choices {
 		err := e.Offer(o)
@@ -116,8 +131,8 @@ func (l *links) Offer(o router.Offer) (refusal *op.Error) {
 			refusal = err
 		}
 	}
-	if refusal == nil {
-		return op.Errorf(op.NotFound, "there is no such channel")
+	if refusal.Code == op.PeerOffline && (*shard)(l).park(choices[0], o) {
+		return nil
 	}
 	return refusal
 }

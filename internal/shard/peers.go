@@ -34,6 +34,9 @@ type remote struct {
 	link  peer.Link
 	conn  *channel.Conn
 	inbox []lnwire.Message
+	// allowed is what it lets us send, and advised the date of our allowance that it has been told of.
+	allowed allowance
+	advised time.Time
 }
 
 // connecting is a Connect that waits.
@@ -116,7 +119,7 @@ func (s *shard) up(link peer.Link) {
 		s.hangUp(r)
 	}
 	r := s.remote(link.Peer())
-	r.link, r.conn = link, &channel.Conn{Init: link.Init()}
+	r.link, r.conn, r.advised = link, &channel.Conn{Init: link.Init()}, time.Time{}
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
 	for _, e := range r.channels {
@@ -168,7 +171,8 @@ func (s *shard) hangUpIfAsked(r *remote) {
 // flush is the only place where messages leave, and they leave through the gate: once this Step's
 // record, which holds the state that they rest on, is durable.
 func (s *shard) flush(r *remote) {
-	if r.conn != nil && len(r.conn.Out) > 0 {
+	if r.conn != nil && r.conn.Urgent() {
+		s.advise(r)
 		link, out := r.link, r.conn.Out
 		r.conn.Out = nil
 		s.env.After(func() { link.Send(out...) })

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -26,11 +27,15 @@ func (s *shard) received(e *peer.Received) {
 // read gives every peer's messages to its channels.
 func (s *shard) read() {
 	peers := s.reading
-	s.reading = nil
+	if s.reading = nil; len(peers) > 0 {
+		s.sendProbe()
+	}
 	s.shared.Curve.Each(len(peers), func(i int) { s.readPeer(peers[i]) })
 	for _, r := range peers {
-		s.hangUpIfAsked(r)
-		s.flush(r)
+		// A peer that has channels to advance is written to once, after that.
+		if s.hangUpIfAsked(r); !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched }) {
+			s.flush(r)
+		}
 	}
 }
 
@@ -71,6 +76,9 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 			s.touch(e)
 			e.ReceivePolicy(m)
 		}
+		return nil
+	case *lnwire.Throttle:
+		s.throttled(r, m)
 		return nil
 	case *lnwire.Warning:
 		s.Log.Warn("warning from peer", "peer", r.id, "text", fmt.Sprintf("%.200q", m.Data))

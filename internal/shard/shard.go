@@ -42,6 +42,8 @@ type Config struct {
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
 	Alone  bool
 	Policy ln.Policy
+	// HoldFor is how long a forwarded payment waits for a peer that is offline.
+	HoldFor time.Duration
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -75,6 +77,9 @@ type shard struct {
 	connecting []*connecting
 	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
 	waiting, told int
+
+	lot  lot
+	load load
 }
 
 // entry is a channel with the shard's notes on it.
@@ -105,6 +110,7 @@ func Start(cfg Config) group.Start {
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		s.loadPeers()
+		s.loadParked()
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c)
 		}
@@ -158,7 +164,8 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.wakeDue()
 	s.collect(s.ready)
 	if caughtUp {
-		wake = mail.Sooner(s.router.Tick(), s.tickConnecting())
+		s.releaseParked(s.ready)
+		wake = mail.Sooner(s.expireParked(), mail.Sooner(s.router.Tick(), s.tickConnecting()))
 	}
 	for len(s.ready) > 0 {
 		s.advance()
@@ -186,6 +193,8 @@ func (s *shard) handle(event any) {
 		s.call(e)
 	case *chain.Block:
 		s.block(e)
+	case *probe:
+		s.load.probeReturned(e, s.shared.Now)
 	case *rescanned:
 		s.rescanned(e)
 	case *overheard:
