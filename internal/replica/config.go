@@ -32,7 +32,7 @@ type Config struct {
 	// Workers is how many goroutines run groups. The default is one for each core, up to 16.
 	Workers int
 	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
-	// The default is 64 MiB in a cluster, and 16 MiB on one machine.
+	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
 	SegmentBytes int64
 	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
 	CacheBytes int64
@@ -76,7 +76,7 @@ func (c *Config) complete() error {
 		}
 	}
 	c.Workers = cmp.Or(c.Workers, min(runtime.GOMAXPROCS(0), 16))
-	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(64<<20, 16<<20))
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))

@@ -113,7 +113,7 @@ func (d *Draft) Written() bool { return len(*d.open()) > 0 }
 // Seal returns those writes as one record.
 func (d *Draft) Seal() []byte {
 	record := *d.open()
-	d.records, d.usual = append(d.records, nil), len(record)+len(record)/4+256
+	d.records, d.usual = append(d.records, nil), min(len(record)+len(record)/4+256, 256<<10)
 	return record
 }
 

@@ -78,12 +78,13 @@ const (
 )
 
 func (g *Group) fold() {
-	if g.dirty == nil && len(g.pending) > 0 {
+	if len(g.pending) == 0 {
+		return
+	}
+	if g.dirty == nil {
 		g.dirty = &table{cells: map[string]*cell{}}
 	}
-	for _, record := range g.pending {
-		eachKnownWrite(record, g.dirty.set)
-	}
+	g.dirty.apply(g.pending)
 	g.pending, g.pendingBytes = nil, 0
 }
 

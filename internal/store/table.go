@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -14,6 +15,8 @@ type cell struct {
 	value []byte
 	// created says that nothing under this layer has the key, so that a deletion need leave no trace.
 	created bool
+	// borrowed says that value lies within a record.
+	borrowed bool
 }
 
 // vanished reports whether the key has come and gone.
@@ -36,7 +39,22 @@ func (t *table) find(key []byte) *cell {
 	return t.cells[string(key)]
 }
 
-func (t *table) set(key, value []byte, created bool) {
+// apply carries out records. It copies the values that outlast them all, so as to pin none of them.
+func (t *table) apply(records [][]byte) {
+	written := make([]*cell, 0, 32)
+	for _, record := range records {
+		eachKnownWrite(record, func(key, value []byte, created bool) {
+			if c := t.set(key, value, created); !c.borrowed {
+				c.borrowed, written = true, append(written, c)
+			}
+		})
+	}
+	for _, c := range written {
+		c.value, c.borrowed = bytes.Clone(c.value), false
+	}
+}
+
+func (t *table) set(key, value []byte, created bool) *cell {
 	c := t.find(key)
 	if c == nil {
 		c = &cell{key: string(key), created: created}
@@ -51,6 +69,7 @@ func (t *table) set(key, value []byte, created bool) {
 			t.order, t.sorted = nil, 0
 		}
 	}
+	return c
 }
 
 // from returns the cells from a key upward, in order. A vanished one may have a twin.
