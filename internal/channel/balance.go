@@ -82,6 +82,8 @@ func (c *Channel) canOffer(amount ln.Msat) *op.Error {
 	switch {
 	case amount < max(1, c.Remote.MinHTLC):
 		return op.Errorf(op.Invalid, "channel %v carries no less than %d msat", c.Alias, max(1, c.Remote.MinHTLC))
+	case amount > r.send && amount <= r.send+c.lingering():
+		return op.Errorf(op.Busy, "channel %v is still settling the payments that it needs for this one", c.Alias)
 	case amount > r.send:
 		return op.Errorf(op.InsufficientFunds, "channel %v can send %d msat", c.Alias, max(0, r.send))
 	case uint64(amount) > c.Remote.MaxInFlight:

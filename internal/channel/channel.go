@@ -76,11 +76,10 @@ type session struct {
 	// live is set once the peer's channel_reestablish is handled.
 	live bool
 	// owed is the number of the last commitment that we signed before this connection.
-	owed   uint64
-	synced bool
-	batch  *batch
-	// signed is when we last signed a new commitment.
-	signed time.Time
+	owed    uint64
+	synced  bool
+	batch   *batch
+	traffic traffic
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
 	// told says that our latest channel_update has been sent.
@@ -296,7 +295,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		// Ending a pause releases the removals that it held.
 		c.sendUpdates()
 		c.noteSynced()
-		wake = mail.Sooner(wake, mail.Sooner(c.session.pause.deadline(), c.restsUntil()))
+		wake = mail.Sooner(wake, mail.Sooner(c.session.pause.deadline(), c.lingersUntil()))
 	}
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()

@@ -3,9 +3,7 @@ package channel
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
@@ -97,27 +95,13 @@ func (c *Channel) nextSigned() cut { return cut{Own: c.Next.Own, Peer: c.Held.Cu
 // canSign reports whether updates are waiting, and no revocation is outstanding.
 func (c *Channel) canSign() bool { return c.Signed == nil && c.nextSigned() != c.Acked.Cut }
 
-var signEvery, busyHTLCs = func() (d time.Duration, n int) {
-	fmt.Sscan(os.Getenv("SIGN"), &d, &n)
-	return d * time.Millisecond, n
-}()
-
-// restsUntil returns the time for which a signature that could be sent is held back, or the zero time.
-func (c *Channel) restsUntil() (at time.Time) {
-	s := c.session
-	if c.canSign() && len(c.htlcs) >= busyHTLCs && !s.pause.on() && c.env.Now.Sub(s.signed).Abs() < signEvery {
-		at = s.signed.Add(signEvery)
-	}
-	return at
-}
-
 // signNext signs all waiting updates in one commitment.
 func (c *Channel) signNext() {
-	if !c.canSign() || !c.restsUntil().IsZero() {
+	if !c.canSign() || !c.lingersUntil().IsZero() {
 		return
 	}
 	c.Signed = &commitment{Number: c.Acked.Number + 1, Cut: c.nextSigned(), Point: c.NextRemotePoint}
-	c.RevokedLast, c.unsaved.round, c.session.signed = false, true, c.env.Now
+	c.RevokedLast, c.unsaved.round = false, true
 	c.sendSigned()
 }
 

@@ -49,6 +49,7 @@ func (c *Channel) Offer(o router.Offer) *op.Error {
 
 func (c *Channel) add(h *htlc) {
 	c.htlcs = append(c.htlcs, h)
+	c.session.traffic.note(c.env.Now)
 	c.touch(h)
 }
 
