@@ -77,13 +77,45 @@ func benchmarkCrowd(b *testing.B, rtt time.Duration, perSecond int) {
 	message := numbered(1, 300)
 	for b.Loop() {
 		echoed.Store(0)
-		total, before, began := perSecond*seconds, cpuUsed(b), time.Now()
-		for sent := 0; sent < total; time.Sleep(time.Millisecond) {
-			for due := min(total, int(time.Since(began).Seconds()*float64(perSecond))); sent < due; sent++ {
-				links[sent*7%crowd].Send(message...)
-			}
-		}
+		total, before := perSecond*seconds, cpuUsed(b)
+		atRate(total, perSecond, func(i int) { links[i*7%crowd].Send(message...) })
 		require.Eventually(b, func() bool { return echoed.Load() == int64(total) }, patience, 10*time.Millisecond)
 		b.ReportMetric(float64((cpuUsed(b)-before).Microseconds())/float64(2*total), "cpu-us/message")
+	}
+}
+
+// BenchmarkChurn has phones connect at a fixed rate, or all at once. CPU is for both ends of a link.
+func BenchmarkChurn(b *testing.B) {
+	const crowd = 2000
+	for _, perSecond := range []int{500, 1 << 30} {
+		b.Run(fmt.Sprintf("rate=%d", perSecond), func(b *testing.B) {
+			for b.Loop() {
+				hub, phones := start(b, hubKey), make([]*Manager, crowd)
+				for i := range phones {
+					phones[i] = NewManager(Config{
+						Key: secret(phoneKey + i), Chain: testChain,
+						Locate:  func(ln.NodeID) (bool, string) { return true, "" },
+						Deliver: func(ln.NodeID, any) {},
+					})
+				}
+				peer, before := id(hubKey), cpuUsed(b)
+				go atRate(crowd, perSecond, func(i int) { phones[i].Keep(peer, []string{hub.addr}) })
+				for range phones {
+					next[Up](hub).Handled()
+				}
+				b.ReportMetric(float64((cpuUsed(b)-before).Microseconds())/crowd, "cpu-us/link")
+				for _, phone := range phones {
+					phone.Close()
+				}
+			}
+		})
+	}
+}
+
+func atRate(total, perSecond int, do func(int)) {
+	for done, began := 0, time.Now(); done < total; time.Sleep(time.Millisecond) {
+		for due := min(total, int(time.Since(began).Seconds()*float64(perSecond))); done < due; done++ {
+			do(done)
+		}
 	}
 }
