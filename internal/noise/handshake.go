@@ -6,6 +6,7 @@ package noise
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 
@@ -107,9 +108,10 @@ func (h *handshake) decrypt(sealed []byte) ([]byte, error) {
 }
 
 func (h *handshake) agree(ours curve.Scalar, theirs curve.Point) error {
-	shared, err := curve.ECDH(theirs, ours)
-	if err != nil {
-		return err
+	var shared [32]byte
+	compute(func(b *curve.Batch) { b.ECDH(theirs, ours, &shared) })
+	if shared == [32]byte{} {
+		return errors.New("invalid key for ECDH")
 	}
 	h.mix(shared)
 	return nil
@@ -146,7 +148,8 @@ func (h *handshake) readAct(size int) (body, tag []byte, err error) {
 }
 
 func (h *handshake) sendEphemeral(ephemeral curve.Scalar, theirs curve.Point) error {
-	public := curve.Public(ephemeral)
+	var public curve.Point
+	compute(func(b *curve.Batch) { b.Public(ephemeral, &public) })
 	h.absorb(public[:])
 	return h.prove(append([]byte{version}, public[:]...), ephemeral, theirs)
 }
