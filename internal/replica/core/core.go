@@ -66,6 +66,7 @@ type Outside interface {
 
 // Config is what a Core is made from.
 type Config struct {
+	// Machines is how many the node began with. One that was added later has a higher number.
 	Self, Machines int
 	// Founder says that the disk was formatted on purpose: a group that it lacks is new, not lost.
 	Founder bool
@@ -88,6 +89,7 @@ type Core struct {
 	curve *curve.Batch
 	now   time.Time
 	err   error
+	known int // how many machines there are by now
 
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
@@ -118,9 +120,12 @@ type write struct {
 func New(cfg Config) *Core {
 	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), curve: curve.NewBatch(), groups: map[GroupID]*replica{}}
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
-	c.life = c.lastCall
+	c.life, c.known = c.lastCall, cfg.Machines
 	return c
 }
+
+// Grow says how many machines the node has had so far. All of them are told who leads.
+func (c *Core) Grow(machines int) { c.known = max(c.known, machines) }
 
 func (c *Core) alone() bool { return c.Machines == 1 }
 
@@ -140,10 +145,12 @@ func (c *Core) Add(id GroupID, start group.Start) {
 		return
 	}
 	r.start = start
-	switch {
-	case c.alone():
+	if c.alone() {
 		r.lead()
-	case r.seat != nil:
+		return
+	}
+	r.seat.retiring, r.seat.written = false, 0
+	if r.seat.member() {
 		r.seat.poll()
 	}
 }

@@ -5,15 +5,22 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-var PackRaft = packRaft
+func PackRaft(id GroupID, m *raftpb.Message) []byte { return packRaft(id, FirstCrew(id, 3), m) }
 
 // UnpackRaft returns nil for any other kind of packet.
 func UnpackRaft(packet []byte) *raftpb.Message {
 	m := new(raftpb.Message)
-	if packetKind(packet[0]) != raftPacket || proto.Unmarshal(packet[packetHead:], m) != nil {
+	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+crewBytes ||
+		proto.Unmarshal(packet[packetHead:len(packet)-crewBytes], m) != nil {
 		return nil
 	}
 	return m
+}
+
+// ChangesCrew reports whether a packet has a well-formed stamp of a later Crew than the first.
+func ChangesCrew(packet []byte) bool {
+	crew, err := decodeCrew(packet[max(0, len(packet)-crewBytes):])
+	return err == nil && crew.Epoch > 0
 }
 
 func IsCall(packet []byte) bool { return packetKind(packet[0]) == callPacket }
@@ -21,16 +28,18 @@ func IsCall(packet []byte) bool { return packetKind(packet[0]) == callPacket }
 // SamplePackets returns a packet of each kind for the first group. The Raft one is cut short.
 func SamplePackets(body []byte) [][]byte {
 	var id GroupID
+	stamp := FirstCrew(id, 3).appendTo
 	return [][]byte{
-		append(head(raftPacket, id, 1), 0x08),
+		stamp(append(head(raftPacket, id, 1), 0x08)),
 		pack(messagePacket, id, &letter{Body: body}),
 		pack(callPacket, id, &exchange{Life: 1, Term: 2, ID: 1, Body: body}),
 		pack(answerPacket, id, &exchange{ID: 1, Body: body}),
-		pack(noticePacket, id, &notice{Term: 2, Floor: 1}),
-		pack(behindPacket, id, &behind{Term: 2, Base: position{Term: 2, Index: 9}}),
-		pack(pollPacket, id, &question{1}),
-		pack(reportPacket, id, &report{Nonce: 1, Term: 2}),
-		pack(fetchPacket, id, &fetch{Nonce: 1, Last: position{Term: 2, Index: 1}}),
-		pack(piecePacket, id, &piece{Nonce: 1, Entries: []entry{{Term: 2}}, Final: true}),
+		stamp(pack(noticePacket, id, &notice{Term: 2, Floor: 1})),
+		stamp(pack(behindPacket, id, &behind{Term: 2, Base: position{Term: 2, Index: 9}})),
+		stamp(pack(pollPacket, id, &question{1})),
+		stamp(pack(reportPacket, id, &report{Nonce: 1, Term: 2})),
+		stamp(pack(fetchPacket, id, &fetch{Nonce: 1, Last: position{Term: 2, Index: 1}})),
+		stamp(pack(piecePacket, id, &piece{Nonce: 1, Entries: []entry{{Term: 2}}, Final: true})),
+		stamp(pack(wishPacket, id, &Wish{Kind: MoveLead, To: 1})),
 	}
 }

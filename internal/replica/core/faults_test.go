@@ -20,6 +20,8 @@ var seeds = flag.Int("seeds", 10, "how many seeded runs with faults to make")
 type storm struct {
 	*world
 	badDisk *machine
+	// epochs has each group's newest when that disk went bad.
+	epochs []uint32
 }
 
 func (s *storm) powerCut(m *machine) {
@@ -29,14 +31,22 @@ func (s *storm) powerCut(m *machine) {
 }
 
 func (s *storm) spoil(m *machine, disk *vfs.MemFS, kind string) {
-	if b := s.badDisk; b != nil && b != m && (b.life == nil || slices.ContainsFunc(b.life.core.Status(), outsideRaft)) {
+	if b := s.badDisk; b != nil && b != m && (b.life == nil || slices.ContainsFunc(b.life.core.Status(), s.uncorrected)) {
 		return
 	}
 	if disk != nil && len(s.machines) > 1 {
 		s.powerCut(m)
 		m.disk, s.badDisk = disk.CrashClone(vfs.CrashCloneCfg{}), m
 		s.seen[kind]++
+		s.epochs = nil
+		for _, tr := range s.groups {
+			s.epochs = append(s.epochs, tr.crew.Epoch)
+		}
 	}
+}
+
+func (s *storm) uncorrected(status core.Status) bool {
+	return outsideRaft(status) || status.Crew.Epoch < s.epochs[status.ID.Index]
 }
 
 func outsideRaft(s core.Status) bool { return s.Role == core.Waiting || s.Role == core.Copying }
@@ -92,7 +102,13 @@ func weather(t *testing.T, seed uint64) *world {
 		w.after(at, s.strike)
 	}
 	w.run(length+4*time.Second, nil)
+	w.recover()
+	return w
+}
 
+// recover ends the lasting faults, and requires that the cluster does the rest.
+func (w *world) recover() {
+	t := w.t
 	w.loss = 0
 	for _, m := range w.machines {
 		m.flush = 40 * time.Millisecond
@@ -104,7 +120,6 @@ func weather(t *testing.T, seed uint64) *world {
 		}
 	}
 	require.True(t, w.run(20*time.Second, w.level), "every replica catches up")
-	return w
 }
 
 // level reports whether all replicas have applied the same entries, and hold no others.
@@ -124,14 +139,16 @@ func (w *world) level() bool {
 	return true
 }
 
-func TestNothingReleasedIsLost(t *testing.T) {
+func TestNothingReleasedIsLost(t *testing.T) { sweep(t, weather) }
+
+func sweep(t *testing.T, run func(t *testing.T, seed uint64) *world) {
 	var mu sync.Mutex
 	total := map[string]int{}
 	t.Cleanup(func() { t.Log(total) })
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := weather(t, seed)
+			w := run(t, seed)
 			mu.Lock()
 			defer mu.Unlock()
 			for what, n := range w.seen {

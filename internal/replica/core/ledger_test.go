@@ -26,7 +26,21 @@ type truth struct {
 	id      core.GroupID
 	history map[uint64]uint64
 	longest uint64
-	leaders map[uint64]int // by term
+	leaders map[uint64]int       // by term
+	crews   map[uint32]core.Crew // by epoch
+	crew    core.Crew            // the newest
+}
+
+func (tr *truth) sawCrew(crew core.Crew) {
+	known, ok := tr.crews[crew.Epoch]
+	if ok && known != crew {
+		tr.t.Fatalf("group %v has two crews for one epoch: %+v and %+v", tr.id, known, crew)
+	}
+	if !ok && crew.Epoch >= tr.crew.Epoch {
+		if tr.crews[crew.Epoch], tr.crew = crew, crew; tr.onCrew != nil {
+			tr.onCrew(crew)
+		}
+	}
 }
 
 func (tr *truth) released(h head) {

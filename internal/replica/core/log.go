@@ -18,17 +18,24 @@ func (p position) compare(q position) int {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
-// entry is one Step's writes, as they are stored and copied.
+// entry is one Step's writes, or else a change of Crew, as it is stored and copied.
 type entry struct {
 	_    struct{} `cbor:",toarray"`
 	Term uint64
 	Data []byte
+	Crew []byte
 }
+
+func changesCrew(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 }
 
 func plain(entries []*raftpb.Entry) []entry {
 	out := make([]entry, len(entries))
 	for i, e := range entries {
-		out[i] = entry{Term: e.GetTerm(), Data: e.Data}
+		if changesCrew(e) {
+			out[i] = entry{Term: e.GetTerm(), Crew: e.Data}
+		} else {
+			out[i] = entry{Term: e.GetTerm(), Data: e.Data}
+		}
 	}
 	return out
 }
@@ -37,6 +44,9 @@ func numbered(after uint64, entries []entry) []*raftpb.Entry {
 	out := make([]*raftpb.Entry, len(entries))
 	for i, e := range entries {
 		out[i] = &raftpb.Entry{Term: new(e.Term), Index: new(after + 1 + uint64(i)), Data: e.Data}
+		if e.Crew != nil {
+			out[i].Type, out[i].Data = raftpb.EntryConfChangeV2.Enum(), e.Crew
+		}
 	}
 	return out
 }

@@ -39,7 +39,7 @@ type life struct {
 }
 
 func (m *machine) claim(founder bool) *store.Directory {
-	dir, err := store.Claim(m.disk, "/data", store.Label{Machine: m.number, Machines: len(m.machines), Founder: founder})
+	dir, err := store.Claim(m.disk, "/data", store.Label{Machine: m.number, Machines: m.founders, Founder: founder})
 	require.NoError(m.t, err)
 	return dir
 }
@@ -54,13 +54,14 @@ func (m *machine) start() {
 	l.db, err = store.Open(m.disk, l.dir.State, 8<<20)
 	require.NoError(m.t, err)
 	cfg := core.Config{
-		Self: m.number, Machines: len(m.machines), Founder: l.dir.Founder,
+		Self: m.number, Machines: m.founders, Founder: l.dir.Founder,
 		RetainBytes: m.retain, DB: l.db, Outside: l, Log: slog.New(m.world),
 	}
 	for i := range cfg.Seed {
 		cfg.Seed[i] = byte(m.rand.Uint32())
 	}
 	l.core = core.New(cfg)
+	l.core.Grow(len(m.machines))
 	l.log, err = wal.Open(m.disk, l.dir.Log, 16<<10, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		require.NoError(m.t, err)

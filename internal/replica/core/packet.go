@@ -12,6 +12,7 @@ import (
 )
 
 // A packet is its kind, its group, and a body: protobuf for Raft's messages, CBOR for ours.
+// Those between seats end with the sender's Crew.
 type packetKind byte
 
 const packetHead = 7
@@ -27,6 +28,7 @@ const (
 	reportPacket             // report
 	fetchPacket              // fetch
 	piecePacket              // piece
+	wishPacket               // Wish
 )
 
 type letter struct {
@@ -53,12 +55,12 @@ func pack(kind packetKind, id GroupID, body any) []byte {
 	return append(head(kind, id, len(encoded)), encoded...)
 }
 
-func packRaft(id GroupID, m *raftpb.Message) []byte {
-	packet, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(head(raftPacket, id, proto.Size(m)), m)
+func packRaft(id GroupID, crew Crew, m *raftpb.Message) []byte {
+	packet, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(head(raftPacket, id, proto.Size(m)+crewBytes), m)
 	if err != nil {
 		panic(err) // Raft's messages have no field that can fail to encode.
 	}
-	return packet
+	return crew.appendTo(packet)
 }
 
 // PacketGroup returns the group that a packet is for.
@@ -91,6 +93,10 @@ func (r *replica) send(machine int, kind packetKind, body any) {
 	r.core.outbox.add(machine, pack(kind, r.id, body))
 }
 
+func (s *seat) tell(machine int, kind packetKind, body any) {
+	s.core.outbox.add(machine, s.crew.appendTo(pack(kind, s.id, body)))
+}
+
 // Receive takes a packet from another machine.
 func (c *Core) Receive(from int, packet []byte) {
 	id, ok := PacketGroup(packet)
@@ -119,20 +125,46 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		return handle(from, body, r.onCall)
 	case answerPacket:
 		return handle(from, body, r.onAnswer)
-	case noticePacket:
-		return handle(from, body, r.onNotice)
 	}
-	s := r.seat
-	if s == nil || Rank(r.id, from, r.core.Machines) >= replicas {
-		return fmt.Errorf("kind %d is only for the group's replicas", kind)
+	end := len(body) - crewBytes
+	if r.seat == nil || end < 0 {
+		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
+	}
+	if err := r.seat.hear(body[end:]); err != nil {
+		return err
+	}
+	return r.seat.receive(from, kind, body[:end])
+}
+
+// hear takes the stamp on a packet.
+func (s *seat) hear(stamp []byte) error {
+	if binary.BigEndian.Uint32(stamp) <= s.crew.Epoch {
+		return nil
+	}
+	s.advance()
+	err := s.note(stamp)
+	s.adopt()
+	return err
+}
+
+func (s *seat) receive(from int, kind packetKind, body []byte) error {
+	switch {
+	case kind == pollPacket: // The answer's stamp corrects a machine that asks the wrong Crew.
+		return handle(from, body, s.onQuestion)
+	case kind == wishPacket:
+		return handle(from, body, s.onWish)
+	case !s.crew.Has(from):
+		return nil
+	case kind == noticePacket:
+		return handle(from, body, s.onNotice)
+	case !s.member():
+		return nil
 	}
 	switch kind {
 	case raftPacket:
 		return s.onRaft(from, body)
 	case behindPacket:
 		return handle(from, body, s.onBehind)
-	case pollPacket:
-		return handle(from, body, s.onQuestion)
 	case reportPacket:
 		return handle(from, body, s.onReport)
 	case fetchPacket:

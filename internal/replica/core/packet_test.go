@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzPacketGroup(f *testing.F) {
-	f.Add(pack(noticePacket, GroupID{7, 3}, &notice{1, 2}))
+	f.Add(pack(noticePacket, GroupID{7, 3}, &notice{Term: 1, Floor: 2}))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if id, ok := PacketGroup(packet); ok {
 			require.Equal(t, packet[:packetHead], head(packetKind(packet[0]), id, 0))

@@ -18,9 +18,12 @@ type reign struct {
 	*store.Draft
 	replica *replica
 	term    uint64
-	// ready says that all earlier leaders' entries are applied, so the App may start.
-	ready bool
-	app   group.App
+	// begun says that all earlier leaders' entries are applied. From then on the App is ready for
+	// Steps, except during a handover.
+	begun, ready bool
+	handover     *handover
+	change       uint64 // the last entry that changes the Crew
+	app          group.App
 
 	inbox   []any
 	due     bool               // wants a Step even without events
@@ -71,17 +74,20 @@ func Drop(event any) {
 }
 
 func (g *reign) begin() {
-	g.ready, g.due, g.proposed = true, true, g.replica.applied
+	g.begun, g.ready, g.due, g.proposed = true, true, true, g.replica.applied
 	g.replica.schedule()
 }
 
 // applied is told of each entry as the replica applies it.
 func (g *reign) applied(e *raftpb.Entry) {
-	if g.ready {
+	switch {
+	case !g.begun:
+		if e.GetTerm() == g.term {
+			g.begin()
+		}
+	case !changesCrew(e):
 		g.Retire()
 		g.backlogBytes -= len(e.Data)
-	} else if e.GetTerm() == g.term {
-		g.begin()
 	}
 }
 

@@ -25,7 +25,7 @@ type replica struct {
 	writing  int    // Changes that are not flushed
 	changed  bool   // listed in Core.changed
 
-	seat   *seat  // nil on a single machine, and on a machine that does not hold the group
+	seat   *seat  // nil on a single machine
 	reign  *reign // nil unless this replica leads
 	queued bool   // listed in Core.runnable or stalled
 	// soloFlushed is the last durable entry of a group that has one replica.
@@ -52,6 +52,8 @@ type Change struct {
 	// Entries replace all that follow After.
 	After   position
 	Entries []entry
+	// Crew is set in a mark, and when it is new.
+	Crew []byte
 }
 
 // DecodeChange reads a record that a Core appended.
@@ -70,19 +72,28 @@ func (c *Core) group(id GroupID) *replica {
 	}
 	r := &replica{core: c, id: id, leader: Nobody}
 	c.groups[id] = r
+	if !c.alone() {
+		c.ticking = append(c.ticking, r)
+		crew := FirstCrew(id, c.Machines)
+		r.seat = &seat{replica: r, crew: crew, newest: crew, sources: map[int]*source{}}
+	}
 	var mark []byte
 	if r.data, mark = c.DB.Group(id.number()); mark != nil {
 		m := codec.Stored[Change](mark)
 		r.sequence, r.term = m.Sequence, m.Term
 		r.reset(m.After, m.Entries)
-	}
-	if !c.alone() {
-		c.ticking = append(c.ticking, r)
-		if Rank(id, c.Self, c.Machines) < replicas {
-			r.seat = &seat{replica: r}
-		}
+		r.restoreCrew(m)
 	}
 	return r
+}
+
+func (r *replica) restoreCrew(change *Change) {
+	if r.seat == nil {
+		return
+	}
+	if err := r.seat.restore(change.Crew); err != nil {
+		r.core.fail(r.id, err)
+	}
 }
 
 // reset gives the replica a new log, which follows what its data has applied.
@@ -108,6 +119,7 @@ func (c *Core) Replay(change *Change) error {
 	r.log.replace(after, numbered(after, change.Entries))
 	r.applyTo(change.Commit)
 	r.soloFlushed = r.applied
+	r.restoreCrew(change)
 	return c.Err()
 }
 
@@ -123,22 +135,30 @@ func (r *replica) markChanged() {
 	}
 }
 
-func (r *replica) encode(after position, entries []*raftpb.Entry, commit uint64) []byte {
+func (r *replica) encode(after position, entries []*raftpb.Entry, commit uint64, crew []byte) []byte {
 	return codec.Marshal(&Change{
 		Node: r.id.Node, Index: r.id.Index, Sequence: r.sequence,
-		Term: r.term, Commit: commit, After: after, Entries: plain(entries),
+		Term: r.term, Commit: commit, After: after, Entries: plain(entries), Crew: crew,
 	})
 }
 
 func (r *replica) mark() []byte {
-	return r.encode(r.log.at(r.applied), r.log.after(r.applied), r.applied)
+	var crew []byte
+	if r.seat != nil {
+		crew = r.seat.crew.appendTo(nil)
+	}
+	return r.encode(r.log.at(r.applied), r.log.after(r.applied), r.applied, crew)
 }
 
 // append puts entries after an index, in memory at once and on disk with the term at the next flush.
 func (r *replica) append(after uint64, entries []*raftpb.Entry, commit uint64) {
 	c := r.core
 	r.touch()
-	record := r.encode(r.log.at(after), entries, commit)
+	var crew []byte
+	if s := r.seat; s != nil && s.storedEpoch != s.crew.Epoch {
+		crew, s.storedEpoch = s.crew.appendTo(nil), s.crew.Epoch
+	}
+	record := r.encode(r.log.at(after), entries, commit, crew)
 	r.log.replace(after, entries)
 	r.writing++
 	c.unflushed += len(record)
@@ -160,7 +180,7 @@ func (r *replica) whenFlushed(then func()) {
 func (r *replica) applyTo(index uint64) {
 	for r.applied < index {
 		e := r.log.after(r.applied)[0]
-		if err := r.data.Apply(e.Data); err != nil {
+		if err := r.apply(e); err != nil {
 			r.core.fail(r.id, fmt.Errorf("entry %d: %w", e.GetIndex(), err))
 			return
 		}
@@ -175,6 +195,15 @@ func (r *replica) applyTo(index uint64) {
 		keep = r.seat.retention()
 	}
 	r.log.trim(r.applied, keep)
+}
+
+func (r *replica) apply(e *raftpb.Entry) error {
+	if r.seat != nil {
+		if r.seat.written += len(e.Data); changesCrew(e) {
+			return r.seat.noteEntry(e)
+		}
+	}
+	return r.data.Apply(e.Data)
 }
 
 // committed is the last entry that is flushed on a majority of disks, as far as this replica knows.
@@ -224,11 +253,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.silence++
-	if r.seat != nil {
-		r.seat.tick()
-	} else if r.silence > 2*electionTicks {
-		r.follow(Nobody, 0)
-	}
+	r.seat.tick()
 	if r.leader != r.core.Self {
 		r.repeatCalls(callPatience)
 	}

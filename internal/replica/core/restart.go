@@ -8,9 +8,13 @@ import (
 )
 
 // The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
-// whether its own has. But whatever it once acknowledged or voted for, it did to one of the other
-// two, who still know. So it stays out of Raft until both have reported, takes the best log and the
-// highest term, and counts that term's vote as spent.
+// whether its own has. But whatever it once acknowledged or voted for, it did to another member of
+// the Crew, who still knows. So it stays out of Raft until all have reported, takes the best log and
+// the highest term, and counts that term's vote as spent. If a report shows a newer Crew, it asks
+// that one instead.
+//
+// A newcomer cannot wait for all, since it may be there to replace a dead machine. It need only be
+// sure that it has not had a vote yet, which a settled leader with a majority behind it can say.
 
 const (
 	pollTicks = 2
@@ -35,42 +39,44 @@ type report struct {
 	// Blank says that the disk was found empty, so that its ignorance proves nothing.
 	Blank bool
 	Led   bool
+	// Settled says that the sender leads, and that no change of Crew is under way in its log.
+	Settled bool
 }
 
 type polling struct {
 	nonce      uint64
-	reports    [replicas]*report
+	reports    map[int]*report // by machine
 	overridden bool
 	ticks      int
 }
 
 func (s *seat) poll() {
 	s.leave()
-	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64()}
+	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64(), reports: map[int]*report{}}
 	s.ask()
 }
 
 func (s *seat) ask() {
-	for _, machine := range s.members() {
+	for _, machine := range s.crew.Members() {
 		if machine != s.core.Self {
-			s.send(machine, pollPacket, &question{s.polling.nonce})
+			s.tell(machine, pollPacket, &question{s.polling.nonce})
 		}
 	}
 }
 
 func (s *seat) report(nonce uint64) *report {
 	s.advance()
-	return &report{nonce, s.term, s.log.last(), s.term == 0 && !s.core.Founder, s.leader != Nobody}
+	return &report{nonce, s.term, s.log.last(), s.term == 0 && !s.core.Founder, s.leader != Nobody, s.settled()}
 }
 
 func (s *seat) onQuestion(from int, q *question) error {
-	s.send(from, reportPacket, s.report(q.Nonce))
+	s.tell(from, reportPacket, s.report(q.Nonce))
 	return nil
 }
 
 func (s *seat) onReport(from int, r *report) error {
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
-		p.reports[s.rank(from)] = r
+		p.reports[from] = r
 		s.decide()
 	}
 	return nil
@@ -79,12 +85,15 @@ func (s *seat) onReport(from int, r *report) error {
 // obstacle says why the rule cannot be met yet, if it cannot.
 func (s *seat) obstacle() string {
 	p := s.polling
-	p.reports[s.rank(s.core.Self)] = s.report(p.nonce)
+	p.reports[s.core.Self] = s.report(p.nonce)
+	if !s.crew.votes(s.core.Self) {
+		return s.newcomersObstacle()
+	}
 	var silent, blank []int
-	for rank, machine := range s.members() {
-		if r := p.reports[rank]; r == nil {
+	for _, machine := range s.crew.Members() {
+		if r := p.reports[machine]; r == nil {
 			silent = append(silent, machine)
-		} else if r.Blank {
+		} else if r.Blank && s.crew.votes(machine) {
 			blank = append(blank, machine)
 		}
 	}
@@ -97,15 +106,31 @@ func (s *seat) obstacle() string {
 	return ""
 }
 
+func (s *seat) newcomersObstacle() string {
+	var heard int
+	var highest, led uint64
+	for _, machine := range s.crew.Seats {
+		if r := s.polling.reports[machine]; r != nil {
+			if heard, highest = heard+1, max(highest, r.Term); r.Settled {
+				led = max(led, r.Term)
+			}
+		}
+	}
+	if heard <= Replicas/2 || led == 0 || led < highest {
+		return fmt.Sprintf("this machine is new to the group, and waits for its leader and one more of machines %v", s.crew.Seats)
+	}
+	return ""
+}
+
 func (s *seat) decide() {
 	p := s.polling
-	if s.adopting || s.obstacle() != "" && (!p.overridden || p.ticks < overrideTicks) {
+	if s.replacing || s.obstacle() != "" && (!p.overridden || p.ticks < overrideTicks) {
 		return
 	}
 	// A term above zero is what marks a disk as no longer blank.
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
-	for rank, machine := range s.members() {
-		if r := p.reports[rank]; r != nil {
+	for _, machine := range s.crew.Members() {
+		if r := p.reports[machine]; r != nil {
 			term, led = max(term, r.Term), led || r.Led
 			if r.Last.compare(best) > 0 {
 				best, source = r.Last, machine
@@ -127,14 +152,17 @@ func (s *seat) decide() {
 }
 
 // eager spreads the leaders when a cluster starts, and leaves a running group alone.
-func (s *seat) eager(led bool) bool { return !led && s.rank(s.core.Self) == 0 }
+func (s *seat) eager(led bool) bool { return !led && s.crew.Seats[0] == s.core.Self }
 
 func (s *seat) tickOutside() {
-	if s.waited++; s.waited%complainTicks == 0 {
-		s.core.Log.Warn("a group is waiting", "group", s.id, "reason", s.waiting())
-	}
 	if s.silence > 2*electionTicks {
 		s.follow(Nobody, 0)
+	}
+	if !s.member() {
+		return
+	}
+	if s.waited++; s.waited%complainTicks == 0 {
+		s.core.Log.Warn("a group is waiting", "group", s.id, "reason", s.waiting())
 	}
 	if p := s.polling; p != nil {
 		if p.ticks++; p.ticks%pollTicks == 0 {
@@ -166,7 +194,7 @@ func (s *seat) contradicts(m *raftpb.Message) bool {
 // reports whether the group was waiting. If this disk is old, confirmed records can be lost.
 func (c *Core) Override(id GroupID) bool {
 	r := c.groups[id]
-	if r == nil || r.seat == nil || r.seat.polling == nil {
+	if r == nil || r.seat == nil || r.seat.polling == nil || !r.seat.crew.votes(c.Self) {
 		return false
 	}
 	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.seat.obstacle())

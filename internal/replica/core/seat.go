@@ -5,13 +5,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 )
 
 const (
-	replicas = 3
-
 	tickEvery      = 50 * time.Millisecond
 	heartbeatTicks = 2
 	noticeTicks    = 4
@@ -22,20 +19,16 @@ const (
 	jitterTicks   = 8
 	// A pre-vote disturbs nobody, so one that found no majority is repeated soon.
 	preVoteTicks = 3
+	// A leader takes a member for absent once it has missed a few heartbeats.
+	absentTicks = 8
 )
-
-// Rank is a machine's place in line for a group. The first three hold it, and the first leads it
-// when the cluster starts.
-func Rank(id GroupID, machine, machines int) int {
-	first := int((uint64(id.Node) + uint64(id.Index)) % uint64(machines))
-	return (machine - first + machines) % machines
-}
 
 func raftID(machine int) uint64 { return uint64(machine + 1) }
 
 func machineOf(id uint64) int { return int(id) - 1 }
 
-// seat is a replica's part in its Raft group. At most one of node, polling and copying is set.
+// seat is a replica's part in its Raft group. At most one of node, polling and copying is set, and
+// none on a machine that is not in the Crew.
 type seat struct {
 	*replica
 	node    *raft.RawNode
@@ -43,29 +36,43 @@ type seat struct {
 	copying *copying
 	// trusted says that the restart rule has been met since this process started.
 	trusted bool
-	// adopting says that a snapshot is not durable yet, so that no Change may build on it.
-	adopting bool
+	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
+	replacing bool
+	erasing   bool
 	// turn changes whenever the seat leaves what it was doing, and voids the callbacks from before.
 	turn    int
 	ticks   int
 	waited  int // ticks outside Raft
 	stirred bool
 
-	soft    raft.SoftState
-	timeout int // the silence at which it campaigns
-	probe   [replicas]bool
-	sources [replicas]*source
+	crew, newest Crew
+	storedEpoch  uint32 // of the Crew that is in the log
+
+	soft     raft.SoftState
+	timeout  int // the silence at which it campaigns
+	contacts []contact
+	sources  map[int]*source // by machine
+
+	// retiring says that this machine is about to stop, and abdicated that it has offered the lead.
+	retiring, abdicated bool
+
+	news    notice    // the leader's last
+	horizon [2]uint64 // what was applied at the last two marks, the older first
+	written int       // bytes applied since the last tick
+	load    int       // bytes a second
 }
 
-func (s *seat) rank(machine int) int { return Rank(s.id, machine, s.core.Machines) }
+// contact is what a leader keeps about another machine, beside Raft.
+type contact struct {
+	probe      bool
+	heardUntil int // the tick from which it counts as absent
+}
 
-// members returns the machines that hold the group, by rank.
-func (s *seat) members() (machines [replicas]int) {
-	c := s.core
-	for i := range machines {
-		machines[i] = (c.Self - s.rank(c.Self) + i + c.Machines) % c.Machines
+func (s *seat) contact(machine int) *contact {
+	for len(s.contacts) <= machine {
+		s.contacts = append(s.contacts, contact{})
 	}
-	return machines
+	return &s.contacts[machine]
 }
 
 // join enters Raft, once the log and the term are durable. An eager replica campaigns at once.
@@ -108,8 +115,8 @@ func (s *seat) leave() {
 
 func (s *seat) vacate() {
 	s.leave()
-	for rank := range s.sources {
-		s.closeSource(rank)
+	for machine := range s.sources {
+		s.closeSource(machine)
 	}
 }
 
@@ -152,7 +159,9 @@ func (s *seat) stir() {
 // here stands in for it.
 func (s *seat) tick() {
 	s.ticks++
+	s.measure()
 	s.expireSources()
+	s.advance()
 	switch {
 	case s.node == nil:
 		s.tickOutside()
@@ -163,7 +172,9 @@ func (s *seat) tick() {
 		if s.ticks%noticeTicks == 0 {
 			s.announce()
 		}
-	case s.silence >= s.timeout:
+		s.advance()
+		s.steer()
+	case s.silence >= s.timeout && s.crew.votes(s.core.Self):
 		s.campaign()
 	case s.silence >= leaseTicks:
 		s.check(s.node.ForgetLeader())
@@ -184,7 +195,12 @@ func (s *seat) onRaft(from int, body []byte) error {
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= s.term {
 		s.silence, s.timeout = 0, max(s.timeout, electionTicks)
 	}
+	if kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp {
+		s.contact(from).heardUntil = s.ticks + absentTicks
+	}
 	switch {
+	case kind == raftpb.MsgTimeoutNow && s.retiring:
+		return nil
 	case kind == raftpb.MsgApp && m.GetTerm() >= s.term && s.contradicts(m):
 		s.core.fail(s.id, errDiverged)
 		return nil
@@ -197,7 +213,7 @@ func (s *seat) onRaft(from int, body []byte) error {
 		s.copyFrom(from, position{})
 		return nil
 	case kind == raftpb.MsgHeartbeatResp || m.GetReject():
-		s.probe[s.rank(from)] = true
+		s.contact(from).probe = true
 	}
 	s.stir()
 	return s.node.Step(m)
@@ -226,8 +242,9 @@ func (s *seat) advance() {
 				s.transmit(m)
 			}
 		}
-		if s.reign != nil {
+		if s.adopt(); s.reign != nil {
 			s.reign.release()
+			s.offerLead()
 		}
 	}
 	s.stirred = false
@@ -272,9 +289,9 @@ func (s *seat) store(m *raftpb.Message, newTerm bool) {
 		case to == s.core.Self:
 			s.whenFlushed(s.still(func() { s.check(s.node.Step(response)) }))
 		case s.writing > 0:
-			s.core.write.packets.add(to, packRaft(s.id, response))
+			s.core.write.packets.add(to, packRaft(s.id, s.crew, response))
 		default:
-			s.core.outbox.add(to, packRaft(s.id, response))
+			s.core.outbox.add(to, packRaft(s.id, s.crew, response))
 		}
 	}
 }
@@ -284,44 +301,17 @@ func (s *seat) transmit(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgSnap:
 		// The follower pulls the state at its own pace. Until it has, Raft just keeps probing.
-		s.send(to, behindPacket, &behind{Term: m.GetTerm(), Base: s.log.base})
+		s.tell(to, behindPacket, &behind{Term: m.GetTerm(), Base: s.log.base})
 		s.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 		return
 	case raftpb.MsgApp:
 		// Raft announces every commit with an empty append, which doubles the traffic. No follower
 		// is in a hurry to know, so only those that probe for a lost message are sent.
-		probe := &s.probe[s.rank(to)]
+		probe := &s.contact(to).probe
 		if len(m.Entries) == 0 && !*probe {
 			return
 		}
 		*probe = false
 	}
-	s.core.outbox.add(to, packRaft(s.id, m))
-}
-
-// notice tells replicas how much log they may forget, and other machines who leads.
-type notice struct {
-	Term, Floor uint64
-}
-
-func (s *seat) announce() {
-	floor := s.applied
-	s.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { floor = min(floor, p.Match) })
-	s.log.trim(floor, 0)
-	for machine := range s.core.Machines {
-		if machine != s.core.Self {
-			s.send(machine, noticePacket, &notice{s.term, floor})
-		}
-	}
-}
-
-func (r *replica) onNotice(from int, n *notice) error {
-	if r.seat != nil && r.seat.node != nil {
-		r.seat.advance()
-		r.log.trim(min(n.Floor, r.applied), 0)
-	} else if n.Term >= r.leaderTerm {
-		r.silence = 0
-		r.follow(from, n.Term)
-	}
-	return nil
+	s.core.outbox.add(to, packRaft(s.id, s.crew, m))
 }

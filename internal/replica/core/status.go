@@ -27,6 +27,12 @@ type Status struct {
 	// Leader is a machine, or Nobody.
 	Leader              int
 	Term, Applied, Last uint64
+	// Crew is the zero value on a single machine.
+	Crew Crew
+	// Behind has the members that do not keep up, and Load the bytes of records a second, by the
+	// leader's last word.
+	Behind []int
+	Load   int
 	// Reason says what the group waits for on this machine. It is empty if all is well.
 	Reason string
 }
@@ -49,10 +55,18 @@ func (r *replica) status() Status {
 	if r.leader == Nobody {
 		status.Reason = "no leader: two of the group's three machines must be running and reach each other"
 	}
-	switch s := r.seat; {
+	s := r.seat
+	if s != nil {
+		if status.Crew = s.crew; s.news.Term == r.leaderTerm {
+			status.Behind, status.Load = s.news.Behind, s.news.Load
+		} else {
+			status.Behind = s.crew.Members()
+		}
+	}
+	switch {
 	case r.reign != nil:
 		status.Role = Leader
-	case s == nil:
+	case s == nil || !s.member():
 		status.Role = Elsewhere
 	case s.polling != nil:
 		status.Role, status.Reason = Waiting, s.waiting()

@@ -15,18 +15,10 @@ var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 // storage shows a seat's log to Raft.
 type storage struct{ s *seat }
 
-func (st storage) voters() *raftpb.ConfState {
-	state := raftpb.EnsureConfState(nil)
-	for _, machine := range st.s.members() {
-		state.Voters = append(state.Voters, raftID(machine))
-	}
-	return state
-}
-
 // InitialState spends this term's vote on the replica itself, since it may have been cast before.
 func (st storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	s := st.s
-	return &raftpb.HardState{Term: new(s.term), Vote: new(raftID(s.core.Self)), Commit: new(s.applied)}, st.voters(), nil
+	return &raftpb.HardState{Term: new(s.term), Vote: new(raftID(s.core.Self)), Commit: new(s.applied)}, s.crew.confState(), nil
 }
 
 func (st storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -55,5 +47,5 @@ func (st storage) LastIndex() (uint64, error) { return st.s.log.lastIndex(), nil
 // Snapshot holds no data, and is never sent: see seat.transmit.
 func (st storage) Snapshot() (*raftpb.Snapshot, error) {
 	at := st.s.log.at(st.s.applied)
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: st.voters(), Index: &at.Index, Term: &at.Term}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: st.s.crew.confState(), Index: &at.Index, Term: &at.Term}}, nil
 }

@@ -74,25 +74,23 @@ type copying struct {
 // retention is how much applied log to keep. A copy is of use only if the log still reaches back to
 // its end when it has arrived.
 func (s *seat) retention() int {
-	if s.sources != [replicas]*source{} {
+	if len(s.sources) > 0 {
 		return 4 * s.core.RetainBytes
 	}
 	return s.core.RetainBytes
 }
 
-func (s *seat) closeSource(rank int) {
-	if src := s.sources[rank]; src != nil && src.snapshot != nil {
+func (s *seat) closeSource(machine int) {
+	if src := s.sources[machine]; src != nil && src.snapshot != nil {
 		src.snapshot.Close()
 	}
-	s.sources[rank] = nil
+	delete(s.sources, machine)
 }
 
 func (s *seat) expireSources() {
-	for rank, src := range s.sources {
-		if src != nil {
-			if src.idle++; src.idle > transferTicks {
-				s.closeSource(rank)
-			}
+	for machine, src := range s.sources {
+		if src.idle++; src.idle > transferTicks {
+			s.closeSource(machine)
 		}
 	}
 }
@@ -120,15 +118,14 @@ func (s *seat) openSource(f *fetch) *source {
 }
 
 func (s *seat) onFetch(from int, f *fetch) error {
-	rank := s.rank(from)
-	src := s.sources[rank]
+	src := s.sources[from]
 	if src == nil || src.piece.Nonce != f.Nonce {
 		if f.Piece != 0 {
 			return nil
 		}
-		s.closeSource(rank)
+		s.closeSource(from)
 		src = s.openSource(f)
-		s.sources[rank] = src
+		s.sources[from] = src
 	}
 	p := &src.piece
 	if f.Piece == p.Number+1 {
@@ -144,7 +141,7 @@ func (s *seat) onFetch(from int, f *fetch) error {
 	}
 	if f.Piece == p.Number {
 		src.idle = 0
-		s.send(from, piecePacket, p)
+		s.tell(from, piecePacket, p)
 	}
 	return nil
 }
@@ -165,7 +162,7 @@ func (s *seat) copyFrom(machine int, atLeast position) {
 		from: machine, atLeast: atLeast,
 		fetch: fetch{Nonce: s.core.rand.Uint64(), Last: s.log.last(), Applied: s.applied},
 	}
-	s.send(machine, fetchPacket, &s.copying.fetch)
+	s.tell(machine, fetchPacket, &s.copying.fetch)
 }
 
 func (s *seat) tickCopy() {
@@ -176,7 +173,7 @@ func (s *seat) tickCopy() {
 	if c.idle++; c.idle > transferTicks {
 		s.abandonCopy()
 	} else if c.idle%refetchTicks == 0 {
-		s.send(c.from, fetchPacket, &c.fetch)
+		s.tell(c.from, fetchPacket, &c.fetch)
 	}
 }
 
@@ -205,7 +202,7 @@ func (s *seat) onPiece(_ int, p *piece) error {
 		if c.storing = false; p.Final {
 			s.install(p)
 		} else {
-			s.send(c.from, fetchPacket, &c.fetch)
+			s.tell(c.from, fetchPacket, &c.fetch)
 		}
 	}
 	if !p.Snapshot || p.Number > 0 && p.State == nil {
@@ -241,15 +238,22 @@ func (s *seat) install(final *piece) {
 	join := s.still(func() { s.join(c.eager) })
 	if final.Snapshot {
 		s.core.Log.Info("copied a group's state", "group", s.id, "from", c.from, "bytes", c.bytes)
-		s.reset(after, c.entries)
-		s.adopting = true
-		s.core.background(s.data.Adopt(c.state, s.mark()), func() {
-			s.adopting = false
-			join()
-		})
+		s.replaceState(c.state, after, c.entries, join)
 		return
 	}
 	s.append(after.Index, numbered(after.Index, c.entries), final.Commit)
 	s.applyTo(final.Commit)
 	s.whenFlushed(join)
+	s.adopt()
+}
+
+// replaceState switches to a state that has been written in full, and calls then once that is durable.
+func (s *seat) replaceState(state *store.Replacement, applied position, entries []entry, then func()) {
+	s.reset(applied, entries)
+	s.replacing = true
+	s.core.background(s.data.Adopt(state, s.mark()), func() {
+		s.replacing = false
+		s.storeCrew()
+		then()
+	})
 }

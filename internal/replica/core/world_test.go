@@ -23,6 +23,7 @@ type world struct {
 	now      time.Time
 	events   []event // latest first
 	machines []*machine
+	founders int
 	groups   []*truth
 	retain   int
 
@@ -32,6 +33,8 @@ type world struct {
 	intercept func(from, to int, packet []byte) bool
 	// onFailure, if set, expects a Core to stop.
 	onFailure func(machine int, err error)
+	// onCrew, if set, is told of each Crew when it is first seen.
+	onCrew func(core.Crew)
 	// seen counts what the run has reached, and digest sums up all that it did.
 	seen   map[string]int
 	digest uint64
@@ -45,11 +48,11 @@ type event struct {
 func newWorld(t testing.TB, seed uint64, machines, groups int) *world {
 	w := &world{
 		t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0),
-		retain: 1 << 20, cut: map[[2]int]bool{}, seen: map[string]int{},
+		founders: machines, retain: 1 << 20, cut: map[[2]int]bool{}, seen: map[string]int{},
 	}
 	for g := range groups {
 		id := core.GroupID{Index: group.Index(g)}
-		w.groups = append(w.groups, &truth{world: w, id: id, history: map[uint64]uint64{}, leaders: map[uint64]int{}})
+		w.groups = append(w.groups, &truth{world: w, id: id, history: map[uint64]uint64{}, leaders: map[uint64]int{}, crews: map[uint32]core.Crew{}})
 	}
 	for number := range machines {
 		w.machines = append(w.machines, &machine{world: w, number: number, disk: vfs.NewCrashableMem(), flush: 4 * time.Millisecond})
@@ -64,6 +67,19 @@ func newWorld(t testing.TB, seed uint64, machines, groups int) *world {
 		}
 	})
 	return w
+}
+
+// add starts a machine with an empty disk.
+func (w *world) add() *machine {
+	m := &machine{world: w, number: len(w.machines), disk: vfs.NewCrashableMem(), flush: 4 * time.Millisecond}
+	w.machines = append(w.machines, m)
+	for _, other := range w.machines {
+		if other.life != nil {
+			other.life.core.Grow(len(w.machines))
+		}
+	}
+	m.start()
+	return m
 }
 
 func (w *world) upTo(d time.Duration) time.Duration {
@@ -126,6 +142,7 @@ func (w *world) isolate(machine int) {
 
 func (w *world) observe(machine int, all []core.Status) {
 	for _, s := range all {
+		w.groups[s.ID.Index].sawCrew(s.Crew)
 		if s.Role != core.Leader {
 			continue
 		}

@@ -1,0 +1,67 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// notice tells replicas how much log they may forget, and every machine who leads and how the
+// group is doing.
+type notice struct {
+	_           struct{} `cbor:",toarray"`
+	Term, Floor uint64
+	Load        int
+	Behind      []int
+}
+
+const (
+	// horizonTicks is how often a replica notes what it has applied.
+	horizonTicks = 10
+	// loadTicks is the time over which a group's load is averaged.
+	loadTicks = 256
+)
+
+// measure runs on followers too, so that a new leader has the figures at once.
+func (s *seat) measure() {
+	if s.ticks%horizonTicks == 0 {
+		s.horizon = [2]uint64{s.horizon[1], s.applied}
+	}
+	s.load += (s.written*int(time.Second/tickEvery) - s.load) / loadTicks
+	s.written = 0
+}
+
+func (s *seat) announce() {
+	s.news = notice{Term: s.term, Floor: s.applied, Load: s.load}
+	s.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { s.news.Floor = min(s.news.Floor, p.Match) })
+	s.log.trim(s.news.Floor, 0)
+	machines := s.core.known
+	for _, machine := range s.crew.Members() {
+		if machines = max(machines, machine+1); !s.inStep(machine) {
+			s.news.Behind = append(s.news.Behind, machine)
+		}
+	}
+	packet := s.crew.appendTo(pack(noticePacket, s.id, &s.news))
+	for machine := range machines {
+		if machine != s.core.Self {
+			s.core.outbox.add(machine, packet)
+		}
+	}
+}
+
+func (s *seat) onNotice(from int, n *notice) error {
+	if s.advance(); s.node != nil {
+		s.log.trim(min(n.Floor, s.applied), 0)
+	} else if n.Term >= s.leaderTerm {
+		s.silence = 0
+		s.follow(from, n.Term)
+	}
+	if from != s.leader {
+		return nil
+	}
+	if s.news = *n; !s.member() && len(n.Behind) == 0 {
+		s.erase()
+	}
+	return nil
+}
