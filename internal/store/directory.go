@@ -39,6 +39,8 @@ type Directory struct {
 	// Log and State are the folders of the write-ahead log and of the DB.
 	Log, State string
 	lock       io.Closer
+	files      vfs.FS
+	path       string
 }
 
 // Claim locks a directory. It gives an empty one the label, and checks any other against it.
@@ -51,7 +53,7 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
 	}
-	d := &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock}
+	d := &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock, files: files, path: path}
 	if err := d.prepare(files, path, label); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
@@ -59,13 +61,13 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 }
 
 func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
-	err := d.readLabel(files, path)
+	err := d.Load(labelName, &d.Label)
 	if errors.Is(err, fs.ErrNotExist) {
 		if held, _ := files.List(d.Log); len(held) > 0 {
 			return fmt.Errorf("it holds a log, but its %s file is missing", labelName)
 		}
 		d.Label, d.Fresh = want, true
-		err = d.writeLabel(files, path)
+		err = errors.Join(d.Save(labelName, d.Label), wal.SyncDir(files, files.PathDir(path)))
 	}
 	switch {
 	case err != nil:
@@ -79,28 +81,30 @@ func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
 	return errors.Join(files.MkdirAll(d.Log, 0o700), files.MkdirAll(d.State, 0o700), wal.SyncDir(files, path))
 }
 
-func (d *Directory) readLabel(files vfs.FS, path string) error {
-	f, err := files.Open(files.PathJoin(path, labelName))
+// Load reads a small file that Save wrote.
+func (d *Directory) Load(name string, into any) error {
+	f, err := d.files.Open(d.files.PathJoin(d.path, name))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if err := json.NewDecoder(io.LimitReader(f, 4096)).Decode(&d.Label); err != nil {
-		return fmt.Errorf("its %s file is unreadable: %w", labelName, err)
+	if err := json.NewDecoder(io.LimitReader(f, 1<<20)).Decode(into); err != nil {
+		return fmt.Errorf("its %s file is unreadable: %w", name, err)
 	}
 	return nil
 }
 
-func (d *Directory) writeLabel(files vfs.FS, path string) error {
-	name := files.PathJoin(path, labelName)
-	f, err := files.Create(name+".new", vfs.WriteCategoryUnspecified)
+// Save replaces a small file with a value in JSON, durably, and whole or not at all.
+func (d *Directory) Save(name string, value any) error {
+	name = d.files.PathJoin(d.path, name)
+	f, err := d.files.Create(name+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(f).Encode(d.Label), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(f).Encode(value), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return errors.Join(files.Rename(name+".new", name), wal.SyncDir(files, files.PathDir(path)))
+	return errors.Join(d.files.Rename(name+".new", name), wal.SyncDir(d.files, d.path))
 }
 
 // Close releases the lock.

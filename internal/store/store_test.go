@@ -162,7 +162,7 @@ func TestDirectoryIsChecked(t *testing.T) {
 	require.True(t, d.Founder && !d.Fresh)
 
 	d.Version = 2
-	require.NoError(t, d.writeLabel(fs, "/d"))
+	require.NoError(t, d.Save(labelName, d.Label))
 	require.NoError(t, d.Close())
 	_, err = Claim(fs, "/d", label)
 	require.ErrorContains(t, err, "format version 2")
