@@ -60,6 +60,7 @@ type Mesh struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
+	closing  sync.Mutex // keeps Relist from adding to running once Close waits for it
 	refusals rate.Sometimes
 }
 
@@ -77,13 +78,15 @@ func Start(cfg Config) (*Mesh, error) {
 }
 
 // Relist says where to dial each machine from now on. One without an address is not dialled again,
-// but is still heard. It must not run beside Close.
+// but is still heard.
 func (m *Mesh) Relist(addrs []string) {
+	m.closing.Lock()
+	defer m.closing.Unlock()
 	for machine, addr := range addrs {
 		if machine == m.Self {
 			continue
 		}
-		if l := m.link(machine); l.addr.Swap(&addr) == nil {
+		if l := m.link(machine); l.addr.Swap(&addr) == nil && m.ctx.Err() == nil {
 			m.running.Go(l.keep)
 		}
 	}
@@ -109,7 +112,9 @@ func (m *Mesh) Connected(to int) bool {
 
 // Close ends all links. Receive is not called after it returns.
 func (m *Mesh) Close() {
+	m.closing.Lock()
 	m.cancel()
+	m.closing.Unlock()
 	m.Listener.Close()
 	m.running.Wait()
 }
