@@ -103,7 +103,7 @@ func newCluster(t testing.TB, machines, groups int, adjust func(*replica.Config)
 	root := t.TempDir()
 	for m, name := range names {
 		cfg := replica.Config{Dir: filepath.Join(root, name), Self: m, Machines: names, Secret: [32]byte{1}, Workers: 3}
-		cfg.Dial = func(ctx context.Context, to string) (net.Conn, error) { return c.dial(ctx, name, to) }
+		cfg.Dial = c.dialler(name)
 		if adjust != nil {
 			adjust(&cfg)
 		}
@@ -121,6 +121,10 @@ func newCluster(t testing.TB, machines, groups int, adjust func(*replica.Config)
 		c.start(m)
 	}
 	return c
+}
+
+func (c *cluster) dialler(from string) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, to string) (net.Conn, error) { return c.dial(ctx, from, to) }
 }
 
 func (c *cluster) dial(ctx context.Context, from, to string) (net.Conn, error) {

@@ -8,9 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/mesh"
+	"harborlane.example/spliced/internal/replica/core"
 	"harborlane.example/spliced/internal/store"
 )
 
@@ -23,6 +26,9 @@ type Config struct {
 	// and Self is this one's place in it. A node that has one machine leaves both out.
 	Self     int
 	Machines []string
+	// Founders is how many of them the node began with. The default is all. The list need not have
+	// those that were added after this one.
+	Founders int
 	// Secret is shared by the machines, and by nobody else.
 	Secret [32]byte
 	// Listener, which the Host closes, defaults to listening on this machine's address.
@@ -39,12 +45,17 @@ type Config struct {
 	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
 	// that machine needs a copy of the group's state. The default is 16 MiB.
 	RetainBytes int
-	Log         *slog.Logger
+	// ReplaceAfter is how long a machine may be unreachable before its seats go to others, if there
+	// are any to take them. The default is 10 minutes.
+	ReplaceAfter time.Duration
+	Log          *slog.Logger
 }
 
-const maxMachines = 1024
+// MaxMachines is how many machines a node can have in its life.
+const MaxMachines = min(core.MaxMachines, mesh.MaxMachines)
 
-func (c *Config) machines() int { return max(1, len(c.Machines)) }
+// machines counts the founders.
+func (c *Config) machines() int { return cmp.Or(c.Founders, len(c.Machines), 1) }
 
 func (c *Config) clustered() bool { return c.machines() > 1 }
 
@@ -57,15 +68,17 @@ func (c *Config) bySize(clustered, single int64) int64 {
 }
 
 func (c *Config) complete() error {
-	switch n := c.machines(); {
+	switch n := max(1, len(c.Machines)); {
 	case c.Dir == "":
 		return errors.New("no data directory is set")
-	case n == 2 || n > maxMachines:
-		return fmt.Errorf("machines: %d are listed, and a node has one, or from 3 to %d", n, maxMachines)
+	case n == 2 || n > MaxMachines:
+		return fmt.Errorf("machines: %d are listed, and a node has one, or from 3 to %d", n, MaxMachines)
 	case c.Self < 0 || c.Self >= n:
 		return fmt.Errorf("machine %d is not among the %d listed, which count from 0", c.Self, n)
-	case c.Workers < 0 || c.SegmentBytes < 0 || c.CacheBytes < 0 || c.RetainBytes < 0:
-		return errors.New("workers, segment bytes, cache bytes and retain bytes cannot be negative")
+	case c.machines() < min(n, core.Replicas) || c.machines() > n:
+		return fmt.Errorf("%d of the %d machines cannot be the founders", c.Founders, n)
+	case c.Workers < 0 || c.SegmentBytes < 0 || c.CacheBytes < 0 || c.RetainBytes < 0 || c.ReplaceAfter < 0:
+		return errors.New("workers, sizes and times cannot be negative")
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default
@@ -79,6 +92,7 @@ func (c *Config) complete() error {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
+	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 10*time.Minute)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	return nil
 }
@@ -93,9 +107,12 @@ func (c *Config) claim(founder bool) (*store.Directory, error) {
 // ErrFormatted is Format's refusal of a directory that is already in use.
 var ErrFormatted = errors.New("the data directory already belongs to a node")
 
-// Format marks an empty directory as one of those that a new node starts from. A machine that has
-// lost its disk is not formatted again: it is opened empty, and copies from the others.
+// Format marks an empty directory as one of those that a new node starts from. A machine that is added
+// later, or has lost its disk, is not formatted: it is opened empty, and copies from the others.
 func Format(cfg Config) error {
+	if cfg.Founders > 0 && cfg.Self >= cfg.Founders {
+		return fmt.Errorf("machine %d is not one of the %d founders, so it starts from an empty directory", cfg.Self, cfg.Founders)
+	}
 	dir, err := cfg.claim(true)
 	if err != nil {
 		return err

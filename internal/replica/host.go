@@ -39,6 +39,7 @@ type Host struct {
 	mesh    *mesh.Mesh
 	workers []*worker
 	leaders sync.Map // GroupID to machine
+	gossip  gossip
 
 	appended signal
 	rotated  signal
@@ -71,6 +72,9 @@ func Open(cfg Config) (*Host, error) {
 	h.running.Go(h.flushLog)
 	h.running.Go(h.runJobs)
 	h.running.Go(func() { h.until(h.rotated, h.checkpoint) })
+	if h.mesh != nil {
+		h.running.Go(h.steer)
+	}
 	if !h.dir.Fresh {
 		h.rotated.raise()
 	}
@@ -104,13 +108,16 @@ func (h *Host) open() (err error) {
 	if h.log, err = wal.Open(cfg.FS, h.dir.Log, cfg.SegmentBytes, h.replay); err != nil || !cfg.clustered() {
 		return err
 	}
+	if err := h.loadRoster(); err != nil {
+		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
+	}
 	if cfg.Listener == nil {
 		if cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self]); err != nil {
 			return fmt.Errorf("listening for the other machines: %w", err)
 		}
 	}
 	h.mesh, err = mesh.Start(mesh.Config{
-		Self: cfg.Self, Machines: cfg.Machines, Secret: cfg.Secret,
+		Self: cfg.Self, Machines: cfg.Machines[:cfg.machines()], Secret: cfg.Secret,
 		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Log: cfg.Log,
 	})
 	return err
@@ -125,7 +132,9 @@ func (h *Host) replay(record []byte) error {
 }
 
 func (h *Host) receive(from int, packet []byte) {
-	if id, ok := core.PacketGroup(packet); ok {
+	if len(packet) > 0 && packet[0] == rosterPacket {
+		h.receiveRoster(from, packet[1:])
+	} else if id, ok := core.PacketGroup(packet); ok {
 		h.worker(id).receive(from, packet)
 	}
 }
@@ -146,6 +155,17 @@ func (h *Host) stop(err error) {
 		close(h.stopping)
 	})
 }
+
+func (h *Host) stopped() bool {
+	select {
+	case <-h.stopping:
+		return true
+	default:
+		return false
+	}
+}
+
+func errStopped() error { return op.Errorf(op.Unavailable, "this machine has stopped") }
 
 // brokenPatience is how long a Host whose DB has failed waits for goroutines that may be stuck in it.
 const brokenPatience = 2 * time.Second
@@ -177,6 +197,8 @@ func (h *Host) supervise() {
 }
 
 func (h *Host) closeFiles() (err error) {
+	h.gossip.writing.Lock()
+	defer h.gossip.writing.Unlock()
 	if h.log != nil {
 		err = h.log.Close()
 	}
@@ -207,12 +229,10 @@ func (h *Host) Done() <-chan struct{} { return h.done }
 
 // Err returns the failure that stopped the Host, if one has.
 func (h *Host) Err() error {
-	select {
-	case <-h.stopping:
+	if h.stopped() {
 		return h.err
-	default:
-		return nil
 	}
+	return nil
 }
 
 // Add starts a group, creating it if it is new. Every machine must add every group.
@@ -241,7 +261,7 @@ func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
 		w.Resume(core.Do(func(c *core.Core) { c.Cancel(call) }))
 		return nil, ctx.Err()
 	case <-h.stopping:
-		return nil, op.Errorf(op.Unavailable, "this machine has stopped")
+		return nil, errStopped()
 	}
 }
 
@@ -256,7 +276,7 @@ func (h *Host) Leader(id GroupID) (machine int, ok bool) {
 // Self returns this machine's number.
 func (h *Host) Self() int { return h.cfg.Self }
 
-// Machines returns how many machines hold the node.
+// Machines returns how many machines the node began with.
 func (h *Host) Machines() int { return h.cfg.machines() }
 
 // Linked reports whether this machine can reach another one, or is that one.

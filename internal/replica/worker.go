@@ -138,18 +138,27 @@ func (w *worker) SetLeader(id GroupID, machine int) { w.leaders.Store(id, machin
 
 // ask runs a function on the worker, and reports whether it did before the Host stopped.
 func (w *worker) ask(f func(*core.Core)) bool {
-	done := make(chan struct{})
-	w.Resume(core.Do(func(c *core.Core) {
-		f(c)
-		close(done)
-	}))
+	q := &question{f, make(chan bool, 1)}
+	w.Resume(q)
 	select {
-	case <-done:
-		return true
+	case ran := <-q.ran:
+		return ran
 	case <-w.done:
 		return false
 	}
 }
+
+type question struct {
+	f   func(*core.Core)
+	ran chan bool
+}
+
+func (q *question) Enter(c *core.Core) {
+	q.f(c)
+	q.ran <- true
+}
+
+func (q *question) Dropped() { q.ran <- false }
 
 func (w *worker) receive(from int, packet []byte) {
 	size := int64(len(packet))

@@ -1,0 +1,201 @@
+// Package balance decides which seats and leaders should move, from what any machine can see.
+//
+// It keeps nothing between rounds, and its wishes are only advice to each group's leader. So any
+// machine can run it, and two that do at once cost time at worst.
+package balance
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// Standing is what a machine may be given.
+type Standing uint8
+
+// The standings.
+const (
+	// Absent is a machine that is down or only just back. It keeps its seats, and gains nothing.
+	Absent Standing = iota
+	// Ready is one that takes its share.
+	Ready
+	// Leaving is one that is drained, or has been down for long. Its seats go to others.
+	Leaving
+)
+
+const (
+	// maxArrivals is how many groups a machine copies at once.
+	maxArrivals = 4
+	// A machine is hot if it leads hotLoad bytes of records a second, and hotRatio times what another
+	// does. A handover cuts the shard's connections, so a smaller difference is not worth one.
+	hotLoad  = 2 << 20
+	hotRatio = 2
+)
+
+type machine struct {
+	Standing
+	// seats counts moves under way as done.
+	seats, arrivals int
+	leads, load     int
+}
+
+type planner struct {
+	machines []machine
+	// groups has those that can still take a wish in this round.
+	groups []core.Status
+	wishes []core.Wish
+}
+
+// Plan returns the next moves, which are none once the cluster is even. The groups are as one
+// machine sees them, and standings has the machines by number.
+func Plan(standings []Standing, groups []core.Status) []core.Wish {
+	p := &planner{machines: make([]machine, len(standings))}
+	for i, standing := range standings {
+		p.machines[i].Standing = standing
+	}
+	for _, g := range groups {
+		if max(slices.Max(g.Crew.Members()), g.Leader) >= len(standings) {
+			return nil // This machine's list is out of date.
+		}
+		p.count(g)
+	}
+	for _, g := range slices.Clone(p.groups) {
+		p.evacuate(g)
+	}
+	for p.levelSeats() {
+	}
+	for from := range p.machines {
+		p.shedLead(from)
+	}
+	return p.wishes
+}
+
+func (p *planner) count(g core.Status) {
+	for _, seat := range g.Crew.Goal() {
+		p.machines[seat].seats++
+	}
+	if g.Crew.Moving() {
+		p.machines[g.Crew.In].arrivals++
+	}
+	if g.Leader == core.Nobody {
+		return
+	}
+	p.machines[g.Leader].leads++
+	p.machines[g.Leader].load += g.Load
+	if !g.Crew.Moving() {
+		p.groups = append(p.groups, g)
+	} else if !g.Crew.Joint && p.machines[g.Crew.In].Standing != Ready {
+		p.wish(g, core.CancelMove, g.Crew.Out, g.Crew.In)
+	}
+}
+
+func (p *planner) wish(g core.Status, kind core.WishKind, from, to int) {
+	p.wishes = append(p.wishes, core.Wish{Group: g.ID, Epoch: g.Crew.Epoch, Kind: kind, From: from, To: to})
+	p.groups = slices.DeleteFunc(p.groups, func(other core.Status) bool { return other.ID == g.ID })
+}
+
+func (p *planner) moveSeat(g core.Status, from, to int) {
+	p.wish(g, core.MoveSeat, from, to)
+	p.machines[from].seats--
+	p.machines[to].seats++
+	p.machines[to].arrivals++
+}
+
+// emptiest returns the ready machine with the fewest seats outside a group, if it can copy now.
+func (p *planner) emptiest(g core.Status) (to int, ok bool) {
+	to = core.Nobody
+	for i, m := range p.machines {
+		if m.Standing == Ready && !g.Crew.Has(i) && (to == core.Nobody || m.seats < p.machines[to].seats) {
+			to = i
+		}
+	}
+	return to, to != core.Nobody && p.machines[to].arrivals < maxArrivals
+}
+
+// evacuate moves a dead seat before a live one, which the group still needs for its majority.
+func (p *planner) evacuate(g core.Status) {
+	for _, from := range slices.Concat(g.Behind, g.Crew.Seats[:]) {
+		if g.Crew.Has(from) && p.machines[from].Standing == Leaving {
+			if to, ok := p.emptiest(g); ok {
+				p.moveSeat(g, from, to)
+			}
+			return
+		}
+	}
+}
+
+// levelSeats makes the move that closes the widest gap, and reports whether there was one.
+func (p *planner) levelSeats() bool {
+	var best core.Status
+	var bestFrom, bestTo, bestScore int
+	for _, g := range p.groups {
+		to, ok := p.emptiest(g)
+		if !ok || len(g.Behind) > 0 {
+			continue
+		}
+		for _, from := range g.Crew.Seats {
+			gap := p.machines[from].seats - p.machines[to].seats
+			score := 2 * gap
+			if from != g.Leader {
+				score++ // A follower's seat moves without a break in service.
+			} else if pinned(g) {
+				continue
+			}
+			if p.machines[from].Standing == Ready && gap > 1 && score > bestScore {
+				best, bestFrom, bestTo, bestScore = g, from, to, score
+			}
+		}
+	}
+	if bestScore > 0 {
+		p.moveSeat(best, bestFrom, bestTo)
+	}
+	return bestScore > 0
+}
+
+// pinned is for the control group, whose settlements have to regroup when its leader changes.
+func pinned(g core.Status) bool { return g.ID.Index == group.Control }
+
+// shedLead hands over one of a machine's groups, if another member should lead it.
+func (p *planner) shedLead(from int) {
+	var best core.Status
+	var bestTo int
+	var bestGain gain
+	for _, g := range p.groups {
+		if g.Leader != from || pinned(g) {
+			continue
+		}
+		for _, to := range g.Crew.Seats {
+			if p.machines[to].Standing != Ready || slices.Contains(g.Behind, to) {
+				continue
+			}
+			if gain := leadGain(p.machines[from], p.machines[to], g.Load); slices.Compare(gain[:], bestGain[:]) > 0 {
+				best, bestTo, bestGain = g, to, gain
+			}
+		}
+	}
+	if bestGain == (gain{}) {
+		return
+	}
+	p.wish(best, core.MoveLead, from, bestTo)
+	p.machines[from].leads--
+	p.machines[from].load -= best.Load
+	p.machines[bestTo].leads++
+	p.machines[bestTo].load += best.Load
+}
+
+// gain ranks handovers: relief of a hot machine first, then evening out the count, then the lightest.
+type gain [3]int
+
+// leadGain is zero for a handover that is not worth making. Neither kind undoes the other: relief
+// narrows a gap in load, and evening out never widens one that could matter.
+func leadGain(from, to machine, load int) gain {
+	gap := from.load - to.load
+	switch {
+	case from.load >= hotLoad && from.load >= hotRatio*to.load && load > from.load/1000 && load <= gap*3/4:
+		return gain{min(load, gap-load)}
+	case from.leads-to.leads > 1 && (load <= gap || to.load+load < hotLoad/2):
+		return gain{0, from.leads - to.leads, -load}
+	}
+	return gain{}
+}

@@ -1,0 +1,171 @@
+package balance_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/replica/balance"
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// cluster grants every wish at once.
+type cluster struct {
+	t         *testing.T
+	standings []balance.Standing
+	groups    []core.Status
+	granted   map[core.WishKind]int
+}
+
+func newCluster(t *testing.T, machines, groups int) *cluster {
+	c := &cluster{t: t, standings: slices.Repeat([]balance.Standing{balance.Ready}, machines)}
+	for g := range groups {
+		id := core.GroupID{Index: group.Index(g)}
+		crew := core.FirstCrew(id, machines)
+		c.groups = append(c.groups, core.Status{ID: id, Crew: crew, Leader: crew.Seats[0]})
+	}
+	return c
+}
+
+func (c *cluster) settle() {
+	c.granted = map[core.WishKind]int{}
+	for round := 0; ; round++ {
+		wishes := balance.Plan(c.standings, c.groups)
+		if len(wishes) == 0 {
+			return
+		}
+		require.Less(c.t, round, 500, "the plan never ends")
+		for _, w := range wishes {
+			g := &c.groups[w.Group.Index]
+			require.Equal(c.t, balance.Ready, c.standings[w.To])
+			require.Equal(c.t, w.Kind == core.MoveLead, g.Crew.Has(w.To))
+			if w.Kind == core.MoveSeat {
+				g.Crew.Seats[slices.Index(g.Crew.Seats[:], w.From)] = w.To
+			}
+			if g.Leader == w.From {
+				g.Leader = w.To
+			}
+			c.granted[w.Kind]++
+		}
+	}
+}
+
+// spread is the difference between the ready machines with the most and the least of something.
+func (c *cluster) spread(amount func(g core.Status, machine int) int) int {
+	var sums []int
+	for machine, standing := range c.standings {
+		sum := 0
+		for _, g := range c.groups {
+			sum += amount(g, machine)
+		}
+		if standing == balance.Ready {
+			sums = append(sums, sum)
+		} else {
+			require.Zero(c.t, sum, "machine %d", machine)
+		}
+	}
+	return slices.Max(sums) - slices.Min(sums)
+}
+
+func oneIf(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+func seats(g core.Status, machine int) int { return oneIf(g.Crew.Has(machine)) }
+func leads(g core.Status, machine int) int { return oneIf(g.Leader == machine) }
+func load(g core.Status, machine int) int  { return leads(g, machine) * g.Load }
+
+func TestANewClusterIsLeftAlone(t *testing.T) {
+	for _, machines := range []int{3, 4, 6, 12, 24} {
+		c := newCluster(t, machines, 49)
+		require.Empty(t, balance.Plan(c.standings, c.groups), "%d machines", machines)
+	}
+}
+
+func TestGrowingTo24AndBackMovesLittleAndStaysEven(t *testing.T) {
+	const groups = 97
+	c := newCluster(t, 3, groups)
+	check := func(machines int) {
+		c.settle()
+		require.LessOrEqual(t, c.spread(seats), 1, "%d machines", machines)
+		require.LessOrEqual(t, c.spread(leads), 2, "%d machines", machines)
+		require.LessOrEqual(t, c.granted[core.MoveSeat], 3*groups/machines+3, "%d machines", machines)
+	}
+	for len(c.standings) < 24 {
+		c.standings = append(c.standings, balance.Ready)
+		check(len(c.standings))
+	}
+	for machine := range 21 {
+		c.standings[machine] = balance.Leaving
+		check(23 - machine)
+	}
+}
+
+func TestAMachineThatReturnsGetsItsLeadsBack(t *testing.T) {
+	c := newCluster(t, 3, 49)
+	for i := range c.groups {
+		c.groups[i].Leader = max(c.groups[i].Leader, 1)
+	}
+	c.standings[0] = balance.Absent
+	c.settle()
+	require.Zero(t, c.granted[core.MoveSeat])
+	c.standings[0] = balance.Ready
+	c.settle()
+	require.Equal(t, 1, c.spread(leads))
+	require.Equal(t, 1, c.groups[group.Control].Leader)
+}
+
+func TestABusyShardGetsItsMachineToItself(t *testing.T) {
+	c := newCluster(t, 3, 49)
+	for i := range c.groups {
+		c.groups[i].Load = 200 << 10
+	}
+	busy := &c.groups[4]
+	busy.Load = 20 << 20
+	c.settle()
+	require.Equal(t, 1, busy.Leader)
+	require.Equal(t, 1, len(slices.DeleteFunc(slices.Clone(c.groups), func(g core.Status) bool { return g.Leader != 1 || g.Load == 0 })))
+}
+
+func TestBusyShardsAreKeptApart(t *testing.T) {
+	c := newCluster(t, 3, 49)
+	for _, i := range []int{1, 4, 7} {
+		c.groups[i].Load = 20 << 20
+	}
+	c.settle()
+	require.Zero(t, c.spread(load))
+}
+
+func TestNoiseInTheLoadMovesNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		c := newCluster(t, 3+r.IntN(22), 49)
+		usual := make([]int, len(c.groups))
+		for i := range usual {
+			usual[i] = r.IntN(1 << (16 + r.IntN(10)))
+		}
+		var late int
+		for round := range 40 {
+			for i := range usual {
+				c.groups[i].Load = usual[i] + r.IntN(usual[i]/20+1)
+			}
+			if c.settle(); round >= 30 {
+				late += c.granted[core.MoveLead]
+			}
+		}
+		require.LessOrEqual(t, late, 3, "seed %d", seed)
+	}
+}
+
+func TestAMoveToADeadMachineIsCalledOff(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.standings = append(c.standings, balance.Absent)
+	c.groups[0].Crew.In, c.groups[0].Crew.Out = 3, 2
+	require.Equal(t, []core.Wish{{Kind: core.CancelMove, From: 2, To: 3}}, balance.Plan(c.standings, c.groups))
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+const (
+	rosterFile = "MACHINES"
+	// rosterPacket begins no packet of a Core.
+	rosterPacket = 0
+	// roundEvery is how often a machine sends its roster to the others, and weighs the cluster.
+	roundEvery = 500 * time.Millisecond
+	// A drained machine that holds nothing is dialled only for this long after it was last heard.
+	drainedPatience = 10 * time.Second
+)
+
+// gossip is what a machine knows of the others.
+type gossip struct {
+	news signal
+	// writing is held while the roster goes to the disk.
+	writing sync.Mutex
+
+	mu     sync.Mutex
+	roster roster // as it is on the disk
+	heard  map[int]hearsay
+}
+
+// hearsay is the roster that another machine last said it had stored.
+type hearsay struct {
+	roster roster
+	at     time.Time
+}
+
+func (h *Host) loadRoster() error {
+	h.gossip.news, h.gossip.heard = newSignal(), map[int]hearsay{}
+	if err := h.dir.Load(rosterFile, &h.gossip.roster); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (h *Host) roster() roster {
+	h.gossip.mu.Lock()
+	defer h.gossip.mu.Unlock()
+	return h.gossip.roster
+}
+
+func (h *Host) heard(machine int) hearsay {
+	h.gossip.mu.Lock()
+	defer h.gossip.mu.Unlock()
+	return h.gossip.heard[machine]
+}
+
+func (h *Host) receiveRoster(from int, body []byte) {
+	var theirs roster
+	err := codec.Unmarshal(body, &theirs)
+	for machine := range theirs {
+		if machine < 0 || machine >= MaxMachines {
+			err = fmt.Errorf("it lists machine %d", machine)
+		}
+	}
+	if err != nil {
+		h.cfg.Log.Error("dropped a bad list of machines", "machine", from, "error", err)
+		return
+	}
+	h.gossip.mu.Lock()
+	defer h.gossip.mu.Unlock()
+	if h.gossip.heard[from] = (hearsay{theirs, time.Now()}); !h.gossip.roster.knows(theirs) {
+		h.gossip.news.raise()
+	}
+}
+
+// amend stores what edit adds to the roster. A failed write stops the machine, like any other.
+func (h *Host) amend(edit func(roster) (roster, error)) error {
+	h.gossip.writing.Lock()
+	defer h.gossip.writing.Unlock()
+	if h.stopped() {
+		return errStopped()
+	}
+	now := h.roster()
+	more, err := edit(now)
+	if err != nil || now.knows(more) {
+		return err
+	}
+	next := now.merge(more)
+	if err := h.dir.Save(rosterFile, next); err != nil {
+		h.stop(fmt.Errorf("storing the list of machines in %s: %w", h.cfg.Dir, err))
+		return errStopped()
+	}
+	h.gossip.mu.Lock()
+	h.gossip.roster = next
+	h.gossip.mu.Unlock()
+	h.gossip.news.raise()
+	return nil
+}
+
+// spreadRoster stores what the others have told this machine, and tells them all that it knows.
+func (h *Host) spreadRoster() error {
+	err := h.amend(func(r roster) (roster, error) {
+		h.gossip.mu.Lock()
+		defer h.gossip.mu.Unlock()
+		for _, theirs := range h.gossip.heard {
+			r = r.merge(theirs.roster)
+		}
+		return r, nil
+	})
+	if err != nil {
+		return err
+	}
+	packet := [][]byte{append([]byte{rosterPacket}, codec.Marshal(h.roster())...)}
+	for machine := range h.Members() {
+		if machine != h.cfg.Self {
+			h.mesh.Send(machine, packet)
+		}
+	}
+	return nil
+}
+
+// relist tells the mesh and the Cores which machines there are.
+func (h *Host) relist(members []Member, groups []GroupStatus) {
+	addrs := make([]string, len(members))
+	for machine, m := range members {
+		if !m.Drained || Seats(groups, machine) > 0 || time.Since(h.heard(machine).at) < drainedPatience {
+			addrs[machine] = m.Mesh
+		}
+	}
+	h.mesh.Relist(addrs)
+	for _, w := range h.workers {
+		w.Resume(core.Do(func(c *core.Core) { c.Grow(len(members)) }))
+	}
+}

@@ -1,0 +1,165 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica"
+)
+
+// add lists a new machine through a running one, and starts it.
+func (c *cluster) add(through int) int {
+	name := fmt.Sprint("added ", len(c.hosts))
+	m, err := c.hosts[through].AddMember(c.t.Context(), name, "")
+	require.NoError(c.t, err)
+	require.Equal(c.t, len(c.hosts), m)
+	cfg := c.configs[0]
+	cfg.Dir, cfg.Self, cfg.Founders, cfg.Machines = c.t.TempDir(), m, c.hosts[through].Machines(), nil
+	for _, member := range c.hosts[through].Members() {
+		cfg.Machines = append(cfg.Machines, member.Mesh)
+	}
+	cfg.Dial = c.dialler(name)
+	c.configs, c.hosts = append(c.configs, cfg), append(c.hosts, nil)
+	c.start(m)
+	return m
+}
+
+// even waits until a machine sees nothing left to do, and returns how many groups each one leads.
+func (c *cluster) even(m int) (leads []int) {
+	h, why := c.hosts[m], ""
+	for deadline := time.Now().Add(2 * patience); ; time.Sleep(20 * time.Millisecond) {
+		groups := h.Status()
+		if why = h.Unsettled(groups); why == "" && len(groups) == c.groups {
+			leads = make([]int, len(c.hosts))
+			for _, g := range groups {
+				leads[g.Leader]++
+			}
+			return leads
+		}
+		require.True(c.t, time.Now().Before(deadline), "%s: %+v", why, groups)
+	}
+}
+
+func TestEveryMachineIsReplacedAndTheFirstReturnsEmpty(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 6, smallLog)
+	c.fill(0, 0, 40)
+	require.ErrorContains(t, c.hosts[0].DrainMember(t.Context(), 1), "add one first")
+	c.allSettled()
+	for range 3 {
+		c.add(1)
+	}
+	for m := range 3 {
+		require.NoError(t, c.hosts[2].DrainMember(t.Context(), m))
+	}
+	c.fill(0, 40, 80)
+	require.Equal(t, []int{0, 0, 0, 2, 2, 2}, c.even(5))
+	for m := range 3 {
+		c.stop(m)
+	}
+	c.check(4, 80)
+
+	// It knows of no machine that still runs, and takes itself for a founder with a lost disk.
+	c.wipe(0)
+	c.start(0)
+	c.check(0, 80)
+	require.True(t, c.hosts[0].Members()[0].Drained)
+}
+
+func TestAMachineThatStaysAwayIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 4, func(cfg *replica.Config) { cfg.ReplaceAfter = time.Second })
+	c.fill(0, 0, 20)
+	c.allSettled()
+	c.stop(0)
+	eventually(t, "its seats have moved", func() bool { return replica.Seats(c.hosts[1].Status(), 0) == 0 })
+	c.stop(1)
+	c.fill(2, 20, 40)
+
+	c.start(0)
+	c.start(1)
+	require.Equal(t, []int{1, 1, 1, 1}, c.even(0))
+	c.check(0, 40)
+}
+
+func TestAHandOverLeavesNoGroupWithoutALeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 6, nil)
+	c.even(0)
+	var ids []replica.GroupID
+	for g := range c.groups {
+		ids = append(ids, shard(g))
+	}
+	eventually(t, "it leads nothing", func() bool {
+		c.hosts[0].HandOver(ids)
+		for _, g := range c.hosts[0].Status() {
+			if g.Leader <= 0 {
+				return false
+			}
+		}
+		return true
+	})
+	c.stop(0)
+	c.fill(1, 0, 10)
+	c.start(0)
+	require.Equal(t, []int{2, 2, 2}, c.even(0))
+}
+
+func TestAdditionsAtOnceGetDifferentNumbers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	for m := range 3 {
+		c.even(m)
+	}
+	var adders sync.WaitGroup
+	numbers := make([]int, 3)
+	for m, h := range c.hosts {
+		adders.Go(func() {
+			for {
+				var err error
+				if numbers[m], err = h.AddMember(t.Context(), fmt.Sprint("new ", m), ""); err == nil {
+					return
+				}
+				if refusal, ok := errors.AsType[*op.Error](err); !ok || refusal.Code != op.Busy {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	adders.Wait()
+	require.ElementsMatch(t, []int{3, 4, 5}, numbers)
+	for m := range 3 {
+		c.stop(m)
+	}
+	c.start(2)
+	for m, number := range numbers {
+		require.Equal(t, fmt.Sprint("new ", m), c.hosts[2].Members()[number].Mesh)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	_, err := c.hosts[2].AddMember(ctx, "one more", "")
+	require.ErrorContains(t, err, "most of the others")
+}
+
+func TestTwentyFourMachines(t *testing.T) {
+	c := newCluster(t, 3, 24, func(cfg *replica.Config) { cfg.Workers = 1 })
+	c.fill(0, 0, 2)
+	c.allSettled()
+	for len(c.hosts) < 24 {
+		c.add(0)
+	}
+	require.LessOrEqual(t, slices.Max(c.even(23)), 2)
+	for m := range c.hosts {
+		require.Equal(t, 3, replica.Seats(c.hosts[23].Status(), m))
+	}
+	c.check(23, 2)
+}

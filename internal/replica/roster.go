@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+)
+
+// listing is what the operator has said about a machine since the node began.
+type listing struct {
+	// Mesh and Peer are empty for a founder, whose addresses are in every machine's settings.
+	Mesh string `json:"mesh,omitempty"`
+	Peer string `json:"peer,omitempty"`
+	// Confirmed says that a majority of machines have given this number to these addresses.
+	Confirmed bool `json:"confirmed,omitempty"`
+	Drained   bool `json:"drained,omitempty"`
+}
+
+// merge settles two additions that took one number at once. Draining is for good.
+func (l listing) merge(other listing) listing {
+	drained := l.Drained || other.Drained
+	if other.Confirmed && !l.Confirmed ||
+		other.Confirmed == l.Confirmed && cmp.Or(cmp.Compare(other.Mesh, l.Mesh), cmp.Compare(other.Peer, l.Peer)) > 0 {
+		l = other
+	}
+	l.Drained = drained
+	return l
+}
+
+// roster has the listings by machine. It only grows, and merges to the same in any order, so the
+// machines just pass theirs round. It says where seats should go. Who holds one is decided by each
+// group's own log, so a stale roster loses nothing. A roster is never changed in place.
+type roster map[int]listing
+
+func (r roster) merge(other roster) roster {
+	merged := roster{}
+	maps.Copy(merged, r)
+	for machine, l := range other {
+		merged[machine] = merged[machine].merge(l)
+	}
+	return merged
+}
+
+// knows reports whether the other roster has nothing new for this one.
+func (r roster) knows(other roster) bool {
+	for machine, l := range other {
+		if have := r[machine]; have.merge(l) != have {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/replica/balance"
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+const (
+	// warmUp is how long a machine must have been reachable before it is given anything, so that one
+	// which keeps failing does not take groups down with it.
+	warmUp = 5 * time.Second
+	// handOverPatience bounds a clean stop's wait for other machines to take its groups.
+	handOverPatience = 3 * time.Second
+)
+
+// presence is since when a machine has been reachable, or not.
+type presence struct {
+	linked bool
+	since  time.Time
+}
+
+// steer keeps this machine's list current. On the first machine that runs and is not drained, it also
+// evens out the cluster.
+func (h *Host) steer() {
+	round := time.NewTicker(roundEvery)
+	defer round.Stop()
+	seen := map[int]presence{}
+	for due := false; h.spreadRoster() == nil; {
+		members, groups := h.Members(), h.Status()
+		if h.relist(members, groups); due {
+			h.weigh(members, groups, seen)
+		}
+		select {
+		case <-round.C:
+			due = true
+		case <-h.gossip.news:
+			due = false
+		case <-h.stopping:
+			return
+		}
+	}
+}
+
+func (h *Host) weigh(members []Member, groups []GroupStatus, seen map[int]presence) {
+	standings, planner := make([]balance.Standing, len(members)), core.Nobody
+	for machine, m := range members {
+		p, linked := seen[machine], h.Linked(machine)
+		if p.since.IsZero() || p.linked != linked {
+			p = presence{linked, time.Now()}
+			seen[machine] = p
+		}
+		switch lasted := time.Since(p.since); {
+		case m.Drained || !linked && lasted >= h.cfg.ReplaceAfter:
+			standings[machine] = balance.Leaving
+		case linked && lasted >= warmUp:
+			if standings[machine] = balance.Ready; planner == core.Nobody {
+				planner = machine
+			}
+		}
+	}
+	if planner != h.cfg.Self {
+		return
+	}
+	for _, wish := range balance.Plan(standings, groups) {
+		h.worker(wish.Group).Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
+	}
+}
+
+// Unsettled says what the cluster is still doing or waiting for, as this machine sees it. If it says
+// nothing, any one machine can be stopped, and so can all that are drained.
+func (h *Host) Unsettled(groups []GroupStatus) string {
+	members := h.Members()
+	standings := make([]balance.Standing, len(members))
+	for machine, m := range members {
+		standings[machine] = balance.Ready
+		if seats := Seats(groups, machine); m.Drained && seats > 0 {
+			return fmt.Sprintf("machine %d is draining, and still holds %d groups", machine, seats)
+		} else if m.Drained {
+			standings[machine] = balance.Leaving
+		} else if !h.Linked(machine) {
+			return fmt.Sprintf("machine %d is not reachable", machine)
+		}
+	}
+	switch {
+	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Reason != "" }):
+		return "some groups are waiting"
+	case !h.cfg.clustered():
+	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Crew.Moving() }):
+		return "some groups are moving"
+	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
+		return "some replicas are behind"
+	case len(balance.Plan(standings, groups)) > 0:
+		return "the groups are not spread evenly yet"
+	}
+	return ""
+}
+
+// HandOver gives the lead of the groups to other machines, ahead of a stop. It returns when they have
+// it, when none can take it, or after a few seconds.
+func (h *Host) HandOver(ids []GroupID) {
+	ctx, cancel := context.WithTimeout(context.Background(), handOverPatience)
+	defer cancel()
+	left := slices.Clone(ids)
+	err := h.await(ctx, func() bool {
+		left = slices.DeleteFunc(left, func(id GroupID) bool {
+			var done bool
+			return h.worker(id).ask(func(c *core.Core) { done = c.Retire(id) }) && done
+		})
+		return len(left) == 0
+	})
+	if err != nil && !h.stopped() {
+		h.cfg.Log.Warn("stopping before every group has a new leader", "groups", len(left))
+	}
+}
