@@ -143,7 +143,7 @@ func (a *app) report(err error) int {
 		if !ok {
 			local = op.Errorf(localFailure, "%v", err)
 		}
-		failure = &pb.Error{Code: string(local.Code), Field: local.Field, Message: strings.ToValidUTF8(local.Message, "?")}
+		failure = &pb.Error{Code: string(local.Code), Field: local.Field, Message: strings.ToValidUTF8(local.Message, "?"), Retryable: local.Code.Retryable()}
 	}
 	if failure.Code == string(api.NoAnswer) && a.key != "" {
 		failure.Message += fmt.Sprintf(". To find out, and never do it twice, repeat the command with --key %q", a.key)

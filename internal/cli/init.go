@@ -184,8 +184,10 @@ func (p *plan) perMachine(flag string, given []string, firstPort int) ([]string,
 		if given != nil {
 			addrs[i] = strings.TrimSpace(given[i])
 		} else {
-			addrs[i] = net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+i))
+			addrs[i] = loopback(firstPort + i)
 		}
 	}
 	return addrs, nil
 }
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -16,10 +16,6 @@ import (
 const (
 	// maxMembers keeps a settlement within the weight that relays.
 	maxMembers = 300
-	// MinMachines is how many replicas a group has.
-	MinMachines = 3
-	// MaxMachines is the most machines of one node.
-	MaxMachines = 64
 	// minExpiryDelta is the least that BOLT 2 recommends: it is the time to claim on chain.
 	minExpiryDelta = 34
 	// minAnchorReserve keeps each of its coins large enough to pay for something.
@@ -125,28 +121,4 @@ func (s Settlement) check() error {
 		return err
 	}
 	return s.Every.check("settlement.every", time.Second)
-}
-
-func (c *Config) checkCluster() error {
-	machines := c.Cluster.Machines
-	if len(machines) == 0 {
-		return expect(c.Cluster.Self == 0, "cluster.self", "is set, but cluster.machines is empty")
-	}
-	err := cmp.Or(
-		expect(len(machines) >= MinMachines && len(machines) <= MaxMachines, "cluster.machines",
-			"lists %d, but a cluster has %d to %d", len(machines), MinMachines, MaxMachines),
-		within("cluster.self", c.Cluster.Self, 0, len(machines)-1),
-		expect(c.Peer.Listen != "", "peer.listen", "is required in a cluster"),
-	)
-	keyOf := map[string]string{}
-	unique := func(key, addr string) error {
-		earlier := keyOf[addr]
-		keyOf[addr] = key
-		return cmp.Or(checkReachable(key, addr), expect(earlier == "", key, "is the same as %s", earlier))
-	}
-	for i, m := range machines {
-		at := fmt.Sprintf("cluster.machines[%d].", i)
-		err = cmp.Or(err, unique(at+"mesh", m.Mesh), unique(at+"peer", m.Peer))
-	}
-	return err
 }

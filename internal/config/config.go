@@ -83,18 +83,6 @@ type Settlement struct {
 	MaxMembers int    `toml:"max_members"`
 }
 
-// Cluster lists a node's machines. It is empty for a node of one.
-type Cluster struct {
-	Self     int       `toml:"self"`
-	Machines []Machine `toml:"machines"`
-}
-
-// Machine is where one machine is reached: by the others, and by Lightning peers.
-type Machine struct {
-	Mesh string `toml:"mesh"`
-	Peer string `toml:"peer"`
-}
-
 // Period is a length of time with its unit, such as "90s". It is kept as text so that a bare
 // number is refused by name, not read as nanoseconds.
 type Period string
@@ -185,23 +173,3 @@ var logLevels = map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.Lev
 
 // Level returns the least level that is logged.
 func (c *Config) Level() slog.Level { return logLevels[c.LogLevel] }
-
-// PeerAddrs returns where peers reach each machine.
-func (c *Config) PeerAddrs() []string {
-	if len(c.Cluster.Machines) == 0 && c.Peer.Listen != "" {
-		return []string{c.Peer.Listen}
-	}
-	var addrs []string
-	for _, m := range c.Cluster.Machines {
-		addrs = append(addrs, m.Peer)
-	}
-	return addrs
-}
-
-func (c *Config) meshAddrs() []string {
-	var addrs []string
-	for _, m := range c.Cluster.Machines {
-		addrs = append(addrs, m.Mesh)
-	}
-	return addrs
-}

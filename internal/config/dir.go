@@ -55,7 +55,7 @@ func (d Dir) Data() string { return d.Path(dataDir) }
 func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
 	// The key depends on the fixed settings, so that a machine which disagrees about them cannot join.
 	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
-	return replica.Config{Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Secret: secret}
+	return replica.Config{Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret}
 }
 
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
@@ -72,8 +72,17 @@ func (d Dir) CheckUnused() error {
 	return nil
 }
 
-// Create writes a new machine's files and formats its data directory. Only the owner can read them.
+// Create writes the files of a new node's machine, and formats its data directory.
 func (d Dir) Create(c *Config, secrets Secrets) error {
+	if err := d.Join(c, secrets); err != nil {
+		return err
+	}
+	return replica.Format(d.Replica(c, secrets.Seed))
+}
+
+// Join writes the files of a machine that is to copy its data from the others. Only the owner can
+// read them.
+func (d Dir) Join(c *Config, secrets Secrets) error {
 	text, err := c.Text()
 	if err != nil {
 		return err
@@ -92,9 +101,6 @@ func (d Dir) Create(c *Config, secrets Secrets) error {
 		if err := writeFile(d.Path(f.name), []byte(f.content)); err != nil {
 			return err
 		}
-	}
-	if err := replica.Format(d.Replica(c, secrets.Seed)); err != nil {
-		return err
 	}
 	if err := d.writeIdentity(identityOf(c, secrets.Seed)); err != nil {
 		return err

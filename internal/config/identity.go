@@ -29,7 +29,7 @@ type identity struct {
 func identityOf(c *Config, seed keys.Seed) identity {
 	return identity{
 		Version: identityVersion, NodeID: keys.NewRing(seed).NodeID().String(), Network: c.Network, Role: c.Role,
-		Shards: c.Shards, Machine: c.Cluster.Self, Machines: max(len(c.Cluster.Machines), 1),
+		Shards: c.Shards, Machine: c.Cluster.Self, Machines: c.Cluster.founders(),
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/replica"
 )
 
 // Info says what a node is.
@@ -25,56 +24,8 @@ type Info struct {
 func (n *Node) Info() Info {
 	return Info{
 		ID: n.ID(), Network: n.cfg.Params.Name, Height: n.cfg.Chain.Tip().Height, FeeRate: n.cfg.Chain.FeeRate(),
-		Coordinator: n.cfg.Coordinator, Shards: n.cfg.Shards, PeerAddrs: n.cfg.PeerAddrs, Policy: n.cfg.Policy,
+		Coordinator: n.cfg.Coordinator, Shards: n.cfg.Shards, PeerAddrs: n.peerAddrs(), Policy: n.cfg.Policy,
 	}
-}
-
-// Cluster is one machine's view of the replicas.
-type Cluster struct {
-	Self     int
-	Machines []Machine
-	Groups   []replica.GroupStatus
-}
-
-// Machine is one process of the node.
-type Machine struct {
-	PeerAddr  string
-	Reachable bool
-	// Leads counts the groups that it leads.
-	Leads int
-}
-
-// Cluster asks no group, so it answers when there is no majority, which is when it is needed.
-func (n *Node) Cluster() Cluster {
-	host := n.cfg.Host
-	c := Cluster{Self: host.Self(), Machines: make([]Machine, max(len(n.cfg.PeerAddrs), 1))}
-	for i := range c.Machines {
-		c.Machines[i].Reachable = host.Linked(i)
-	}
-	for i, addr := range n.cfg.PeerAddrs {
-		c.Machines[i].PeerAddr = addr
-	}
-	for _, g := range host.Status() {
-		if g.ID.Node != n.cfg.Tenant {
-			continue
-		}
-		c.Groups = append(c.Groups, g)
-		if g.Leader >= 0 && g.Leader < len(c.Machines) {
-			c.Machines[g.Leader].Leads++
-		}
-	}
-	return c
-}
-
-// OverrideRestart lets the groups that wait for another machine's word on this one's disk go on
-// without it, and counts them. It is the operator's way out when that machine is gone for good.
-func (n *Node) OverrideRestart() (groups int) {
-	for _, g := range n.Cluster().Groups {
-		if n.cfg.Host.Override(g.ID) {
-			groups++
-		}
-	}
-	return groups
 }
 
 // Balance is the node's money. Each group is read at its own moment, so money that moves between

@@ -61,7 +61,7 @@ type Config struct {
 
 	// Listener, if set, accepts peers. The node closes it.
 	Listener net.Listener
-	// PeerAddrs holds the address at which peers reach each machine.
+	// PeerAddrs holds the address at which peers reach each machine. Those added later may be left out.
 	PeerAddrs []string
 	// Dial reaches a peer. It is plain TCP if nil.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
@@ -137,15 +137,20 @@ func (n *Node) serve() {
 	}
 }
 
-// Close ends the node's connections and stops its groups on this machine. Their records stay.
+// Close hands the groups that lead here to other machines, ends the node's connections and stops its
+// groups on this machine. Their records stay.
 func (n *Node) Close() {
 	if n.cfg.Listener != nil {
 		n.cfg.Listener.Close()
 	}
-	n.peers.Close()
-	n.cfg.Host.Remove(n.groupID(group.Control))
+	groups := []replica.GroupID{n.groupID(group.Control)}
 	for i := range n.cfg.Shards {
-		n.cfg.Host.Remove(n.groupID(group.Shard(i)))
+		groups = append(groups, n.groupID(group.Shard(i)))
+	}
+	n.cfg.Host.HandOver(groups)
+	n.peers.Close()
+	for _, id := range groups {
+		n.cfg.Host.Remove(id)
 	}
 }
 
@@ -174,8 +179,8 @@ func (n *Node) locate(id ln.NodeID) (here bool, addr string) {
 	switch {
 	case ok && machine == n.cfg.Host.Self():
 		return true, ""
-	case ok && machine < len(n.cfg.PeerAddrs):
-		return false, n.cfg.PeerAddrs[machine]
+	case ok:
+		return false, n.peerAddr(machine)
 	}
 	return false, ""
 }

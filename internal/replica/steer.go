@@ -103,6 +103,9 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 // HandOver gives the lead of the groups to other machines, ahead of a stop. It returns when they have
 // it, when none can take it, or after a few seconds.
 func (h *Host) HandOver(ids []GroupID) {
+	if !h.cfg.clustered() {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), handOverPatience)
 	defer cancel()
 	left := slices.Clone(ids)

@@ -27,7 +27,7 @@ type Status struct {
 	// Leader is a machine, or Nobody.
 	Leader              int
 	Term, Applied, Last uint64
-	// Crew is the zero value on a single machine.
+	// Crew is the zero value on a single machine, which is machine 0 in every seat.
 	Crew Crew
 	// Behind has the members that do not keep up, and Load the bytes of records a second, by the
 	// leader's last word.

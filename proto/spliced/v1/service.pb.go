@@ -158,193 +158,6 @@ func (x *GetInfoResponse) GetPolicy() *Policy {
 	return nil
 }
 
-type GetClusterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetClusterRequest) Reset() {
-	*x = GetClusterRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetClusterRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetClusterRequest) ProtoMessage() {}
-
-func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
-func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{2}
-}
-
-type GetClusterResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The machine that answered, counted from 0.
-	Machine       int32      `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	Machines      []*Machine `protobuf:"bytes,2,rep,name=machines,proto3" json:"machines,omitempty"`
-	Groups        []*Group   `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetClusterResponse) Reset() {
-	*x = GetClusterResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetClusterResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetClusterResponse) ProtoMessage() {}
-
-func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
-func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *GetClusterResponse) GetMachine() int32 {
-	if x != nil {
-		return x.Machine
-	}
-	return 0
-}
-
-func (x *GetClusterResponse) GetMachines() []*Machine {
-	if x != nil {
-		return x.Machines
-	}
-	return nil
-}
-
-func (x *GetClusterResponse) GetGroups() []*Group {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-type OverrideRestartRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Must be true.
-	ThisDiskIsCurrent bool `protobuf:"varint,1,opt,name=this_disk_is_current,json=thisDiskIsCurrent,proto3" json:"this_disk_is_current,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *OverrideRestartRequest) Reset() {
-	*x = OverrideRestartRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OverrideRestartRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OverrideRestartRequest) ProtoMessage() {}
-
-func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OverrideRestartRequest.ProtoReflect.Descriptor instead.
-func (*OverrideRestartRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *OverrideRestartRequest) GetThisDiskIsCurrent() bool {
-	if x != nil {
-		return x.ThisDiskIsCurrent
-	}
-	return false
-}
-
-type OverrideRestartResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many groups were waiting.
-	Groups        int32 `protobuf:"varint,1,opt,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OverrideRestartResponse) Reset() {
-	*x = OverrideRestartResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OverrideRestartResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OverrideRestartResponse) ProtoMessage() {}
-
-func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OverrideRestartResponse.ProtoReflect.Descriptor instead.
-func (*OverrideRestartResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *OverrideRestartResponse) GetGroups() int32 {
-	if x != nil {
-		return x.Groups
-	}
-	return 0
-}
-
 type GetBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -353,7 +166,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[6]
+	mi := &file_spliced_v1_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +178,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[6]
+	mi := &file_spliced_v1_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +191,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{2}
 }
 
 type GetBalanceResponse struct {
@@ -391,7 +204,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[7]
+	mi := &file_spliced_v1_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +216,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[7]
+	mi := &file_spliced_v1_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +229,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetBalanceResponse) GetChannels() *ChannelBalance {
@@ -446,7 +259,7 @@ type ConnectPeerRequest struct {
 
 func (x *ConnectPeerRequest) Reset() {
 	*x = ConnectPeerRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	mi := &file_spliced_v1_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +271,7 @@ func (x *ConnectPeerRequest) String() string {
 func (*ConnectPeerRequest) ProtoMessage() {}
 
 func (x *ConnectPeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	mi := &file_spliced_v1_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +284,7 @@ func (x *ConnectPeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectPeerRequest.ProtoReflect.Descriptor instead.
 func (*ConnectPeerRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConnectPeerRequest) GetNodeId() string {
@@ -503,7 +316,7 @@ type ConnectPeerResponse struct {
 
 func (x *ConnectPeerResponse) Reset() {
 	*x = ConnectPeerResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	mi := &file_spliced_v1_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +328,7 @@ func (x *ConnectPeerResponse) String() string {
 func (*ConnectPeerResponse) ProtoMessage() {}
 
 func (x *ConnectPeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	mi := &file_spliced_v1_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +341,7 @@ func (x *ConnectPeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectPeerResponse.ProtoReflect.Descriptor instead.
 func (*ConnectPeerResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{5}
 }
 
 type DisconnectPeerRequest struct {
@@ -540,7 +353,7 @@ type DisconnectPeerRequest struct {
 
 func (x *DisconnectPeerRequest) Reset() {
 	*x = DisconnectPeerRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[10]
+	mi := &file_spliced_v1_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +365,7 @@ func (x *DisconnectPeerRequest) String() string {
 func (*DisconnectPeerRequest) ProtoMessage() {}
 
 func (x *DisconnectPeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[10]
+	mi := &file_spliced_v1_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +378,7 @@ func (x *DisconnectPeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisconnectPeerRequest.ProtoReflect.Descriptor instead.
 func (*DisconnectPeerRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DisconnectPeerRequest) GetNodeId() string {
@@ -583,7 +396,7 @@ type DisconnectPeerResponse struct {
 
 func (x *DisconnectPeerResponse) Reset() {
 	*x = DisconnectPeerResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[11]
+	mi := &file_spliced_v1_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +408,7 @@ func (x *DisconnectPeerResponse) String() string {
 func (*DisconnectPeerResponse) ProtoMessage() {}
 
 func (x *DisconnectPeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[11]
+	mi := &file_spliced_v1_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +421,7 @@ func (x *DisconnectPeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisconnectPeerResponse.ProtoReflect.Descriptor instead.
 func (*DisconnectPeerResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{7}
 }
 
 type ListPeersRequest struct {
@@ -619,7 +432,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[12]
+	mi := &file_spliced_v1_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +444,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[12]
+	mi := &file_spliced_v1_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +457,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
 type ListPeersResponse struct {
@@ -656,7 +469,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[13]
+	mi := &file_spliced_v1_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +481,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[13]
+	mi := &file_spliced_v1_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +494,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -699,7 +512,7 @@ type NewAddressRequest struct {
 
 func (x *NewAddressRequest) Reset() {
 	*x = NewAddressRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[14]
+	mi := &file_spliced_v1_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +524,7 @@ func (x *NewAddressRequest) String() string {
 func (*NewAddressRequest) ProtoMessage() {}
 
 func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[14]
+	mi := &file_spliced_v1_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +537,7 @@ func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddressRequest.ProtoReflect.Descriptor instead.
 func (*NewAddressRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{10}
 }
 
 type NewAddressResponse struct {
@@ -736,7 +549,7 @@ type NewAddressResponse struct {
 
 func (x *NewAddressResponse) Reset() {
 	*x = NewAddressResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[15]
+	mi := &file_spliced_v1_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +561,7 @@ func (x *NewAddressResponse) String() string {
 func (*NewAddressResponse) ProtoMessage() {}
 
 func (x *NewAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[15]
+	mi := &file_spliced_v1_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +574,7 @@ func (x *NewAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddressResponse.ProtoReflect.Descriptor instead.
 func (*NewAddressResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NewAddressResponse) GetAddress() string {
@@ -779,7 +592,7 @@ type GetWalletRequest struct {
 
 func (x *GetWalletRequest) Reset() {
 	*x = GetWalletRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +604,7 @@ func (x *GetWalletRequest) String() string {
 func (*GetWalletRequest) ProtoMessage() {}
 
 func (x *GetWalletRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +617,7 @@ func (x *GetWalletRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWalletRequest.ProtoReflect.Descriptor instead.
 func (*GetWalletRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
 }
 
 type GetWalletResponse struct {
@@ -819,7 +632,7 @@ type GetWalletResponse struct {
 
 func (x *GetWalletResponse) Reset() {
 	*x = GetWalletResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +644,7 @@ func (x *GetWalletResponse) String() string {
 func (*GetWalletResponse) ProtoMessage() {}
 
 func (x *GetWalletResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +657,7 @@ func (x *GetWalletResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWalletResponse.ProtoReflect.Descriptor instead.
 func (*GetWalletResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetWalletResponse) GetBlockHeight() int32 {
@@ -880,7 +693,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +705,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +718,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WithdrawRequest) GetIdempotencyKey() string {
@@ -946,7 +759,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +771,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +784,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WithdrawResponse) GetTxid() string {
@@ -999,7 +812,7 @@ type OpenChannelsRequest struct {
 
 func (x *OpenChannelsRequest) Reset() {
 	*x = OpenChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +824,7 @@ func (x *OpenChannelsRequest) String() string {
 func (*OpenChannelsRequest) ProtoMessage() {}
 
 func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +837,7 @@ func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsRequest.ProtoReflect.Descriptor instead.
 func (*OpenChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenChannelsRequest) GetIdempotencyKey() string {
@@ -1060,7 +873,7 @@ type NewChannel struct {
 
 func (x *NewChannel) Reset() {
 	*x = NewChannel{}
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +885,7 @@ func (x *NewChannel) String() string {
 func (*NewChannel) ProtoMessage() {}
 
 func (x *NewChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +898,7 @@ func (x *NewChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChannel.ProtoReflect.Descriptor instead.
 func (*NewChannel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NewChannel) GetNodeId() string {
@@ -1121,7 +934,7 @@ type OpenChannelsResponse struct {
 
 func (x *OpenChannelsResponse) Reset() {
 	*x = OpenChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +946,7 @@ func (x *OpenChannelsResponse) String() string {
 func (*OpenChannelsResponse) ProtoMessage() {}
 
 func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +959,7 @@ func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsResponse.ProtoReflect.Descriptor instead.
 func (*OpenChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenChannelsResponse) GetTxid() string {
@@ -1184,7 +997,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1009,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1022,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListChannelsRequest) GetNodeId() string {
@@ -1244,7 +1057,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1069,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1082,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -1295,7 +1108,7 @@ type GetChannelRequest struct {
 
 func (x *GetChannelRequest) Reset() {
 	*x = GetChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1120,7 @@ func (x *GetChannelRequest) String() string {
 func (*GetChannelRequest) ProtoMessage() {}
 
 func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1133,7 @@ func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetChannelRequest) GetChannel() string {
@@ -1339,7 +1152,7 @@ type GetChannelResponse struct {
 
 func (x *GetChannelResponse) Reset() {
 	*x = GetChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1164,7 @@ func (x *GetChannelResponse) String() string {
 func (*GetChannelResponse) ProtoMessage() {}
 
 func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1177,7 @@ func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetChannelResponse) GetChannel() *Channel {
@@ -1385,7 +1198,7 @@ type CloseChannelRequest struct {
 
 func (x *CloseChannelRequest) Reset() {
 	*x = CloseChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1210,7 @@ func (x *CloseChannelRequest) String() string {
 func (*CloseChannelRequest) ProtoMessage() {}
 
 func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1223,7 @@ func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelRequest.ProtoReflect.Descriptor instead.
 func (*CloseChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CloseChannelRequest) GetChannel() string {
@@ -1436,7 +1249,7 @@ type CloseChannelResponse struct {
 
 func (x *CloseChannelResponse) Reset() {
 	*x = CloseChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1261,7 @@ func (x *CloseChannelResponse) String() string {
 func (*CloseChannelResponse) ProtoMessage() {}
 
 func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1274,7 @@ func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelResponse.ProtoReflect.Descriptor instead.
 func (*CloseChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CloseChannelResponse) GetChannel() *Channel {
@@ -1486,7 +1299,7 @@ type CreateInvoiceRequest struct {
 
 func (x *CreateInvoiceRequest) Reset() {
 	*x = CreateInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1311,7 @@ func (x *CreateInvoiceRequest) String() string {
 func (*CreateInvoiceRequest) ProtoMessage() {}
 
 func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1324,7 @@ func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateInvoiceRequest) GetAmountMsat() int64 {
@@ -1551,7 +1364,7 @@ type CreateInvoiceResponse struct {
 
 func (x *CreateInvoiceResponse) Reset() {
 	*x = CreateInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1376,7 @@ func (x *CreateInvoiceResponse) String() string {
 func (*CreateInvoiceResponse) ProtoMessage() {}
 
 func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1389,7 @@ func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
@@ -1595,7 +1408,7 @@ type SettleInvoiceRequest struct {
 
 func (x *SettleInvoiceRequest) Reset() {
 	*x = SettleInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1420,7 @@ func (x *SettleInvoiceRequest) String() string {
 func (*SettleInvoiceRequest) ProtoMessage() {}
 
 func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1433,7 @@ func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SettleInvoiceRequest) GetPreimage() string {
@@ -1639,7 +1452,7 @@ type SettleInvoiceResponse struct {
 
 func (x *SettleInvoiceResponse) Reset() {
 	*x = SettleInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1464,7 @@ func (x *SettleInvoiceResponse) String() string {
 func (*SettleInvoiceResponse) ProtoMessage() {}
 
 func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1477,7 @@ func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SettleInvoiceResponse) GetInvoice() *Invoice {
@@ -1683,7 +1496,7 @@ type CancelInvoiceRequest struct {
 
 func (x *CancelInvoiceRequest) Reset() {
 	*x = CancelInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1508,7 @@ func (x *CancelInvoiceRequest) String() string {
 func (*CancelInvoiceRequest) ProtoMessage() {}
 
 func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1521,7 @@ func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelInvoiceRequest) GetPaymentHash() string {
@@ -1727,7 +1540,7 @@ type CancelInvoiceResponse struct {
 
 func (x *CancelInvoiceResponse) Reset() {
 	*x = CancelInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1552,7 @@ func (x *CancelInvoiceResponse) String() string {
 func (*CancelInvoiceResponse) ProtoMessage() {}
 
 func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1565,7 @@ func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
@@ -1771,7 +1584,7 @@ type GetInvoiceRequest struct {
 
 func (x *GetInvoiceRequest) Reset() {
 	*x = GetInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1596,7 @@ func (x *GetInvoiceRequest) String() string {
 func (*GetInvoiceRequest) ProtoMessage() {}
 
 func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1609,7 @@ func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*GetInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetInvoiceRequest) GetPaymentHash() string {
@@ -1815,7 +1628,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1640,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1653,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -1866,7 +1679,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1691,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1704,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -1938,7 +1751,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +1763,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +1776,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -1989,7 +1802,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +1814,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +1827,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -2068,7 +1881,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +1893,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +1906,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -2115,7 +1928,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +1940,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +1953,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -2166,7 +1979,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +1991,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2004,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -2216,7 +2029,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2041,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2054,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -2295,7 +2108,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2120,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2133,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -2347,7 +2160,7 @@ type SpliceOutRequest struct {
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2172,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2185,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -2433,7 +2246,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2258,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2271,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -2477,7 +2290,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2302,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2315,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -2521,7 +2334,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2346,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2359,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -2566,7 +2379,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2391,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2404,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -2617,7 +2430,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2442,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2455,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -2662,7 +2475,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2487,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2500,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -2706,7 +2519,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2531,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2544,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -2751,7 +2564,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2576,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2589,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -2805,7 +2618,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2630,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2643,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -2859,7 +2672,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2684,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2697,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -2917,7 +2730,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2742,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +2755,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -2961,7 +2774,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +2786,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +2799,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -3007,7 +2820,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +2832,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +2845,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -3058,7 +2871,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +2883,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +2896,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3102,7 +2915,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +2927,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +2940,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3142,7 +2955,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\x8f\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -3153,15 +2966,6 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x01(\x05R\x06shards\x12\x1c\n" +
 	"\taddresses\x18\a \x03(\tR\taddresses\x12*\n" +
 	"\x06policy\x18\b \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\x13\n" +
-	"\x11GetClusterRequest\"\x8a\x01\n" +
-	"\x12GetClusterResponse\x12\x18\n" +
-	"\amachine\x18\x01 \x01(\x05R\amachine\x12/\n" +
-	"\bmachines\x18\x02 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12)\n" +
-	"\x06groups\x18\x03 \x03(\v2\x11.spliced.v1.GroupR\x06groups\"I\n" +
-	"\x16OverrideRestartRequest\x12/\n" +
-	"\x14this_disk_is_current\x18\x01 \x01(\bR\x11thisDiskIsCurrent\"1\n" +
-	"\x17OverrideRestartResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x01(\x05R\x06groups\"\x13\n" +
 	"\x11GetBalanceRequest\"\x7f\n" +
 	"\x12GetBalanceResponse\x126\n" +
 	"\bchannels\x18\x01 \x01(\v2\x1a.spliced.v1.ChannelBalanceR\bchannels\x121\n" +
@@ -3326,11 +3130,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x15GetSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +
-	"settlement2\xed\x12\n" +
+	"settlement2\x8d\x14\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
-	"GetCluster\x12\x1d.spliced.v1.GetClusterRequest\x1a\x1e.spliced.v1.GetClusterResponse\x12Z\n" +
+	"GetCluster\x12\x1d.spliced.v1.GetClusterRequest\x1a\x1e.spliced.v1.GetClusterResponse\x12K\n" +
+	"\n" +
+	"AddMachine\x12\x1d.spliced.v1.AddMachineRequest\x1a\x1e.spliced.v1.AddMachineResponse\x12Q\n" +
+	"\fDrainMachine\x12\x1f.spliced.v1.DrainMachineRequest\x1a .spliced.v1.DrainMachineResponse\x12Z\n" +
 	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12K\n" +
 	"\n" +
 	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12N\n" +
@@ -3379,181 +3186,185 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),          // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),         // 1: spliced.v1.GetInfoResponse
-	(*GetClusterRequest)(nil),       // 2: spliced.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),      // 3: spliced.v1.GetClusterResponse
-	(*OverrideRestartRequest)(nil),  // 4: spliced.v1.OverrideRestartRequest
-	(*OverrideRestartResponse)(nil), // 5: spliced.v1.OverrideRestartResponse
-	(*GetBalanceRequest)(nil),       // 6: spliced.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),      // 7: spliced.v1.GetBalanceResponse
-	(*ConnectPeerRequest)(nil),      // 8: spliced.v1.ConnectPeerRequest
-	(*ConnectPeerResponse)(nil),     // 9: spliced.v1.ConnectPeerResponse
-	(*DisconnectPeerRequest)(nil),   // 10: spliced.v1.DisconnectPeerRequest
-	(*DisconnectPeerResponse)(nil),  // 11: spliced.v1.DisconnectPeerResponse
-	(*ListPeersRequest)(nil),        // 12: spliced.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),       // 13: spliced.v1.ListPeersResponse
-	(*NewAddressRequest)(nil),       // 14: spliced.v1.NewAddressRequest
-	(*NewAddressResponse)(nil),      // 15: spliced.v1.NewAddressResponse
-	(*GetWalletRequest)(nil),        // 16: spliced.v1.GetWalletRequest
-	(*GetWalletResponse)(nil),       // 17: spliced.v1.GetWalletResponse
-	(*WithdrawRequest)(nil),         // 18: spliced.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),        // 19: spliced.v1.WithdrawResponse
-	(*OpenChannelsRequest)(nil),     // 20: spliced.v1.OpenChannelsRequest
-	(*NewChannel)(nil),              // 21: spliced.v1.NewChannel
-	(*OpenChannelsResponse)(nil),    // 22: spliced.v1.OpenChannelsResponse
-	(*ListChannelsRequest)(nil),     // 23: spliced.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),    // 24: spliced.v1.ListChannelsResponse
-	(*GetChannelRequest)(nil),       // 25: spliced.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),      // 26: spliced.v1.GetChannelResponse
-	(*CloseChannelRequest)(nil),     // 27: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),    // 28: spliced.v1.CloseChannelResponse
-	(*CreateInvoiceRequest)(nil),    // 29: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),   // 30: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),    // 31: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),   // 32: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),    // 33: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),   // 34: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),       // 35: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),      // 36: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),       // 37: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),      // 38: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),          // 39: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),         // 40: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),       // 41: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),      // 42: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),         // 43: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),        // 44: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),        // 45: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),       // 46: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),     // 47: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),    // 48: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),       // 49: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),      // 50: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),      // 51: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),     // 52: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),    // 53: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),   // 54: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),   // 55: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),  // 56: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),  // 57: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil), // 58: spliced.v1.ListSettlementsResponse
-	(*GetSettlementRequest)(nil),    // 59: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),   // 60: spliced.v1.GetSettlementResponse
-	(*Policy)(nil),                  // 61: spliced.v1.Policy
-	(*Machine)(nil),                 // 62: spliced.v1.Machine
-	(*Group)(nil),                   // 63: spliced.v1.Group
-	(*ChannelBalance)(nil),          // 64: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),           // 65: spliced.v1.WalletBalance
-	(*Peer)(nil),                    // 66: spliced.v1.Peer
-	(*Coin)(nil),                    // 67: spliced.v1.Coin
-	(*Channel)(nil),                 // 68: spliced.v1.Channel
-	(*Invoice)(nil),                 // 69: spliced.v1.Invoice
-	(*Payment)(nil),                 // 70: spliced.v1.Payment
-	(*Hint)(nil),                    // 71: spliced.v1.Hint
-	(SpliceMode)(0),                 // 72: spliced.v1.SpliceMode
-	(*Splice)(nil),                  // 73: spliced.v1.Splice
-	(*Settlement)(nil),              // 74: spliced.v1.Settlement
+	(*GetBalanceRequest)(nil),       // 2: spliced.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),      // 3: spliced.v1.GetBalanceResponse
+	(*ConnectPeerRequest)(nil),      // 4: spliced.v1.ConnectPeerRequest
+	(*ConnectPeerResponse)(nil),     // 5: spliced.v1.ConnectPeerResponse
+	(*DisconnectPeerRequest)(nil),   // 6: spliced.v1.DisconnectPeerRequest
+	(*DisconnectPeerResponse)(nil),  // 7: spliced.v1.DisconnectPeerResponse
+	(*ListPeersRequest)(nil),        // 8: spliced.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),       // 9: spliced.v1.ListPeersResponse
+	(*NewAddressRequest)(nil),       // 10: spliced.v1.NewAddressRequest
+	(*NewAddressResponse)(nil),      // 11: spliced.v1.NewAddressResponse
+	(*GetWalletRequest)(nil),        // 12: spliced.v1.GetWalletRequest
+	(*GetWalletResponse)(nil),       // 13: spliced.v1.GetWalletResponse
+	(*WithdrawRequest)(nil),         // 14: spliced.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),        // 15: spliced.v1.WithdrawResponse
+	(*OpenChannelsRequest)(nil),     // 16: spliced.v1.OpenChannelsRequest
+	(*NewChannel)(nil),              // 17: spliced.v1.NewChannel
+	(*OpenChannelsResponse)(nil),    // 18: spliced.v1.OpenChannelsResponse
+	(*ListChannelsRequest)(nil),     // 19: spliced.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),    // 20: spliced.v1.ListChannelsResponse
+	(*GetChannelRequest)(nil),       // 21: spliced.v1.GetChannelRequest
+	(*GetChannelResponse)(nil),      // 22: spliced.v1.GetChannelResponse
+	(*CloseChannelRequest)(nil),     // 23: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),    // 24: spliced.v1.CloseChannelResponse
+	(*CreateInvoiceRequest)(nil),    // 25: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),   // 26: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),    // 27: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),   // 28: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),    // 29: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),   // 30: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),       // 31: spliced.v1.GetInvoiceRequest
+	(*GetInvoiceResponse)(nil),      // 32: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),       // 33: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),      // 34: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),          // 35: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),         // 36: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),       // 37: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),      // 38: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),         // 39: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),        // 40: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),        // 41: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),       // 42: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),     // 43: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),    // 44: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),       // 45: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),      // 46: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),      // 47: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),     // 48: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),    // 49: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),   // 50: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),   // 51: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),  // 52: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),  // 53: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil), // 54: spliced.v1.ListSettlementsResponse
+	(*GetSettlementRequest)(nil),    // 55: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),   // 56: spliced.v1.GetSettlementResponse
+	(*Policy)(nil),                  // 57: spliced.v1.Policy
+	(*ChannelBalance)(nil),          // 58: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),           // 59: spliced.v1.WalletBalance
+	(*Peer)(nil),                    // 60: spliced.v1.Peer
+	(*Coin)(nil),                    // 61: spliced.v1.Coin
+	(*Channel)(nil),                 // 62: spliced.v1.Channel
+	(*Invoice)(nil),                 // 63: spliced.v1.Invoice
+	(*Payment)(nil),                 // 64: spliced.v1.Payment
+	(*Hint)(nil),                    // 65: spliced.v1.Hint
+	(SpliceMode)(0),                 // 66: spliced.v1.SpliceMode
+	(*Splice)(nil),                  // 67: spliced.v1.Splice
+	(*Settlement)(nil),              // 68: spliced.v1.Settlement
+	(*GetClusterRequest)(nil),       // 69: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),       // 70: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),     // 71: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),  // 72: spliced.v1.OverrideRestartRequest
+	(*GetClusterResponse)(nil),      // 73: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),      // 74: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),    // 75: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil), // 76: spliced.v1.OverrideRestartResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	61, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	62, // 1: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
-	63, // 2: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
-	64, // 3: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	65, // 4: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	66, // 5: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	65, // 6: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	67, // 7: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	21, // 8: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	68, // 9: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	68, // 10: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	68, // 11: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	69, // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	69, // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	69, // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	69, // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	70, // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	71, // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	70, // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	70, // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	72, // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	73, // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	72, // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	73, // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	73, // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	68, // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	73, // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	74, // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	74, // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	74, // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	74, // 30: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	0,  // 31: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	2,  // 32: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	4,  // 33: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	6,  // 34: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	8,  // 35: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	10, // 36: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	12, // 37: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	14, // 38: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	16, // 39: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	18, // 40: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	20, // 41: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	23, // 42: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	25, // 43: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	27, // 44: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29, // 45: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	31, // 46: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	33, // 47: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	35, // 48: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	37, // 49: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	39, // 50: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	41, // 51: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	43, // 52: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	45, // 53: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	47, // 54: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	49, // 55: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	51, // 56: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	53, // 57: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	55, // 58: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	57, // 59: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	59, // 60: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	57, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	58, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	59, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	60, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	59, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	61, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	17, // 6: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
+	62, // 7: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	62, // 8: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	62, // 9: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	63, // 10: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	63, // 11: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	63, // 12: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	63, // 13: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	64, // 14: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	65, // 15: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	64, // 16: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	64, // 17: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	66, // 18: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	67, // 19: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	66, // 20: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	67, // 21: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	67, // 22: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	62, // 23: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	67, // 24: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	68, // 25: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	68, // 26: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	68, // 27: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	68, // 28: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	0,  // 29: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	69, // 30: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	70, // 31: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	71, // 32: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	72, // 33: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,  // 34: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	4,  // 35: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,  // 36: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,  // 37: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10, // 38: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12, // 39: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14, // 40: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16, // 41: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	19, // 42: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	21, // 43: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	23, // 44: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	25, // 45: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	27, // 46: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	29, // 47: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	31, // 48: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	33, // 49: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	35, // 50: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	37, // 51: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	39, // 52: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	41, // 53: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	43, // 54: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	45, // 55: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	47, // 56: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	49, // 57: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	51, // 58: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	53, // 59: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	55, // 60: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
 	1,  // 61: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	3,  // 62: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	5,  // 63: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	7,  // 64: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	9,  // 65: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	11, // 66: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	13, // 67: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	15, // 68: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	17, // 69: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	19, // 70: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	22, // 71: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	24, // 72: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	26, // 73: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	28, // 74: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30, // 75: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	32, // 76: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	34, // 77: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	36, // 78: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	38, // 79: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	40, // 80: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	42, // 81: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	44, // 82: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	46, // 83: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	48, // 84: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	50, // 85: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	52, // 86: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	54, // 87: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	56, // 88: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	58, // 89: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	60, // 90: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	61, // [61:91] is the sub-list for method output_type
-	31, // [31:61] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	73, // 62: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	74, // 63: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	75, // 64: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	76, // 65: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,  // 66: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	5,  // 67: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,  // 68: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,  // 69: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11, // 70: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13, // 71: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15, // 72: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	18, // 73: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	20, // 74: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	22, // 75: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	24, // 76: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	26, // 77: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	28, // 78: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	30, // 79: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	32, // 80: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	34, // 81: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	36, // 82: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	38, // 83: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	40, // 84: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	42, // 85: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	44, // 86: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	46, // 87: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	48, // 88: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	50, // 89: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	52, // 90: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	54, // 91: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	56, // 92: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	61, // [61:93] is the sub-list for method output_type
+	29, // [29:61] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -3561,6 +3372,7 @@ func file_spliced_v1_service_proto_init() {
 	if File_spliced_v1_service_proto != nil {
 		return
 	}
+	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3568,7 +3380,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -443,166 +443,6 @@ func (x *Error) GetRetryable() bool {
 	return false
 }
 
-// Machine is one process of a node.
-type Machine struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index int32                  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Where peers reach it.
-	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// Whether the machine that answered has a link to it.
-	Reachable bool `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// How many groups it leads.
-	Leads         int32 `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Machine) Reset() {
-	*x = Machine{}
-	mi := &file_spliced_v1_types_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Machine) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Machine) ProtoMessage() {}
-
-func (x *Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Machine.ProtoReflect.Descriptor instead.
-func (*Machine) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Machine) GetIndex() int32 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Machine) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Machine) GetReachable() bool {
-	if x != nil {
-		return x.Reachable
-	}
-	return false
-}
-
-func (x *Machine) GetLeads() int32 {
-	if x != nil {
-		return x.Leads
-	}
-	return 0
-}
-
-// Group is one replicated state machine: "control" or "shard N".
-type Group struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Absent while no leader is known.
-	Leader *int32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
-	// The rest describes the replica on the machine that answered.
-	Role         string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
-	Term         uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// What it is waiting for, or empty if all is well.
-	Waiting       string `protobuf:"bytes,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Group) Reset() {
-	*x = Group{}
-	mi := &file_spliced_v1_types_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Group) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Group) ProtoMessage() {}
-
-func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Group.ProtoReflect.Descriptor instead.
-func (*Group) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Group) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Group) GetLeader() int32 {
-	if x != nil && x.Leader != nil {
-		return *x.Leader
-	}
-	return 0
-}
-
-func (x *Group) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *Group) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Group) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
-func (x *Group) GetWaiting() string {
-	if x != nil {
-		return x.Waiting
-	}
-	return ""
-}
-
 // ChannelBalance adds up a node's channels.
 type ChannelBalance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +467,7 @@ type ChannelBalance struct {
 
 func (x *ChannelBalance) Reset() {
 	*x = ChannelBalance{}
-	mi := &file_spliced_v1_types_proto_msgTypes[3]
+	mi := &file_spliced_v1_types_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +479,7 @@ func (x *ChannelBalance) String() string {
 func (*ChannelBalance) ProtoMessage() {}
 
 func (x *ChannelBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[3]
+	mi := &file_spliced_v1_types_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +492,7 @@ func (x *ChannelBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBalance.ProtoReflect.Descriptor instead.
 func (*ChannelBalance) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ChannelBalance) GetLocalMsat() int64 {
@@ -728,7 +568,7 @@ type WalletBalance struct {
 
 func (x *WalletBalance) Reset() {
 	*x = WalletBalance{}
-	mi := &file_spliced_v1_types_proto_msgTypes[4]
+	mi := &file_spliced_v1_types_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +580,7 @@ func (x *WalletBalance) String() string {
 func (*WalletBalance) ProtoMessage() {}
 
 func (x *WalletBalance) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[4]
+	mi := &file_spliced_v1_types_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +593,7 @@ func (x *WalletBalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalletBalance.ProtoReflect.Descriptor instead.
 func (*WalletBalance) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WalletBalance) GetSpendableSat() int64 {
@@ -798,7 +638,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_spliced_v1_types_proto_msgTypes[5]
+	mi := &file_spliced_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +650,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[5]
+	mi := &file_spliced_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +663,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Coin) GetOutpoint() string {
@@ -867,7 +707,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_spliced_v1_types_proto_msgTypes[6]
+	mi := &file_spliced_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +719,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[6]
+	mi := &file_spliced_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +732,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Peer) GetNodeId() string {
@@ -935,7 +775,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_spliced_v1_types_proto_msgTypes[7]
+	mi := &file_spliced_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +787,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[7]
+	mi := &file_spliced_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +800,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Policy) GetBaseFeeMsat() int64 {
@@ -997,7 +837,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	mi := &file_spliced_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +849,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	mi := &file_spliced_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +862,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hint) GetNodeId() string {
@@ -1091,7 +931,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_spliced_v1_types_proto_msgTypes[9]
+	mi := &file_spliced_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +943,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[9]
+	mi := &file_spliced_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +956,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Channel) GetAlias() string {
@@ -1316,7 +1156,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1168,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1181,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Candidate) GetFundingOutpoint() string {
@@ -1433,7 +1273,7 @@ type Invoice struct {
 
 func (x *Invoice) Reset() {
 	*x = Invoice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1285,7 @@ func (x *Invoice) String() string {
 func (*Invoice) ProtoMessage() {}
 
 func (x *Invoice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1298,7 @@ func (x *Invoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invoice.ProtoReflect.Descriptor instead.
 func (*Invoice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Invoice) GetText() string {
@@ -1545,7 +1385,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1397,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1410,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Payment) GetIdempotencyKey() string {
@@ -1665,7 +1505,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1517,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1530,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Splice) GetIdempotencyKey() string {
@@ -1780,7 +1620,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1632,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1645,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settlement) GetSettlementId() uint64 {
@@ -1891,7 +1731,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1743,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1756,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetChannel() string {
@@ -1958,7 +1798,7 @@ type SettlementTransaction struct {
 
 func (x *SettlementTransaction) Reset() {
 	*x = SettlementTransaction{}
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +1810,7 @@ func (x *SettlementTransaction) String() string {
 func (*SettlementTransaction) ProtoMessage() {}
 
 func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +1823,7 @@ func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementTransaction.ProtoReflect.Descriptor instead.
 func (*SettlementTransaction) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettlementTransaction) GetTxid() string {
@@ -2052,20 +1892,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1c\n" +
-	"\tretryable\x18\x04 \x01(\bR\tretryable\"m\n" +
-	"\aMachine\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
-	"\treachable\x18\x03 \x01(\bR\treachable\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\x05R\x05leads\"\xaa\x01\n" +
-	"\x05Group\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +
-	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12#\n" +
-	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x18\n" +
-	"\awaiting\x18\x06 \x01(\tR\awaitingB\t\n" +
-	"\a_leader\"\xb9\x02\n" +
+	"\tretryable\x18\x04 \x01(\bR\tretryable\"\xb9\x02\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +
 	"local_msat\x18\x01 \x01(\x03R\tlocalMsat\x12%\n" +
@@ -2270,7 +2097,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -2279,42 +2106,40 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(SpliceStatus)(0),             // 4: spliced.v1.SpliceStatus
 	(SettlementStatus)(0),         // 5: spliced.v1.SettlementStatus
 	(*Error)(nil),                 // 6: spliced.v1.Error
-	(*Machine)(nil),               // 7: spliced.v1.Machine
-	(*Group)(nil),                 // 8: spliced.v1.Group
-	(*ChannelBalance)(nil),        // 9: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),         // 10: spliced.v1.WalletBalance
-	(*Coin)(nil),                  // 11: spliced.v1.Coin
-	(*Peer)(nil),                  // 12: spliced.v1.Peer
-	(*Policy)(nil),                // 13: spliced.v1.Policy
-	(*Hint)(nil),                  // 14: spliced.v1.Hint
-	(*Channel)(nil),               // 15: spliced.v1.Channel
-	(*Candidate)(nil),             // 16: spliced.v1.Candidate
-	(*Invoice)(nil),               // 17: spliced.v1.Invoice
-	(*Payment)(nil),               // 18: spliced.v1.Payment
-	(*Splice)(nil),                // 19: spliced.v1.Splice
-	(*Settlement)(nil),            // 20: spliced.v1.Settlement
-	(*Member)(nil),                // 21: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 22: spliced.v1.SettlementTransaction
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*ChannelBalance)(nil),        // 7: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),         // 8: spliced.v1.WalletBalance
+	(*Coin)(nil),                  // 9: spliced.v1.Coin
+	(*Peer)(nil),                  // 10: spliced.v1.Peer
+	(*Policy)(nil),                // 11: spliced.v1.Policy
+	(*Hint)(nil),                  // 12: spliced.v1.Hint
+	(*Channel)(nil),               // 13: spliced.v1.Channel
+	(*Candidate)(nil),             // 14: spliced.v1.Candidate
+	(*Invoice)(nil),               // 15: spliced.v1.Invoice
+	(*Payment)(nil),               // 16: spliced.v1.Payment
+	(*Splice)(nil),                // 17: spliced.v1.Splice
+	(*Settlement)(nil),            // 18: spliced.v1.Settlement
+	(*Member)(nil),                // 19: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 20: spliced.v1.SettlementTransaction
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	13, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
+	11, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 1: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	16, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
-	14, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
+	14, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	12, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
 	1,  // 4: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	23, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	23, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	21, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	21, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 7: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
 	6,  // 8: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	23, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	21, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
 	4,  // 10: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	23, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	21, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
 	5,  // 12: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	21, // 13: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	22, // 14: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	23, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	23, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	19, // 13: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	20, // 14: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	21, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	21, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -2327,14 +2152,13 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
-	file_spliced_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,11 @@ const (
 	NodeServiceGetInfoProcedure = "/spliced.v1.NodeService/GetInfo"
 	// NodeServiceGetClusterProcedure is the fully-qualified name of the NodeService's GetCluster RPC.
 	NodeServiceGetClusterProcedure = "/spliced.v1.NodeService/GetCluster"
+	// NodeServiceAddMachineProcedure is the fully-qualified name of the NodeService's AddMachine RPC.
+	NodeServiceAddMachineProcedure = "/spliced.v1.NodeService/AddMachine"
+	// NodeServiceDrainMachineProcedure is the fully-qualified name of the NodeService's DrainMachine
+	// RPC.
+	NodeServiceDrainMachineProcedure = "/spliced.v1.NodeService/DrainMachine"
 	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
 	// OverrideRestart RPC.
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
@@ -114,6 +119,12 @@ type NodeServiceClient interface {
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// GetCluster is this machine's view of the replicas. It answers without a majority too.
 	GetCluster(context.Context, *v1.GetClusterRequest) (*v1.GetClusterResponse, error)
+	// AddMachine gives a number to a machine that is yet to start. With both addresses of one that is
+	// listed and not running, it returns that one's.
+	AddMachine(context.Context, *v1.AddMachineRequest) (*v1.AddMachineResponse, error)
+	// DrainMachine has all that a machine holds moved to the others, for good. The machine may be
+	// dead. GetCluster says when that is done.
+	DrainMachine(context.Context, *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -185,6 +196,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceGetClusterProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("GetCluster")),
+			connect.WithClientOptions(opts...),
+		),
+		addMachine: connect.NewClient[v1.AddMachineRequest, v1.AddMachineResponse](
+			httpClient,
+			baseURL+NodeServiceAddMachineProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("AddMachine")),
+			connect.WithClientOptions(opts...),
+		),
+		drainMachine: connect.NewClient[v1.DrainMachineRequest, v1.DrainMachineResponse](
+			httpClient,
+			baseURL+NodeServiceDrainMachineProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("DrainMachine")),
 			connect.WithClientOptions(opts...),
 		),
 		overrideRestart: connect.NewClient[v1.OverrideRestartRequest, v1.OverrideRestartResponse](
@@ -362,6 +385,8 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type nodeServiceClient struct {
 	getInfo         *connect.Client[v1.GetInfoRequest, v1.GetInfoResponse]
 	getCluster      *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
+	addMachine      *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
+	drainMachine    *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
 	overrideRestart *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	getBalance      *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	connectPeer     *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
@@ -404,6 +429,24 @@ func (c *nodeServiceClient) GetInfo(ctx context.Context, req *v1.GetInfoRequest)
 // GetCluster calls spliced.v1.NodeService.GetCluster.
 func (c *nodeServiceClient) GetCluster(ctx context.Context, req *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
 	response, err := c.getCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddMachine calls spliced.v1.NodeService.AddMachine.
+func (c *nodeServiceClient) AddMachine(ctx context.Context, req *v1.AddMachineRequest) (*v1.AddMachineResponse, error) {
+	response, err := c.addMachine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DrainMachine calls spliced.v1.NodeService.DrainMachine.
+func (c *nodeServiceClient) DrainMachine(ctx context.Context, req *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error) {
+	response, err := c.drainMachine.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -668,6 +711,12 @@ type NodeServiceHandler interface {
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// GetCluster is this machine's view of the replicas. It answers without a majority too.
 	GetCluster(context.Context, *v1.GetClusterRequest) (*v1.GetClusterResponse, error)
+	// AddMachine gives a number to a machine that is yet to start. With both addresses of one that is
+	// listed and not running, it returns that one's.
+	AddMachine(context.Context, *v1.AddMachineRequest) (*v1.AddMachineResponse, error)
+	// DrainMachine has all that a machine holds moved to the others, for good. The machine may be
+	// dead. GetCluster says when that is done.
+	DrainMachine(context.Context, *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -735,6 +784,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceGetClusterProcedure,
 		svc.GetCluster,
 		connect.WithSchema(nodeServiceMethods.ByName("GetCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceAddMachineHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceAddMachineProcedure,
+		svc.AddMachine,
+		connect.WithSchema(nodeServiceMethods.ByName("AddMachine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceDrainMachineHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceDrainMachineProcedure,
+		svc.DrainMachine,
+		connect.WithSchema(nodeServiceMethods.ByName("DrainMachine")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceOverrideRestartHandler := connect.NewUnaryHandlerSimple(
@@ -911,6 +972,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetInfoHandler.ServeHTTP(w, r)
 		case NodeServiceGetClusterProcedure:
 			nodeServiceGetClusterHandler.ServeHTTP(w, r)
+		case NodeServiceAddMachineProcedure:
+			nodeServiceAddMachineHandler.ServeHTTP(w, r)
+		case NodeServiceDrainMachineProcedure:
+			nodeServiceDrainMachineHandler.ServeHTTP(w, r)
 		case NodeServiceOverrideRestartProcedure:
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
@@ -982,6 +1047,14 @@ func (UnimplementedNodeServiceHandler) GetInfo(context.Context, *v1.GetInfoReque
 
 func (UnimplementedNodeServiceHandler) GetCluster(context.Context, *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetCluster is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) AddMachine(context.Context, *v1.AddMachineRequest) (*v1.AddMachineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.AddMachine is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) DrainMachine(context.Context, *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.DrainMachine is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
