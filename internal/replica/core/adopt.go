@@ -80,7 +80,10 @@ func (s *seat) erase() {
 	}
 	s.erasing = true
 	nothing := s.data.Replace()
-	replace := s.still(func() { s.replaceState(nothing, position{}, nil, func() {}) })
+	replace := s.still(func() {
+		s.floor = 0
+		s.replaceState(nothing, position{}, nil, func() {})
+	})
 	s.core.background(func() error { return nothing.Write(nil) }, func() {
 		s.erasing = false
 		replace()

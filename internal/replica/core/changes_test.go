@@ -33,7 +33,7 @@ func (u *upheaval) wish() {
 }
 
 func (u *upheaval) backUp(m *machine) {
-	u.backups[m] = append(u.backups[m], m.disk.CrashClone(vfs.CrashCloneCfg{}))
+	u.backups[m] = append(u.backups[m], m.copyDisk())
 }
 
 // forget gives a machine an empty disk, or any that it has had.
@@ -93,7 +93,7 @@ func (u *upheaval) haunt(m *machine) {
 		return
 	}
 	crew := m.life.core.Status()[u.rand.IntN(len(u.groups))].Crew
-	old, ghost, lasts := m.disk.CrashClone(vfs.CrashCloneCfg{}), crew.Seats[u.rand.IntN(3)], 2*time.Second+u.upTo(5*time.Second)
+	old, ghost, lasts := m.copyDisk(), crew.Seats[u.rand.IntN(3)], 2*time.Second+u.upTo(5*time.Second)
 	u.split([]int{ghost}, lasts)
 	u.after(lasts, func() {
 		if u.raging {

@@ -43,3 +43,11 @@ func SamplePackets(body []byte) [][]byte {
 		stamp(pack(wishPacket, id, &Wish{Kind: MoveLead, To: 1})),
 	}
 }
+
+// ForcedVoteRequest is what an heir sends, which no lease holds up. Its stamp is the first Crew.
+func ForcedVoteRequest(s Status, from, to int) []byte {
+	return PackRaft(s.ID, &raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: new(raftID(from)), To: new(raftID(to)), Term: new(s.Term + 1),
+		LogTerm: &s.Term, Index: &s.Last, Context: []byte("CampaignTransfer"),
+	})
+}

@@ -32,10 +32,15 @@ func (s *seat) measure() {
 	s.written = 0
 }
 
+func (s *seat) raiseFloor(floor uint64) {
+	s.floor = max(s.floor, floor)
+	s.log.trim(floor, 0)
+}
+
 func (s *seat) announce() {
 	s.news = notice{Term: s.term, Floor: s.applied, Load: s.load}
 	s.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { s.news.Floor = min(s.news.Floor, p.Match) })
-	s.log.trim(s.news.Floor, 0)
+	s.raiseFloor(s.news.Floor)
 	machines := s.core.known
 	for _, machine := range s.crew.Members() {
 		if machines = max(machines, machine+1); !s.inStep(machine) {
@@ -52,7 +57,7 @@ func (s *seat) announce() {
 
 func (s *seat) onNotice(from int, n *notice) error {
 	if s.advance(); s.node != nil {
-		s.log.trim(min(n.Floor, s.applied), 0)
+		s.raiseFloor(min(n.Floor, s.applied))
 	} else if n.Term >= s.leaderTerm {
 		s.silence = 0
 		s.follow(from, n.Term)

@@ -21,6 +21,7 @@ type replica struct {
 	log      memoryLog
 	term     uint64
 	applied  uint64
+	floor    uint64 // the last entry that every member is known to have flushed
 	sequence uint64 // of the last Change
 	writing  int    // Changes that are not flushed
 	changed  bool   // listed in Core.changed
@@ -49,6 +50,7 @@ type Change struct {
 	Sequence uint64
 	Term     uint64
 	Commit   uint64
+	Floor    uint64
 	// Entries replace all that follow After.
 	After   position
 	Entries []entry
@@ -80,7 +82,7 @@ func (c *Core) group(id GroupID) *replica {
 	var mark []byte
 	if r.data, mark = c.DB.Group(id.number()); mark != nil {
 		m := codec.Stored[Change](mark)
-		r.sequence, r.term = m.Sequence, m.Term
+		r.sequence, r.term, r.floor = m.Sequence, m.Term, m.Floor
 		r.reset(m.After, m.Entries)
 		r.restoreCrew(m)
 	}
@@ -115,7 +117,7 @@ func (c *Core) Replay(change *Change) error {
 			wal.ErrCorrupt, change.Sequence, r.id, r.sequence)
 	}
 	r.touch()
-	r.term = change.Term
+	r.term, r.floor = change.Term, change.Floor
 	r.log.replace(after, numbered(after, change.Entries))
 	r.applyTo(change.Commit)
 	r.soloFlushed = r.applied
@@ -138,7 +140,7 @@ func (r *replica) markChanged() {
 func (r *replica) encode(after position, entries []*raftpb.Entry, commit uint64, crew []byte) []byte {
 	return codec.Marshal(&Change{
 		Node: r.id.Node, Index: r.id.Index, Sequence: r.sequence,
-		Term: r.term, Commit: commit, After: after, Entries: plain(entries), Crew: crew,
+		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: plain(entries), Crew: crew,
 	})
 }
 

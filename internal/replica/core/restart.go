@@ -38,7 +38,11 @@ type report struct {
 	Last position
 	// Blank says that the disk was found empty, so that its ignorance proves nothing.
 	Blank bool
-	Led   bool
+	// Floor is an entry that every member is known to have flushed. One that lacks it, and has not
+	// Joined since it started, has an old disk.
+	Floor  uint64
+	Joined bool
+	Led    bool
 	// Settled says that the sender leads, and that no change of Crew is under way in its log.
 	Settled bool
 }
@@ -66,7 +70,10 @@ func (s *seat) ask() {
 
 func (s *seat) report(nonce uint64) *report {
 	s.advance()
-	return &report{nonce, s.term, s.log.last(), s.term == 0 && !s.core.Founder, s.leader != Nobody, s.settled()}
+	return &report{
+		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
+		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(),
+	}
 }
 
 func (s *seat) onQuestion(from int, q *question) error {
@@ -89,19 +96,23 @@ func (s *seat) obstacle() string {
 	if !s.crew.votes(s.core.Self) {
 		return s.newcomersObstacle()
 	}
-	var silent, blank []int
+	var floor uint64
+	for _, r := range p.reports {
+		floor = max(floor, r.Floor)
+	}
+	var silent, bad []int
 	for _, machine := range s.crew.Members() {
 		if r := p.reports[machine]; r == nil {
 			silent = append(silent, machine)
-		} else if r.Blank && s.crew.votes(machine) {
-			blank = append(blank, machine)
+		} else if s.crew.votes(machine) && (r.Blank || !r.Joined && r.Last.Index < floor) {
+			bad = append(bad, machine)
 		}
 	}
 	switch {
 	case len(silent) > 0:
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until machines %v answer", silent)
-	case len(blank) > 1:
-		return fmt.Sprintf("machines %v started with empty disks, so records may have been lost", blank)
+	case len(bad) > 1:
+		return fmt.Sprintf("machines %v started with old or empty disks, so records may have been lost", bad)
 	}
 	return ""
 }

@@ -1,0 +1,223 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// steer makes a wish for the first group through the machine that is to gain by it.
+func (w *world) steer(kind core.WishKind, from, to int) {
+	wish := core.Wish{Group: w.groups[0].id, Epoch: w.groups[0].crew.Epoch, Kind: kind, From: from, To: to}
+	w.machines[to].life.Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
+}
+
+func (w *world) move(from, to int) {
+	w.t.Helper()
+	w.run(time.Second, nil)
+	w.steer(core.MoveSeat, from, to)
+	require.True(w.t, w.run(10*time.Second, func() bool { return !w.groups[0].crew.Has(from) }), "the seat moves")
+	w.run(time.Second, nil)
+}
+
+func (w *world) put(machine int) {
+	w.t.Helper()
+	require.True(w.t, w.run(5*time.Second, w.call(w.machines[machine], w.groups[0], &write{1})), "the group answers")
+}
+
+func (m *machine) copyDisk() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (m *machine) restartOn(disk *vfs.MemFS) {
+	m.crash()
+	m.disk = disk
+	m.start()
+}
+
+func TestAFollowersSeatMovesWithoutABreak(t *testing.T) {
+	w := running(t, 1, 1)
+	w.add()
+	w.load(6*time.Second, 1500)
+	w.move(2, 3)
+	require.True(t, w.run(10*time.Second, w.tidy))
+	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].crew.Seats)
+	require.Equal(t, 1, w.seen["reigns"])
+
+	w.machines[2].restartOn(w.machines[2].copyDisk())
+	require.Equal(t, core.Elsewhere, w.machines[2].status().Role)
+	require.Zero(t, w.machines[2].status().Last)
+}
+
+func TestAnyOneMachineCanDieAtAnyStepOfAMove(t *testing.T) {
+	for _, out := range []int{0, 2} {
+		for victim := range 4 {
+			for step := range uint32(3) {
+				for _, delay := range []time.Duration{0, 3 * time.Millisecond, 50 * time.Millisecond} {
+					t.Run(fmt.Sprintf("from %d, %d dies %v after step %d", out, victim, delay, step+1), func(t *testing.T) {
+						w := running(t, uint64(victim), 1)
+						w.add()
+						w.load(3*time.Second, 100)
+						w.run(time.Second, nil)
+						w.steer(core.MoveSeat, out, 3)
+						require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].crew.Epoch > step }))
+						w.run(delay, nil)
+						w.machines[victim].crash()
+						w.put((victim + 1) % 4)
+						w.run(5*time.Second, nil)
+						w.put((victim + 2) % 4)
+						require.True(t, victim == 3 || !w.groups[0].crew.Has(out), "the move ends")
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestOnceADeadMachineIsReplacedARestartDoesNotWaitForIt(t *testing.T) {
+	w := running(t, 1, 1)
+	w.machines[0].crash()
+	w.add()
+	w.put(1)
+	w.move(0, 3)
+	for _, m := range w.machines[1:] {
+		m.restartOn(m.copyDisk())
+	}
+	w.put(3)
+}
+
+// Machine 2 was cut off and replaced. Machine 1 then goes back to when the two were a majority.
+func TestARemovedMachineAndAnOldDiskMakeNoMajority(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		w := running(t, 1, 1)
+		w.add()
+		w.put(0)
+		old := w.machines[1].copyDisk()
+		w.isolate(2)
+		w.move(2, 3)
+		w.put(0)
+
+		clear(w.cut)
+		w.isolate(3)
+		w.cut[[2]int{0, 2}] = true
+		if w.machines[1].restartOn(old); restarted {
+			w.machines[2].restartOn(w.machines[2].copyDisk())
+		}
+		answered := w.call(w.machines[2], w.groups[0], &read{})
+		require.False(t, w.run(20*time.Second, answered))
+		require.Contains(t, w.machines[1].status().Reason, "machines [3] answer")
+		clear(w.cut)
+		require.True(t, w.run(5*time.Second, answered))
+		require.True(t, w.run(5*time.Second, w.tidy))
+	}
+}
+
+func TestADiskFromBeforeEveryMoveFindsItsGroup(t *testing.T) {
+	w := running(t, 1, 1)
+	old := w.machines[0].copyDisk()
+	for gone := 1; gone <= 2; gone++ {
+		w.move(gone, w.add().number)
+		w.machines[gone].crash()
+		w.put(0)
+	}
+	w.machines[0].restartOn(old)
+	require.True(t, w.run(5*time.Second, w.tidy))
+	w.machines[3].crash()
+	w.put(0)
+}
+
+func TestARemovedMachineIsNotListenedTo(t *testing.T) {
+	w := running(t, 1, 1)
+	w.move(2, w.add().number)
+	s := w.machines[0].status()
+	for _, to := range s.Crew.Seats {
+		w.deliver(2, to, core.ForcedVoteRequest(s, 2, to))
+	}
+	w.run(time.Second, nil)
+	require.Equal(t, s.Term, w.machines[0].status().Term)
+}
+
+// The newcomer has a vote, and with the leader and the old seat has committed records. It then loses
+// its disk, and hears only from a machine that knows nothing of this.
+func TestANewcomerThatHasVotedWaitsForAll(t *testing.T) {
+	w := running(t, 1, 1)
+	newcomer := w.add()
+	w.run(time.Second, nil)
+	w.steer(core.MoveSeat, 2, 3)
+	require.True(t, w.run(time.Second, func() bool { return w.machines[1].status().Crew.Moving() }))
+	w.isolate(1)
+	require.True(t, w.run(time.Second, func() bool { return !w.groups[0].crew.Moving() }))
+	w.put(0)
+
+	clear(w.cut)
+	w.isolate(0)
+	w.isolate(2)
+	newcomer.restartEmpty()
+	w.machines[1].restartOn(w.machines[1].copyDisk())
+	require.False(t, w.run(20*time.Second, func() bool { return newcomer.status().Role == core.Follower }))
+	clear(w.cut)
+	require.True(t, w.run(5*time.Second, w.tidy))
+}
+
+func TestTwoOldDisksWaitForTheOperator(t *testing.T) {
+	for _, third := range []string{"stays up", "restarts"} {
+		for _, second := range []string{"old", "empty"} {
+			w := running(t, 1, 1)
+			disks := map[string]*vfs.MemFS{"first": w.machines[0].copyDisk(), "old": w.machines[1].copyDisk(), "empty": vfs.NewCrashableMem()}
+			for range 3 {
+				w.put(0)
+				w.run(time.Second, nil)
+			}
+			w.isolate(2)
+			w.put(0) // Only the two disks that are about to go back have this record.
+			w.run(100*time.Millisecond, nil)
+			w.machines[0].restartOn(disks["first"])
+			w.machines[1].restartOn(disks[second])
+			if clear(w.cut); third == "restarts" {
+				w.machines[2].restartOn(w.machines[2].copyDisk())
+			}
+			require.False(t, w.run(time.Minute, w.call(w.machines[2], w.groups[0], &read{})))
+			require.Contains(t, w.machines[0].status().Reason, "machines [0 1] started with old or empty disks")
+		}
+	}
+}
+
+func TestAHandoverIsQuickAndDropsNothingAtTheGate(t *testing.T) {
+	w := running(t, 1, 1)
+	var calls []func() bool
+	for range 20 {
+		calls = append(calls, w.call(w.machines[0], w.groups[0], &write{1}))
+	}
+	w.run(2*time.Millisecond, nil)
+	require.True(t, w.run(50*time.Millisecond, func() bool { return w.machines[0].life.core.Retire(w.groups[0].id) }))
+	require.False(t, slices.ContainsFunc(calls, func(answered func() bool) bool { return !answered() }))
+	w.machines[0].crash()
+	require.True(t, w.run(50*time.Millisecond, w.call(w.machines[1], w.groups[0], &write{1})))
+	require.EqualValues(t, 21, w.groups[0].longest, "no call was carried out twice")
+}
+
+func TestALeaderWhoseHeirDiesCarriesOn(t *testing.T) {
+	w := running(t, 1, 1)
+	w.steer(core.MoveLead, 0, 1)
+	require.True(t, w.run(time.Second, func() bool { return w.seen["handing over"] > 0 }))
+	w.machines[1].crash()
+	require.True(t, w.run(1200*time.Millisecond, w.call(w.machines[2], w.groups[0], &write{1})))
+	require.Equal(t, 1, w.seen["reigns"])
+}
+
+func TestIdleTrafficGrowsOnlyWithTheMachines(t *testing.T) {
+	rate := func(machines int) int {
+		w := newWorld(t, 1, machines, 1)
+		require.True(t, w.run(10*time.Second, w.whole))
+		before := w.seen["packets"]
+		w.run(10*time.Second, nil)
+		return (w.seen["packets"] - before) / 10
+	}
+	three, many := rate(3), rate(24)
+	t.Log("packets a second for one group:", three, many)
+	require.LessOrEqual(t, many-three, 5*21+2, "five notices a second for each further machine")
+}
