@@ -33,6 +33,7 @@ type phone struct {
 type life struct {
 	*clitest.World
 	hub        []*clitest.Machine
+	shards     int
 	hubWallet  int64
 	alice, bob *phone
 	// turn spreads commands over the hub's machines, since any must answer for all.
@@ -41,7 +42,7 @@ type life struct {
 
 func TestChannelsFromOpenToClose(t *testing.T) {
 	t.Parallel()
-	l := &life{World: clitest.NewWorld(t)}
+	l := &life{World: clitest.NewWorld(t), shards: hubShards}
 	for _, step := range []struct {
 		name string
 		run  func()
@@ -113,17 +114,21 @@ func (l *life) checkBalance(m *clitest.Machine, local, wallet int64) {
 }
 
 func (l *life) start() {
-	l.hub = l.InitNode("hub", 3, "--hub", "--listen", clitest.FreeAddrs(3), "--settle-every", settleEvery.String())
+	flags := []string{"--hub", "--listen", clitest.FreeAddrs(3), "--settle-every", settleEvery.String()}
+	if l.shards != hubShards {
+		flags = append(flags, "--shards", fmt.Sprint(l.shards))
+	}
+	l.hub = l.InitNode("hub", 3, flags...)
 	info := func() *pb.GetInfoResponse { return clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info") }
 	l.alice = &phone{Machine: l.InitNode("alice", 1)[0]}
 	// Payments between the phones must cross shards, and one pair of random keys in 48 would not.
-	for i := 0; l.bob == nil || shardOf(l.bob.ID) == shardOf(l.alice.ID); i++ {
+	for i := 0; l.bob == nil || l.shardOf(l.bob.ID) == l.shardOf(l.alice.ID); i++ {
 		l.bob = &phone{Machine: l.InitNode(fmt.Sprint("bob", i), 1)[0]}
 	}
 	clitest.Start(append(l.hub, l.alice.Machine, l.bob.Machine)...)
 	require.Equal(l, l.hub[0].ID, info().NodeId)
-	require.EqualValues(l, hubShards, info().Shards)
-	require.Contains(l, l.anyHub().Text("cluster", "status"), "49 of 49 groups have a leader")
+	require.EqualValues(l, l.shards, info().Shards)
+	require.Contains(l, l.anyHub().Text("cluster", "status"), fmt.Sprintf("%d of %[1]d groups have a leader", l.shards+1))
 
 	l.anyHub().Fund(5_000_000, 1_000_000, 1_000_000)
 	l.alice.Fund(600_000, 400_000)
@@ -142,9 +147,9 @@ func (l *life) start() {
 
 const hubShards = 48
 
-func shardOf(nodeID string) int {
+func (l *life) shardOf(nodeID string) int {
 	key, _ := hex.DecodeString(nodeID)
-	return ln.ShardOf(key, hubShards)
+	return ln.ShardOf(key, l.shards)
 }
 
 func (l *life) open() {
@@ -325,7 +330,7 @@ func (l *life) timedSettlement() {
 // loseMachine kills the leader of a phone's shard, and brings it back with an empty disk.
 func (l *life) loseMachine() {
 	all := l.hub
-	leader := *clitest.Answer[pb.GetClusterResponse](l.anyHub(), "cluster", "status").Groups[1+shardOf(l.alice.ID)].Leader
+	leader := *clitest.Answer[pb.GetClusterResponse](l.anyHub(), "cluster", "status").Groups[1+l.shardOf(l.alice.ID)].Leader
 	// The phones know one machine each, which may be the one that is lost.
 	addrs := strings.Join(clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info").Addresses, ",")
 	for _, p := range l.phones() {

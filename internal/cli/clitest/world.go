@@ -120,11 +120,16 @@ func (w *World) InitNode(name string, machines int, flags ...string) []*Machine 
 	require.NoError(w, json.Unmarshal([]byte(parent.Text(append(args, flags...)...)), &made))
 	var all []*Machine
 	for _, dir := range made.Dirs {
-		m := &Machine{World: w, Dir: dir, ID: made.NodeID}
-		w.Cleanup(m.cleanUp)
-		all = append(all, m)
+		all = append(all, w.Machine(dir, made.NodeID))
 	}
 	return all
+}
+
+// Machine takes charge of a directory of the given node.
+func (w *World) Machine(dir, nodeID string) *Machine {
+	m := &Machine{World: w, Dir: dir, ID: nodeID}
+	w.Cleanup(m.cleanUp)
+	return m
 }
 
 // Until waits for something to come true.
