@@ -34,10 +34,11 @@ func (c *cluster) add(through int) int {
 
 // even waits until a machine sees nothing left to do, and returns how many groups each one leads.
 func (c *cluster) even(m int) (leads []int) {
-	h, why := c.hosts[m], ""
+	h := c.hosts[m]
 	for deadline := time.Now().Add(2 * patience); ; time.Sleep(20 * time.Millisecond) {
 		groups := h.Status()
-		if why = h.Unsettled(groups); why == "" && len(groups) == c.groups {
+		why := h.Unsettled(groups)
+		if why == "" && len(groups) == c.groups {
 			leads = make([]int, len(c.hosts))
 			for _, g := range groups {
 				leads[g.Leader]++
