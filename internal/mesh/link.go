@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborlane.example/spliced/internal/socket"
 )
 
 // keptBuffer is the largest buffer that is kept after a burst.
@@ -84,10 +86,11 @@ func (l *link) connect(addr string) error {
 	silence := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
 
-	raw, err := m.Dial(ctx, addr)
+	dialled, err := m.Dial(ctx, addr)
 	if err != nil {
 		return err
 	}
+	raw := socket.Adopt(dialled)
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(raw, m.tls)
 	if err := m.greet(conn, l.machine); err != nil {

@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"harborlane.example/spliced/internal/socket"
 )
 
 const (
@@ -140,7 +142,7 @@ func (m *Mesh) accept() {
 		}
 		select {
 		case handshakes <- struct{}{}:
-			m.running.Go(func() { m.serve(raw, handshakes) })
+			m.running.Go(func() { m.serve(socket.Adopt(raw), handshakes) })
 		default:
 			raw.Close()
 		}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"harborlane.example/spliced/internal/socket"
 )
 
 var longAgo = time.Unix(1, 0)
@@ -86,6 +88,7 @@ type gatedConn struct {
 }
 
 func (g *Gate) guard(conn net.Conn) net.Conn {
+	conn = socket.Adopt(conn) // as its user would, if the gate were not in the way
 	c := &gatedConn{Conn: conn, gate: g}
 	c.ctx, c.end = context.WithCancel(context.Background())
 	context.AfterFunc(c.ctx, func() {
