@@ -127,5 +127,6 @@ func (l *link) connect(addr string) error {
 		if cap(buffer) > keptBuffer {
 			buffer = nil
 		}
+		socket.Gather()
 	}
 }

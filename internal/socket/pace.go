@@ -1,6 +1,9 @@
 package socket
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// pause is how long a busy poller lets input gather.
@@ -9,6 +12,15 @@ const (
 	period = 50 * time.Millisecond
 	crowd  = 24
 )
+
+var busyPollers atomic.Int32
+
+// Gather waits as a poller would: briefly if the process is busy with a crowd, and otherwise not at all.
+func Gather() {
+	if busyPollers.Load() > 0 {
+		time.Sleep(pause)
+	}
+}
 
 // pace decides whether a poller wakes for each packet or once in a while. It counts sockets, not
 // packets: a few that talk quickly are waiting on each other, and a pause would only slow them.
