@@ -11,40 +11,43 @@ const (
 	// A poller is busy while it hears from a crowd of different sockets in each period.
 	period = 50 * time.Millisecond
 	crowd  = 24
+	// A socket that had been quiet for longer than this does not count. The pings of idle links are no load.
+	recent = mark(5 * time.Second / period)
 )
 
 var busyPollers atomic.Int32
 
-// Gather waits as a poller would: briefly if the process is busy with a crowd, and otherwise not at all.
+// Gather lets output collect for a moment if the process is busy with a crowd, and otherwise returns at once.
 func Gather() {
 	if busyPollers.Load() > 0 {
-		time.Sleep(pause)
+		time.Sleep(pause / 2)
 	}
 }
 
 // pace decides whether a poller wakes for each packet or once in a while. It counts sockets, not
 // packets: a few that talk quickly are waiting on each other, and a pause would only slow them.
 type pace struct {
-	began   time.Time // of this period
 	current mark
 	sockets int
 	wasBusy bool
 }
 
-// mark is the period in which a socket was last counted.
-type mark uint32
+// mark numbers a period. Zero is long ago.
+type mark int64
+
+var epoch = time.Now().Add(-time.Hour)
 
 // hear counts a socket, once in each period.
 func (p *pace) hear(last *mark) {
-	if *last != p.current {
-		*last = p.current
+	if gap := p.current - *last; gap > 0 && gap <= recent {
 		p.sockets++
 	}
+	*last = p.current
 }
 
 func (p *pace) busy(now time.Time) bool {
-	if age := now.Sub(p.began); age >= period {
-		*p = pace{began: now, current: p.current + 1, wasBusy: p.sockets >= crowd && age < 2*period}
+	if current := mark(now.Sub(epoch) / period); current != p.current {
+		*p = pace{current: current, wasBusy: p.sockets >= crowd && current == p.current+1}
 	}
 	return p.wasBusy
 }

@@ -173,18 +173,21 @@ func TestCrowdLosesNothingAsThePaceChanges(t *testing.T) {
 
 func TestOnlyACrowdIsBusy(t *testing.T) {
 	var p pace
-	marks, now := make([]mark, crowd), time.Now()
+	marks, now := make([]mark, crowd), epoch.Add(time.Hour)
 	busyAfter := func(sockets int, gap time.Duration) bool {
-		for i := range 1000 {
+		for i := range 10 * sockets {
 			p.hear(&marks[i%sockets])
 		}
 		now = now.Add(gap)
 		return p.busy(now)
 	}
 	require.False(t, p.busy(now))
+	require.False(t, busyAfter(crowd, period), "each has spoken once")
 	require.False(t, busyAfter(crowd-1, period), "however much they say")
 	require.True(t, busyAfter(crowd, period))
 	require.True(t, busyAfter(1, period/2))
 	require.False(t, busyAfter(1, period/2))
 	require.False(t, busyAfter(crowd, 10*period), "that crowd has gone quiet")
+	require.False(t, busyAfter(0, 20*time.Second))
+	require.False(t, busyAfter(crowd, period), "and now only pings")
 }
