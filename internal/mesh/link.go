@@ -127,6 +127,5 @@ func (l *link) connect(addr string) error {
 		if cap(buffer) > keptBuffer {
 			buffer = nil
 		}
-		socket.Gather()
 	}
 }

@@ -1,9 +1,6 @@
 package socket
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// pause is how long a busy poller lets input gather.
@@ -14,15 +11,6 @@ const (
 	// A socket that had been quiet for longer than this does not count. The pings of idle links are no load.
 	recent = mark(5 * time.Second / period)
 )
-
-var busyPollers atomic.Int32
-
-// Gather lets output collect for a moment if the process is busy with a crowd, and otherwise returns at once.
-func Gather() {
-	if busyPollers.Load() > 0 {
-		time.Sleep(pause / 2)
-	}
-}
 
 // pace decides whether a poller wakes for each packet or once in a while. It counts sockets, not
 // packets: a few that talk quickly are waiting on each other, and a pause would only slow them.

@@ -108,11 +108,9 @@ func (p *poller) run() {
 	for {
 		must(p.bellFile.Read(func(uintptr) bool { return p.serve() }))
 		p.ring(0)
-		busyPollers.Add(1)
 		for busy := true; busy; busy = p.serve() {
 			time.Sleep(pause)
 		}
-		busyPollers.Add(-1)
 		p.ring(unix.EPOLLIN)
 	}
 }
