@@ -29,15 +29,18 @@ func benchCommand() *cobra.Command {
 	var options bench.Options
 	var files outputs
 	cmd := &cobra.Command{
-		Use: "bench FILE", Short: "Run a workload on this host, audit it and measure it", Args: cobra.ExactArgs(1),
+		Use: "bench FILE", Short: "Run a workload on this host, or play this host's part in it; audit it and measure it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "peer-processes"} {
+			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "peer-hosts", "peer-processes"} {
 				if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
 					return fmt.Errorf("%s: must be at least 1", name)
 				}
 			}
 			if options.Profile && options.Dir == "" {
 				return errors.New("profile: needs --dir, to keep the profiles in")
+			}
+			if files != (outputs{}) && (options.Role == bench.Hub || options.Role == bench.Peers) {
+				return errors.New("json, history: only the lead writes these")
 			}
 			w, err := readWorkload(args[0])
 			if err != nil {
@@ -57,6 +60,13 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default about one per 2.5 hub cores)")
 	flags.IntVar(&options.HubWorkers, "hub-workers", 0, "goroutines that run groups on each hub machine (default one per shard that it leads)")
 	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
+	flags.IntVar(&options.LonePeers, "lone-peers", 0, "give `N` more processes one peer each")
+	flags.StringVar((*string)(&options.Role), "role", "", "this host's part in a run across hosts: lead, hub or peers")
+	flags.IntVar(&options.Index, "index", 0, "this host's number among those of its role, from 0")
+	flags.IntVar(&options.PeerHosts, "peer-hosts", 0, "hosts with the role peers (default 1)")
+	flags.StringVar(&options.Lead, "lead", "", "the `HOST:PORT` at which every host reaches the lead")
+	flags.StringVar(&options.Listen, "listen", "", "the `HOST:PORT` at which the others reach the lead's chain, or this hub machine, which also takes the next port")
+	flags.BoolVar(&options.Outside, "outside", false, "hub hosts will be failed from outside: record their outages as faults")
 	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
@@ -158,6 +168,19 @@ func summarise(w io.Writer, r *audit.Result) {
 	if r.Faults+r.Misbehaviours+r.Reorgs > 0 {
 		fmt.Fprintf(w, "faults       %d, with %d misbehaviours and %d reorgs; %d unflushed bytes lost; %d restarts and %d reconnections of a channel checked\n",
 			r.Faults, r.Misbehaviours, r.Reorgs, r.UnflushedBytes, r.Recounts, r.Reconnections)
+	}
+	for _, o := range r.Outages {
+		whom, until := "every machine", "for good"
+		if o.Machine != nil {
+			whom = fmt.Sprint("machine ", *o.Machine)
+		}
+		if o.End != nil {
+			until = fmt.Sprintf("to %.1f s", *o.End)
+		}
+		fmt.Fprintf(w, "  %-10s %s, from %.1f s %s; converged in %.1f s\n", o.Kind, whom, o.Start, until, o.Converge)
+	}
+	if r.LonePeers > 0 {
+		fmt.Fprintf(w, "lone peers   %d, resident in %d MB at the median and %d MB at the most\n", r.LonePeers, r.MedianLoneRSS/1e6, r.MaxLoneRSS/1e6)
 	}
 	if r.Closed > 0 {
 		fmt.Fprintf(w, "closes       %d channels force-closed, and their coins counted\n", r.Closed)

@@ -17,7 +17,7 @@ import (
 var demoFile []byte
 
 func demoCommand() *cobra.Command {
-	options := bench.Options{Scale: 1, Load: 1, HubMachines: 3, HubShards: 6}
+	options := bench.Options{Shape: bench.Shape{Scale: 1, Load: 1, HubMachines: 3, HubShards: 6}}
 	cmd := &cobra.Command{
 		Use: "demo", Short: "Pay, settle, bump twice, kill a hub process, lock and audit, in about a minute", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -32,7 +32,7 @@ func demoCommand() *cobra.Command {
 			}}
 			// The demo measures nothing, so every process may use every core.
 			options.HubCores = runtime.NumCPU()
-			options.PeerProcesses, options.Progress = w.Phones.Count+w.Merchants.Count, cmd.OutOrStdout()
+			options.LonePeers, options.Progress = w.Phones.Count+w.Merchants.Count, cmd.OutOrStdout()
 			ctx, stop := interruptible()
 			defer stop()
 			err = runWorkload(ctx, w, options, outputs{})

@@ -145,10 +145,14 @@ func (a *auditor) measureConvergence() {
 		if !f.Kind.OpensWindow() {
 			continue
 		}
-		recovery := f.Start
+		recovery, outage := f.Start, Outage{Kind: f.Kind, Machine: &f.Machine, Outside: f.Outside, Start: f.Start.Seconds()}
 		if f.Machine == record.Every {
-			recovery = f.End
+			recovery, outage.Machine = f.End, nil
 		}
+		if f.End != workload.Forever {
+			outage.End = new(f.End.Seconds())
+		}
+		a.result.Outages = append(a.result.Outages, outage)
 		a.windows, a.recoveries = append(a.windows, span{Start: f.Start, End: recovery + grace}), append(a.recoveries, recovery)
 		for i := range a.channels {
 			if f.Kind == workload.Pause || f.Kind == workload.Partition {
@@ -164,6 +168,9 @@ func (a *auditor) measureConvergence() {
 		if took := a.followDisturbances(c); took > longest {
 			longest, slowest = took, c
 		}
+	}
+	for i, w := range a.windows {
+		a.result.Outages[i].Converge = (w.End - grace - a.recoveries[i]).Seconds()
 	}
 	for peer, episodes := range a.episodes {
 		channels := a.plan.Peers[peer].Channels

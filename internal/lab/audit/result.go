@@ -25,6 +25,8 @@ type Result struct {
 	HubWorkers    int     `json:"hub_workers"`
 	Channels      int     `json:"channels"`
 	PeerProcesses int     `json:"peer_processes"`
+	LonePeers     int     `json:"lone_peers"`
+	Hosts         int     `json:"hosts"`
 	Replicas      int     `json:"replicas"`
 	FileSystem    string  `json:"file_system"`
 	OnionBytes    int     `json:"onion_bytes"`
@@ -53,6 +55,9 @@ type Result struct {
 	HubPeakRSS          int64   `json:"hub_peak_rss_bytes"`
 	HubForwardingIncome int64   `json:"hub_forwarding_fees_msat"`
 	PeerCPUPerPayment   float64 `json:"peer_cpu_us_per_payment"`
+	MedianLoneRSS       int64   `json:"p50_lone_peer_rss_bytes"`
+	MaxLoneRSS          int64   `json:"max_lone_peer_rss_bytes"`
+	ClockDoubt          Millis  `json:"max_clock_error_ms"`
 
 	MaxPause           Millis  `json:"max_pause_ms"`
 	P99Pause           Millis  `json:"p99_pause_ms"`
@@ -73,8 +78,21 @@ type Result struct {
 	Reconnections  int   `json:"reconnections_checked"`
 	Closed         int   `json:"channels_closed"`
 
+	Outages    []Outage    `json:"outages"`
 	Broadcasts []Broadcast `json:"broadcasts"`
 	Timeline   []Second    `json:"timeline"`
+}
+
+// Outage is a fault that opened a fault window.
+type Outage struct {
+	Kind workload.FaultKind `json:"kind"`
+	// Machine is nil for one that hit them all, and End for one that never ended.
+	Machine *int     `json:"machine"`
+	Outside bool     `json:"outside"`
+	Start   float64  `json:"start_s"`
+	End     *float64 `json:"end_s"`
+	// Converge is the time until its last channel had converged.
+	Converge float64 `json:"converge_s"`
 }
 
 // Broadcast is the time from an order until the chain had the transaction that it asked for.
@@ -125,7 +143,7 @@ func NewResult(plan *workload.Schedule, rig record.Rig) *Result {
 		HubMachines: rig.HubMachines, HubCores: rig.HubCores, HubShards: rig.HubShards, HubWorkers: rig.HubWorkers, PeerProcesses: rig.PeerProcesses,
 		Replicas: rig.Replicas, FileSystem: rig.FileSystem, OnionBytes: rig.OnionBytes, Curve: rig.Curve,
 		ClassPayments: map[Class]int{}, P50: map[Class]Millis{}, P99: map[Class]Millis{}, Timeline: []Second{},
-		Refusals: map[op.Code]int{}, Broadcasts: []Broadcast{},
+		Refusals: map[op.Code]int{}, Broadcasts: []Broadcast{}, Outages: []Outage{}, Hosts: rig.Hosts, LonePeers: rig.LonePeers,
 	}
 }
 
@@ -144,7 +162,10 @@ func (a *auditor) second(t time.Duration) *Second {
 func (a *auditor) measureUsage() {
 	r, usage := a.result, a.run.Usage
 	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
-	r.Opening = a.run.Opening.Seconds()
+	r.Opening, r.ClockDoubt = a.run.Opening.Seconds(), Millis(a.run.ClockDoubt)
+	if rss := slices.Sorted(slices.Values(a.run.LoneRSS)); len(rss) > 0 {
+		r.MedianLoneRSS, r.MaxLoneRSS = rss[(len(rss)-1)/2], rss[len(rss)-1]
+	}
 	var bytes, peerSeconds float64
 	for i := 1; i < len(usage); i++ {
 		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes

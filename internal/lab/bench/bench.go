@@ -1,23 +1,22 @@
-// Package bench conducts a run: it starts the chain, the hub and the peers as child processes, opens
-// the channels, plays the operator and the faults, and hands what was recorded to the audit.
+// Package bench conducts a run. Its hosts have three roles: the lead runs the chain and the audit, a hub
+// host runs one machine of the hub, and a peers host runs a share of the peers. Each works out what to do
+// from its own options and workload, and they share only the facts of facts.go. A run on one host is all
+// three roles in one process.
 package bench
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/prometheus/procfs"
-
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/audit"
+	"harborlane.example/spliced/internal/lab/board"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
@@ -25,7 +24,6 @@ import (
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onion"
 )
 
 // policy is what the hub charges: 1 sat and 0.01%.
@@ -40,68 +38,44 @@ func ServeChild(role string) error {
 	return proc.Serve(register)
 }
 
-// Bench is one run.
+// Bench is this host's part in one run.
 type Bench struct {
+	// Plan is nil on a hub host, which must be quick to start again and draws it only if it has to.
 	Plan *workload.Schedule
-	// Record is complete after a Run that reached its audit, and nil otherwise.
+	// Record is complete after a Run that reached its audit here, and nil otherwise.
 	Record *record.Run
 
 	layout
-	run    record.Run
-	result *audit.Result
-	clock  record.Clock
-	// whole lasts as long as the run and its helpers, and abort ends it.
-	whole   context.Context
-	abort   context.CancelCauseFunc
-	helpers sync.WaitGroup
-	// settling says that a settlement is unfinished, and abandoned that a machine is gone for good.
-	settling, abandoned atomic.Bool
-	faultsLeft          atomic.Int64
-
-	chain    *proc.Child
-	access   miner.Access
-	machines []*machine
-	peers    []*hand
-
-	// mu guards what follows, the machines, the progress lines and the parts of run that tasks share.
-	mu       sync.Mutex
-	children map[*proc.Child]string
+	file *workload.Workload
+	plan func() (*workload.Schedule, error)
 }
 
 // New plans a run and starts nothing. An error means that the workload or the options are at fault.
-func New(w *workload.Workload, o Options) (*Bench, error) {
-	plan, err := w.Plan(o.Scale, o.Load)
-	if err != nil {
+func New(w *workload.Workload, o Options) (b *Bench, err error) {
+	b = &Bench{file: w, plan: sync.OnceValues(func() (*workload.Schedule, error) { return w.Plan(o.Scale, o.Load) })}
+	if err := w.CheckSize(o.Scale, o.Load); err != nil {
 		return nil, err
 	}
-	l, err := o.spread(plan)
-	if err != nil {
+	if b.layout, err = o.spread(w); err != nil {
 		return nil, err
 	}
-	if entries, _ := os.ReadDir(o.Dir); len(entries) > 0 {
+	// A hub host that is started again finds its own disk there.
+	if entries, _ := os.ReadDir(o.Dir); len(entries) > 0 && (o.Role != Hub || !o.Outside) {
 		return nil, fmt.Errorf("dir: %q is not empty", o.Dir)
 	}
-	b := &Bench{Plan: plan, layout: l, children: map[*proc.Child]string{}}
-	b.run.Policy = policy
-	b.run.Rig = record.Rig{
-		HubMachines: l.HubMachines, HubCores: l.HubCores, HubShards: l.HubShards, HubWorkers: l.HubWorkers, PeerProcesses: l.PeerProcesses,
-		Replicas: min(3, l.HubMachines), Curve: curve.Backend(), OnionBytes: onion.ShortSize,
+	if o.Role != Hub {
+		b.Plan, err = b.plan()
 	}
-	return b, nil
+	return b, err
 }
 
-// Run runs the workload, audits it, and stops all that it started. A run that breaks off has failed.
+// Run plays this host's part, and stops all that it started. A run that breaks off has failed. Only the
+// lead's result has figures.
 func (b *Bench) Run(ctx context.Context) *audit.Result {
 	temporary := b.Dir == ""
-	err := b.makeDir()
-	if err == nil {
-		err = b.conduct(ctx)
-	}
-	result := audit.NewResult(b.Plan, b.run.Rig)
+	result, err := b.play(ctx)
 	if err != nil {
-		result.Failures = append(result.Failures, fmt.Sprintf("The run broke off: %v.", err))
-	} else {
-		b.Record, result = &b.run, b.result
+		result = brokenOff(result, err)
 	}
 	if temporary && (result.Pass || ctx.Err() != nil) {
 		os.RemoveAll(b.Dir)
@@ -109,136 +83,64 @@ func (b *Bench) Run(ctx context.Context) *audit.Result {
 		if temporary {
 			os.RemoveAll(b.dataDir(""))
 		}
-		b.say("the logs are in %s", b.Dir)
+		fmt.Fprintln(b.Progress, "The logs are in", b.Dir)
 	}
 	return result
 }
 
-func (b *Bench) dataDir(name string) string { return filepath.Join(b.Dir, "data", name) }
+// brokenOff adds the reason to a result, which may be nil.
+func brokenOff(result *audit.Result, err error) *audit.Result {
+	if result == nil {
+		result = new(audit.Result)
+	}
+	result.Pass, result.Failures = false, append(result.Failures, fmt.Sprintf("The run broke off: %v.", err))
+	return result
+}
 
-func (b *Bench) makeDir() (err error) {
+func (b *Bench) play(ctx context.Context) (_ *audit.Result, err error) {
 	if b.Dir == "" {
 		if b.Dir, err = os.MkdirTemp("", "splicelab-"); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := os.MkdirAll(b.dataDir(""), 0o700); err != nil {
-		return err
-	}
-	b.run.Rig.FileSystem, err = fileSystem(b.Dir)
-	return err
-}
-
-// fileSystem names the type of the innermost mount that holds dir.
-func fileSystem(dir string) (name string, err error) {
-	mounts, err := procfs.GetMounts()
-	if err == nil {
-		dir, err = filepath.Abs(dir)
-	}
-	if err == nil {
-		dir, err = filepath.EvalSymlinks(dir)
-	}
-	longest := 0
-	for _, m := range mounts {
-		if point := strings.TrimSuffix(m.MountPoint, "/") + "/"; strings.HasPrefix(dir+"/", point) && len(point) >= longest {
-			name, longest = m.FSType, len(point)
-		}
-	}
-	return name, err
-}
-
-func (b *Bench) conduct(ctx context.Context) error {
-	ctx, b.abort = context.WithCancelCause(ctx)
-	b.whole = ctx
-	defer b.stopAll()
-	defer b.helpers.Wait()
-	defer b.abort(nil)
-	for _, phase := range []func(context.Context) error{b.setUp, b.play, b.collect, b.closeSample, b.judge} {
-		if err := phase(ctx); errors.Is(err, proc.ErrGone) {
-			// Whoever waits for that child is about to say which one it was.
-			<-ctx.Done()
-			return context.Cause(ctx)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// start starts a child. If it ends other than by kill, so does the run.
-func (b *Bench) start(name string, spec proc.Spec) (*proc.Child, error) {
-	spec.Log = filepath.Join(b.Dir, name+".log")
-	child, err := proc.Start(spec)
-	if err != nil {
 		return nil, err
 	}
-	b.locked(func() { b.children[child] = name })
-	go func() {
-		err := child.Wait()
-		b.locked(func() {
-			if b.children[child] != "" {
-				b.abort(fmt.Errorf("process %s ended with %w; see %s", name, err, spec.Log))
-			}
-		})
-	}()
-	return child, nil
-}
-
-func (b *Bench) kill(child *proc.Child) {
-	b.locked(func() { delete(b.children, child) })
-	child.Kill()
-}
-
-func (b *Bench) running() (children map[*proc.Child]string) {
-	b.locked(func() { children = maps.Clone(b.children) })
-	return children
-}
-
-func (b *Bench) stopAll() {
-	var all sync.WaitGroup
-	for child := range b.running() {
-		all.Go(func() { b.kill(child) })
+	switch b.Role {
+	case Hub:
+		return newMachine(b, b.Index).play(ctx)
+	case Peers:
+		return newCrowd(b, b.Index).play(ctx)
 	}
-	all.Wait()
-	for _, m := range b.machines {
-		m.mesh.Close()
-		m.door.Close()
+
+	listener, err := net.Listen("tcp", proc.ListenAddr(b.Lead))
+	if err != nil {
+		return audit.NewResult(b.Plan, record.Rig{}), err
 	}
-}
-
-func (b *Bench) locked(do func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	do()
-}
-
-// say writes a line of progress.
-func (b *Bench) say(format string, args ...any) {
-	b.locked(func() {
-		when := "set-up"
-		if !b.clock.Zero.IsZero() {
-			when = fmt.Sprintf("%.0f s", max(0, b.clock.Now()).Seconds())
-		}
-		fmt.Fprintf(b.Progress, "%6s  %s\n", when, fmt.Sprintf(format, args...))
-	})
-}
-
-// patiently bounds a part of the run that the workload gives no limit for.
-func (b *Bench) patiently(ctx context.Context, what string) (context.Context, context.CancelFunc) {
-	limit := 2*time.Minute + time.Duration(len(b.Plan.Channels))*20*time.Millisecond + time.Duration(b.Plan.Count)*200*time.Microsecond
-	return context.WithTimeoutCause(ctx, limit, fmt.Errorf("%s took over %v", what, limit.Round(time.Second)))
-}
-
-// poll calls check until it reports that it is done, or fails.
-func poll(ctx context.Context, every time.Duration, check func() (done bool, err error)) error {
-	for {
-		if done, err := check(); done || err != nil {
-			return err
-		}
-		select {
-		case <-time.After(every):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	server := &http.Server{Handler: board.NewServer(b.runID())}
+	go server.Serve(listener) //nolint:errcheck // it ends by Close, and the hosts would notice any other end
+	defer server.Close()
+	if b.Role == All {
+		b.Lead = listener.Addr().String()
+		// The others tell the lead what goes wrong with them, and end when it does.
+		var others sync.WaitGroup
+		defer others.Wait()
+		ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		others.Go(func() { _, _ = newCrowd(b, 0).play(ctx) })
+		for n := range b.HubMachines {
+			others.Go(func() { _, _ = newMachine(b, n).play(ctx) })
 		}
 	}
+	return newLead(b).play(ctx), nil
 }
+
+// runID is the same on hosts that were given the same workload and the options that must agree.
+func (b *Bench) runID() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%+v %+v", *b.file, b.asked)))
+}
+
+func (b *Bench) dataDir(name string) string { return filepath.Join(b.Dir, "data", name) }
+
+// errOver ends a host's tasks when its part is played.
+var errOver = errors.New("the run is over")

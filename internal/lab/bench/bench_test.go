@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/audit"
+	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
@@ -64,7 +66,7 @@ func requireNoChildren(t *testing.T) {
 }
 
 func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
-	b, err := newBench(t, small, Options{HubShards: 3, PeerProcesses: 2, Close: 4, Keep: true, Dir: t.TempDir()})
+	b, err := newBench(t, small, Options{Shape: Shape{HubShards: 3, PeerProcesses: 2, Close: 4}, Keep: true, Dir: t.TempDir()})
 	require.NoError(t, err)
 	result := b.Run(t.Context())
 	require.Empty(t, result.Failures)
@@ -269,9 +271,21 @@ func TestInterruptedRunLeavesNothingBehind(t *testing.T) {
 func TestChildThatDiesFailsTheRunByName(t *testing.T) {
 	b, err := newBench(t, small, Options{Dir: t.TempDir()})
 	require.NoError(t, err)
-	b.Progress = onLine{"ready", func() { go b.peers[0].child.Kill() }}
+	b.Progress = onLine{"ready", func() { killChild(t, peers.Role) }}
 	require.Contains(t, b.Run(t.Context()).Failures[0], "process peers-0 ended")
 	requireNoChildren(t)
+}
+
+// killChild ends this process's child of the given role.
+func killChild(t *testing.T, role string) {
+	all, err := procfs.AllProcs()
+	require.NoError(t, err)
+	for _, p := range all {
+		stat, _ := p.Stat()
+		if args, _ := p.CmdLine(); stat.PPID == os.Getpid() && slices.Contains(args, role) {
+			require.NoError(t, syscall.Kill(p.PID, syscall.SIGKILL))
+		}
+	}
 }
 
 // onLine acts when a line of progress holds a word.
@@ -292,13 +306,20 @@ func TestWhatCannotRunIsRefusedByName(t *testing.T) {
 		file string
 		Options
 	}{
-		"one-machine fault": {small + `fault = [{at_s = 1, kind = "wipe"}]`, Options{HubMachines: 1}},
-		"force-close:":      {small, Options{Close: -1}},
-		"hub-machines:":     {small, Options{HubMachines: 2}},
-		"hub-cores:":        {small, Options{HubCores: 1 << 20}},
-		"peer-processes:":   {small, Options{PeerProcesses: 11}},
-		"descriptors":       {strings.Replace(small, "count = 8", "count = 19000", 1), Options{HubMachines: 1}},
-		"is not empty":      {small, Options{Dir: "."}},
+		"one-machine fault":   {small + `fault = [{at_s = 1, kind = "wipe"}]`, Options{Shape: Shape{HubMachines: 1}}},
+		"force-close:":        {small, Options{Shape: Shape{Close: -1}}},
+		"hub-machines:":       {small, Options{Shape: Shape{HubMachines: 2}}},
+		"hub-cores:":          {small, Options{Shape: Shape{HubCores: 1 << 20}}},
+		"peer-processes:":     {small, Options{Shape: Shape{PeerProcesses: 11}}},
+		"descriptors":         {strings.Replace(small, "count = 8", "count = 19000", 1), Options{Shape: Shape{HubMachines: 1}}},
+		"lone-peers:":         {small, Options{Shape: Shape{LonePeers: 11}}},
+		"role: must be given": {small, Options{Shape: Shape{Outside: true}}},
+		"role: must be lead":  {small, Options{Role: "boss"}},
+		"index:":              {small, Options{Role: Hub, Index: 3, Lead: "127.0.0.1:1"}},
+		"lead:":               {small, Options{Role: Peers, Lead: "127.0.0.1"}},
+		"listen: is needed":   {small, Options{Role: Hub, Lead: "lead.invalid:1"}},
+		"dir: is needed":      {small, Options{Shape: Shape{Outside: true}, Role: Hub, Lead: "127.0.0.1:1"}},
+		"is not empty":        {small, Options{Dir: "."}},
 	} {
 		_, err := newBench(t, c.file, c.Options)
 		require.ErrorContains(t, err, want)

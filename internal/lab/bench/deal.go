@@ -20,6 +20,9 @@ type hand struct {
 	payments string
 	// needs has a bit for each channel that its peers own or pay.
 	needs big.Int
+	// lone says that it was made for one peer.
+	lone  bool
+	spec  proc.Spec
 	child *proc.Child
 }
 

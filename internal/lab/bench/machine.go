@@ -4,70 +4,153 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/headroom"
-	"harborlane.example/spliced/internal/lab/disk"
+	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
-	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lab/record"
 )
 
-const (
-	// rollbackAge is how old a disk is that has been rolled back, give or take imageEvery.
-	rollbackAge = 30 * time.Second
-	imageEvery  = 500 * time.Millisecond
-)
-
-// machine is one part of the hub, across the lives of its process.
+// machine is a hub host: one part of the hub, across the lives of its process.
 type machine struct {
-	number     int
-	mesh, door *proc.Port
-	// turn lets one fault at a time change the machine, and guards images.
+	*host
+	number int
+	// starts counts the earlier starts of this host in the run.
+	starts int
+	config hub.Config
+	ports  []*proc.Port
+	// channels is set before the clock is.
+	channels []record.Channel
+	// turn lets one thing at a time change or question the process, and guards images.
 	turn   sync.Mutex
 	images []image
+	// changed makes the next pulse leave at once.
+	changed chan struct{}
 
-	// The Bench's mutex guards the rest. child is nil while the machine is down.
-	child                *proc.Child
-	started, paused, hit bool
+	// The host's mutex guards the rest. child is nil while the machine is down.
+	child                  *proc.Child
+	started, paused, leads bool
 	// Faults can overlap, so these count or list the ones in force.
 	off, partitions, shut int
 	flushes               []time.Duration
-	// reach is nil unless the operator can use the machine, and ends when that is no longer so.
-	reach context.Context
-	lose  context.CancelFunc
+	// abandoned says that a fault has taken some machine for good.
+	abandoned bool
+	// office is nil unless the operator works here, and ends when that is no longer so.
+	office context.Context
+	leave  context.CancelFunc
 	// past is what its earlier processes used, and now what the present one has.
 	past, now proc.Usage
 	heap      headroom.Heap
+	// unsent is the next pulse.
+	unsent pulse
 }
 
-// image is a machine's disk from some time on.
-type image struct {
-	disk.Image
-	at time.Time
+func newMachine(b *Bench, number int) *machine {
+	return &machine{host: newHost(b, fmt.Sprint("hub-", number)), number: number, changed: make(chan struct{}, 1)}
 }
 
-func (m *machine) name() string { return fmt.Sprint("hub-", m.number) }
+func (m *machine) play(ctx context.Context) (*audit.Result, error) {
+	defer func() {
+		for _, port := range m.ports {
+			port.Close()
+		}
+	}()
+	return m.follow(ctx, func(ctx context.Context) error {
+		if err := m.join(ctx); err != nil {
+			return err
+		}
+		for _, task := range []func(context.Context) error{
+			m.setUpClock, m.keepWatch, m.operate, m.keepImages, m.onceBegun(m.sendPulses), m.onceBegun(m.keepBeat),
+			m.onceBegun(m.keepMeter), m.onceBegun(m.playFaults), m.onceBegun(m.profile),
+		} {
+			m.spawn(task)
+		}
+		return m.boot(ctx, m.starts == 0)
+	})
+}
 
-// alter changes a machine's fields.
-func (b *Bench) alter(m *machine, change func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+// join makes the host known, and learns of the others.
+func (m *machine) join(ctx context.Context) (err error) {
+	earlier, err := starts.Of(m.number).All(ctx, m.board)
+	if err != nil {
+		return err
+	}
+	entries, _ := os.ReadDir(m.dataDir(m.name))
+	if m.starts = len(earlier); m.starts > 0 && !m.Outside {
+		return errors.New("a hub host with this index has been started before, which needs --outside")
+	} else if m.starts == 0 && len(entries) > 0 {
+		return fmt.Errorf("dir: %q holds the disk of another run", m.Dir)
+	}
+	self := hubHost{Index: m.number, Cores: len(m.hubCPUs), Mesh: m.Listen, Door: nextPort(m.Listen), Curve: curve.Backend()}
+	if self.FileSystem, err = proc.FileSystem(m.Dir); err != nil {
+		return err
+	}
+	for _, addr := range []*string{&self.Mesh, &self.Door} {
+		if *addr == "" {
+			port, err := proc.ReservePort()
+			if err != nil {
+				return err
+			}
+			m.ports, *addr = append(m.ports, port), port.Addr
+		}
+	}
+	if err := errors.Join(starts.Of(m.number).Post(ctx, m.board, m.starts, time.Now()), hubHosts.Post(ctx, m.board, m.number, self)); err != nil {
+		return err
+	}
+	hubs, err := m.hubs(ctx)
+	if err != nil {
+		return err
+	}
+	shape := m.sizeHub(hubs)
+	m.config = hub.Config{Seed: m.file.Seed, Self: m.number, Shards: shape.HubShards, Workers: shape.HubWorkers, Policy: policy}
+	for _, h := range hubs {
+		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)
+	}
+	if m.config.Chain, err = chainAt.Await(ctx, m.board, only); err != nil {
+		return err
+	}
+	// A machine that returns does nothing that its record would not show.
+	if again, err := zero.Has(ctx, m.board, only); err != nil || !again {
+		return err
+	}
+	return m.setUpClock(ctx)
+}
+
+func (m *machine) setUpClock(ctx context.Context) (err error) {
+	if m.hasBegun() {
+		return nil
+	}
+	if m.channels, err = channels.Await(ctx, m.board, only); err != nil {
+		return err
+	}
+	return m.setClock(ctx)
+}
+
+// usable reports whether the machine can answer for the hub. It needs mu.
+func (m *machine) usable() bool { return m.started && !m.paused && m.partitions == 0 }
+
+// alter changes the machine's fields.
+func (m *machine) alter(change func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	change()
-	if usable := m.started && !m.paused && m.partitions == 0; usable && m.reach == nil {
-		m.reach, m.lose = context.WithCancel(context.Background())
-	} else if !usable && m.reach != nil {
-		m.lose()
-		m.reach = nil
+	if operates := m.usable() && m.leads; operates && m.office == nil {
+		m.office, m.leave = context.WithCancel(m.whole)
+	} else if !operates && m.office != nil {
+		m.leave()
+		m.office = nil
 	}
 }
 
 // awake returns the machine's process, unless it is down or frozen.
-func (b *Bench) awake(m *machine) (child *proc.Child) {
-	b.locked(func() {
+func (m *machine) awake() (child *proc.Child) {
+	m.locked(func() {
 		if !m.paused {
 			child = m.child
 		}
@@ -75,14 +158,14 @@ func (b *Bench) awake(m *machine) (child *proc.Child) {
 	return child
 }
 
-// condition changes what is wrong with a machine, and tells its process. The caller has the turn.
-func (b *Bench) condition(ctx context.Context, m *machine, change func()) error {
+// condition changes what is wrong with the machine, and tells its process. The caller has the turn.
+func (m *machine) condition(ctx context.Context, change func()) error {
 	var c hub.Conditions
-	b.alter(m, func() {
+	m.alter(func() {
 		change()
 		c = hub.Conditions{Flush: slices.Max(append(m.flushes, 0)), Partitioned: m.partitions > 0, Shut: m.shut > 0}
 	})
-	child := b.awake(m)
+	child := m.awake()
 	if child == nil {
 		return nil
 	}
@@ -90,104 +173,52 @@ func (b *Bench) condition(ctx context.Context, m *machine, change func()) error 
 	return err
 }
 
-// boot starts a machine's process unless a fault still keeps it off. It is no error if the next one
-// cuts the start short.
-func (b *Bench) boot(ctx context.Context, m *machine, first bool) (id ln.NodeID, err error) {
-	child, err := b.mount(ctx, m)
+// boot starts the process unless a fault still keeps it off. It is no error if the next one cuts the
+// start short.
+func (m *machine) boot(ctx context.Context, first bool) error {
+	child, err := m.mount(ctx)
 	if child == nil || err != nil {
-		return id, err
+		return err
 	}
-	cfg := hub.Config{Seed: b.Plan.Seed, Format: first, Self: m.number, PeerAddrs: b.doors(), Shards: b.HubShards, Workers: b.HubWorkers, Policy: policy, Chain: b.access}
-	for _, other := range b.machines {
-		cfg.MeshAddrs = append(cfg.MeshAddrs, other.mesh.Addr)
-	}
-	id, err = hub.Start.Call(ctx, child, cfg)
-	b.alter(m, func() {
+	cfg := m.config
+	cfg.Format = first
+	_, err = hub.Start.Call(ctx, child, cfg)
+	m.alter(func() {
 		if m.child == child {
 			m.started = err == nil
 		} else {
 			err = nil
 		}
 	})
-	return id, err
-}
-
-func (b *Bench) mount(ctx context.Context, m *machine) (*proc.Child, error) {
-	m.turn.Lock()
-	defer m.turn.Unlock()
-	var due bool
-	if b.locked(func() { due = m.off == 0 && m.child == nil }); !due {
-		return nil, nil
-	}
-	child, err := b.start(m.name(), proc.Spec{Role: hub.Role, Cores: b.hubCPUs, Threads: b.hubThreads, Headroom: int64(b.hubThreads) * hubHeadroom})
-	if err != nil {
-		return nil, err
-	}
-	if _, err := hub.Mount.Call(ctx, child, b.dataDir(m.name())); err != nil {
-		return nil, err
-	}
-	return child, b.condition(ctx, m, func() { m.child = child })
-}
-
-// powerOff ends a machine's process, and leaves it the disk that the kind of fault calls for. It
-// returns how many bytes had been written and not flushed. The caller has the turn.
-func (b *Bench) powerOff(ctx context.Context, m *machine, kind workload.FaultKind) (unflushed int64, err error) {
-	var child *proc.Child
-	if b.locked(func() { m.off, child = m.off+1, m.child }); child == nil {
-		return 0, nil
-	}
-	// Only the process knows what it has flushed and what it has seen, so a frozen one wakes to say.
-	child.Freeze(false)
-	var left disk.Image
-	if kind != workload.Sigkill {
-		if left, err = hub.Cut.Call(ctx, child, proc.None{}); err != nil {
-			return 0, err
-		}
-	}
-	b.measure()
-	b.watch(ctx, m, child)
-	b.alter(m, func() {
-		m.child, m.started, m.paused = nil, false, false
-		m.past, m.now, m.heap = m.total(), proc.Usage{}, headroom.Heap{}
-	})
-	b.kill(child)
-
-	next := left
-	switch kind {
-	case workload.Sigkill:
-		return 0, nil
-	case workload.Wipe:
-		next = disk.Image{}
-	case workload.Rollback:
-		if err = m.forgetImages(); len(m.images) > 0 {
-			next = m.images[0].Image
-		}
-	}
-	return left.Unflushed, errors.Join(err, next.Restore(b.dataDir(m.name())), left.Discard())
-}
-
-// forgetImages leaves first the image that a rollback would restore now.
-func (m *machine) forgetImages() (err error) {
-	for ; len(m.images) > 1 && time.Since(m.images[1].at) >= rollbackAge; m.images = m.images[1:] {
-		err = errors.Join(err, m.images[0].Discard())
-	}
 	return err
 }
 
-// keepImages notes what is on a machine's disk, until the context ends.
-func (b *Bench) keepImages(ctx context.Context, m *machine) {
-	err := poll(ctx, imageEvery, func() (bool, error) {
-		m.turn.Lock()
-		defer m.turn.Unlock()
-		child := b.awake(m)
-		if child == nil {
-			return false, nil
-		}
-		taken, err := hub.Snapshot.Call(ctx, child, proc.None{})
-		m.images = append(m.images, image{taken, time.Now()})
-		return false, errors.Join(err, m.forgetImages())
-	})
-	if !errors.Is(err, proc.ErrGone) {
-		b.abort(err)
+func (m *machine) mount(ctx context.Context) (*proc.Child, error) {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	var due bool
+	if m.locked(func() { due = m.off == 0 && m.child == nil }); !due {
+		return nil, nil
 	}
+	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads, Headroom: int64(m.hubThreads) * hubHeadroom})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := hub.Mount.Call(ctx, child, m.dataDir(m.name)); err != nil {
+		return nil, err
+	}
+	return child, m.condition(ctx, func() { m.child = child })
+}
+
+// atOffice runs a task if the operator works here now, and reports whether it ran to its end.
+func (m *machine) atOffice(task func(context.Context, *proc.Child) error) (finished bool, err error) {
+	var office context.Context
+	var child *proc.Child
+	if m.locked(func() { office, child = m.office, m.child }); office == nil {
+		return false, nil
+	}
+	if err = task(office, child); office.Err() != nil {
+		err = nil
+	}
+	return office.Err() == nil, err
 }

@@ -1,241 +1,240 @@
 package bench
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/lab/hub"
-	"harborlane.example/spliced/internal/lab/miner"
+	"harborlane.example/spliced/internal/lab/peers"
+	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
 )
 
 const (
-	followUpEvery = 15 * time.Second
-	// lookEvery is how often the operator looks at the open settlements.
-	lookEvery = 250 * time.Millisecond
-	// sampleSize is how many members of each released transaction have their commitments read.
-	sampleSize = 16
+	channelsPerOpen = 400
+	opensAtOnce     = 4
+	// readsAtOnce is how many channels the hub is asked for in one call.
+	readsAtOnce = 1024
+	// officePoll is how often a hub host looks whether the operator has come to it.
+	officePoll = 10 * time.Millisecond
 )
 
-// operator orders settlements and bumps, and tells the miner what may be mined.
+// operator is the hub's owner. It works on the machine that leads the control group, so no order crosses
+// the network. It notes each step on the board, and the next leader's carries on from there.
 type operator struct {
-	*Bench
-	// samplers runs the reading of commitments, which must not hold up an order.
-	samplers *errgroup.Group
-	byAlias  map[ln.ShortID]int
+	*machine
+	node *proc.Child
+	// helpers runs its duties, and the reading of commitments, which must not hold up an order.
+	helpers *errgroup.Group
 	// known has the last word on each settlement, oldest first.
 	known []*record.Settlement
-	// ordered counts the waves that have been ordered.
-	ordered int
 }
 
-func newOperator(b *Bench, samplers *errgroup.Group) *operator {
-	o := &operator{Bench: b, samplers: samplers, byAlias: map[ln.ShortID]int{}}
-	for i, c := range b.run.Channels {
-		o.byAlias[c.Hint.Channel] = i
-	}
-	return o
-}
-
-// duty is an order that the schedule calls for: a wave's settlement, or its nth bump.
-type duty struct {
-	at          time.Duration
-	wave, round int
-}
-
-func (o *operator) work(ctx context.Context) error {
-	var duties []duty
-	for i, w := range o.Plan.Waves {
-		for round := range len(w.Bumps) + 1 {
-			duties = append(duties, duty{w.RoundStart(round), i, round})
-		}
-	}
-	slices.SortStableFunc(duties, func(a, b duty) int { return cmp.Compare(a.at, b.at) })
-	followUp := workload.Forever
-	for {
-		next := workload.Forever
-		if len(duties) > 0 {
-			next = duties[0].at
-		}
-		if !o.clock.Until(ctx, min(next, followUp, o.clock.Now()+lookEvery)) {
-			return nil
-		}
-		var err error
-		switch now := o.clock.Now(); {
-		case now >= next && duties[0].round == 0:
-			o.ordered, followUp = o.ordered+1, next+followUpEvery
-			err, duties = o.settle(ctx, duties[0].wave), duties[1:]
-		case now >= next:
-			err, duties = o.bump(ctx, duties[0]), duties[1:]
-		case now >= followUp:
-			err, followUp = o.followUp(ctx), followUp+followUpEvery
-		case slices.ContainsFunc(o.known, isOpen):
-			err = o.look(ctx, true)
-		}
-		if o.settling.Store(slices.ContainsFunc(o.known, isOpen)); err != nil {
-			return err
-		}
-	}
-}
-
-func isOpen(s *record.Settlement) bool {
-	return s.Status != op.SettlementLocked && s.Status != op.SettlementAbandoned
-}
-
-// order makes and records a call. A refusal is left for the audit to judge.
-func (o *operator) order(order record.Order, call func(*record.Order) error) error {
-	made, err := o.clock.Time(func() error { return call(&order) })
-	order.Call = made
-	o.run.Orders = append(o.run.Orders, order)
-	if made.Code == record.Undecided {
-		return err
-	} else if err != nil {
-		o.say("the hub refuses: %q", err)
-	}
-	return nil
-}
-
-func (o *operator) settle(ctx context.Context, wave int) error {
-	rate := miner.Market(o.Plan.Chain, o.clock.Now())
-	if wave == record.FollowUp {
-		o.say("ordering a settlement for members who were left out")
-	} else {
-		members := o.Plan.Waves[wave].Members
-		outs := len(slices.DeleteFunc(slices.Clone(members), func(m workload.Member) bool { return m.Amount > 0 }))
-		o.say("ordering %s and %s settled at %.3g sat/vB", count(len(members)-outs, "splice-in"), count(outs, "splice-out"), rate.SatPerVByte())
-	}
-	return o.order(record.Order{Wave: wave, FeeRate: rate}, func(order *record.Order) error {
-		begun, err := askHub(ctx, o.Bench, hub.Settle, &op.Settle{Key: fmt.Sprint("order ", len(o.run.Orders)), FeeRate: rate})
-		if err != nil {
-			return err
-		}
-		for _, s := range begun.Settlements {
-			order.Settlements = append(order.Settlements, s.ID)
-			o.known = append(o.known, &record.Settlement{Wave: wave, Settlement: op.Settlement{ID: s.ID, Members: s.Members}})
-		}
-		return nil
+// operate is the operator whenever this machine leads.
+func (m *machine) operate(ctx context.Context) error {
+	return poll(ctx, officePoll, func() (bool, error) {
+		return m.atOffice(func(ctx context.Context, child *proc.Child) error {
+			defer m.setSettling(false)
+			return (&operator{machine: m, node: child}).work(ctx)
+		})
 	})
 }
 
-// followUp settles for the well-behaved members who wait, unless the next wave's order is about to.
-func (o *operator) followUp(ctx context.Context) error {
-	if o.ordered < len(o.Plan.Waves) && o.Plan.Waves[o.ordered].At-o.clock.Now() <= workload.RequestWindow {
-		return nil
-	}
-	if p, err := o.pollPeers(ctx); err != nil || p.Waiting == 0 {
-		return err
-	}
-	return o.settle(ctx, record.FollowUp)
+func (m *machine) setSettling(settling bool) {
+	m.locked(func() {
+		if m.unsent.Status.Settling != settling {
+			m.unsent.Status.Settling = settling
+			m.hurry()
+		}
+	})
 }
 
-func (o *operator) bump(ctx context.Context, d duty) error {
-	if err := o.look(ctx, true); err != nil {
+func (o *operator) work(ctx context.Context) error {
+	reached, err := milestones.Last(ctx, o.board)
+	if err != nil {
 		return err
 	}
-	for _, s := range o.known {
-		if s.Wave != d.wave || !isOpen(s) || s.Confirmations > 0 {
-			continue
+	o.helpers, ctx = errgroup.WithContext(ctx)
+	onDuty, relieve := context.WithCancel(ctx)
+	defer relieve()
+	relieved := make(chan struct{})
+	o.helpers.Go(func() error {
+		defer close(relieved)
+		if reached.Stage >= drained {
+			return nil
 		}
-		// Below 4 sat/vB, a quarter more is less than mempools ask of a replacement.
-		rate := max(miner.Market(o.Plan.Chain, o.clock.Now()), (5*s.FeeRate+3)/4, splice.ReplacingFeeRate(s.FeeRate))
-		o.say("bumping settlement %d to %.3g sat/vB", s.ID, rate.SatPerVByte())
-		err := o.order(record.Order{Wave: d.wave, Round: d.round, FeeRate: rate, Settlements: []uint64{s.ID}}, func(*record.Order) error {
-			_, err := askHub(ctx, o.Bench, hub.BumpSettlement, &op.BumpSettlement{ID: s.ID, FeeRate: rate})
+		if err := o.onceBegun(o.serve)(onDuty); onDuty.Err() == nil {
 			return err
+		}
+		return nil
+	})
+	o.helpers.Go(func() error {
+		return o.eachMilestone(ctx, "operator", func(ctx context.Context, m milestone) (stock, error) {
+			if m.Stage >= drained {
+				relieve()
+				<-relieved
+				<-o.begun
+			}
+			return o.takeStock(ctx, m)
 		})
+	})
+	return o.helpers.Wait()
+}
+
+// ask calls the machine's node, and again if the refusal is retryable.
+func ask[A, R any](ctx context.Context, node *proc.Child, method proc.Method[A, R], args A) (answer R, err error) {
+	err = poll(ctx, retryEvery, func() (_ bool, err error) {
+		answer, err = method.Call(ctx, node, args)
+		if refusal, refused := errors.AsType[*op.Error](err); refused && refusal.Code.Retryable() {
+			return false, nil
+		}
+		return true, err
+	})
+	return answer, err
+}
+
+func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err error) {
+	var wallet *op.Wallet
+	if m.Height > 0 {
+		if err := poll(ctx, retryEvery, func() (_ bool, err error) {
+			wallet, err = ask(ctx, o.node, hub.GetWallet, &op.GetWallet{})
+			return err == nil && wallet.Height >= m.Height, err
+		}); err != nil {
+			return s, err
+		}
+	}
+	switch m.Stage {
+	case started:
+		err = o.introduce(ctx)
+	case connected:
+		err = o.open(ctx)
+	case confirming, draining, closing:
+		s, err = o.survey(ctx, m.Stage)
+	case drained:
+		err = o.listSettlements(ctx)
+	case final:
+		if err = o.readFinals(ctx); err == nil {
+			s.Doubt, err = o.clockDoubt(ctx)
+		}
+	case closesDue:
+		err = o.forceClose(ctx)
+	}
+	s.HubWallet = wallet
+	return s, err
+}
+
+func (o *operator) introduce(ctx context.Context) error {
+	id, err := ask(ctx, o.node, hub.Ready, proc.None{})
+	if err != nil {
+		return err
+	}
+	address, err := ask(ctx, o.node, hub.NewAddress, &op.NewAddress{})
+	if err != nil {
+		return err
+	}
+	return hubIs.Post(ctx, o.board, only, hubIdentity{id, address.Script})
+}
+
+// peerIdentities waits for those of every peers host.
+func (h *host) peerIdentities(ctx context.Context) (map[int]peers.Identity, error) {
+	parts, err := identities.Gather(ctx, h.board, h.PeerHosts)
+	all := map[int]peers.Identity{}
+	for _, part := range parts {
+		maps.Copy(all, part)
+	}
+	return all, err
+}
+
+func planOpens(plan *workload.Schedule, identities map[int]peers.Identity) (opens []*op.Open) {
+	for batch := range slices.Chunk(plan.Channels, channelsPerOpen) {
+		open := &op.Open{Key: fmt.Sprint("open ", len(opens))}
+		for _, c := range batch {
+			open.Channels = append(open.Channels, op.NewChannel{Peer: identities[c.Peer].ID, Capacity: 2 * c.Opening, Push: c.Opening.Msat()})
+		}
+		opens = append(opens, open)
+	}
+	return opens
+}
+
+func (o *operator) open(ctx context.Context) error {
+	plan, planErr := o.plan()
+	identities, err := o.peerIdentities(ctx)
+	if err := errors.Join(planErr, err); err != nil {
+		return err
+	}
+	opens := planOpens(plan, identities)
+	named := make([][]ln.ShortID, len(opens))
+	err = inParallel(ctx, len(opens), opensAtOnce, func(ctx context.Context, i int) error {
+		opened, err := ask(ctx, o.node, hub.Open, opens[i])
+		if err == nil {
+			named[i] = opened.Channels
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return aliases.Post(ctx, o.board, only, slices.Concat(named...))
+}
+
+func (o *operator) survey(ctx context.Context, at stage) (stock, error) {
+	open, err := ask(ctx, o.node, hub.ListSettlements, &op.ListSettlements{OpenOnly: true})
+	if err != nil {
+		return stock{}, err
+	}
+	ends, err := ask(ctx, o.node, hub.ListChannels, &op.ListChannels{})
+	if err != nil || at != closing {
+		s := notIdle(ends)
+		s.Settling = len(open.Settlements)
+		return s, err
+	}
+	plan, err := o.plan()
+	if err != nil {
+		return stock{}, err
+	}
+	return notClosed(ends, pickToClose(plan, o.Close), o.channels), nil
+}
+
+// snapshots reads the hub's ends of the channels with the given numbers.
+func (o *operator) snapshots(ctx context.Context, numbers []int) ([]record.Snapshot, error) {
+	reading := hub.Reading{Clock: o.clock}
+	for _, n := range numbers {
+		reading.Channels = append(reading.Channels, o.channels[n].Hint.Channel)
+	}
+	return ask(ctx, o.node, hub.Snapshots, reading)
+}
+
+func (o *operator) readFinals(ctx context.Context) error {
+	return inParallel(ctx, ceilDiv(len(o.channels), readsAtOnce), 2*o.HubMachines, func(ctx context.Context, i int) error {
+		var numbers []int
+		for n := i * readsAtOnce; n < min(len(o.channels), (i+1)*readsAtOnce); n++ {
+			numbers = append(numbers, n)
+		}
+		finals, err := o.snapshots(ctx, numbers)
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		return hubFinals.Post(ctx, o.board, i, finals)
+	})
 }
 
-// look takes in what has become of the settlements.
-func (o *operator) look(ctx context.Context, openOnly bool) error {
-	list, err := askHub(ctx, o.Bench, hub.ListSettlements, &op.ListSettlements{OpenOnly: openOnly})
+func (o *operator) forceClose(ctx context.Context) error {
+	plan, err := o.plan()
 	if err != nil {
 		return err
 	}
-	unlisted := func(k *record.Settlement) bool {
-		return isOpen(k) && !slices.ContainsFunc(list.Settlements, func(s op.Settlement) bool { return s.ID == k.ID })
-	}
-	if openOnly && slices.ContainsFunc(o.known, unlisted) {
-		return o.look(ctx, false)
-	}
-	allowed := map[chainhash.Hash]miner.Origin{}
-	for _, s := range list.Settlements {
-		k := o.recognise(s)
-		for i := len(k.Released); i < len(s.Released); i++ {
-			tx := s.Released[i]
-			o.say("settlement %d: candidate %d is out, with %s at %.3g sat/vB (%.8s)", s.ID, i+1, count(tx.Members, "member"), tx.FeeRate.SatPerVByte(), tx.TxID)
-			allowed[tx.TxID] = miner.Origin{Settlement: s.ID, Wave: k.Wave}
-			if s.Status != op.SettlementLocked {
-				o.sample(ctx, s)
-			}
-		}
-		switch {
-		case s.Status == op.SettlementAbandoned && isOpen(k):
-			o.say("settlement %d is abandoned: %q", s.ID, s.Reason)
-		case s.Status == op.SettlementLocked && isOpen(k):
-			o.say("settlement %d is locked", s.ID)
-		case s.Confirmations > 0 && s.Confirmed != k.Confirmed:
-			o.say("settlement %d is in a block (%.8s)", s.ID, s.Confirmed)
-		}
-		k.Settlement = s
-	}
-	if len(allowed) > 0 {
-		_, err = miner.Allow.Call(ctx, o.chain, allowed)
-	}
-	return err
-}
-
-// recognise finds a settlement among the known. One that nobody ordered was split from the latest
-// that had its members, and belongs to the same wave.
-func (o *operator) recognise(s op.Settlement) *record.Settlement {
-	if i := slices.IndexFunc(o.known, func(k *record.Settlement) bool { return k.ID == s.ID }); i >= 0 {
-		return o.known[i]
-	}
-	split := &record.Settlement{Wave: record.FollowUp, Settlement: op.Settlement{ID: s.ID}}
-	for _, k := range o.known {
-		if len(s.Members) > 0 && slices.ContainsFunc(k.Members, func(m op.Member) bool { return m.Channel == s.Members[0].Channel }) {
-			split.Wave = k.Wave
-		}
-	}
-	o.known = append(o.known, split)
-	return split
-}
-
-// sample reads the commitments of some of a settlement's members while its candidates are open.
-func (o *operator) sample(ctx context.Context, s op.Settlement) {
-	for _, i := range rand.Perm(len(s.Members))[:min(sampleSize, len(s.Members))] {
-		channel := o.byAlias[s.Members[i].Channel]
-		o.samplers.Go(func() error {
-			both, err := o.snapshots(ctx, channel)
-			o.locked(func() { o.run.Samples = append(o.run.Samples, both...) })
-			return err
-		})
-	}
-}
-
-// finish records the hub's last word on every settlement.
-func (o *operator) finish(ctx context.Context) error {
-	list, err := askHub(ctx, o.Bench, hub.ListSettlements, &op.ListSettlements{})
-	if err != nil {
+	picked := pickToClose(plan, o.Close)
+	return inParallel(ctx, ceilDiv(len(picked), 2), callsAtOnce, func(ctx context.Context, i int) error {
+		_, err := ask(ctx, o.node, hub.CloseChannel, &op.Close{Channel: o.channels[picked[2*i]].Hint.Channel, Force: true})
 		return err
-	}
-	for _, s := range list.Settlements {
-		o.run.Settlements = append(o.run.Settlements, record.Settlement{Wave: o.recognise(s).Wave, Settlement: s})
-	}
-	return nil
+	})
 }

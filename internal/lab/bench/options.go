@@ -6,99 +6,192 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"slices"
+	"strconv"
 
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/workload"
 )
 
-// Options is what is chosen at run time. A zero count is chosen to suit the host and the workload.
-type Options struct {
-	Scale, Load                                                 float64
-	HubMachines, HubCores, HubShards, HubWorkers, PeerProcesses int
-	// Keep holds on to the record of every payment, which the audit otherwise reads and forgets.
-	Keep bool
+// Role is a host's part in a run.
+type Role string
+
+// The roles.
+const (
+	All   Role = ""
+	Lead  Role = "lead"
+	Hub   Role = "hub"
+	Peers Role = "peers"
+)
+
+// Shape is what every host of a run must be told alike. A zero count is chosen to suit the hosts and
+// the workload.
+type Shape struct {
+	Scale, Load                                  float64
+	HubMachines, HubCores, HubShards, HubWorkers int
+	// LonePeers each have a process to themselves. The others share PeerProcesses.
+	PeerHosts, PeerProcesses, LonePeers int
 	// Close is how many channels the audit ends by force-closing.
 	Close int
+	// Outside says that hub hosts will be failed from outside, so the lab is to record their outages as faults.
+	Outside bool
+}
+
+// Options is what is chosen at run time.
+type Options struct {
+	Shape
+	Role  Role
+	Index int
+	// Lead is the address at which the lead keeps the board.
+	Lead string
+	// Listen is where the others reach the lead's chain, or a hub machine, which also takes the next port.
+	// If it is empty, free ports on loopback are used.
+	Listen string
+	// Keep holds on to the record of every payment, which the audit otherwise reads and forgets.
+	Keep bool
 	// Dir is where to keep the run's logs and data. If empty, they go in a temporary directory that
 	// is removed at the end, except for the logs of a run that failed.
 	Dir string
-	// Profile writes each process's CPU profile of the measured interval, and its heap profile at the end, beside its log.
+	// Profile writes each process's CPU profile of the measured interval, and its heap profile at the
+	// end, beside its log.
 	Profile bool
 	// Progress gets a line now and then.
 	Progress io.Writer
 }
 
 const (
-	maxProcesses = 1024
+	maxHosts = 256
+	// maxProcesses is the most of each kind for one host.
+	maxProcesses = 4096
 	// maxConnections is what one process may hold, out of a limit of 20,000 descriptors.
 	maxConnections = 18_000
 	// peersPerProcess is the most that share a process by default.
 	peersPerProcess = 8000
-	// Two peers do about twice the hub's work for a payment, so the hub gets one core in three.
+	// Two peers do about twice the hub's work for a payment, so on one host the hub gets one core in three.
 	coresPerHubCore = 3
 	// coresPerShard leaves a shard's worker the cores that its sockets, log and store need.
 	coresPerShard = 2.5
 	// A heap may grow by this much for each thread between collections.
 	hubHeadroom, peerHeadroom = 64 << 20, 256 << 20
+	anyLoopbackPort           = "127.0.0.1:0"
 )
 
-// layout is how a run is spread over the host.
+// layout is how a run is spread over the hosts, and over this one's cores.
 type layout struct {
 	Options
-	hubCPUs, peerCPUs       []int
-	hubThreads, peerThreads int
+	asked             Shape
+	hubCPUs, peerCPUs []int
+	hubThreads        int
 }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+// share is the ith of n parts of a total, the larger parts first.
+func share(total, i, n int) int { return (total + n - 1 - i) / n }
 
 func hitsOneMachine(f workload.Fault) bool {
 	return f.Kind != workload.Drop && f.Target != workload.TargetAll
 }
 
-// spread fills in the defaults and checks that the run fits.
-func (o Options) spread(plan *workload.Schedule) (layout, error) {
+// spread fills in the defaults that need no word from another host, and checks that the run fits.
+func (o Options) spread(w *workload.Workload) (layout, error) {
 	cpus, err := proc.Cores()
 	if err != nil {
 		return layout{}, err
 	}
-	peers := len(plan.Peers)
+	l, peers := layout{Options: o, asked: o.Shape, hubCPUs: cpus, peerCPUs: cpus}, w.PeerCount(o.Scale)
+	l.HubMachines, l.PeerHosts = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections))), cmp.Or(o.PeerHosts, 1)
+	mostCores := map[Role]int{All: len(cpus), Hub: len(cpus) * l.HubMachines}[o.Role]
 	inRange := func(name string, n, most int) error {
 		if n < 0 || n > most {
 			return fmt.Errorf("%s: must be from 1 to %d, not %d", name, most, n)
 		}
 		return nil
 	}
-	if err := errors.Join(inRange("hub-machines", o.HubMachines, 64), inRange("hub-cores", o.HubCores, len(cpus)),
-		inRange("hub-shards", o.HubShards, 1024), inRange("hub-workers", o.HubWorkers, 1024),
-		inRange("peer-processes", o.PeerProcesses, min(peers, maxProcesses))); err != nil {
-		return layout{}, err
+	if err := cmp.Or(inRange("hub-machines", o.HubMachines, 64), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
+		inRange("hub-cores", o.HubCores, cmp.Or(mostCores, math.MaxInt16)), inRange("hub-shards", o.HubShards, 1024),
+		inRange("hub-workers", o.HubWorkers, 1024), inRange("lone-peers", o.LonePeers, min(peers, maxProcesses*l.PeerHosts)),
+		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), l.checkPlace()); err != nil {
+		return l, err
 	}
 
-	l := layout{Options: o}
-	l.HubMachines = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections)))
-	l.HubCores = cmp.Or(o.HubCores, max(1, len(cpus)/coresPerHubCore))
-	l.hubCPUs, l.peerCPUs = cpus[:l.HubCores], cpus[l.HubCores:]
-	if len(l.peerCPUs) == 0 {
-		l.peerCPUs = cpus
+	if o.Role == All {
+		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, max(1, len(cpus)/coresPerHubCore))
+		if l.hubCPUs = cpus[:l.HubCores]; l.HubCores < len(cpus) {
+			l.peerCPUs = cpus[l.HubCores:]
+		}
+		l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
+	} else if o.Role == Hub {
+		l.hubCPUs = cpus[:cmp.Or(share(o.HubCores, o.Index, l.HubMachines), len(cpus))]
+		l.hubThreads = max(2, len(l.hubCPUs))
 	}
-	l.PeerProcesses = cmp.Or(o.PeerProcesses, min(peers, max(ceilDiv(len(l.peerCPUs), 4), ceilDiv(peers, peersPerProcess))))
-	l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
-	l.peerThreads = ceilDiv(len(l.peerCPUs), l.PeerProcesses)
-	l.HubShards = cmp.Or(o.HubShards, l.HubMachines*max(1, int(math.Round(float64(l.HubCores)/float64(l.HubMachines)/coresPerShard))))
-	l.HubWorkers = cmp.Or(o.HubWorkers, min(l.hubThreads, ceilDiv(l.HubShards, l.HubMachines)))
 
+	sharing := ceilDiv(peers-o.LonePeers, l.PeerHosts)
 	switch {
 	case l.HubMachines == 2:
 		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
 	case o.Close < 0:
 		return l, fmt.Errorf("force-close: must be 0 or more, not %d", o.Close)
-	case l.HubMachines < 3 && slices.ContainsFunc(plan.Faults, hitsOneMachine):
+	case o.Role != All && o.HubCores > 0 && o.HubCores < l.HubMachines:
+		return l, errors.New("hub-cores: must be at least one for each hub host")
+	case o.PeerProcesses > 0 && o.PeerProcesses < l.PeerHosts:
+		return l, errors.New("peer-processes: must be at least one for each peers host")
+	case l.HubMachines < 3 && slices.ContainsFunc(w.Faults, hitsOneMachine):
 		return l, errors.New("hub-machines: a workload with a one-machine fault needs at least 3")
-	case ceilDiv(peers, min(l.HubMachines, l.HubShards)) > maxConnections:
+	case ceilDiv(peers, min(l.HubMachines, cmp.Or(o.HubShards, l.HubMachines))) > maxConnections:
 		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
-	case ceilDiv(peers, l.PeerProcesses) > maxConnections:
-		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
+	case o.PeerProcesses > 0 && ceilDiv(sharing, o.PeerProcesses/l.PeerHosts) > maxConnections:
+		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, l.PeerHosts*ceilDiv(sharing, maxConnections))
 	}
 	return l, nil
+}
+
+// checkPlace checks the options that say which host this is.
+func (l *layout) checkPlace() error {
+	if l.Role == All {
+		if l.Index != 0 || l.Lead != "" || l.Listen != "" || l.PeerHosts > 1 || l.Outside {
+			return errors.New("role: must be given with --index, --lead, --listen, --peer-hosts or --outside")
+		}
+		return nil
+	}
+	hosts := map[Role]int{Lead: 1, Hub: l.HubMachines, Peers: l.PeerHosts}[l.Role]
+	switch {
+	case hosts == 0:
+		return fmt.Errorf("role: must be lead, hub or peers, not %q", l.Role)
+	case l.Index < 0 || l.Index >= hosts:
+		return fmt.Errorf("index: must be from 0 to %d for the role %s, not %d", hosts-1, l.Role, l.Index)
+	case nextPort(l.Lead) == "":
+		return fmt.Errorf("lead: must be HOST:PORT, not %q", l.Lead)
+	case l.Listen != "" && nextPort(l.Listen) == "":
+		return fmt.Errorf("listen: must be HOST:PORT, not %q", l.Listen)
+	case l.Listen == "" && l.Role != Peers && !proc.IsLoopback(l.Lead):
+		return errors.New("listen: is needed, since other hosts cannot reach this one on loopback")
+	case l.Dir == "" && l.Role == Hub && l.Outside:
+		return errors.New("dir: is needed with --outside, so that the machine finds its disk when it is started again")
+	}
+	return nil
+}
+
+// nextPort returns the address one port on, or "" if there is none.
+func nextPort(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	n, err := strconv.ParseUint(port, 10, 16)
+	if host == "" || err != nil || n == 0 || n == math.MaxUint16 {
+		return ""
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(n+1, 10))
+}
+
+// sizeHub fills in the defaults that depend on the cores of all the hub's hosts.
+func (s Shape) sizeHub(hubs []hubHost) Shape {
+	if s.HubCores == 0 {
+		for _, h := range hubs {
+			s.HubCores += h.Cores
+		}
+	}
+	each := float64(s.HubCores) / float64(s.HubMachines)
+	s.HubShards = cmp.Or(s.HubShards, s.HubMachines*max(1, int(math.Round(each/coresPerShard))))
+	s.HubWorkers = cmp.Or(s.HubWorkers, min(max(2, int(math.Ceil(each))), ceilDiv(s.HubShards, s.HubMachines)))
+	return s
 }

@@ -40,7 +40,7 @@ func TestWorkloads(t *testing.T) {
 				t.Skip("needs -all")
 			}
 			t.Parallel()
-			b, err := newBench(t, file, Options{HubCores: runtime.NumCPU(), HubShards: 6, PeerProcesses: 2, Close: 8})
+			b, err := newBench(t, file, Options{Shape: Shape{HubCores: runtime.NumCPU(), HubShards: 6, PeerProcesses: 2, Close: 8}})
 			require.NoError(t, err)
 			result := b.Run(t.Context())
 			require.Empty(t, result.Failures)
@@ -102,7 +102,7 @@ func TestWorkloadsCoverTheFormat(t *testing.T) {
 // that sent before it flushed.
 func TestAuditSeesAHubForgetWhatItSent(t *testing.T) {
 	t.Parallel()
-	b, err := newBench(t, small, Options{HubShards: 3, Dir: t.TempDir()})
+	b, err := newBench(t, small, Options{Shape: Shape{HubShards: 3}, Dir: t.TempDir()})
 	require.NoError(t, err)
 	b.Plan.Limits.Converge = 20 * time.Second
 	b.Plan.Faults = []workload.Fault{{At: 1500 * time.Millisecond, Step: workload.StepBroadcast, Kind: workload.Rollback, Target: workload.TargetAll, For: time.Second}}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -53,6 +54,8 @@ type Conditions struct {
 type Sight struct {
 	record.Watched
 	Heap headroom.Heap
+	// Settler says that it leads the control group, which drives settlements.
+	Settler bool
 }
 
 // Reading names channels by the hub's aliases.
@@ -67,6 +70,8 @@ type machine struct {
 	disk       *disk.Disk
 	mesh, door wan.Gate
 	watcher    record.Watcher
+	// host is nil until the node has started.
+	host atomic.Pointer[replica.Host]
 }
 
 // The process's methods. Those that take a request of package op are the node's.
@@ -78,15 +83,13 @@ const (
 	// Snapshot answers with what is durable. Cut also lets no flush complete from then on.
 	Snapshot proc.Method[proc.None, disk.Image] = "snapshot"
 	Cut      proc.Method[proc.None, disk.Image] = "cut"
-	// Watch looks at the machine.
+	// Watch looks at the machine. Its events wait until the clock has been set.
 	Watch proc.Method[record.Clock, Sight] = "watch"
 
-	// Start starts the node and answers with its id.
-	Start proc.Method[Config, ln.NodeID] = "start"
-	// Ready waits until every group has a leader.
-	Ready proc.Method[proc.None, proc.None] = "ready"
-	// Settler answers whether this machine leads the control group, which drives settlements.
-	Settler proc.Method[proc.None, bool] = "settler"
+	// Start starts the node.
+	Start proc.Method[Config, proc.None] = "start"
+	// Ready waits until every group has a leader, and answers with the node's id.
+	Ready proc.Method[proc.None, ln.NodeID] = "ready"
 	// Behind answers why one of this machine's replicas takes no part in its group, or with "".
 	Behind proc.Method[proc.None, string] = "behind"
 	// Override is the operator's order to go on without the machines that do not answer.
@@ -120,22 +123,16 @@ func Register(s *proc.Server) {
 	})
 	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
 	Cut.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Cut() })
-	Watch.Handle(s, func(_ context.Context, c record.Clock) (Sight, error) {
-		return Sight{m.watcher.Take(c), headroom.Read()}, nil
-	})
-	Start.Handle(s, func(ctx context.Context, cfg Config) (ln.NodeID, error) {
+	Watch.Handle(s, m.watch)
+	Start.Handle(s, func(ctx context.Context, cfg Config) (proc.None, error) {
 		m.watcher.Machine = cfg.Self
 		n, host, err := m.start(ctx, cfg)
 		if err != nil {
-			return ln.NodeID{}, err
+			return proc.None{}, err
 		}
-		Ready.Handle(s, func(ctx context.Context, _ proc.None) (proc.None, error) { return proc.None{}, n.Ready(ctx) })
+		Ready.Handle(s, func(ctx context.Context, _ proc.None) (ln.NodeID, error) { return n.ID(), n.Ready(ctx) })
 		Behind.Handle(s, func(context.Context, proc.None) (string, error) { return behind(host), nil })
 		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
-		Settler.Handle(s, func(context.Context, proc.None) (bool, error) {
-			machine, ok := host.Leader(replica.GroupID{Index: group.Control})
-			return ok && machine == cfg.Self, nil
-		})
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)
 		Open.Handle(s, n.Open)
@@ -149,8 +146,21 @@ func Register(s *proc.Server) {
 		Settle.Handle(s, n.Settle)
 		BumpSettlement.Handle(s, n.BumpSettlement)
 		ListSettlements.Handle(s, n.ListSettlements)
-		return n.ID(), nil
+		m.host.Store(host)
+		return proc.None{}, nil
 	})
+}
+
+func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
+	sight := Sight{Heap: headroom.Read()}
+	if !c.Zero.IsZero() {
+		sight.Watched = m.watcher.Take(c)
+	}
+	if host := m.host.Load(); host != nil {
+		leader, ok := host.Leader(replica.GroupID{Index: group.Control})
+		sight.Settler = ok && leader == host.Self()
+	}
+	return sight, nil
 }
 
 func behind(host *replica.Host) string {
@@ -170,7 +180,7 @@ func (m *machine) start(ctx context.Context, cfg Config) (*node.Node, *replica.H
 	}
 	replicas := replica.Config{Dir: m.dir, FS: m.disk, Self: cfg.Self, Workers: cfg.Workers, Dial: m.mesh.Dial, Log: log}
 	if len(cfg.MeshAddrs) > 1 {
-		listener, err := net.Listen("tcp", cfg.MeshAddrs[cfg.Self])
+		listener, err := net.Listen("tcp", proc.ListenAddr(cfg.MeshAddrs[cfg.Self]))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -180,7 +190,7 @@ func (m *machine) start(ctx context.Context, cfg Config) (*node.Node, *replica.H
 	if err != nil {
 		return nil, nil, err
 	}
-	listener, err := net.Listen("tcp", cfg.PeerAddrs[cfg.Self])
+	listener, err := net.Listen("tcp", proc.ListenAddr(cfg.PeerAddrs[cfg.Self]))
 	if err != nil {
 		return nil, nil, err
 	}

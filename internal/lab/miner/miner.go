@@ -33,6 +33,13 @@ func (a Access) Dial(ctx context.Context) (*chain.Client, error) {
 	return chain.Dial(ctx, chain.Config{URL: a.URL, User: a.User, Password: a.Password})
 }
 
+// Config describes the chain at its start.
+type Config struct {
+	// Addr is where others reach it. With port 0, one is chosen.
+	Addr   string
+	Market ln.FeeRate
+}
+
 // Timetable starts the timer.
 type Timetable struct {
 	Clock   record.Clock
@@ -43,8 +50,8 @@ type Timetable struct {
 
 // The process's methods.
 const (
-	// Start begins to serve, at the given market feerate.
-	Start proc.Method[ln.FeeRate, Access] = "start"
+	// Start begins to serve.
+	Start proc.Method[Config, Access] = "start"
 	// Fund pays from the faucet.
 	Fund proc.Method[[]*wire.TxOut, proc.None] = "fund"
 	// Bury stops the timer, mines until all that can be mined is final, and answers with the height.
@@ -107,13 +114,15 @@ func Register(s *proc.Server) {
 	Collect.Handle(s, m.collect)
 }
 
-func (m *miner) start(_ context.Context, rate ln.FeeRate) (Access, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (m *miner) start(_ context.Context, cfg Config) (Access, error) {
+	listener, err := net.Listen("tcp", proc.ListenAddr(cfg.Addr))
 	if err != nil {
 		return Access{}, err
 	}
-	m.chain.SetFeeRate(rate)
-	access := Access{URL: "http://" + listener.Addr().String(), User: "lab", Password: rand.Text()}
+	m.chain.SetFeeRate(cfg.Market)
+	host, _, _ := net.SplitHostPort(cfg.Addr)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	access := Access{URL: "http://" + net.JoinHostPort(host, port), User: "lab", Password: rand.Text()}
 	rpc := simchain.NewServer(m.chain, simchain.ServerConfig{User: access.User, Password: access.Password})
 	go func() {
 		panic(http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -101,7 +101,7 @@ func (p *peer) restart() error {
 
 // now is the run's time, in which all of set-up and the lead count as time 0.
 func (p *peer) now() time.Duration {
-	if p.orders.Load() == nil {
+	if p.begun.Load() == nil {
 		return 0
 	}
 	return max(0, p.clock().Now())

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type Config struct {
 	// Payments is a file of those that its peers send or receive, for workload.ReadPayments.
 	Payments, Dir string
 	Chain         miner.Access
+	// TapAll has the messages of every peer followed, and not only those of members.
+	TapAll bool
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -55,13 +58,6 @@ type Hub struct {
 	Addrs []string
 }
 
-// Orders starts the run.
-type Orders struct {
-	Clock record.Clock
-	// Channels has those that the peers own or pay, by number.
-	Channels map[int]*record.Channel
-}
-
 // Progress is how far a process has got.
 type Progress struct {
 	Paid, Unpaid int64
@@ -69,7 +65,16 @@ type Progress struct {
 	// Splicing counts unfinished requests. Waiting counts those of well-behaved members that are in
 	// the queue although their wave has been ordered.
 	Splicing, Waiting, Locked int64
-	Episodes                  []record.Episode
+	// Episodes has the members' stalls and absences.
+	Episodes []record.Episode
+}
+
+// Add adds another process's progress.
+func (p *Progress) Add(o Progress) {
+	*p = Progress{
+		p.Paid + o.Paid, p.Unpaid + o.Unpaid, p.Connections + o.Connections,
+		p.Splicing + o.Splicing, p.Waiting + o.Waiting, p.Locked + o.Locked, append(p.Episodes, o.Episodes...),
+	}
 }
 
 // Since selects the steps of one kind from a time on.
@@ -101,8 +106,10 @@ const (
 	Synced proc.Method[int32, proc.None] = "synced"
 	// ListChannels answers with every peer's channels.
 	ListChannels proc.Method[proc.None, []op.Channel] = "list channels"
+	// Brief hands over the channels that the peers own or pay, by number.
+	Brief proc.Method[map[int]*record.Channel, proc.None] = "brief"
 	// Begin starts to follow the schedule.
-	Begin proc.Method[Orders, proc.None] = "begin"
+	Begin proc.Method[record.Clock, proc.None] = "begin"
 	// Poll answers at once.
 	Poll proc.Method[proc.None, Progress] = "poll"
 	// Took counts the members that have taken a step.
@@ -139,12 +146,14 @@ type process struct {
 	// peers is by their numbers, and owners by those of their channels.
 	peers, owners map[int]*peer
 	// members has the peers that are in a wave.
-	members []*peer
-	watcher record.Watcher
-	hub     Hub
-	miners  *simchain.Control
-	// orders is nil until the run begins.
-	orders atomic.Pointer[Orders]
+	members  []*peer
+	watcher  record.Watcher
+	hub      Hub
+	miners   *simchain.Control
+	tapAll   bool
+	channels map[int]*record.Channel
+	// begun is nil until the run begins.
+	begun atomic.Pointer[record.Clock]
 	// ctx ends when the run is collected, and tasks counts the goroutines that it ends.
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -166,6 +175,7 @@ func Register(s *proc.Server) {
 	Connect.Handle(s, p.connect)
 	Synced.Handle(s, p.synced)
 	ListChannels.Handle(s, p.listChannels)
+	Brief.Handle(s, p.brief)
 	Begin.Handle(s, p.begin)
 	Poll.Handle(s, p.poll)
 	Snapshots.Handle(s, p.snapshots)
@@ -184,7 +194,7 @@ func Register(s *proc.Server) {
 }
 
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
-	p.plan, p.payments = cfg.Part, cfg.Payments
+	p.plan, p.payments, p.tapAll = cfg.Part, cfg.Payments, cfg.TapAll
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	source, err := cfg.Chain.Dial(ctx)
 	if err != nil {
@@ -280,8 +290,8 @@ func (p *process) spawn(task func()) {
 	})
 }
 
-func (p *process) clock() record.Clock           { return p.orders.Load().Clock }
-func (p *process) channel(n int) *record.Channel { return p.orders.Load().Channels[n] }
+func (p *process) clock() record.Clock           { return *p.begun.Load() }
+func (p *process) channel(n int) *record.Channel { return p.channels[n] }
 
 func (p *process) connect(ctx context.Context, h Hub) (proc.None, error) {
 	p.hub = h
@@ -311,8 +321,15 @@ func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Chann
 	return all, err
 }
 
-func (p *process) begin(_ context.Context, orders Orders) (proc.None, error) {
-	p.orders.Store(&orders)
+func (p *process) brief(_ context.Context, channels map[int]*record.Channel) (proc.None, error) {
+	p.channels = channels
+	// The blocks of set-up hold every channel, and would otherwise count as the memory of an idle peer.
+	debug.FreeOSMemory()
+	return proc.None{}, nil
+}
+
+func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error) {
+	p.begun.Store(&clock)
 	for _, peer := range p.peers {
 		p.spawn(peer.attend)
 		for _, m := range peer.members {
@@ -329,6 +346,8 @@ func (p *process) poll(context.Context, proc.None) (Progress, error) {
 	for _, peer := range p.members {
 		peer.countSplices(&progress)
 	}
-	p.note(func() { progress.Episodes = slices.Clone(p.log.Episodes) })
+	p.note(func() {
+		progress.Episodes = slices.DeleteFunc(slices.Clone(p.log.Episodes), func(e record.Episode) bool { return e.Act == record.Dropped })
+	})
 	return progress, nil
 }

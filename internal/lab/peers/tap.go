@@ -66,7 +66,7 @@ type attempt struct {
 }
 
 func (p *peer) tap(_ ln.NodeID, s link.Stream) link.Stream {
-	if len(p.members) == 0 && len(p.plan.Faults) == 0 {
+	if len(p.members) == 0 && !p.tapAll {
 		return s
 	}
 	return &tapped{

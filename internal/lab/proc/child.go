@@ -145,13 +145,23 @@ type Usage struct {
 	DiskBytes, RSS, PeakRSS int64
 }
 
+// CPU is the child's user and system time. It is cheaper than Usage.
+func (c *Child) CPU() (time.Duration, error) {
+	p, err := procfs.NewProc(c.PID())
+	if err != nil {
+		return 0, err
+	}
+	stat, err := p.Stat()
+	return time.Duration(stat.CPUTime() * float64(time.Second)), err
+}
+
 // Usage reads the child's figures from /proc.
 func (c *Child) Usage() (Usage, error) {
 	p, err := procfs.NewProc(c.PID())
 	if err != nil {
 		return Usage{}, err
 	}
-	stat, statErr := p.Stat()
+	cpu, statErr := c.CPU()
 	io, ioErr := p.IO()
 	status, statusErr := p.NewStatus()
 	threads, threadsErr := procfs.AllThreads(c.PID())
@@ -162,7 +172,7 @@ func (c *Child) Usage() (Usage, error) {
 	}
 	return Usage{
 		Wait:      wait,
-		CPU:       time.Duration(stat.CPUTime() * float64(time.Second)),
+		CPU:       cpu,
 		DiskBytes: int64(io.WriteBytes), RSS: int64(status.VmRSS), PeakRSS: int64(status.VmHWM),
 	}, errors.Join(statErr, ioErr, statusErr, threadsErr)
 }

@@ -208,6 +208,6 @@ func (h *history) addDisturbances() {
 		h.add(instant(r.At), "chain", "reorg", func() (_, _ fields) { return nil, fields{"lost": r.Lost.String(), "won": r.Won.String()} })
 	}
 	for _, f := range h.run.Faults {
-		h.add(Call{Span: f.Span}, "lab", "fault", func() (_, _ fields) { return fields{"kind": f.Kind, "machine": f.Machine}, nil })
+		h.add(Call{Span: f.Span}, "lab", "fault", func() (_, _ fields) { return fields{"kind": f.Kind, "machine": f.Machine, "outside": f.Outside}, nil })
 	}
 }

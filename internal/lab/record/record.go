@@ -44,11 +44,16 @@ type Run struct {
 	// Usage has the totals at each whole second.
 	Usage   []Usage
 	PeakRSS int64
+	// LoneRSS has the resident bytes of each process that ran one peer, after the drain.
+	LoneRSS []int64
+	// ClockDoubt is the most by which a host's times may be off the lead's.
+	ClockDoubt time.Duration
 }
 
 // Rig is what the run was given.
 type Rig struct {
 	HubMachines, HubCores, HubShards, HubWorkers, PeerProcesses, Replicas int
+	Hosts, LonePeers                                                      int
 	FileSystem, Curve                                                     string
 	OnionBytes                                                            int
 }
@@ -75,6 +80,17 @@ type Usage struct {
 	DiskBytes          int64
 	// These are the hub's bytes at that moment.
 	RSS, Heap, LiveHeap int64
+}
+
+// Add adds another process's figures, or another second's.
+func (u *Usage) Add(o Usage) {
+	*u = Usage{u.CPU + o.CPU, u.Wait + o.Wait, u.PeerCPU + o.PeerCPU, u.DiskBytes + o.DiskBytes, u.RSS + o.RSS, u.Heap + o.Heap, u.LiveHeap + o.LiveHeap}
+}
+
+// Since returns what was charged after an earlier reading, with the memory of now.
+func (u Usage) Since(o Usage) Usage {
+	u.Add(Usage{CPU: -o.CPU, Wait: -o.Wait, PeerCPU: -o.PeerCPU, DiskBytes: -o.DiskBytes})
+	return u
 }
 
 // Call is one request to a node. Code is empty if it succeeded.
@@ -267,6 +283,8 @@ type Fault struct {
 	workload.Span
 	// Unflushed counts the bytes that a power cut took.
 	Unflushed int64
+	// Outside marks one that was done to a real host, and worked out from its silence.
+	Outside bool
 }
 
 // Chain is what the chain saw after its start.

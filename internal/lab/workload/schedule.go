@@ -110,7 +110,7 @@ func (s *Schedule) stream(id int) *rand.Rand {
 
 // Plan makes the schedule.
 func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
-	if err := w.checkSize(scale, load); err != nil {
+	if err := w.CheckSize(scale, load); err != nil {
 		return nil, err
 	}
 	s := &Schedule{Workload: w, Scale: scale, Load: load}
@@ -147,8 +147,14 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 
 func scaled(n int, scale float64) int { return int(math.Round(float64(n) * scale)) }
 
-// checkSize refuses, before any work, a run that cannot be planned.
-func (w *Workload) checkSize(scale, load float64) error {
+// at is the size of the group at a scale.
+func (p Population) at(scale float64) int { return max(2, scaled(p.Count, scale)) }
+
+// PeerCount is the number of peers at a scale.
+func (w *Workload) PeerCount(scale float64) int { return w.Phones.at(scale) + w.Merchants.at(scale) }
+
+// CheckSize refuses, before any work, a run that cannot be planned.
+func (w *Workload) CheckSize(scale, load float64) error {
 	factor := bounds{1e-6, 1e6}
 	if _, ok := factor.holds(scale); !ok {
 		return fmt.Errorf("scale: must be a number %v", factor)
@@ -179,7 +185,7 @@ func (w *Workload) checkSize(scale, load float64) error {
 }
 
 func (s *Schedule) populate(p Population, phones bool, r *rand.Rand) {
-	for range max(2, scaled(p.Count, s.Scale)) {
+	for range p.at(s.Scale) {
 		peer := Peer{Phone: phones, RTT: seconds(p.RTTMillis.draw(r) / 1000), Sessions: drawSessions(p, s.Duration, r)}
 		for range p.Channels {
 			peer.Channels = append(peer.Channels, len(s.Channels))

@@ -1,0 +1,332 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/audit"
+	"harborlane.example/spliced/internal/lab/peers"
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/node"
+)
+
+const (
+	// callsAtOnce bounds a host's calls to its processes.
+	callsAtOnce = 128
+	tallyEvery  = 500 * time.Millisecond
+	// pagesOnBoard is how many pages of payments may wait for the audit.
+	pagesOnBoard = 8
+)
+
+// crowd is a peers host. It runs the peers whose number leaves its index when divided by PeerHosts.
+type crowd struct {
+	*host
+	index int
+	hands []*hand
+	// holders has each peer's hand, or nil if another host runs it.
+	holders  []*hand
+	channels []record.Channel
+	// onDuty ends with the drain.
+	onDuty  context.Context
+	relieve context.CancelFunc
+	// The host's mutex guards usage.
+	usage []usage
+}
+
+func newCrowd(b *Bench, index int) *crowd {
+	c := &crowd{host: newHost(b, fmt.Sprint("peers-host-", index)), index: index, holders: make([]*hand, len(b.Plan.Peers))}
+	own, lone := share(len(c.holders), index, b.PeerHosts), share(b.LonePeers, index, b.PeerHosts)
+	shared := cmp.Or(share(b.PeerProcesses, index, b.PeerHosts), max(ceilDiv(len(b.peerCPUs), 4), ceilDiv(own-lone, peersPerProcess)))
+	shared = min(shared, own-lone)
+	for i := range shared {
+		c.hands = append(c.hands, &hand{name: fmt.Sprint("peers-", index+i*b.PeerHosts), spec: proc.Spec{
+			Threads: ceilDiv(len(b.peerCPUs), shared), Headroom: int64(len(b.peerCPUs)) * peerHeadroom / int64(shared),
+		}})
+	}
+	for i, turn := 0, 0; i < own; i++ {
+		// The lone peers are evenly spaced, so they are phones and merchants in proportion.
+		peer := index + i*b.PeerHosts
+		if (i+1)*lone/own > i*lone/own {
+			c.holders[peer] = &hand{name: fmt.Sprint("peer-", peer), spec: proc.Spec{Threads: 1}, lone: true}
+			c.hands = append(c.hands, c.holders[peer])
+		} else {
+			c.holders[peer], turn = c.hands[turn%shared], turn+1
+		}
+		c.holders[peer].peers = append(c.holders[peer].peers, peer)
+	}
+	return c
+}
+
+func (c *crowd) play(ctx context.Context) (*audit.Result, error) {
+	return c.follow(ctx, func(ctx context.Context) error {
+		c.onDuty, c.relieve = context.WithCancel(ctx)
+		self := peerHost{Nonce: rand.Text(), Processes: len(c.hands)}
+		if first, err := peerHosts.Agree(ctx, c.board, c.index, self); err != nil {
+			return err
+		} else if first != self {
+			return errors.New("a peers host with this index has been started before")
+		}
+		return c.eachMilestone(ctx, c.name, c.takeStock)
+	})
+}
+
+// duty adds a task that lasts from the setting of the clock to the end of the drain.
+func (c *crowd) duty(task func(context.Context) error) {
+	c.spawn(func(context.Context) error {
+		if err := c.onceBegun(task)(c.onDuty); c.onDuty.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+func (c *crowd) holderOf(channel int) *hand { return c.holders[c.Plan.Channels[channel].Peer] }
+
+// askEach calls some processes, each with an argument of its own.
+func askEach[A, R any](ctx context.Context, hands []*hand, method proc.Method[A, R], args func(*hand) A) ([]R, error) {
+	answers := make([]R, len(hands))
+	return answers, inParallel(ctx, len(hands), callsAtOnce, func(ctx context.Context, i int) (err error) {
+		answers[i], err = method.Call(ctx, hands[i].child, args(hands[i]))
+		return err
+	})
+}
+
+func askAll[A, R any](ctx context.Context, hands []*hand, method proc.Method[A, R], args A) ([]R, error) {
+	return askEach(ctx, hands, method, func(*hand) A { return args })
+}
+
+func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error) {
+	if m.Height > 0 {
+		if _, err := askAll(ctx, c.hands, peers.Synced, m.Height); err != nil {
+			return s, err
+		}
+	}
+	switch m.Stage {
+	case started:
+		err = c.startPeers(ctx)
+	case funded:
+		err = c.connect(ctx)
+	case confirming, draining, closing:
+		s, err = c.survey(ctx, m.Stage)
+	case opened:
+		err = c.brief(ctx)
+	case drained:
+		c.relieve()
+	case final:
+		if s.Doubt, err = c.clockDoubt(ctx); err == nil {
+			err = c.report(ctx)
+		}
+	case closesDue:
+		err = c.forceClose(ctx)
+	}
+	return s, err
+}
+
+func (c *crowd) startPeers(ctx context.Context) error {
+	for _, h := range c.hands {
+		h.payments = c.dataDir(h.name + ".payments")
+	}
+	if err := deal(c.Plan, c.hands, c.holders); err != nil {
+		return err
+	}
+	access, err := chainAt.Await(ctx, c.board, only)
+	if err == nil && c.LonePeers > 0 {
+		access, err = access.Relay(c.whole)
+	}
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, len(c.hands), callsAtOnce, func(_ context.Context, i int) (err error) {
+		h := c.hands[i]
+		h.spec.Role, h.spec.Cores = peers.Role, c.peerCPUs
+		h.child, err = c.start(h.name, h.spec)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	parts, err := askEach(ctx, c.hands, peers.Start, func(h *hand) peers.Config {
+		return peers.Config{Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access, TapAll: c.Outside || len(c.file.Faults) > 0}
+	})
+	if err != nil {
+		return err
+	}
+	all := map[int]peers.Identity{}
+	for _, part := range parts {
+		maps.Copy(all, part)
+	}
+	return identities.Post(ctx, c.board, c.index, all)
+}
+
+func (c *crowd) connect(ctx context.Context) error {
+	hubs, hubsErr := c.hubs(ctx)
+	identity, err := hubIs.Await(ctx, c.board, only)
+	if err := errors.Join(hubsErr, err); err != nil {
+		return err
+	}
+	// A node keeps only so many addresses, and any machine redirects to the right one.
+	_, err = askEach(ctx, c.hands, peers.Connect, func(h *hand) peers.Hub {
+		to := peers.Hub{ID: identity.ID}
+		for i := range min(len(hubs), node.MaxAddrs) {
+			to.Addrs = append(to.Addrs, hubs[(h.peers[0]/c.PeerHosts+c.index+i)%len(hubs)].Door)
+		}
+		return to
+	})
+	return err
+}
+
+func (c *crowd) survey(ctx context.Context, at stage) (stock, error) {
+	lists, err := askAll(ctx, c.hands, peers.ListChannels, proc.None{})
+	ends := slices.Concat(lists...)
+	switch {
+	case err != nil:
+		return stock{}, err
+	case at == closing:
+		picked := pickToClose(c.Plan, c.Close)
+		s := notClosed(ends, picked, c.channels)
+		for _, n := range picked {
+			if h, peer := c.holderOf(n), c.Plan.Channels[n].Peer; h != nil {
+				wallet, err := peers.GetWallet.Call(ctx, h.child, peer)
+				if err != nil {
+					return s, err
+				}
+				s.Wallets = append(s.Wallets, record.Wallet{Peer: peer, Wallet: *wallet})
+			}
+		}
+		return s, nil
+	}
+	s := notIdle(ends)
+	if at != confirming || s.Busy > 0 {
+		return s, nil
+	}
+	var own []record.Channel
+	for _, end := range ends {
+		if end.Hint.Channel == 0 {
+			return stock{Busy: 1}, nil
+		}
+		own = append(own, record.Channel{ID: end.ID, PeerAlias: end.Alias, Hint: end.Hint, Funding: end.Funding})
+	}
+	return s, peerEnds.Post(ctx, c.board, c.index, own)
+}
+
+// brief hands each process its channels, and sets up all that happens from time 0.
+func (c *crowd) brief(ctx context.Context) (err error) {
+	if c.channels, err = channels.Await(ctx, c.board, only); err != nil {
+		return err
+	}
+	if _, err = askEach(ctx, c.hands, peers.Brief, func(h *hand) map[int]*record.Channel { return h.channels(c.channels) }); err != nil {
+		return err
+	}
+	c.spawn(func(ctx context.Context) error {
+		if err := c.setClock(ctx); err != nil {
+			return err
+		}
+		if _, err := askAll(ctx, c.hands, peers.Begin, c.clock); err != nil {
+			return err
+		}
+		c.spawn(c.keepMeter)
+		c.spawn(c.profile)
+		c.duty(c.keepTally)
+		c.duty(c.readSamples)
+		c.playFaults()
+		return nil
+	})
+	return nil
+}
+
+func (c *crowd) keepMeter(ctx context.Context) error {
+	c.meter(ctx, func() (sum record.Usage) {
+		for _, h := range c.hands {
+			used, _ := h.child.CPU() // its death ends the run
+			sum.PeerCPU += used
+		}
+		return sum
+	}, func(u usage) { c.locked(func() { c.usage = append(c.usage, u) }) })
+	return nil
+}
+
+func (c *crowd) keepTally(ctx context.Context) error {
+	n := 0
+	return poll(ctx, tallyEvery, func() (bool, error) {
+		all, err := askAll(ctx, c.hands, peers.Poll, proc.None{})
+		if err != nil {
+			return false, err
+		}
+		t := tally{Host: c.index}
+		for _, p := range all {
+			t.Add(p)
+		}
+		n++
+		return false, tallies.Post(ctx, c.board, fmt.Sprint(c.index, n), t)
+	})
+}
+
+// readSamples reads the commitments of some members of each candidate while it is open.
+func (c *crowd) readSamples(ctx context.Context) error {
+	return releases.Follow(ctx, c.board, func(r release) error {
+		own := map[*hand][]int{}
+		for _, n := range r.sample() {
+			if h := c.holderOf(n); h != nil {
+				own[h] = append(own[h], n)
+			}
+		}
+		if len(own) > 0 {
+			c.duty(func(ctx context.Context) error {
+				read, err := askEach(ctx, slices.Collect(maps.Keys(own)), peers.Snapshots, func(h *hand) []int { return own[h] })
+				if err != nil {
+					return err
+				}
+				return samples.Post(ctx, c.board, fmt.Sprint(r.TxID, c.index), slices.Concat(read...))
+			})
+		}
+		return nil
+	})
+}
+
+// report posts what the processes recorded. Their payments follow, a few pages ahead of the audit.
+func (c *crowd) report(ctx context.Context) (err error) {
+	var r report
+	for _, h := range c.hands {
+		if h.lone {
+			used, _ := h.child.Usage() // its death ends the run
+			r.LoneRSS = append(r.LoneRSS, used.RSS)
+		}
+	}
+	if r.Processes, err = askAll(ctx, c.hands, peers.Collect, proc.None{}); err != nil {
+		return err
+	}
+	c.locked(func() { r.Usage = slices.Clone(c.usage) })
+	c.spawn(func(ctx context.Context) error {
+		for n := range ceilDiv(c.Plan.Count, record.PageSize) {
+			parts, err := askAll(ctx, c.hands, peers.TakePage, n)
+			if err == nil && n >= pagesOnBoard {
+				_, err = unpacked.Await(ctx, c.board, n-pagesOnBoard)
+			}
+			if err == nil {
+				err = packs.Of(n).Post(ctx, c.board, c.index, slices.Concat(parts...))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return reports.Post(ctx, c.board, c.index, r)
+}
+
+func (c *crowd) forceClose(ctx context.Context) error {
+	picked := pickToClose(c.Plan, c.Close)
+	return inParallel(ctx, len(picked)/2, callsAtOnce, func(ctx context.Context, i int) (err error) {
+		if n := picked[2*i+1]; c.holderOf(n) != nil {
+			_, err = peers.ForceClose.Call(ctx, c.holderOf(n).child, n)
+		}
+		return err
+	})
+}

@@ -1,0 +1,231 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/lab/board"
+	"harborlane.example/spliced/internal/lab/miner"
+	"harborlane.example/spliced/internal/lab/peers"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// These logs are all that passes between the hosts of a run. Each value says what is or what happened.
+// None names anything for its reader to run.
+
+// only is the key of a log that has one value.
+const only = 0
+
+// Who takes part, by index.
+const (
+	hubHosts   board.Log[hubHost]                = "hub-hosts"
+	peerHosts  board.Log[peerHost]               = "peer-hosts"
+	chainAt    board.Log[miner.Access]           = "chain"
+	hubIs      board.Log[hubIdentity]            = "hub"
+	identities board.Log[map[int]peers.Identity] = "identities"
+	// starts.Of(machine) has a value for each time that a hub host was started.
+	starts board.Log[time.Time] = "starts"
+)
+
+type hubHost struct {
+	Index, Cores      int
+	Mesh, Door        string
+	FileSystem, Curve string
+}
+
+type peerHost struct {
+	// Nonce tells apart two hosts that were given the same index.
+	Nonce     string
+	Processes int
+}
+
+type hubIdentity struct {
+	ID     ln.NodeID
+	Script []byte
+}
+
+// How far the run has come.
+const (
+	// milestones is by round. stocks.Of(round) is a barrier: every peers host and the operator add to it.
+	milestones board.Log[milestone] = "milestones"
+	stocks     board.Log[stock]     = "stocks"
+	// aliases has the hub's name for each channel, and peerEnds what each peers host knows of its own.
+	aliases  board.Log[[]ln.ShortID]     = "aliases"
+	peerEnds board.Log[[]record.Channel] = "peer-ends"
+	channels board.Log[[]record.Channel] = "channels"
+	// zero is time 0 by the lead's clock.
+	zero board.Log[time.Time] = "zero"
+	// pulses come from hub hosts and tallies from peers hosts. totals has the lead's sums of those.
+	pulses  board.Log[pulse]          = "pulses"
+	tallies board.Log[tally]          = "tallies"
+	totals  board.Log[peers.Progress] = "totals"
+	// troubles has the reason of any host that cannot go on, and farewells the names of those that have seen the verdict.
+	troubles  board.Log[string]  = "troubles"
+	verdicts  board.Log[verdict] = "verdict"
+	farewells board.Log[string]  = "farewells"
+)
+
+// stage is a point in a run. The stages come in this order, and some repeat.
+type stage int
+
+const (
+	started stage = iota + 1
+	funded
+	connected
+	confirming
+	opened
+	draining
+	drained
+	final
+	closesDue
+	closing
+)
+
+// milestone says that the run has reached a stage, and the chain a height, if that matters.
+type milestone struct {
+	Stage  stage
+	Height int32
+}
+
+// stock is a host's ends of the channels at a milestone.
+type stock struct {
+	// Busy counts those that are not idle, or at the stage closing those that are not yet closed. Example describes one.
+	Busy    int
+	Example string
+	// Settling counts the open settlements.
+	Settling  int
+	HubWallet *op.Wallet
+	Wallets   []record.Wallet
+	// Doubt is the most by which the host's times may be off the lead's.
+	Doubt time.Duration
+}
+
+// pulse is what has happened at a hub host since its last.
+type pulse struct {
+	Machine, Start int
+	Beats          []beat
+	record.Watched
+	Usage     []usage
+	News      []string
+	Overrides int
+	Status    status
+}
+
+// beat is a moment at which a hub host was running.
+type beat struct {
+	At time.Duration
+	// Heard is when it had last heard from enough of the others to make a majority.
+	Heard time.Duration
+}
+
+// usage is what was used in the second that ended at Second.
+type usage struct {
+	Second int
+	record.Usage
+}
+
+// tally is how far a peers host has got.
+type tally struct {
+	Host int
+	peers.Progress
+}
+
+type verdict struct {
+	Pass     bool
+	Failures []string
+}
+
+// The workload's faults. The logs in series are by the number of the fault.
+const (
+	// cues says when each fault's condition was met.
+	cues board.Log[cue] = "cues"
+	// stepsTaken has the peers hosts' counts towards that, and strikes what the fault did on each host.
+	stepsTaken board.Log[stepCount] = "steps"
+	strikes    board.Log[strike]    = "strikes"
+	// After a power cut of the whole hub, told has what each peers host had heard from it, and stored what it came back with.
+	told board.Log[map[ln.ChannelID]record.Position] = "told"
+	// toldBy has the index of each host that has posted to told, which the hub need not read.
+	toldBy board.Log[int]      = "told-by"
+	stored board.Log[holdings] = "stored"
+)
+
+type cue struct {
+	Fault int
+	At    time.Duration
+	// Settler is the machine that was driving a settlement then, or nobody.
+	Settler int
+}
+
+const nobody = -1
+
+type stepCount struct{ Host, Members int }
+
+type strike struct {
+	Unflushed int64
+	Phones    int
+}
+
+type holdings struct {
+	At        time.Duration
+	Positions map[ln.ChannelID]record.Position
+}
+
+// The operator's notes, from which another machine carries on.
+const (
+	// An order is in intents before it is given, and in outcomes once it is answered.
+	intents  board.Log[order] = "intents"
+	outcomes board.Log[order] = "outcomes"
+	// served has the number of each duty that is done.
+	served board.Log[int] = "served"
+	// splits has the wave of each settlement that nobody ordered.
+	splits   board.Log[int]     = "splits"
+	releases board.Log[release] = "releases"
+)
+
+type order struct {
+	Key string
+	record.Order
+	Begun []op.Settlement
+}
+
+// release is a candidate that the hub has broadcast.
+type release struct {
+	TxID chainhash.Hash
+	miner.Origin
+	// Members has its channels, unless it had locked by the time that it was seen.
+	Members []int
+}
+
+// The records for the audit.
+const (
+	reports     board.Log[report]              = "reports"
+	samples     board.Log[[]record.Snapshot]   = "samples"
+	hubFinals   board.Log[[]record.Snapshot]   = "hub-finals"
+	settlements board.Log[[]record.Settlement] = "settlements"
+	// packs.Of(page) has each peers host's part of a page of payments, and unpacked the pages that the lead has taken.
+	packs    board.Log[record.Packed] = "packs"
+	unpacked board.Log[int]           = "unpacked"
+)
+
+// report is all that a peers host recorded but its payments.
+type report struct {
+	Processes []peers.Report
+	Usage     []usage
+	// LoneRSS has the resident bytes of each process that runs one peer, after the drain.
+	LoneRSS []int64
+}
+
+// status is a hub host as it was at time At.
+type status struct {
+	At time.Duration
+	// Settling says that the operator is here and has a settlement under way.
+	Settling bool
+	// Cued counts the faults that it has heard of, and Faulty those that it is still playing.
+	Cued, Faulty int
+	// Behind is why the machine has not caught up. It is worked out only after the last arrival.
+	Behind  string
+	PeakRSS int64
+}

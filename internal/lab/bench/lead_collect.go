@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/audit"
+	"harborlane.example/spliced/internal/lab/miner"
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/ln"
+)
+
+const (
+	// closeDelay is the blocks that a node waits for its share of its own commitment.
+	closeDelay = 720
+	// closeRounds of a few blocks each are allowed before that wait, and again after it.
+	closeRounds = 6
+)
+
+// collect stops the chain and gathers every record but those of payments.
+func (l *lead) collect(ctx context.Context) error {
+	ctx, cancel := l.patiently(ctx, "collecting the records")
+	defer cancel()
+	l.say("reading every channel, payment and wallet back")
+	if _, err := l.reach(ctx, milestone{Stage: drained}); err != nil {
+		return err
+	}
+	// The meters must have closed the last second of the measured interval.
+	l.clock.Until(ctx, (l.Plan.Duration+time.Second-1).Truncate(time.Second)+pulseEvery)
+	s, err := l.bury(ctx, final)
+	if err != nil {
+		return err
+	}
+	l.run.HubWallet, l.run.ClockDoubt = *s.HubWallet, s.Doubt
+	for _, gather := range []func(context.Context) error{l.awaitPulses, l.gatherReports, l.gatherOrders, l.gatherFaults} {
+		if err := gather(ctx); err != nil {
+			return err
+		}
+	}
+	l.run.Chain, err = miner.Collect.Call(ctx, l.chain, proc.None{})
+	return err
+}
+
+// awaitPulses waits for all that the hub's machines have seen until now, and takes no more.
+func (l *lead) awaitPulses(ctx context.Context) error {
+	now := l.clock.Now()
+	defer l.locked(func() { l.isFinal = true })
+	return poll(ctx, pulseEvery/4, func() (bool, error) {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(l.statuses())), func(s status) bool { return s.At < now+2*pulseEvery }), nil
+	})
+}
+
+func (l *lead) gatherReports(ctx context.Context) error {
+	all, reportsErr := reports.Gather(ctx, l.board, l.PeerHosts)
+	atHub, finalsErr := hubFinals.All(ctx, l.board)
+	sampled, samplesErr := samples.All(ctx, l.board)
+	if err := cmp.Or(reportsErr, finalsErr, samplesErr, reports.Drop(ctx, l.board)); err != nil {
+		return err
+	}
+	l.run.Finals, l.run.Samples = slices.Concat(atHub...), slices.Concat(sampled...)
+	for _, r := range all {
+		for _, p := range r.Processes {
+			l.run.Clients.Add(p.Clients)
+			l.run.Watched.Add(p.Watched)
+			l.run.Finals = append(l.run.Finals, p.Finals...)
+		}
+		l.use(r.Usage)
+		l.run.LoneRSS = append(l.run.LoneRSS, r.LoneRSS...)
+	}
+	var total record.Usage
+	for _, second := range l.used {
+		total.RSS, total.Heap, total.LiveHeap = 0, 0, 0
+		total.Add(second)
+		l.run.Usage = append(l.run.Usage, total)
+	}
+	for _, m := range l.machines {
+		l.run.PeakRSS += m.peakRSS
+	}
+	return nil
+}
+
+func (l *lead) gatherOrders(ctx context.Context) error {
+	given, givenErr := intents.All(ctx, l.board)
+	answered, answeredErr := outcomes.All(ctx, l.board)
+	for _, o := range given {
+		o.End, o.Code = l.run.Drained, record.Undecided
+		if i := slices.IndexFunc(answered, func(a order) bool { return a.Key == o.Key }); i >= 0 {
+			o = answered[i]
+		}
+		l.run.Orders = append(l.run.Orders, o.Order)
+	}
+	var err error
+	l.run.Settlements, err = settlements.Await(ctx, l.board, only)
+	return cmp.Or(givenErr, answeredErr, err)
+}
+
+func (l *lead) gatherFaults(ctx context.Context) error {
+	for _, f := range l.cued {
+		did, didErr := strikes.Of(f.number).All(ctx, l.board)
+		back, err := stored.Has(ctx, l.board, f.number)
+		if back {
+			err = l.gatherRecount(ctx, f)
+		}
+		if err := errors.Join(didErr, err); err != nil {
+			return err
+		}
+		l.run.Faults = append(l.run.Faults, record.Fault{Kind: f.Kind, Machine: f.machine, Span: f.span, Unflushed: sumOf(did).Unflushed})
+	}
+	var hosts []lives
+	for _, m := range l.machines {
+		hosts = append(hosts, m.lives)
+	}
+	l.run.Faults = append(l.run.Faults, outages(hosts, l.run.Drained)...)
+	slices.SortStableFunc(l.run.Faults, func(a, b record.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	return nil
+}
+
+// gatherRecount sets what the hub came back with from a blackout beside what it had told its peers.
+func (l *lead) gatherRecount(ctx context.Context, f fault) error {
+	atHub, hubErr := stored.Await(ctx, l.board, f.number)
+	parts, err := told.Of(f.number).Gather(ctx, l.board, l.PeerHosts)
+	heard := map[ln.ChannelID]record.Position{}
+	for _, part := range parts {
+		maps.Copy(heard, part)
+	}
+	for _, c := range l.run.Channels {
+		l.run.Recounts = append(l.run.Recounts, record.Recount{Channel: c.ID, Hub: true, At: atHub.At, Restarted: true, Told: heard[c.ID], Stored: atHub.Positions[c.ID]})
+	}
+	return cmp.Or(hubErr, err)
+}
+
+// closeSample has some channels force-closed, and mines until their money is back.
+func (l *lead) closeSample(ctx context.Context) error {
+	if l.Close == 0 || l.run.Unfinished != "" {
+		return nil
+	}
+	ctx, cancel := l.patiently(ctx, "closing channels")
+	defer cancel()
+	picked := pickToClose(l.Plan, l.Close)
+	l.say("force-closing %s", count(len(picked), "channel"))
+	if _, err := miner.Rush.Call(ctx, l.chain, 0); err != nil {
+		return err
+	}
+	s, err := l.reach(ctx, milestone{Stage: closesDue})
+	for round := 0; err == nil && (round == 0 || s.Busy > 0 && round < 3*closeRounds); round++ {
+		if round == closeRounds {
+			_, err = miner.Rush.Call(ctx, l.chain, closeDelay)
+		}
+		if err == nil {
+			s, err = l.bury(ctx, closing)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	last, err := l.bury(ctx, closing)
+	if err != nil {
+		return err
+	}
+	l.run.Closing = &record.Closing{Channels: picked, Unfinished: s.Example, HubWallet: *last.HubWallet, Wallets: last.Wallets}
+	l.run.Closing.Chain, err = miner.Collect.Call(ctx, l.chain, proc.None{})
+	return err
+}
+
+// judge audits the run, while the peers hosts hand over the records of their payments.
+func (l *lead) judge(ctx context.Context) (err error) {
+	ctx, cancel := l.patiently(ctx, "the audit")
+	defer cancel()
+	l.say("auditing")
+	fetch := func(ctx context.Context, n int) ([]record.Packed, error) {
+		parts, err := packs.Of(n).Gather(ctx, l.board, l.PeerHosts)
+		return parts, cmp.Or(err, packs.Of(n).Drop(ctx, l.board), unpacked.Post(ctx, l.board, n, n))
+	}
+	l.result = audit.Judge(l.Plan, &l.run, func(yield func(record.Page) bool) {
+		for page := range pages(ctx, l.Plan, fetch, &err) {
+			if l.Keep {
+				l.run.Page.Add(page)
+			}
+			if !yield(page) {
+				return
+			}
+		}
+	})
+	return err
+}

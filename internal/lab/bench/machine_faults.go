@@ -1,0 +1,228 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/headroom"
+	"harborlane.example/spliced/internal/lab/disk"
+	"harborlane.example/spliced/internal/lab/hub"
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// rollbackAge is how old a disk is that has been rolled back, give or take imageEvery.
+	rollbackAge = 30 * time.Second
+	imageEvery  = 500 * time.Millisecond
+	// recountPoll is how often a machine whose door is shut looks whether it may open.
+	recountPoll = 20 * time.Millisecond
+)
+
+// image is a machine's disk from some time on.
+type image struct {
+	disk.Image
+	at time.Time
+}
+
+// playFaults plays those of the workload's faults that hit this machine.
+func (m *machine) playFaults(ctx context.Context) error {
+	back := m.clock.Now()
+	return m.eachFault(ctx, func(f fault) {
+		plays := f.hits(m.number) && (m.starts == 0 || f.span.End > back)
+		m.locked(func() {
+			m.unsent.Status.Cued++
+			if m.abandoned = m.abandoned || f.For == workload.Forever; plays {
+				m.unsent.Status.Faulty++
+			}
+		})
+		if plays {
+			m.spawn(func(ctx context.Context) error {
+				defer m.locked(func() { m.unsent.Status.Faulty-- })
+				return m.playFault(ctx, f)
+			})
+		}
+	})
+}
+
+func (m *machine) playFault(ctx context.Context, f fault) error {
+	var did strike
+	var err error
+	if f.cutsPower() {
+		did.Unflushed, err = m.powerOff(ctx, f.Kind)
+	} else {
+		err = m.afflict(ctx, f, true)
+	}
+	if err != nil {
+		return err
+	}
+	if err := strikes.Of(f.number).Post(ctx, m.board, m.name, did); err != nil || f.For == workload.Forever {
+		return err
+	}
+	switch err := m.awaitEnd(ctx, f); {
+	case err != nil:
+		return err
+	case f.isBlackout():
+		return m.recount(ctx, f)
+	case f.cutsPower():
+		return m.powerOn(ctx, f)
+	}
+	return m.afflict(ctx, f, false)
+}
+
+func (m *machine) change(ctx context.Context, change func()) error {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	return m.condition(ctx, change)
+}
+
+// afflict starts or ends a fault that leaves the process its memory.
+func (m *machine) afflict(ctx context.Context, f fault, on bool) error {
+	return m.change(ctx, func() {
+		switch {
+		case f.Kind == workload.SlowDisk && on:
+			m.flushes = append(m.flushes, f.Write)
+		case f.Kind == workload.SlowDisk:
+			i := slices.Index(m.flushes, f.Write)
+			m.flushes = slices.Delete(m.flushes, i, i+1)
+		case f.Kind == workload.Partition && on:
+			m.partitions++
+		case f.Kind == workload.Partition:
+			m.partitions--
+		case m.child != nil:
+			m.child.Freeze(on)
+			m.paused = on
+		}
+		m.leads = m.leads && f.Kind == workload.SlowDisk
+	})
+}
+
+// powerOff ends the process, and leaves it the disk that the kind of fault calls for. It returns how
+// many bytes had been written and not flushed.
+func (m *machine) powerOff(ctx context.Context, kind workload.FaultKind) (unflushed int64, err error) {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	var child *proc.Child
+	if m.locked(func() { m.off, child = m.off+1, m.child }); child == nil {
+		return 0, nil
+	}
+	// Only the process knows what it has flushed and what it has seen, so a frozen one wakes to say.
+	child.Freeze(false)
+	var left disk.Image
+	if kind != workload.Sigkill {
+		if left, err = hub.Cut.Call(ctx, child, proc.None{}); err != nil {
+			return 0, err
+		}
+	}
+	m.measure()
+	if err := m.watch(ctx, child); err != nil {
+		return 0, err
+	}
+	m.alter(func() {
+		m.child, m.started, m.paused, m.leads = nil, false, false, false
+		m.past, m.now, m.heap = m.total(), proc.Usage{}, headroom.Heap{}
+	})
+	m.kill(child)
+
+	next := left
+	switch kind {
+	case workload.Sigkill:
+		return 0, nil
+	case workload.Wipe:
+		next = disk.Image{}
+	case workload.Rollback:
+		if err = m.forgetImages(); len(m.images) > 0 {
+			next = m.images[0].Image
+		}
+	}
+	return left.Unflushed, errors.Join(err, next.Restore(m.dataDir(m.name)), left.Discard())
+}
+
+// powerOn starts the machine again. A machine that restarts waits to hear from all the others, so
+// if one is gone for good, the operator overrides that, as the manual says to after a mere power cut.
+func (m *machine) powerOn(ctx context.Context, f fault) error {
+	m.locked(func() { m.off-- })
+	if err := m.boot(ctx, false); err != nil || f.Kind != workload.Kill {
+		return err
+	}
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	var due bool
+	if m.locked(func() { due = m.abandoned && m.usable() }); !due {
+		return nil
+	}
+	groups, err := hub.Override.Call(ctx, m.awake(), proc.None{})
+	if groups > 0 {
+		m.say("the operator tells hub machine %d to go on without the one that is gone", m.number)
+		m.locked(func() { m.unsent.Overrides++ })
+	}
+	return err
+}
+
+// recount restarts the machine with its door shut, until every channel has been read from the hub and
+// from the peers. So no peer can remind the hub of anything, and all that they had came from before the cut.
+func (m *machine) recount(ctx context.Context, f fault) error {
+	if err := m.change(ctx, func() { m.shut++ }); err != nil {
+		return err
+	}
+	if err := m.powerOn(ctx, f); err != nil {
+		return err
+	}
+	err := poll(ctx, recountPoll, func() (bool, error) {
+		if done, err := stored.Has(ctx, m.board, f.number); done || err != nil {
+			return true, err
+		}
+		return m.atOffice(func(ctx context.Context, child *proc.Child) error {
+			ends, err := ask(ctx, child, hub.ListChannels, &op.ListChannels{})
+			if err != nil {
+				return err
+			}
+			r := holdings{m.clock.Now(), map[ln.ChannelID]record.Position{}}
+			for i := range ends {
+				r.Positions[ends[i].ID] = record.PositionOf(&ends[i])
+			}
+			m.say("the hub is back, with %s", count(len(ends), "channel"))
+			return stored.Post(ctx, m.board, f.number, r)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := toldBy.Of(f.number).Gather(ctx, m.board, m.PeerHosts); err != nil {
+		return err
+	}
+	return m.change(ctx, func() { m.shut-- })
+}
+
+// forgetImages leaves first the image that a rollback would restore now.
+func (m *machine) forgetImages() (err error) {
+	for ; len(m.images) > 1 && time.Since(m.images[1].at) >= rollbackAge; m.images = m.images[1:] {
+		err = errors.Join(err, m.images[0].Discard())
+	}
+	return err
+}
+
+// keepImages notes what is on the disk, if the workload has a rollback. The first is of a started node.
+func (m *machine) keepImages(ctx context.Context) error {
+	if !slices.ContainsFunc(m.file.Faults, func(f workload.Fault) bool { return f.Kind == workload.Rollback }) {
+		return nil
+	}
+	return poll(ctx, imageEvery, func() (bool, error) {
+		m.turn.Lock()
+		defer m.turn.Unlock()
+		var due bool
+		m.locked(func() { due = m.started || len(m.images) > 0 })
+		child := m.awake()
+		if child == nil || !due {
+			return false, nil
+		}
+		taken, err := hub.Snapshot.Call(ctx, child, proc.None{})
+		m.images = append(m.images, image{taken, time.Now()})
+		return false, errors.Join(err, m.forgetImages())
+	})
+}
