@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -16,7 +17,9 @@ const (
 	// The cache counts blocks by their size on the wire, and none as less than minBlockCost.
 	blockCacheBytes = 32 << 20
 	minBlockCost    = 16 << 10
-	maxBestHashes   = 1 << 14
+	// blockLife is ample for every reader that keeps up. Indexed, a block takes many times its size.
+	blockLife     = 30 * time.Second
+	maxBestHashes = 1 << 14
 )
 
 var errTipMoved = errors.New("the tip moved during the call")
@@ -32,12 +35,17 @@ type blockCache struct {
 type cachedBlock struct {
 	hash chainhash.Hash
 	cost int
+	at   time.Time
 }
 
 func (c *blockCache) add(b *Block, size int) {
 	cost := max(size, minBlockCost)
-	c.byHash[b.Hash], c.queue, c.bytes = b, append(c.queue, cachedBlock{b.Hash, cost}), c.bytes+cost
-	for c.bytes > blockCacheBytes {
+	c.byHash[b.Hash], c.queue, c.bytes = b, append(c.queue, cachedBlock{b.Hash, cost, time.Now()}), c.bytes+cost
+	c.trim(time.Now())
+}
+
+func (c *blockCache) trim(now time.Time) {
+	for len(c.queue) > 0 && (c.bytes > blockCacheBytes || now.Sub(c.queue[0].at) > blockLife) {
 		delete(c.byHash, c.queue[0].hash)
 		c.queue, c.bytes = c.queue[1:], c.bytes-c.queue[0].cost
 	}
@@ -61,6 +69,9 @@ func (c *Client) Next(after Cursor, deliver func(*Block)) {
 
 // follow is one turn of the following goroutine.
 func (c *Client) follow(ctx context.Context) error {
+	c.mu.Lock()
+	c.blocks.trim(time.Now())
+	c.mu.Unlock()
 	if err := c.moveTip(ctx); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,9 @@ func TestBlockCacheIsBounded(t *testing.T) {
 	}
 	require.Len(t, cache.byHash, 8)
 	require.Contains(t, cache.byHash, chainhash.Hash{92})
+	cache.trim(time.Now().Add(2 * blockLife))
+	require.Empty(t, cache.byHash)
+	require.Zero(t, cache.bytes)
 }
 
 func FuzzReplies(f *testing.F) {
