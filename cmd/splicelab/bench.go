@@ -180,7 +180,8 @@ func summarise(w io.Writer, r *audit.Result) {
 		fmt.Fprintf(w, "  %-10s %s, from %.1f s %s; converged in %.1f s\n", o.Kind, whom, o.Start, until, o.Converge)
 	}
 	if r.LonePeers > 0 {
-		fmt.Fprintf(w, "lone peers   %d, resident in %d MB at the median and %d MB at the most\n", r.LonePeers, r.MedianLoneRSS/1e6, r.MaxLoneRSS/1e6)
+		fmt.Fprintf(w, "lone peers   %d, resident in %d MB at the median, of which %d MB is private, and %d MB at the most\n",
+			r.LonePeers, r.LoneRSS.Median/1e6, r.LonePrivate.Median/1e6, r.LoneRSS.Max/1e6)
 	}
 	if r.Closed > 0 {
 		fmt.Fprintf(w, "closes       %d channels force-closed, and their coins counted\n", r.Closed)

@@ -55,8 +55,8 @@ type Result struct {
 	HubPeakRSS          int64   `json:"hub_peak_rss_bytes"`
 	HubForwardingIncome int64   `json:"hub_forwarding_fees_msat"`
 	PeerCPUPerPayment   float64 `json:"peer_cpu_us_per_payment"`
-	MedianLoneRSS       int64   `json:"p50_lone_peer_rss_bytes"`
-	MaxLoneRSS          int64   `json:"max_lone_peer_rss_bytes"`
+	LoneRSS             Sizes   `json:"lone_peer_rss_bytes,omitzero"`
+	LonePrivate         Sizes   `json:"lone_peer_private_bytes,omitzero"`
 	ClockDoubt          Millis  `json:"max_clock_error_ms"`
 
 	MaxPause           Millis  `json:"max_pause_ms"`
@@ -81,6 +81,20 @@ type Result struct {
 	Outages    []Outage    `json:"outages"`
 	Broadcasts []Broadcast `json:"broadcasts"`
 	Timeline   []Second    `json:"timeline"`
+}
+
+// Sizes sums up the memory of some processes.
+type Sizes struct {
+	Median int64 `json:"p50"`
+	Max    int64 `json:"max"`
+}
+
+func sizes(all []record.Memory, of func(record.Memory) int64) Sizes {
+	if len(all) == 0 {
+		return Sizes{}
+	}
+	sorted := slices.SortedFunc(slices.Values(all), func(a, b record.Memory) int { return cmp.Compare(of(a), of(b)) })
+	return Sizes{of(sorted[(len(all)-1)/2]), of(sorted[len(all)-1])}
 }
 
 // Outage is a fault that opened a fault window.
@@ -163,9 +177,8 @@ func (a *auditor) measureUsage() {
 	r, usage := a.result, a.run.Usage
 	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
 	r.Opening, r.ClockDoubt = a.run.Opening.Seconds(), Millis(a.run.ClockDoubt)
-	if rss := slices.Sorted(slices.Values(a.run.LoneRSS)); len(rss) > 0 {
-		r.MedianLoneRSS, r.MaxLoneRSS = rss[(len(rss)-1)/2], rss[len(rss)-1]
-	}
+	r.LoneRSS = sizes(a.run.Lone, func(m record.Memory) int64 { return m.RSS })
+	r.LonePrivate = sizes(a.run.Lone, func(m record.Memory) int64 { return m.Private })
 	var bytes, peerSeconds float64
 	for i := 1; i < len(usage); i++ {
 		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes

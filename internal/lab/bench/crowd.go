@@ -296,7 +296,7 @@ func (c *crowd) report(ctx context.Context) (err error) {
 	for _, h := range c.hands {
 		if h.lone {
 			used, _ := h.child.Usage() // its death ends the run
-			r.LoneRSS = append(r.LoneRSS, used.RSS)
+			r.Lone = append(r.Lone, record.Memory{RSS: used.RSS, Private: used.Private})
 		}
 	}
 	if r.Processes, err = askAll(ctx, c.hands, peers.Collect, proc.None{}); err != nil {

@@ -214,8 +214,7 @@ const (
 type report struct {
 	Processes []peers.Report
 	Usage     []usage
-	// LoneRSS has the resident bytes of each process that runs one peer, after the drain.
-	LoneRSS []int64
+	Lone      []record.Memory
 }
 
 // status is a hub host as it was at time At.

@@ -82,7 +82,7 @@ func TestHostsPlayOneWorkloadAndItsFaults(t *testing.T) {
 	require.Empty(t, r.Failures)
 	require.Equal(t, []int{6, 3, 6, 3, 13, 4}, []int{r.Hosts, r.LonePeers, r.Locked, r.Faults, len(lead.Record.Channels), r.Closed})
 	require.GreaterOrEqual(t, r.Recounts, len(lead.Record.Channels))
-	require.Len(t, lead.Record.LoneRSS, 3)
+	require.Len(t, lead.Record.Lone, 3)
 	require.Positive(t, r.Payments)
 	require.Positive(t, r.HubCPUPerPayment)
 	require.Positive(t, r.PeerCPUPerPayment)

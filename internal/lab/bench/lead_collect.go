@@ -70,7 +70,7 @@ func (l *lead) gatherReports(ctx context.Context) error {
 			l.run.Finals = append(l.run.Finals, p.Finals...)
 		}
 		l.use(r.Usage)
-		l.run.LoneRSS = append(l.run.LoneRSS, r.LoneRSS...)
+		l.run.Lone = append(l.run.Lone, r.Lone...)
 	}
 	var total record.Usage
 	for _, second := range l.used {

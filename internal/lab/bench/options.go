@@ -116,13 +116,14 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, err
 	}
 
-	if o.Role == All {
+	switch o.Role {
+	case All:
 		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, max(1, len(cpus)/coresPerHubCore))
 		if l.hubCPUs = cpus[:l.HubCores]; l.HubCores < len(cpus) {
 			l.peerCPUs = cpus[l.HubCores:]
 		}
 		l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
-	} else if o.Role == Hub {
+	case Hub:
 		l.hubCPUs = cpus[:cmp.Or(share(o.HubCores, o.Index, l.HubMachines), len(cpus))]
 		l.hubThreads = max(2, len(l.hubCPUs))
 	}

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -323,8 +322,6 @@ func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Chann
 
 func (p *process) brief(_ context.Context, channels map[int]*record.Channel) (proc.None, error) {
 	p.channels = channels
-	// The blocks of set-up hold every channel, and would otherwise count as the memory of an idle peer.
-	debug.FreeOSMemory()
 	return proc.None{}, nil
 }
 

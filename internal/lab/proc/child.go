@@ -143,6 +143,8 @@ type Usage struct {
 	Wait time.Duration
 	// DiskBytes counts bytes sent, or due to be sent, to storage.
 	DiskBytes, RSS, PeakRSS int64
+	// Private is the part of RSS that is not mapped from a file, such as the program, and so is not shared.
+	Private int64
 }
 
 // CPU is the child's user and system time. It is cheaper than Usage.
@@ -173,6 +175,6 @@ func (c *Child) Usage() (Usage, error) {
 	return Usage{
 		Wait:      wait,
 		CPU:       cpu,
-		DiskBytes: int64(io.WriteBytes), RSS: int64(status.VmRSS), PeakRSS: int64(status.VmHWM),
+		DiskBytes: int64(io.WriteBytes), RSS: int64(status.VmRSS), Private: int64(status.RssAnon), PeakRSS: int64(status.VmHWM),
 	}, errors.Join(statErr, ioErr, statusErr, threadsErr)
 }

@@ -44,8 +44,8 @@ type Run struct {
 	// Usage has the totals at each whole second.
 	Usage   []Usage
 	PeakRSS int64
-	// LoneRSS has the resident bytes of each process that ran one peer, after the drain.
-	LoneRSS []int64
+	// Lone has the memory of each process that ran one peer, after the drain.
+	Lone []Memory
 	// ClockDoubt is the most by which a host's times may be off the lead's.
 	ClockDoubt time.Duration
 }
@@ -81,6 +81,9 @@ type Usage struct {
 	// These are the hub's bytes at that moment.
 	RSS, Heap, LiveHeap int64
 }
+
+// Memory is a process's resident bytes, and how many of them no other process shares.
+type Memory struct{ RSS, Private int64 }
 
 // Add adds another process's figures, or another second's.
 func (u *Usage) Add(o Usage) {
