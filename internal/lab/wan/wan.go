@@ -33,7 +33,7 @@ func Dial(ctx context.Context, addr string, rtt time.Duration, closed func()) (*
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	tcp, err := dialer(addr).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
