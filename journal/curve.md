@@ -113,3 +113,114 @@ If the peer's per-commitment point is not on the curve, the revocation key canno
 peer's delayed key still can, since it only hashes the point. Signing with a zero in place of the
 failed key would hand the peer a commitment that it can spend and we can never punish. So a template
 with any failed key signs nothing.
+
+# The vector back end
+
+## The problem
+
+A forwarded payment takes about 50 curve jobs, which cost 1,200 µs in libsecp256k1. The prototype
+showed what AVX-512 IFMA can do for 32 jobs of one kind on uncompressed points. Real batches hold 5
+to 40 jobs of all kinds, on compressed points, and handle keys that guard money.
+
+## Decisions
+
+**Every job is a sum** of up to two multiples of given points and one of G. A batch goes through the
+same stages whatever it holds: nonces, one inversion modulo n, square roots, the variable-base
+ladder, the fixed-base ladder, one inversion modulo p. Each stage fills its lanes from all kinds.
+Public scalars take the constant-time path too, since a second path would need its own vector.
+
+**Complete formulas** (Renes, Costello and Batina), not Jacobian ones with exceptions patched in.
+Counting multiplier instructions put them about 15% behind, but they have no special case to detect
+and need no affine table. They are also two multiplications deep, which matters when a batch fills
+only one vector. Each is one kernel:
+
+| Nanoseconds for eight lanes | Doubling | Adding an affine point |
+| --- | --- | --- |
+| Prototype: Jacobian, a call per multiplication, one vector | 131 | 182 |
+| The same, four vectors in step | 90 | 143 |
+| Complete formulas, one kernel, one vector | 87 | 132 |
+
+**The generator schedules and spills.** avo's allocator cannot spill, and an addition needs far more
+than 32 registers, so avo only checks and prints the instructions. Each value in the generator
+carries a bound, and an operation that could overflow stops it. Random tests cannot show as much: a
+lost carry might need one input in 2^50.
+
+**Scalars are split in two** by the curve's endomorphism, for G as well, so one table of 95 kB serves
+both halves. With four sums or fewer, each half takes its own lane. Digits are odd, so none is zero.
+
+**Nothing is routed to libsecp256k1 by count.** We expected it to win below two jobs, as it did against
+the prototype. It loses even on one, except for a lone validity check, where they tie. So the functions
+outside `Batch` use the lanes too. A signature that needs RFC 6979's second nonce does go there.
+
+## What was tried
+
+The host was shared and its speed swung by a factor of 1.7 from minute to minute, which at first
+made the kernels look three times slower than predicted. Figures are the best of many short runs.
+
+| Change | Result |
+| --- | --- |
+| First version: 43 windows of 6 bits for G, nonces from `crypto/sha256`, numbers as arrays | Mixed batch of 8: 8.8 µs a job, on a busy host |
+| Halves in separate lanes, our own SHA kernel, numbers as structs | 6.3 on a busy host, 4.8 on a quiet one |
+| Eight sums at once in the fixed-base ladder, when there are over four | Public in a batch of 32: 1.16 to 1.09 µs |
+| Scheduler's reach of 30, 50, 80, 120, 200 operations | Doubling: 115, 98, 104, 87, 89 ns. No gain beyond; kept 140 |
+| Carrying the high columns before folding, two multiplications fewer in each reduction | No gain. Dropped |
+| The square root's chain held in registers | A lone root: 5.9 to 5.2 µs |
+| The lookup table laid out by limb | Slower in isolation, 108 ns against 49 to 130. In the ladder, lookups are 4% of a batch. Dropped |
+
+Costed and not built:
+
+- A cache of decompressed points. Nearly every batch has a fresh point, and then the first 16 roots
+  cost 7 µs together whether or not the others hit.
+- Wide tables with gathers for public scalars. They would halve the fixed-base additions, for
+  megabytes in each of thousands of processes.
+- RFC 6979 in 16 lanes, as in the prototype. It beats the SHA instructions only above about eight
+  signatures in a batch.
+- Inversion in assembly. It takes 2 µs in Go, twice a batch, and might take half that.
+
+## What it measures
+
+`go test -run '^$' -bench Run ./internal/curve`, in microseconds a job, on a shared and busy AMD EPYC
+(Zen 5) at about 3 GHz; the best of 80 short runs. Mixed is the blend of a forwarded payment. The last
+column is the best of 20 in the same minute, and up to 1.4 times its earlier figures.
+
+| Batch of | 1 | 2 | 4 | 8 | 16 | 32 | 128 | libsecp256k1, 32 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Public | 7.9 | 4.3 | 2.4 | 1.9 | 1.6 | 1.1 | 1.4 | 16 |
+| TweakAdd | 13.5 | 7.1 | 3.9 | 2.7 | 2.1 | 1.9 | 1.8 | 24 |
+| Combine | 28.5 | 13.8 | 8.5 | 7.7 | 7.4 | 7.6 | 7.9 | 75 |
+| MulAdd | 29.4 | 15.0 | 8.0 | 5.1 | 4.5 | 4.4 | 4.4 | 54 |
+| Mul, ECDH | 26.8 | 13.7 | 6.8 | 4.2 | 3.7 | 3.7 | 3.6 | 51 |
+| Sign | 9.4 | 5.1 | 3.2 | 2.5 | 2.2 | 2.0 | 1.9 | 30 |
+| Verify | 31.0 | 15.7 | 8.5 | 5.6 | 4.9 | 4.7 | 4.7 | 51 |
+| Valid | 5.4 | 2.8 | 1.5 | 0.8 | 0.5 | 0.5 | 0.5 | 4.8 |
+| Mixed | 16.6 | 12.3 | 8.4 | 4.8 | 3.3 | 2.9 | 2.3 | 29 |
+
+The aim was the prototype's figures at 32: sign 1.6, verify 3.9, public 0.9, ECDH 3.0. That is missed
+by about a quarter. Run again on this host, the prototype gave 1.8, 4.4, 1.05 and 3.7, without the 0.4
+that it takes to decompress a point.
+
+A batch's cost comes in steps. The variable-base ladder takes about 19 µs for up to four terms and 25
+for eight; the fixed-base one 3.5 and 7. So two batches of 8 cost much more than one of 16. The kernels
+take 80% of a mixed batch of 32, and what is left to gain lies in fewer jobs and fuller batches.
+
+Start-up, with the table and the self-test, takes 2 ms more and allocates 310 kB, most of it garbage.
+
+## How it was checked
+
+| Check | Result |
+| --- | --- |
+| `go test ./internal/curve -run RandomOperations -v -timeout 0 -operations 100000000` | 101,690,786 operations, 1,379,289 of them failing ones, all as in libsecp256k1. 5,250 core-seconds |
+| `go test ./internal/curve -run TimingIs -v -timeout 0 -timings 500000` | Largest \|t\| of 22 cases 2.8, against a threshold of 4.5. The two controls, which leak one bit by one scalar multiplication, gave 38 and 19 |
+| `go test ./internal/curve -run '^$' -fuzz FuzzVector -fuzztime 120s -fuzzminimizetime 1s` | 812,826 batches, no difference |
+| Exceptional additions, seen through a hook before each addition | Every addition of the fixed-base ladder is steered to equal, opposite and infinite points. The variable-base ladder meets equal and opposite points; for infinity the test passes it that point |
+| Branches | A test holds the assembly to a list of instructions that cannot branch or index on data. The compiled Go scalar code was read once: its jumps are loops, bounds, stack checks and range checks |
+| Nine faults put in on purpose, such as no guard against a zero in the shared inversion | Each failed a test or stopped the generator |
+
+## Limits
+
+- Whether a secret or a nonce is zero or out of range decides a branch. The first is the job's
+  reported result, and the second happens once in 2^127.
+- Go does not promise to keep masks free of branches, so run the timing test after a compiler upgrade.
+- There is no blinding against power or electromagnetic analysis, which libsecp256k1 has for G.
+- Working memory is wiped after each batch, but registers, stack frames and outgrown slices are not.
+- Only Zen 5 has run the kernels. For arm64 the package was compiled and linked, not run.
