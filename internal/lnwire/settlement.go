@@ -28,7 +28,7 @@ type Relay struct {
 func (m *Relay) layout(c *Coder) { c.Fixed(m.Peer[:]) }
 
 // WholeShare is what the Share of a Throttle is counted out of.
-const WholeShare = 1 << 16
+const WholeShare = 1<<16 - 1
 
 // Throttle asks the receiver to send only a share of its new payments, and to refuse the rest itself.
 type Throttle struct {

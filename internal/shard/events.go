@@ -31,7 +31,7 @@ func (s *shard) collect(channels []*entry) {
 	for _, e := range channels {
 		for _, event := range e.Events() {
 			if in, ok := event.(*router.Incoming); ok {
-				in.Refuse = in.Refuse || s.swamped()
+				in.Refuse = in.Refuse || !s.admits(e.remote)
 				committed = append(committed, *in)
 			} else {
 				s.act(e, event)
@@ -117,9 +117,6 @@ func (l *links) Offer(o router.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {
 		return errNoChannel
-	}
-	if (*shard)(l).swamped() {
-		return errSwamped
 	}
 	for _, e := range choices {
 		err := e.Offer(o)

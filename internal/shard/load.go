@@ -1,106 +1,79 @@
 package shard
 
-import (
-	"math"
-	"slices"
-	"time"
+import "time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-)
-
-// A payment that the hub refuses has still cost it half of what one that it forwards does, and comes
-// back as a retry. So a hub that falls behind asks its peers to refuse a share of their own payments,
-// which costs it nothing. It refuses them itself only if that is not enough.
 const (
-	probeEvery = 100 * time.Millisecond
-	// A shard is behind when its last few probes have all taken longer than behindAt.
-	behindAt = 120 * time.Millisecond
-	refuseAt = 500 * time.Millisecond
-	// Each further such probe multiplies the share by backOff. Left alone, it doubles in each doubling.
-	backOff    = 0.7
-	doubling   = 2 * time.Second
+	probeEvery = 50 * time.Millisecond
+	// The share is revised once a period, from the shortest wait seen in it, so that a burst counts for nothing.
+	loadPeriod = 300 * time.Millisecond
+	// A shard is behind when events wait longer than behindAt. It aims to clear the excess within clearIn.
+	behindAt = 60 * time.Millisecond
+	clearIn  = 2 * time.Second
+	// Past swampedAt it does not rely on its peers, and refuses every new payment itself.
+	swampedAt = 2 * time.Second
+
 	leastShare = 1.0 / 4096
+	// One period cuts the share to no less than deepestCut. Each calm one in a row raises it by riseStep more.
+	deepestCut = 0.3
+	riseStep   = 0.015
+	// cutTakes is how long a cut needs to reach the peers and come back as fewer payments.
+	cutTakes = 800 * time.Millisecond
 )
 
-// probe goes through the gate and then waits for a Step, as every stage of a payment does.
-type probe struct{ sent time.Time }
+// probe is an event that a shard posts to itself, to see how long events wait for a Step. It does
+// not pass the gate, because a disk that is merely slow is no reason to take fewer payments.
+type probe struct{}
 
-// allowance is the share of new payments that may be sent. The zero value allows all.
-type allowance struct {
-	share float64
-	since time.Time
-}
-
-func (a allowance) at(now time.Time) float64 {
-	if a.since.IsZero() {
-		return 1
-	}
-	return min(1, a.share*math.Exp2(now.Sub(a.since).Abs().Seconds()/doubling.Seconds()))
-}
-
-// load is what a hub's shard knows of how far behind it is.
+// load works out what share of new payments a hub's shard can carry.
 type load struct {
-	probing bool
-	probed  time.Time
-	lags    [3]time.Duration // the newest first
-	allowed allowance
+	share float64
+	// probes holds when each one under way was sent, and probed when the last was.
+	probes []time.Time
+	probed time.Time
+
+	began, cut time.Time
+	// shortest is the least wait of this period, or negative, and standing that of the last.
+	shortest, standing time.Duration
+	calm               int
 }
 
-func (l *load) lag() time.Duration { return slices.Min(l.lags[:]) }
+func newLoad() load { return load{share: 1, shortest: -1} }
 
 // sendProbe is for a Step that has read from peers, so that an idle shard stays idle.
 func (s *shard) sendProbe() {
-	if l, env := &s.load, s.env; s.Coordinator && !l.probing && s.shared.Now.Sub(l.probed).Abs() >= probeEvery {
-		p := &probe{sent: s.shared.Now}
-		l.probing, l.probed = true, p.sent
-		env.After(func() { env.Post(p) })
+	if l, now := &s.load, s.shared.Now; s.Coordinator && now.Sub(l.probed).Abs() >= probeEvery {
+		l.probes, l.probed = append(l.probes, now), now
+		s.env.Post(&probe{})
 	}
 }
 
-func (l *load) probeReturned(p *probe, now time.Time) {
-	lag, before := now.Sub(p.sent), l.lags[0]
-	copy(l.lags[1:], l.lags[:])
-	l.lags[0], l.probing, l.probed = lag, false, now
-	// A queue that is already shrinking needs no further help.
-	if l.lag() > behindAt && lag > before*3/4 {
-		l.allowed = allowance{max(leastShare, backOff*l.allowed.at(now)), now}
+func (l *load) probeReturned(now time.Time) {
+	if wait := now.Sub(l.probes[0]); l.shortest < 0 || wait < l.shortest {
+		l.shortest = wait
 	}
+	l.probes = l.probes[1:]
 }
 
-// swamped reports whether the shard refuses new payments itself.
-func (s *shard) swamped() bool {
-	return s.load.lag() > refuseAt && (s.load.probing || s.shared.Now.Sub(s.load.probed).Abs() < 2*probeEvery)
-}
-
-// advise adds the allowance to what a peer is about to be sent, if that would tell it anything.
-func (s *shard) advise(r *remote) {
-	if a := s.load.allowed; !a.since.Equal(r.advised) && r.conn.Init.Has(lnwire.Settlements) {
-		if share := a.at(s.shared.Now); share < 1 {
-			r.conn.Out = append(r.conn.Out, &lnwire.Throttle{Share: uint16(share * lnwire.WholeShare)})
+// revise ends the period if it is due.
+func (l *load) revise(now time.Time) {
+	length := now.Sub(l.began).Abs()
+	if length < loadPeriod {
+		return
+	}
+	wait := max(l.shortest, 0)
+	if l.shortest < 0 && len(l.probes) > 0 {
+		wait = now.Sub(l.probes[0])
+	}
+	switch {
+	case wait <= behindAt:
+		l.calm++
+		l.share = min(1, l.share*(1+riseStep*float64(l.calm)))
+	case l.standing > behindAt/2 && now.Sub(l.cut).Abs() >= cutTakes:
+		// The growth of the wait is the part of the arrivals that is too much.
+		excess := float64(wait-l.standing)/float64(length) + float64(wait-behindAt)/float64(clearIn)
+		if l.calm = 0; excess > 0 {
+			l.share, l.cut = max(leastShare, l.share*max(1-excess, deepestCut)), now
 		}
-		r.advised = a.since
 	}
+	l.began, l.shortest, l.standing = now, -1, wait
 }
-
-func (s *shard) throttled(r *remote, m *lnwire.Throttle) {
-	r.allowed = allowance{max(leastShare, float64(m.Share)/lnwire.WholeShare), s.shared.Now}
-}
-
-// Bars implements router.Channels.
-func (l *links) Bars(channel ln.ShortID, peer ln.NodeID) *op.Error {
-	choices := l.choices(channel, peer)
-	if len(choices) == 0 {
-		return errNoChannel
-	}
-	if share := choices[0].remote.allowed.at(l.shared.Now); share < 1 && float64(l.env.Rand().Uint64()) >= share*math.MaxUint64 {
-		return errThrottled
-	}
-	return nil
-}
-
-var (
-	errThrottled = op.Errorf(op.Busy, "the channel's peer is overloaded, and has asked for fewer payments")
-	errSwamped   = op.Errorf(op.Busy, "the channel's shard is overloaded")
-)

@@ -34,9 +34,8 @@ type remote struct {
 	link  peer.Link
 	conn  *channel.Conn
 	inbox []lnwire.Message
-	// allowed is what it lets us send, and advised the date of our allowance that it has been told of.
-	allowed allowance
-	advised time.Time
+	// allowed is what it lets us send, and advised what we let it.
+	allowed, advised advice
 }
 
 // connecting is a Connect that waits.
@@ -119,7 +118,8 @@ func (s *shard) up(link peer.Link) {
 		s.hangUp(r)
 	}
 	r := s.remote(link.Peer())
-	r.link, r.conn, r.advised = link, &channel.Conn{Init: link.Init()}, time.Time{}
+	r.link, r.conn = link, &channel.Conn{Init: link.Init()}
+	r.allowed, r.advised = advice{}, advice{}
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
 	for _, e := range r.channels {
@@ -172,7 +172,7 @@ func (s *shard) hangUpIfAsked(r *remote) {
 // record, which holds the state that they rest on, is durable.
 func (s *shard) flush(r *remote) {
 	if r.conn != nil && r.conn.Urgent() {
-		s.advise(r)
+		s.advise(r, 1)
 		link, out := r.link, r.conn.Out
 		r.conn.Out = nil
 		s.env.After(func() { link.Send(out...) })

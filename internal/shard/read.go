@@ -78,7 +78,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		}
 		return nil
 	case *lnwire.Throttle:
-		s.throttled(r, m)
+		r.allowed = advice{float64(m.Share) / lnwire.WholeShare, s.shared.Now}
 		return nil
 	case *lnwire.Warning:
 		s.Log.Warn("warning from peer", "peer", r.id, "text", fmt.Sprintf("%.200q", m.Data))

@@ -78,8 +78,9 @@ type shard struct {
 	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
 	waiting, told int
 
-	lot  lot
-	load load
+	lot   lot
+	load  load
+	round round
 }
 
 // entry is a channel with the shard's notes on it.
@@ -99,7 +100,7 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), follower: follow.Open(env, cfg.Chain, cfg.Birth),
-			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(),
+			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(),
 		}
 		s.shared = channel.Env{
 			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
@@ -171,6 +172,9 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.advance()
 	}
 	s.save()
+	if s.Coordinator {
+		wake = mail.Sooner(wake, s.shedLoad())
+	}
 	wake = mail.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
 	if s.shared.Ledger.Cluttered() {
 		s.sweep()
@@ -194,7 +198,7 @@ func (s *shard) handle(event any) {
 	case *chain.Block:
 		s.block(e)
 	case *probe:
-		s.load.probeReturned(e, s.shared.Now)
+		s.load.probeReturned(s.shared.Now)
 	case *rescanned:
 		s.rescanned(e)
 	case *overheard:

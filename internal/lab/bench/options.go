@@ -71,7 +71,7 @@ const (
 	// Two peers do about twice the hub's work for a payment, so on one host the hub gets one core in three.
 	coresPerHubCore = 3
 	// coresPerShard leaves a shard's worker the cores that its sockets, log and store need.
-	coresPerShard = 2.5
+	coresPerShard = 1.5
 	// A heap may grow by this much for each thread between collections.
 	hubHeadroom, peerHeadroom = 64 << 20, 256 << 20
 	anyLoopbackPort           = "127.0.0.1:0"
