@@ -43,9 +43,9 @@ func TestPaymentsFlowWhileTheMachinesChange(t *testing.T) {
 		{"restart each", c.restartEach},
 	} {
 		began := time.Now()
-		paid, retries := c.whilePaying(step.run)
+		paid, slowest := c.whilePaying(step.run)
 		c.checkBooks()
-		t.Logf("%s: %v, %d payments, %d retries", step.name, time.Since(began).Round(time.Millisecond), paid, retries)
+		t.Logf("%s: %v, %d payments, the slowest in %v", step.name, time.Since(began).Round(time.Millisecond), paid, slowest)
 	}
 	c.loseTwo()
 	c.whilePaying(func() {})
@@ -57,7 +57,7 @@ func TestPaymentsFlowWhileTheMachinesChange(t *testing.T) {
 
 // whilePaying has each phone pay the other, from before change begins until after it has ended. Every
 // payment must succeed, under its key, and show at the payee.
-func (c *changing) whilePaying(change func()) (paid, retries int) {
+func (c *changing) whilePaying(change func()) (paid int, slowest time.Duration) {
 	var mu sync.Mutex
 	var payers sync.WaitGroup
 	var entries []func()
@@ -76,12 +76,13 @@ func (c *changing) whilePaying(change func()) (paid, retries int) {
 				c.sent++
 				key, amount := fmt.Sprint("payment ", c.sent), int64(10_000+c.sent)
 				mu.Unlock()
-				payment, tries := c.insist(from, "keysend", to.ID, fmt.Sprint(amount, "msat"), "--hint", hint, "--key", key, "--json")
+				began := time.Now()
+				payment := c.insist(from, "keysend", to.ID, fmt.Sprint(amount, "msat"), "--hint", hint, "--key", key, "--json")
 				if payment == nil {
 					return
 				}
 				mu.Lock()
-				retries += tries - 1
+				slowest = max(slowest, time.Since(began).Round(time.Millisecond))
 				entries = append(entries, func() {
 					c.paid(from, to, amount, payment)
 					invoice := clitest.Answer[pb.GetInvoiceResponse](to.Machine, "invoice", "show", payment.PaymentHash).Invoice
@@ -101,22 +102,22 @@ func (c *changing) whilePaying(change func()) (paid, retries int) {
 	for _, enter := range entries {
 		enter()
 	}
-	return len(entries), retries
+	return len(entries), slowest
 }
 
 // insist repeats a payment for as long as its failure is retryable.
-func (c *changing) insist(from *phone, args ...string) (payment *pb.Payment, tries int) {
+func (c *changing) insist(from *phone, args ...string) *pb.Payment {
 	const exitRetry = 75
 	for deadline := time.Now().Add(clitest.Patience); ; time.Sleep(50 * time.Millisecond) {
 		r := from.Try(args...)
-		if tries++; r.Status == exitRetry && time.Now().Before(deadline) {
+		if r.Status == exitRetry && time.Now().Before(deadline) {
 			continue
 		}
 		var answer pb.KeysendResponse
 		if assert.Zero(c, r.Status, "%v: %s", args, r.Stderr) {
 			assert.NoError(c, protojson.Unmarshal([]byte(r.Stdout), &answer))
 		}
-		return answer.Payment, tries
+		return answer.Payment
 	}
 }
 

@@ -183,6 +183,6 @@ func (a *app) clusterOverrideCommand() *cobra.Command {
 			return node.OverrideRestart(ctx, &pb.OverrideRestartRequest{ThisDiskIsCurrent: current})
 		},
 		func(p *page, r *pb.OverrideRestartResponse) { p.field("Groups that were waiting", r.Groups) })
-	c.Flags().BoolVar(&current, "this-disk-is-current", false, "confirm that this data directory was not restored from a copy")
+	c.Flags().BoolVar(&current, "this-disk-is-current", false, "confirm that this disk, or another that answers, has every confirmed record")
 	return c
 }

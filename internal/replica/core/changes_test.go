@@ -45,18 +45,6 @@ func (u *upheaval) forget(m *machine) {
 	}
 }
 
-// split keeps two sets of machines apart.
-func (u *upheaval) split(side []int, lasts time.Duration) {
-	for _, a := range side {
-		for b := range u.machines {
-			if !slices.Contains(side, b) {
-				u.sever(a, b, lasts)
-				u.sever(b, a, lasts)
-			}
-		}
-	}
-}
-
 // ambush strikes a Crew in the few milliseconds that each step of a move takes.
 func (u *upheaval) ambush(crew core.Crew) {
 	members := slices.Clone(crew.Members())

@@ -56,6 +56,18 @@ func (s *storm) sever(from, to int, d time.Duration) {
 	s.after(d, func() { delete(s.cut, [2]int{from, to}) })
 }
 
+// split keeps two sets of machines apart.
+func (s *storm) split(side []int, lasts time.Duration) {
+	for _, a := range side {
+		for b := range s.machines {
+			if !slices.Contains(side, b) {
+				s.sever(a, b, lasts)
+				s.sever(b, a, lasts)
+			}
+		}
+	}
+}
+
 func (s *storm) strike() {
 	m, lasts := s.anyMachine(), s.upTo(4*time.Second)
 	switch s.rand.IntN(12) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/replica/balance"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
@@ -76,6 +77,84 @@ func TestAnyOneMachineCanDieAtAnyStepOfAMove(t *testing.T) {
 			}
 		}
 	}
+}
+
+// One member misses a step, and then the four are split in two. The ledger checks every answer.
+func TestASplitAtAnyStepOfAMoveLeavesOneHistory(t *testing.T) {
+	for step := range uint32(3) {
+		for laggard := 1; laggard <= 2; laggard++ {
+			for partner := 1; partner <= 3; partner++ {
+				t.Run(fmt.Sprintf("%d misses step %d, and the leader keeps %d", laggard, step+1, partner), func(t *testing.T) {
+					w := running(t, 1, 1)
+					w.add()
+					w.run(time.Second, nil)
+					reached := func(epoch uint32) func() bool { return func() bool { return w.groups[0].crew.Epoch >= epoch } }
+					w.steer(core.MoveSeat, 2, 3)
+					require.True(t, w.run(time.Second, reached(step)))
+					w.run(10*time.Millisecond, nil)
+					w.isolate(laggard)
+					require.True(t, w.run(time.Second, reached(step+1)))
+					clear(w.cut)
+					(&storm{world: w}).split([]int{0, partner}, 4*time.Second)
+					w.load(5*time.Second, 10)
+					w.run(5*time.Second, nil)
+					require.True(t, w.run(5*time.Second, w.tidy))
+					w.put(laggard)
+				})
+			}
+		}
+	}
+}
+
+func TestOnlyOneChangeIsUnderWay(t *testing.T) {
+	w := running(t, 1, 1)
+	w.add()
+	w.add()
+	for to := 3; to <= 4; to++ {
+		w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveSeat, From: to - 2, To: to})
+	}
+	require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].crew.Epoch == 3 }))
+	require.Equal(t, [3]int{0, 3, 2}, w.groups[0].crew.Seats)
+	require.Equal(t, 1, w.seen["moving a seat"])
+}
+
+// learning returns a group whose move from machine 2 has begun, with the newcomer out of reach.
+func learning(t *testing.T) *world {
+	w := running(t, 1, 1)
+	w.isolate(w.add().number)
+	w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveSeat, From: 2, To: 3})
+	w.run(time.Second, nil)
+	require.True(t, w.groups[0].crew.Moving())
+	return w
+}
+
+func TestANewcomerNeedsTheLeaderAndOneMore(t *testing.T) {
+	for _, c := range []struct {
+		reaches []int
+		joins   bool
+	}{{[]int{0}, false}, {[]int{1, 2}, false}, {[]int{0, 1}, true}} {
+		w := learning(t)
+		for _, machine := range c.reaches {
+			delete(w.cut, [2]int{3, machine})
+			delete(w.cut, [2]int{machine, 3})
+		}
+		if !slices.Contains(c.reaches, 0) {
+			delete(w.cut, [2]int{0, 3}) // It hears of the move, but gets no report.
+		}
+		joined := func() bool { return w.machines[3].status().Role == core.Follower }
+		require.Equal(t, c.joins, w.run(5*time.Second, joined), "it reaches %v", c.reaches)
+	}
+}
+
+// For all that the restarted machine can tell, the newcomer has been made leader.
+func TestARestartDuringAMoveWaitsForTheNewcomerOrACancel(t *testing.T) {
+	w := learning(t)
+	m := w.machines[1]
+	m.restartOn(m.copyDisk())
+	require.False(t, w.run(5*time.Second, m.whole))
+	require.Contains(t, m.status().Reason, "machines [3] answer")
+	w.steer(core.CancelMove, 2, 0)
+	require.True(t, w.run(time.Second, m.whole))
 }
 
 func TestOnceADeadMachineIsReplacedARestartDoesNotWaitForIt(t *testing.T) {
@@ -207,6 +286,28 @@ func TestALeaderWhoseHeirDiesCarriesOn(t *testing.T) {
 	w.machines[1].crash()
 	require.True(t, w.run(1200*time.Millisecond, w.call(w.machines[2], w.groups[0], &write{1})))
 	require.Equal(t, 1, w.seen["reigns"])
+}
+
+func TestTwoBusyGroupsOnOneMachineAreParted(t *testing.T) {
+	w := running(t, 1, 6)
+	busy, planner := []*truth{w.groups[1], w.groups[4]}, w.machines[0]
+	leaders := func() []int {
+		all := planner.life.core.Status()
+		return []int{all[1].Leader, all[4].Leader}
+	}
+	require.Equal(t, []int{1, 1}, leaders())
+	for range 12 {
+		for _, tr := range busy {
+			w.call(planner, tr, &write{2 << 20})
+		}
+		w.run(500*time.Millisecond, nil)
+		for _, wish := range balance.Plan(slices.Repeat([]balance.Standing{balance.Ready}, 3), planner.life.core.Status()) {
+			planner.life.Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
+		}
+	}
+	w.run(time.Second, nil)
+	require.NotEqual(t, leaders()[0], leaders()[1])
+	require.Equal(t, 24, w.seen["answers"])
 }
 
 func TestIdleTrafficGrowsOnlyWithTheMachines(t *testing.T) {
