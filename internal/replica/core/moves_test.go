@@ -93,7 +93,11 @@ func TestASplitAtAnyStepOfAMoveLeavesOneHistory(t *testing.T) {
 					require.True(t, w.run(time.Second, reached(step)))
 					w.run(10*time.Millisecond, nil)
 					w.isolate(laggard)
+					w.intercept = func(from, to int, _ []byte) bool { // The news of the commit does not get out.
+						return from == 0 && to != partner && w.machines[0].status().Crew.Epoch > step
+					}
 					require.True(t, w.run(time.Second, reached(step+1)))
+					w.intercept = nil
 					clear(w.cut)
 					(&storm{world: w}).split([]int{0, partner}, 4*time.Second)
 					w.load(5*time.Second, 10)
