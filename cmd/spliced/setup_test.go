@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -98,4 +99,37 @@ func TestAPIOverTLS(t *testing.T) {
 	plain()
 	require.NotZero(t, m.Try("info").Status, "the port must not also speak without TLS")
 	m.Stop(syscall.SIGTERM)
+}
+
+func TestInitCertifiesAnAPIOffLoopback(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	m, local := w.Machine(filepath.Join(w.Root, "open"), ""), clitest.FreeAddrs(1)
+	refuses(m, "--tls-host", "init", "--api", "0.0.0.0:1", "--tls-host", "hub.example:9835")
+	m.Text("init", "--api", "0.0.0.0:1", "--tls-host", " hub.example", "--chain-url", " "+w.Server.URL+" ")
+	m.Edit("spliced.toml", "0.0.0.0:1", local)
+	m.Edit("spliced.toml", "user = \"\"\npassword = \"\"", fmt.Sprintf("user = %q\npassword = %q", w.Server.User, w.Server.Password))
+	clitest.Start(m)
+	require.Contains(t, m.Text("info", "--url", "https://"+local), "regtest")
+	block, _ := pem.Decode([]byte(m.Read("tls.cert")))
+	cert, err := x509.ParseCertificate(block.Bytes)
+	require.NoError(t, err)
+	require.NoError(t, cert.VerifyHostname("hub.example"))
+	m.Stop(syscall.SIGTERM)
+
+	require.NoError(t, os.Chmod(filepath.Join(m.Dir, "tls.key"), 0o644))
+	refuses(m, "tls.key is open to other users", "run")
+}
+
+func TestCommandLineWithAScopedToken(t *testing.T) {
+	t.Parallel()
+	m := clitest.NewWorld(t).InitNode("phone", 1)[0]
+	clitest.Start(m)
+	m.Edit("token", m.Read("token"), m.Text("token", "invoice"))
+	require.Contains(t, m.Text("invoice", "create", "5sat"), "lnbcrt")
+	require.Equal(t, "forbidden", m.Refusal("balance").Code)
+	refuses(m, "holds the invoice token", "token", "read-only")
+	refuses(m, `"root" must be admin`, "token", "root")
+	m.Stop(syscall.SIGTERM)
+	refuses(m, "needs the admin one", "run")
 }

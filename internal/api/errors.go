@@ -35,6 +35,7 @@ var statusOf = map[op.Code]connect.Code{
 	op.Unavailable:       connect.CodeUnavailable,
 	op.Busy:              connect.CodeResourceExhausted,
 	Unauthenticated:      connect.CodeUnauthenticated,
+	Forbidden:            connect.CodePermissionDenied,
 	NoAnswer:             connect.CodeDeadlineExceeded,
 }
 

@@ -6,12 +6,9 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,13 +34,16 @@ const (
 // service implements splicedv1connect.NodeServiceHandler.
 type service struct{ node *node.Node }
 
-// NewServer returns a server for n that answers only the holder of token. Cancelling ctx ends the
-// calls that are waiting, so that Shutdown need not wait for a held payment.
-func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger) *http.Server {
-	g := &guard{stop: ctx, token: sha256.Sum256([]byte(token)), slots: make(chan struct{}, MaxCalls), log: log}
-	mux := http.NewServeMux()
+// NewServer returns a server for n that answers to token and those derived from it. Cancelling ctx
+// ends the calls that are waiting, so that Shutdown need not wait for a held payment.
+func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger, routes ...Route) *http.Server {
+	g := &guard{stop: ctx, slots: make(chan struct{}, MaxCalls), log: log}
+	mux, tokens := http.NewServeMux(), newAccess(token)
+	for _, route := range routes {
+		mux.Handle(route.Pattern, tokens.protect(route))
+	}
 	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n},
-		connect.WithRequestGate(g.authenticate),
+		connect.WithRequestGate(tokens.gate),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept)),
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompressMinBytes(4096),
@@ -68,19 +68,8 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 // guard is what every call passes through.
 type guard struct {
 	stop  context.Context
-	token [32]byte
 	slots chan struct{}
 	log   *slog.Logger
-}
-
-// authenticate runs before the body is read. Comparing hashes hides the token's length too.
-func (g *guard) authenticate(ctx context.Context, _ connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
-	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
-	given := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(given[:], g.token[:]) != 1 {
-		return nil, wireError(op.Errorf(Unauthenticated, "send the node's token as \"Authorization: Bearer TOKEN\""))
-	}
-	return ctx, nil
 }
 
 func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {

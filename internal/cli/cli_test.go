@@ -93,7 +93,7 @@ func TestInitWritesNothingAfterAMistake(t *testing.T) {
 	for cause, flags := range map[string][]string{
 		"--machines":                {"--machines", "2"},
 		"--api: has 1 addresses":    {"--machines", "3", "--api", "127.0.0.1:1"},
-		"api.listen":                {"--machines", "3", "--api", "127.0.0.1:1,127.0.0.1:2,0.0.0.0:3"},
+		"api.listen":                {"--machines", "3", "--api", "127.0.0.1:1,127.0.0.1:2,0.0.0.0"},
 		"settlement.every":          {"--hub", "--settle-every", "60"},
 		"--settle-every: is only":   {"--settle-every", "1h"},
 		"--restore: open":           {"--restore", filepath.Join(t.TempDir(), "missing")},

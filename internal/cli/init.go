@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -22,12 +23,15 @@ const (
 	firstMeshPort = 9935
 )
 
+var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
+
 // plan is what init was asked for.
 type plan struct {
 	hub               bool
 	machines          int
 	shards            int
 	api, listen, mesh []string
+	tlsHosts          []string
 	chain             config.Chain
 	passwordFile      string
 	settleEvery       string
@@ -46,7 +50,8 @@ func (a *app) initCommand() *cobra.Command {
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
 	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", defaults.Shards))
-	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's loopback `address` (default 127.0.0.1:%d)", firstAPIPort))
+	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
+	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
 	flags.StringSliceVar(&p.listen, "listen", nil, fmt.Sprintf("the `address` for peers (default 127.0.0.1:%d; none for a phone)", firstPeerPort))
 	flags.StringSliceVar(&p.mesh, "mesh", nil, fmt.Sprintf("the `address` for the other machines (default 127.0.0.1:%d)", firstMeshPort))
 	flags.StringVar(&p.chain.URL, "chain-url", p.chain.URL, "the JSON-RPC server of a Bitcoin node")
@@ -90,6 +95,9 @@ func (a *app) initialize(p *plan) error {
 		if err := dir.Create(c, secrets); err != nil {
 			return err
 		}
+		if err := dir.Certify(c, p.tlsHosts); err != nil {
+			return err
+		}
 		made.Dirs = append(made.Dirs, dir)
 	}
 	if a.json {
@@ -131,10 +139,11 @@ func (p *plan) configs() ([]*config.Config, error) {
 	configs := make([]*config.Config, p.machines)
 	for i := range configs {
 		c := *base
-		c.Cluster.Self, c.API.Listen = i, api[i]
+		c.Cluster.Self, c.API = i, config.Secured(api[i])
 		if p.hub || p.machines > 1 || p.listen != nil {
 			c.Peer.Listen = listen[i]
 		}
+		c.Trim()
 		if err := c.Check(); err != nil {
 			return nil, err
 		}
@@ -154,6 +163,11 @@ func (p *plan) base() (*config.Config, error) {
 		return nil, op.BadField("--settle-every", "is only for a --hub")
 	case p.restore == "" && p.restoreHeight != 0:
 		return nil, op.BadField("--restore-height", "is only for --restore")
+	}
+	for i, host := range p.tlsHosts {
+		if p.tlsHosts[i] = strings.TrimSpace(host); net.ParseIP(p.tlsHosts[i]) == nil && !hostName.MatchString(p.tlsHosts[i]) {
+			return nil, op.BadField("--tls-host", "%q must be a host name or an IP address, with no port", host)
+		}
 	}
 	c := config.Default(config.Phone)
 	if p.hub {

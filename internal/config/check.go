@@ -20,6 +20,8 @@ const (
 	minExpiryDelta = 34
 	// minAnchorReserve keeps each of its coins large enough to pay for something.
 	minAnchorReserve = 80_000
+	// maxHold is about one block, of the few that a held payment has to spare.
+	maxHold = 10 * time.Minute
 )
 
 // Check returns an error that names the first setting that is wrong.
@@ -37,6 +39,7 @@ func (c *Config) Check() error {
 		within("forwarding.base_fee_msat", c.Forwarding.BaseFeeMsat, 0, math.MaxUint32),
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),
 		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, minExpiryDelta, 1008),
+		c.Forwarding.checkHold(),
 		c.Settlement.check(),
 		c.checkCluster(),
 	)
@@ -114,6 +117,14 @@ func (w Wallet) check() error {
 			"wallet.anchor_reserve_sat", "is %d, but must be 0, or from %d to 21 million bitcoin", w.AnchorReserveSat, minAnchorReserve),
 		within("wallet.restore_height", w.RestoreHeight, 0, math.MaxInt32),
 	)
+}
+
+func (f Forwarding) checkHold() error {
+	const key = "forwarding.hold_for"
+	if f.HoldFor == Never {
+		return nil
+	}
+	return cmp.Or(f.HoldFor.check(key, time.Second), expect(f.Hold() <= maxHold, key, "is %q, but must be at most %v", f.HoldFor, maxHold))
 }
 
 func (s Settlement) check() error {

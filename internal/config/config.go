@@ -4,6 +4,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/node"
 )
 
 // Role is what a node is for.
@@ -75,7 +77,12 @@ type Forwarding struct {
 	BaseFeeMsat       int64 `toml:"base_fee_msat"`
 	FeePPM            int64 `toml:"fee_ppm"`
 	ExpiryDeltaBlocks int64 `toml:"expiry_delta_blocks"`
+	// HoldFor is how long a payment waits for a peer that is offline.
+	HoldFor Period `toml:"hold_for"`
 }
+
+// Hold returns HoldFor as node.Config takes it, which is negative for Never.
+func (f Forwarding) Hold() time.Duration { return cmp.Or(f.HoldFor.Duration(), -1) }
 
 // Settlement says when a hub settles, and how much at once.
 type Settlement struct {
@@ -102,12 +109,13 @@ func Default(role Role) *Config {
 		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, LogLevel: "info",
 		API:        API{Listen: "127.0.0.1:9835"},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms"},
-		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80},
+		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
 		Settlement: Settlement{Every: "1h", MaxMembers: maxMembers},
 	}
 	if role == Hub {
 		c.Shards, c.Peer.Listen = 48, "127.0.0.1:9735"
 		c.Wallet.AnchorReserveSat = 2_000_000
+		c.Forwarding.HoldFor = Period(node.DefaultHold.String())
 	}
 	return c
 }
@@ -127,7 +135,19 @@ func Parse(data []byte) (*Config, error) {
 	if err := decodeTOML(data, c); err != nil {
 		return nil, err
 	}
+	c.Trim()
 	return c, c.Check()
+}
+
+// Trim drops the spaces that come with a pasted value. A password may really have them.
+func (c *Config) Trim() {
+	values := []*string{&c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees}
+	for i := range c.Cluster.Machines {
+		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer)
+	}
+	for _, value := range values {
+		*value = strings.TrimSpace(*value)
+	}
 }
 
 // plainText undoes what Windows editors add: a byte order mark, and the UTF-16 that it announces.

@@ -41,14 +41,22 @@ func TestDefaultsFollowTheRole(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 48, hub.Shards)
 	require.Equal(t, time.Hour, hub.Settlement.Every.Duration())
+	require.Equal(t, 20*time.Second, hub.Forwarding.Hold())
 	phone, err := Parse([]byte(network))
 	require.NoError(t, err)
 	require.Equal(t, 1, phone.Shards)
 	require.Empty(t, phone.PeerAddrs())
+	require.Negative(t, phone.Forwarding.Hold())
 	_, err = Parse(nil)
 	require.ErrorContains(t, err, "network: is required")
 	_, err = Parse([]byte(`network = "mainnet"`))
 	require.ErrorContains(t, err, `only "regtest"`)
+}
+
+func TestPastedValuesLoseTheirSpaces(t *testing.T) {
+	c, err := Parse([]byte(network + `peer.listen = " a:1 "` + "\n" + `chain = { url = "http://h:1\u00a0", password = " p " }`))
+	require.NoError(t, err)
+	require.Equal(t, []string{"a:1", "http://h:1", " p "}, []string{c.Peer.Listen, c.Chain.URL, c.Chain.Password})
 }
 
 func TestMistakesAreNamed(t *testing.T) {
@@ -72,6 +80,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		`peer.listen = "9735"`:                   "peer.listen: ",
 		`chain.url = "http://u:hunter2@h:1"`:     "chain.url: ",
 		"chain.password = hunter2":               "line 2",
+		`forwarding.hold_for = "20"`:             "forwarding.hold_for: ",
+		`forwarding.hold_for = "1h"`:             "at most 10m",
 		`chain.fees = "NaN"`:                     "chain.fees: ",
 		"forwarding.expiry_delta_blocks = 6":     "forwarding.expiry_delta_blocks: ",
 		"cluster.machines = [" + three + "]":     "cluster.machines: lists 2",

@@ -192,16 +192,31 @@ func (d Dir) Token() (string, error) {
 	return token, nil
 }
 
+// ScopedToken derives a scope's token. It refuses if the directory's own token is of another narrow scope.
+func (d Dir) ScopedToken(scope Scope) (string, error) {
+	token, err := d.Token()
+	switch held := scopeOf(token); {
+	case err != nil || held == scope:
+		return token, err
+	case held != Admin:
+		return "", fmt.Errorf("%s holds the %s token, and this needs the %s one", d.Path(tokenFile), held, scope)
+	}
+	return scope.Token(token), nil
+}
+
 func (d Dir) readSecret(name string) (string, error) {
-	path := d.Path(name)
-	info, err := os.Stat(path)
-	if err != nil {
+	if err := checkPrivate(d.Path(name)); err != nil {
 		return "", err
 	}
-	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return "", fmt.Errorf("%s is open to other users; run: chmod 600 %s", path, path)
+	return ReadWord(d.Path(name))
+}
+
+func checkPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return fmt.Errorf("%s is open to other users; run: chmod 600 %s", path, path)
 	}
-	return ReadWord(path)
+	return err
 }
 
 // ReadWord reads a file that holds one value, without what an editor puts around it.

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Forbidden means that the token is good, but not for this method.
+const Forbidden op.Code = "forbidden"
+
+// Calls a second on one machine, which may also come all at once. Each token has its own allowance,
+// so a busy shop or dashboard takes none of the operator's.
+const (
+	AdminRate  = 10_000
+	ScopedRate = 1_000
+)
+
+// grant is what one token may do.
+type grant struct {
+	scope  config.Scope
+	digest [32]byte
+	allows func(method string) bool
+	pace   *rate.Limiter
+}
+
+// access holds a grant for each token.
+type access []grant
+
+func newAccess(admin string) access {
+	of := func(scope config.Scope, perSecond int, allows func(string) bool) grant {
+		return grant{scope, sha256.Sum256([]byte(scope.Token(admin))), allows, rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+	}
+	return access{
+		of(config.Admin, AdminRate, func(string) bool { return true }),
+		of(config.InvoiceOnly, ScopedRate, receives),
+		of(config.ReadOnly, ScopedRate, reads),
+	}
+}
+
+func receives(method string) bool {
+	return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices"}, method)
+}
+
+// reads goes by the verb, so a method with any other is the admin's alone.
+func reads(method string) bool {
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+}
+
+// admit returns why a call is refused, if it is. Comparing hashes hides the token's length too.
+func (a access) admit(header http.Header, method string) *op.Error {
+	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
+	given := sha256.Sum256([]byte(strings.TrimSpace(token)))
+	i := slices.IndexFunc(a, func(g grant) bool { return subtle.ConstantTimeCompare(given[:], g.digest[:]) == 1 })
+	switch {
+	case i < 0 || !strings.EqualFold(scheme, "Bearer"):
+		return op.Errorf(Unauthenticated, "send the node's token as \"Authorization: Bearer TOKEN\"")
+	case !a[i].allows(method):
+		return op.Errorf(Forbidden, "the %s token may not call %s", a[i].scope, method)
+	case !a[i].pace.Allow():
+		return op.Errorf(op.Busy, "the %s token may make %d calls a second", a[i].scope, a[i].pace.Burst())
+	}
+	return nil
+}
+
+// gate runs before the body is read.
+func (a access) gate(ctx context.Context, spec connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
+	if refusal := a.admit(header, path.Base(spec.Procedure)); refusal != nil {
+		return nil, wireError(refusal)
+	}
+	return ctx, nil
+}
+
+// Route is something that the API's port serves besides the API.
+type Route struct {
+	// Pattern is as for http.ServeMux.
+	Pattern string
+	Handler http.Handler
+	// Public routes need no token. The others need one that may read.
+	Public bool
+}
+
+func (a access) protect(route Route) http.Handler {
+	if route.Public {
+		return route.Handler
+	}
+	statusOf := map[op.Code]int{Unauthenticated: http.StatusUnauthorized, Forbidden: http.StatusForbidden, op.Busy: http.StatusTooManyRequests}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusal := a.admit(r.Header, "Get "+r.URL.Path); refusal != nil {
+			http.Error(w, refusal.Error(), statusOf[refusal.Code])
+			return
+		}
+		route.Handler.ServeHTTP(w, r)
+	})
+}

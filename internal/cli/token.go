@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/op"
+)
+
+func (a *app) tokenCommand() *cobra.Command {
+	c := command("token SCOPE", "Print the API token of a scope: admin, invoice or read-only")
+	c.ValidArgs = []string{string(config.Admin), string(config.InvoiceOnly), string(config.ReadOnly)}
+	c.RunE = func(c *cobra.Command, args []string) error {
+		if !slices.Contains(c.ValidArgs, args[0]) {
+			return op.BadField("SCOPE", "%q must be admin, invoice or read-only", args[0])
+		}
+		dir, err := a.dir()
+		if err != nil {
+			return err
+		}
+		token, err := dir.ScopedToken(config.Scope(args[0]))
+		if err != nil {
+			return err
+		}
+		return a.printWord("token", token)
+	}
+	return c
+}
+
+// printWord prints an answer that is one value.
+func (a *app) printWord(name, value string) error {
+	if a.json {
+		return json.NewEncoder(a.stdout).Encode(map[string]string{name: value})
+	}
+	_, err := fmt.Fprintln(a.stdout, value)
+	return err
+}

@@ -1,0 +1,37 @@
+package config
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base32"
+	"strings"
+)
+
+// Scope is what the holder of an API token may do.
+type Scope string
+
+// The scopes.
+const (
+	Admin       Scope = "admin"
+	InvoiceOnly Scope = "invoice"
+	ReadOnly    Scope = "read-only"
+)
+
+// Token derives this scope's token from the admin token. So every machine has the same ones with no
+// file to copy, and a new admin token revokes them all.
+func (s Scope) Token(admin string) string {
+	if s == Admin {
+		return admin
+	}
+	mac := hmac.New(sha256.New, []byte(admin))
+	mac.Write([]byte("spliced token " + s))
+	return string(s) + "." + base32.StdEncoding.EncodeToString(mac.Sum(nil)[:20])
+}
+
+// scopeOf says what a token claims to be.
+func scopeOf(token string) Scope {
+	if prefix, _, _ := strings.Cut(token, "."); Scope(prefix) == InvoiceOnly || Scope(prefix) == ReadOnly {
+		return Scope(prefix)
+	}
+	return Admin
+}

@@ -1,0 +1,110 @@
+// Package machine starts the node that a directory describes, with its store and its chain client.
+package machine
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica"
+)
+
+// chainTimeout is how long the chain server has to answer at start.
+const chainTimeout = 30 * time.Second
+
+// Setup is a directory that has been read and checked.
+type Setup struct {
+	Dir    config.Dir
+	Config *config.Config
+	seed   keys.Seed
+}
+
+// Load refuses a directory whose settings, seed and data do not belong together.
+func Load(dir config.Dir) (s Setup, err error) {
+	s.Dir = dir
+	if s.Config, err = dir.Config(); err != nil {
+		return s, err
+	}
+	if s.seed, err = dir.Seed(); err != nil {
+		return s, err
+	}
+	return s, dir.Claim(s.Config, s.seed)
+}
+
+// Machine is one running machine of a node.
+type Machine struct {
+	Node  *node.Node
+	Host  *replica.Host
+	chain *chain.Client
+}
+
+// Start does not wait for the node's groups to have leaders. ctx bounds only the start.
+func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (*Machine, error) {
+	// The Host comes first, so that a second process hears of the directory's lock, not of a port.
+	settings := s.Dir.Replica(s.Config, s.seed)
+	settings.Log = log
+	host, err := replica.Open(settings)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{Host: host}
+	if m.chain, err = dialChain(ctx, s.Config, log); err != nil {
+		host.Close()
+		return nil, err
+	}
+	if m.Node, err = s.startNode(m, log, observer); err != nil {
+		m.chain.Close()
+		host.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// Close stops the machine.
+func (m *Machine) Close() error {
+	m.Node.Close()
+	m.chain.Close()
+	return m.Host.Close()
+}
+
+func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
+	defer cancel()
+	c := cfg.Chain
+	source, err := chain.Dial(ctx, chain.Config{URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log})
+	if err != nil {
+		return nil, fmt.Errorf("chain.url %s: %w", c.URL, err)
+	}
+	if genesis := source.Genesis(); genesis != *cfg.Params().GenesisHash {
+		source.Close()
+		return nil, fmt.Errorf("wrong network: chain.url %s does not serve %s; its first block is %s", c.URL, cfg.Network, genesis)
+	}
+	return source, nil
+}
+
+func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
+	c := s.Config
+	cfg := node.Config{
+		Seed: s.seed, Params: c.Params(), Host: m.Host, Chain: m.chain, Shards: c.Shards,
+		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), Observer: observer, Log: log, HoldFor: c.Forwarding.Hold(),
+		Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
+	}
+	if c.Role == config.Hub {
+		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
+	}
+	if c.Peer.Listen != "" {
+		var err error
+		if cfg.Listener, err = net.Listen("tcp", c.Peer.Listen); err != nil {
+			return nil, fmt.Errorf("peer.listen: %w", err)
+		}
+	}
+	return node.Start(cfg)
+}
