@@ -39,6 +39,7 @@ type auditor struct {
 	// windows are the fault windows, and recoveries has for each the time from which convergence counts.
 	windows    []span
 	recoveries []time.Duration
+	bystanders []*bystanders
 
 	mu       sync.Mutex
 	breaches []*breach

@@ -28,6 +28,9 @@ type nap struct {
 	ready time.Duration
 }
 
+// delays reports whether a payment scheduled at t has to wait for the phone.
+func (n nap) delays(t time.Duration) bool { return n.Start <= t && t < n.ready }
+
 // ends is the last state of each end.
 type ends struct{ peer, hub record.State }
 
@@ -148,6 +151,8 @@ func (a *auditor) measureConvergence() {
 		recovery, outage := f.Start, Outage{Kind: f.Kind, Machine: &f.Machine, Outside: f.Outside, Start: f.Start.Seconds()}
 		if f.Machine == record.Every {
 			recovery, outage.Machine = f.End, nil
+		} else {
+			a.watchBystanders(len(a.result.Outages), f.Machine, f.Start)
 		}
 		if f.End != workload.Forever {
 			outage.End = new(f.End.Seconds())

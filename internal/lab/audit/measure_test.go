@@ -237,3 +237,16 @@ func TestConvergenceAfterAFreeze(t *testing.T) {
 	require.Equal(t, 5.0, r.MaxConverge)
 	require.NotContains(t, failures, "went back")
 }
+
+func TestOutageReportsThePaymentsThatItSpared(t *testing.T) {
+	for machine, want := range map[int][2]float64{1: {0, 0}, 2: {0.1, 0.3}} {
+		s := newScene()
+		s.run.Faults = []record.Fault{{Kind: workload.Kill, Machine: machine, Span: during(20, 30)}}
+		s.pay(10, 12)
+		s.pay(18, 18.1)
+		s.pay(22, 22.3)
+		r, _ := s.judge()
+		require.Equal(t, Millis(sec(want[0])), r.Outages[0].SparedBefore)
+		require.Equal(t, Millis(sec(want[1])), r.Outages[0].SparedAfter)
+	}
+}

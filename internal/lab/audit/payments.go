@@ -62,6 +62,7 @@ func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 		a.fail("The audit saw %d of the %d payments", seen, a.plan.Count)
 	}
 	a.judgeTally(t)
+	a.reportBystanders()
 }
 
 // judgePage takes the payments from number first on.
@@ -154,7 +155,7 @@ func (a *auditor) classify(pay *workload.Payment, attempts []record.Call) (Class
 			return Disturbed, pay.At
 		}
 		for _, n := range c.naps {
-			if n.Start <= pay.At && pay.At < n.ready {
+			if n.delays(pay.At) {
 				fits(Waking)
 				start = max(start, n.End)
 			}
@@ -210,6 +211,7 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		a.result.Payments++
 	}
 	t.latencies[class].add(latency)
+	a.countBystander(pay, latency)
 	for i, b := range a.plan.Backlogs {
 		if class == Clear && b.At <= pay.At && pay.At < b.At+besideBacklog {
 			t.besideBacklogs[i].add(latency)

@@ -107,6 +107,9 @@ type Outage struct {
 	End     *float64 `json:"end_s"`
 	// Converge is the time until its last channel had converged.
 	Converge float64 `json:"converge_s"`
+	// These are the p99 latencies of payments between the other machines' channels, just before and after it.
+	SparedBefore Millis `json:"p99_spared_before_ms,omitzero"`
+	SparedAfter  Millis `json:"p99_spared_after_ms,omitzero"`
 }
 
 // Broadcast is the time from an order until the chain had the transaction that it asked for.
