@@ -68,7 +68,7 @@ stacks included.
 We expected the header-only buffer to be clearly slower, since it needs two reads for every message. The
 gap is hardly above the noise. We took 2 KiB anyway: for 2 kB at each end, an HTLC and its commitment
 arrive in one read and reach the shard as one event. Longer messages borrow a pooled frame. The writer is a
-goroutine that exists only while there is output.
+goroutine that exists only while there is output. Later, links lost both buffer and goroutine: see [sockets.md](sockets.md).
 
 ## Dead links
 
@@ -95,6 +95,42 @@ as a sign of life, and a paused reader sends pings that ask for no answer.
   channels. A stranger can ask for 64 KiB with a 6-byte ping, so queued pongs have their own bound of 256 KiB.
 - **Sockets.** New connections are refused while the process still has descriptors left for its log.
 
-Not covered: the bounds are per link and per machine, not per source address, and a peer with channels has no
-priority over a stranger. Someone with enough sockets can keep new connections out, though not cut
-existing ones.
+At first there was no bound for one source address, so a stranger with enough silent sockets could fill the places and the kernel's queue behind them. A hard
+cap would punish the phones behind a carrier's one address, and in a storm they all come at once. What tells the two apart is time: an honest handshake is over in
+a round trip and a half. So a source is singled out only when the door is full, it holds over an eighth of the places, and one of its handshakes has taken 0.5 s. Then others
+take its places and its newcomers are refused, which keeps the kernel's queue moving. Our own machines are recognised by the first relay that they complete, so there is no list to configure.
+
+Not covered: eight addresses can still do what one could, and nothing bounds the finished links from one source.
+
+## A storm
+
+Back-off with jitter, the bound on handshakes and one record for each step were there already. Missing were a bound on the links that a shard has yet to
+answer, and any order among them.
+
+The hub cannot know who is calling until the handshake, the dearest part, is over. So "mid-splice first" needs both ends. The hub admits those peers first, by its own records and not
+by their word. The phone knows that it is mid-splice, and stops its back-off at 1 s in place of 3 s. A place is given up after 0.5 s even if unanswered, or one shard without a quorum would
+hold up the peers of all the others.
+
+We cut the whole hub's power for 5 s with half its channels holding a candidate, on six busy cores, three of them the hub's. Seconds from the restart to convergence, two runs each:
+
+| 12,000 channels | Mid-splice: median, p99 | Others: median, p99 | Longest |
+| --- | --- | --- | --- |
+| No admission or preference | 3.6, 4.6 and 3.2, 4.3 | 3.6, 4.6 and 3.2, 4.3 | 6.2 and 6.1 |
+| With both | 2.6, 3.8 and 2.6, 3.8 | 2.8, 4.4 and 2.8, 4.4 | 6.1 and 5.8 |
+| With both, 20,000 channels, one run | 8.3, 10.4 | 9.5, 10.5 | 12.1 |
+
+The gain is small, because these runs were short of CPU from start to end: the order changes, and the work does not. With 20,000 channels the hub took 5 s to come back.
+All five runs missed their p99 for payments, at 1.0 to 2.0 s, and used one to three settlements more than the fewest possible.
+
+`restart-storm.toml` itself ran twice on those cores, and failed both times:
+
+| Run | Longest convergence | Failed on |
+| --- | --- | --- |
+| Scale 0.25, load 0.3, before admission | 5.2 s | p99 of splicing payments, 1.6 s |
+| Scale 1, load 0.05, before handshakes shared the curve | 15.3 s | Pauses of up to 2.9 s, p99 of up to 4.9 s, and three snapshots without a commitment |
+
+In the second, 7,000 splices at once were too much for three cores. Most were left out and locked in later settlements, so only 4,310 were open at the cut. The snapshot that the audit named was a peer's, from
+the overloaded first wave, long before the fault, and its funding transaction was never released. It looks like a candidate caught between the two ends' signatures, but we did not prove that.
+
+Two smaller things. Connections that waited for a leader each looked every 20 ms, which for 20,000 of them would be a million wake-ups a second while the hub reads its disk. They now back off to 160 ms. And a phone
+forgot where it had been redirected whenever it went to sleep, so two in three of its visits began with a wasted handshake. It now remembers.
