@@ -65,6 +65,7 @@ func newWorld(t testing.TB, seed uint64, machines, groups int) *world {
 		for _, m := range w.machines {
 			m.crash()
 		}
+		*w = world{} // A sweep keeps its finished subtests, and with them this function.
 	})
 	return w
 }
