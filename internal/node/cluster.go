@@ -76,12 +76,12 @@ func (n *Node) Cluster() Cluster {
 // AddMachine gives a number to a machine that is yet to start. With both addresses of one that is
 // listed and not running, it returns that one's, so a repeat is safe and a lost machine can be made anew.
 func (n *Node) AddMachine(ctx context.Context, meshAddr, peerAddr string) (machine int, err error) {
-	for i, m := range n.members() {
+	for i, m := range n.Cluster().Machines {
 		switch same := m.Mesh == meshAddr && m.Peer == peerAddr; {
 		case !slices.ContainsFunc([]string{m.Mesh, m.Peer}, func(addr string) bool { return addr == meshAddr || addr == peerAddr }):
-		case n.cfg.Host.Linked(i):
+		case m.Reachable:
 			return 0, op.Errorf(op.Conflict, "machine %d has one of these addresses, and is running", i)
-		case !same && !m.Drained:
+		case !same && m.Needed(m.Holds):
 			return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", i, m.Mesh, m.Peer)
 		}
 	}

@@ -127,7 +127,7 @@ func (h *Host) spreadRoster() error {
 func (h *Host) relist(members []Member, groups []GroupStatus) {
 	addrs := make([]string, len(members))
 	for machine, m := range members {
-		if !m.Drained || Seats(groups, machine) > 0 || time.Since(h.heard(machine).at) < drainedPatience {
+		if m.Needed(Seats(groups, machine)) || time.Since(h.heard(machine).at) < drainedPatience {
 			addrs[machine] = m.Mesh
 		}
 	}

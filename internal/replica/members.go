@@ -17,6 +17,9 @@ type Member struct {
 	Drained bool
 }
 
+// Needed is true of a drained machine too, for as long as a group cannot do without it.
+func (m Member) Needed(seats int) bool { return !m.Drained || seats > 0 }
+
 // Members lists the machines by number.
 func (h *Host) Members() []Member { return h.members(h.roster()) }
 
@@ -52,19 +55,22 @@ func errAlone() error {
 }
 
 // AddMember gives a number to a new machine, which takes its share once it runs with that number and
-// an empty directory. If one that is not drained has that mesh address already, it returns that one's.
+// an empty directory. If one that is still needed has that mesh address, it returns that one's.
 func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, err error) {
 	if !h.cfg.clustered() {
 		return 0, errAlone()
 	}
 	var entry listing
+	groups := h.Status()
 	err = h.amend(func(r roster) (roster, error) {
 		all := h.members(r)
-		machine = slices.IndexFunc(all, func(m Member) bool { return m.Mesh == mesh && !m.Drained })
+		for machine = range all {
+			if all[machine].Mesh == mesh && all[machine].Needed(Seats(groups, machine)) {
+				entry = r[machine]
+				return nil, nil
+			}
+		}
 		switch {
-		case machine >= 0:
-			entry = r[machine]
-			return nil, nil
 		case len(all) == MaxMachines:
 			return nil, op.Errorf(op.Unsupported, "the node has used all its %d machine numbers", MaxMachines)
 		case !h.majority(all, h.Linked):
@@ -78,11 +84,8 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 	}
 	// The second round keeps an addition that a cut-off machine began from taking the number later.
 	for _, entry.Confirmed = range []bool{false, true} {
-		if err := h.publish(ctx, roster{machine: entry}, true); err != nil {
+		if err := h.publish(ctx, machine, entry); err != nil {
 			return 0, err
-		}
-		if h.roster()[machine].Mesh != entry.Mesh {
-			return 0, op.Errorf(op.Busy, "another machine was added at the same moment; try again")
 		}
 	}
 	return machine, nil
@@ -93,7 +96,7 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 	if !h.cfg.clustered() {
 		return errAlone()
 	}
-	drained := roster{machine: {Drained: true}}
+	drained := listing{Drained: true}
 	err := h.amend(func(r roster) (roster, error) {
 		all := h.members(r)
 		if machine < 0 || machine >= len(all) {
@@ -103,29 +106,46 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 		if left := len(slices.DeleteFunc(all, func(m Member) bool { return m.Drained })); left < core.Replicas {
 			return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, core.Replicas)
 		}
-		return drained, nil
+		return roster{machine: drained}, nil
 	})
 	if err != nil {
 		return err
 	}
-	return h.publish(ctx, drained, false)
+	return h.publish(ctx, machine, drained)
 }
 
-// publish waits until all the machines that can be reached have stored a change.
-func (h *Host) publish(ctx context.Context, change roster, needsMajority bool) error {
-	if err := h.amend(func(roster) (roster, error) { return change, nil }); err != nil {
+// publish waits until all the machines that can be reached have stored a listing. One that gives out
+// a number also needs them to be a majority, and fails if another has taken that number.
+func (h *Host) publish(ctx context.Context, machine int, l listing) error {
+	change, adds := roster{machine: l}, l.Mesh != ""
+	outbid := func(r roster) bool { return adds && r[machine].Mesh != l.Mesh }
+	errOutbid := op.Errorf(op.Busy, "another machine was added at the same moment; try again")
+	err := h.amend(func(r roster) (roster, error) {
+		if outbid(r) {
+			return nil, errOutbid
+		}
+		return change, nil
+	})
+	if err != nil {
 		return err
 	}
-	stored := func(machine int) bool { return machine == h.cfg.Self || h.heard(machine).roster.knows(change) }
-	return h.await(ctx, func() bool {
+	stored := func(other int) bool {
+		r := h.heard(other).roster
+		return other == h.cfg.Self || r.knows(change) && !outbid(r)
+	}
+	err = h.await(ctx, func() bool {
 		all := h.Members()
-		for machine := range all {
-			if h.Linked(machine) && !stored(machine) {
-				return false
+		for other := range all {
+			if h.Linked(other) && !stored(other) {
+				return outbid(h.roster())
 			}
 		}
-		return !needsMajority || h.majority(all, stored)
+		return !adds || h.majority(all, stored) || outbid(h.roster())
 	})
+	if err == nil && outbid(h.roster()) {
+		return errOutbid
+	}
+	return err
 }
 
 // majority counts the machines that are not drained, and leaves out added ones that it has never heard.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -89,6 +90,31 @@ func TestAMachineThatStaysAwayIsReplaced(t *testing.T) {
 	c.start(1)
 	require.Equal(t, []int{1, 1, 1, 1}, c.even(0))
 	c.check(0, 40)
+}
+
+func TestTwoDeadMachinesThatWereDrainedCanStillBeMadeAnew(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, nil)
+	c.allSettled()
+	c.stop(0)
+	c.fill(2, 0, 20)
+	c.stop(1)
+	for m := range 2 {
+		require.NoError(t, c.hosts[2].DrainMember(t.Context(), m))
+	}
+	for m := range 2 {
+		number, err := c.hosts[2].AddMember(t.Context(), c.configs[m].Machines[m], "")
+		require.NoError(t, err)
+		require.Equal(t, m, number)
+		c.wipe(m)
+		c.start(m)
+	}
+	eventually(t, "it says why", func() bool { return strings.Contains(c.hosts[0].Status()[0].Reason, "empty disks") })
+	require.True(t, c.hosts[0].Override(shard(0)))
+	c.even(4)
+	c.stop(0)
+	c.stop(1)
+	c.check(3, 20)
 }
 
 func TestAHandOverLeavesNoGroupWithoutALeader(t *testing.T) {
