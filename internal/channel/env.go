@@ -17,7 +17,7 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// Env is what a shard's channels share. The shard keeps its last four fields current.
+// Env is what a shard's channels share. The shard keeps Now, Height, Tip and FeeRate current.
 type Env struct {
 	Store  group.Store
 	Curve  *curve.Batch
@@ -38,6 +38,8 @@ type Env struct {
 	// Height is the last block that the channels were given, and Tip the best one known.
 	Height, Tip int32
 	FeeRate     ln.FeeRate
+
+	key [32]byte
 }
 
 // Conn is one connection to a peer, shared by all its channels.

@@ -77,7 +77,10 @@ func aliasKey(prefix byte, alias ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), uint64(alias))
 }
 
-func (c *Channel) key(kind byte) []byte { return append(aliasKey(livePrefix, c.Alias), kind) }
+// key is valid until the next is made, by any channel.
+func (c *Channel) key(kind byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(c.env.key[:0], livePrefix), uint64(c.Alias)), kind)
+}
 
 func (h *htlc) key(prefix []byte) []byte {
 	direction := byte(0)

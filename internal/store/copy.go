@@ -10,18 +10,7 @@ import (
 type Snapshot struct{ cursor *cursor }
 
 // Snapshot must be closed before the DB is.
-func (g *Group) Snapshot() *Snapshot {
-	c := g.open(nil, nil, nil)
-	for i, layer := range c.layers {
-		cells := make([]cell, len(layer))
-		c.layers[i] = make([]*cell, len(layer))
-		for j := range layer {
-			cells[j] = *layer[j]
-			c.layers[i][j] = &cells[j]
-		}
-	}
-	return &Snapshot{c}
-}
+func (g *Group) Snapshot() *Snapshot { return &Snapshot{g.open(nil, nil, nil)} }
 
 // Read returns the next record of about size bytes, or nil at the end.
 func (s *Snapshot) Read(size int) (record []byte) {

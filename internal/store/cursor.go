@@ -9,19 +9,16 @@ import (
 // cursor merges tables and pebble into one ordered run of live keys.
 type cursor struct {
 	db     *DB
-	layers [][]*cell // newest first
+	layers [][]cell // newest first
 	stored *pebble.Iterator
-	skip   int // the length of the group's prefix on pebble's keys
-	prefix []byte
-	key    []byte
+	skip   int  // the length of the group's prefix on pebble's keys
 	behind bool // stored is on a key that has been used
 }
 
 // open starts at from, which is not below prefix. newest lies over everything that is applied.
-func (g *Group) open(prefix, from []byte, newest []*cell) *cursor {
-	g.fold()
-	c := &cursor{db: g.db, prefix: prefix}
-	c.layers = [][]*cell{newest, g.dirty.from(string(from)), g.frozen.from(string(from))}
+func (g *Group) open(prefix, from []byte, newest []cell) *cursor {
+	c := &cursor{db: g.db}
+	c.layers = [][]cell{newest, g.dirty.sorted(prefix, from), g.frozen.sorted(prefix, from)}
 	if !g.inPebble {
 		return c
 	}
@@ -56,36 +53,30 @@ func (c *cursor) next() (key, value []byte) {
 			c.behind = false
 		}
 		var lowest *cell
-		for i, layer := range c.layers {
-			for len(layer) > 0 && layer[0].vanished() {
-				layer = layer[1:]
-			}
-			if c.layers[i] = layer; len(layer) > 0 && (lowest == nil || layer[0].key < lowest.key) {
-				lowest = layer[0]
+		for _, layer := range c.layers {
+			if len(layer) > 0 && (lowest == nil || byKey(layer[0], *lowest) < 0) {
+				lowest = &layer[0]
 			}
 		}
 		if c.stored != nil && c.stored.Valid() {
 			key := c.stored.Key()[c.skip:]
-			if lowest == nil || string(key) < lowest.key {
+			if lowest == nil || bytes.Compare(key, lowest.key) < 0 {
 				c.behind = true
 				return key, c.stored.Value()
 			}
-			c.behind = string(key) == lowest.key
+			c.behind = bytes.Equal(key, lowest.key)
 		}
 		if lowest == nil {
 			return nil, nil
 		}
-		if c.key = append(c.key[:0], lowest.key...); !bytes.HasPrefix(c.key, c.prefix) {
-			return nil, nil
-		}
 		for i, layer := range c.layers {
-			if len(layer) > 0 && layer[0].key == lowest.key {
+			if len(layer) > 0 && bytes.Equal(layer[0].key, lowest.key) {
 				c.layers[i] = layer[1:]
 			}
 		}
-		value = lowest.value
+		key, value = lowest.key, lowest.value
 	}
-	return c.key, value
+	return key, value
 }
 
 // close is where an error in reading pebble comes to light.

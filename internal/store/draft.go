@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"slices"
-	"strings"
 )
 
 // Draft is a leader's view of its group: the applied state, under the writes that are not applied
@@ -19,7 +18,7 @@ type Draft struct {
 	usual int
 
 	// ahead has the writes that come before offset in records[indexed].
-	ahead           map[string]*draftCell
+	ahead           map[string]draftCell
 	indexed, offset int
 }
 
@@ -30,19 +29,14 @@ type draftCell struct {
 
 // NewDraft starts from what g has applied.
 func NewDraft(g *Group) *Draft {
-	return &Draft{base: g, records: [][]byte{nil}, ahead: map[string]*draftCell{}}
+	return &Draft{base: g, records: [][]byte{nil}, ahead: map[string]draftCell{}}
 }
 
 func (d *Draft) index() {
 	for ; ; d.indexed, d.offset = d.indexed+1, 0 {
 		record := d.records[d.indexed]
 		eachKnownWrite(record[d.offset:], func(key, value []byte, _ bool) {
-			c := d.ahead[string(key)]
-			if c == nil {
-				c = &draftCell{cell: cell{key: string(key)}}
-				d.ahead[c.key] = c
-			}
-			c.value, c.record = value, d.retired+uint64(d.indexed)
+			d.ahead[string(key)] = draftCell{cell{key, value}, d.retired + uint64(d.indexed)}
 		})
 		if d.offset = len(record); d.indexed == len(d.records)-1 {
 			return
@@ -53,7 +47,7 @@ func (d *Draft) index() {
 // Get returns nil if there is no such key. The caller must not change the result.
 func (d *Draft) Get(key []byte) []byte {
 	d.index()
-	if c := d.ahead[string(key)]; c != nil {
+	if c, found := d.ahead[string(key)]; found {
 		return c.value
 	}
 	return d.base.Get(key)
@@ -65,10 +59,10 @@ func (d *Draft) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 		from = prefix
 	}
 	d.index()
-	var ahead []*cell
-	for key, c := range d.ahead {
-		if key >= string(from) && strings.HasPrefix(key, string(prefix)) {
-			ahead = append(ahead, &c.cell)
+	var ahead []cell
+	for _, c := range d.ahead {
+		if within(c.key, prefix, from) {
+			ahead = append(ahead, c.cell)
 		}
 	}
 	slices.SortFunc(ahead, byKey)
@@ -126,8 +120,8 @@ func (d *Draft) Retire() {
 		d.indexed--
 	}
 	eachKnownWrite(known, func(key, _ []byte, _ bool) {
-		if c := d.ahead[string(key)]; c != nil && c.record == d.retired {
-			delete(d.ahead, c.key)
+		if c, found := d.ahead[string(key)]; found && c.record == d.retired {
+			delete(d.ahead, string(key))
 		}
 	})
 	d.records = slices.Delete(d.records, 0, 1)

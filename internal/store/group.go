@@ -3,8 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -41,12 +39,9 @@ func (s space) erase(b *pebble.Batch) error {
 type Group struct {
 	db *DB
 	space
-	inPebble bool   // false spares a young group all look-ups
-	dirty    *table // written since the last Freeze
-	frozen   *table // on its way into pebble
-	// pending holds the applied records that dirty does not show yet.
-	pending      [][]byte
-	pendingBytes int
+	inPebble bool  // false spares a young group all look-ups
+	dirty    table // written since the last Freeze
+	frozen   table // on its way into pebble
 }
 
 // Group loads a group, with the mark of its last checkpoint, or nil if it has had none.
@@ -58,46 +53,18 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 	return g, mark
 }
 
-// Apply carries out a record that a Draft made. The record must not be changed afterwards.
+// Apply carries out a record that a Draft made.
 func (g *Group) Apply(record []byte) error {
-	if err := eachWrite(record, func([]byte, []byte, bool) {}); err != nil {
-		return err
-	}
-	g.pending = append(g.pending, record)
-	if g.pendingBytes += len(record); g.pendingBytes > maxPendingBytes || len(g.pending) > maxPendingRecords {
-		g.fold()
-	}
-	return nil
-}
-
-// Records wait until somebody reads, or up to these bounds. Taken together they find the table in the
-// processor's cache, where one at a time they would not.
-const (
-	maxPendingBytes   = 2 << 20
-	maxPendingRecords = 256
-)
-
-func (g *Group) fold() {
-	if len(g.pending) == 0 {
-		return
-	}
-	if g.dirty == nil {
-		g.dirty = &table{cells: map[string]*cell{}}
-	}
-	g.dirty.apply(g.pending)
-	g.pending, g.pendingBytes = nil, 0
+	return eachWrite(record, g.dirty.set)
 }
 
 // Get returns nil if there is no such key.
 func (g *Group) Get(key []byte) []byte {
-	g.fold()
-	for _, t := range [...]*table{g.dirty, g.frozen} {
-		if c := t.find(key); c != nil {
-			return c.value
-		}
+	if value, found := g.dirty.get(key); found {
+		return value
 	}
-	if !g.inPebble {
-		return nil
+	if value, found := g.frozen.get(key); found || !g.inPebble {
+		return value
 	}
 	return g.db.get(g.key(nil, key))
 }
@@ -106,14 +73,13 @@ func (g *Group) Get(key []byte) []byte {
 type Checkpoint struct {
 	group *Group
 	space
-	table *table
+	table table
 	mark  []byte
 }
 
 // Freeze begins a checkpoint. The one before it must have been released.
 func (g *Group) Freeze(mark []byte) *Checkpoint {
-	g.fold()
-	g.dirty, g.frozen, g.inPebble = nil, g.dirty, true
+	g.dirty, g.frozen, g.inPebble = table{}, g.dirty, true
 	return &Checkpoint{g, g.space, g.frozen, mark}
 }
 
@@ -130,16 +96,12 @@ func (db *DB) Save(checkpoints []*Checkpoint) error {
 }
 
 func (c *Checkpoint) fill(db *DB, b *pebble.Batch) (err error) {
-	if c.table != nil {
-		var key []byte
-		// The table's own order belongs to the group's goroutine, which may be sorting it.
-		for _, cell := range slices.SortedFunc(maps.Values(c.table.cells), byKey) {
-			key = append(c.key(key[:0], nil), cell.key...)
-			if cell.value != nil {
-				err = errors.Join(err, b.Set(key, cell.value, nil))
-			} else {
-				err = errors.Join(err, b.Delete(key, nil))
-			}
+	var key []byte
+	for _, cell := range c.table.sorted(nil, nil) {
+		if key = c.key(key[:0], cell.key); cell.value != nil {
+			err = errors.Join(err, b.Set(key, cell.value, nil))
+		} else {
+			err = errors.Join(err, b.Delete(key, nil))
 		}
 	}
 	return errors.Join(err, c.setMark(b, c.mark))
@@ -147,7 +109,7 @@ func (c *Checkpoint) fill(db *DB, b *pebble.Batch) (err error) {
 
 // Release frees the memory of a checkpoint that has been saved. It belongs on the group's goroutine.
 func (c *Checkpoint) Release() {
-	if c.group.frozen == c.table {
-		c.group.frozen = nil
+	if c.group.space == c.space {
+		c.group.frozen = table{}
 	}
 }

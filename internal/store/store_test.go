@@ -22,7 +22,7 @@ func open(t testing.TB, fs vfs.FS) *DB {
 
 func record(pairs ...string) (r []byte) {
 	for pair := range slices.Chunk(pairs, 2) {
-		r = appendWrite(r, pair[0], []byte(pair[1]), false)
+		r = appendWrite(r, []byte(pair[0]), []byte(pair[1]), false)
 	}
 	return r
 }
@@ -109,7 +109,7 @@ func TestShortLivedKeysNeverReachPebble(t *testing.T) {
 	db := open(t, vfs.NewMem())
 	g, _ := db.Group(1)
 	for i := range 1000 {
-		require.NoError(t, g.Apply(appendWrite(nil, fmt.Sprint(i), []byte("value"), true)))
+		require.NoError(t, g.Apply(appendWrite(nil, fmt.Append(nil, i), []byte("value"), true)))
 		require.NoError(t, g.Apply(record(fmt.Sprint(i), "")))
 	}
 	checkpoint(t, g, "mark")

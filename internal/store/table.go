@@ -3,144 +3,125 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"maps"
+	"hash/maphash"
+	"math/bits"
 	"slices"
-	"strings"
 )
 
-// cell is a key's latest value in memory. An empty value says that the key is deleted.
-type cell struct {
-	key   string
-	value []byte
-	// created says that nothing under this layer has the key, so that a deletion need leave no trace.
-	created bool
-	// borrowed says that value lies within a record.
-	borrowed bool
+// cell is a key's latest value in memory. A nil value says that the key is deleted.
+type cell struct{ key, value []byte }
+
+func byKey(a, b cell) int { return bytes.Compare(a.key, b.key) }
+
+func within(key, prefix, from []byte) bool {
+	return bytes.HasPrefix(key, prefix) && bytes.Compare(key, from) >= 0
 }
 
-// vanished reports whether the key has come and gone.
-func (c *cell) vanished() bool { return c.created && c.value == nil }
-
-func byKey(a, b *cell) int { return strings.Compare(a.key, b.key) }
-
-// table is a hash map that sorts its keys only when somebody scans: writes are many, scans few.
+// table is a hash table without pointers. As a Go map it was half of all that the collector had to
+// scan on a hub. A write appends an entry, so keys and values that have been handed out never change.
 type table struct {
-	cells map[string]*cell
-	// order is nil until the first scan. It keeps vanished cells until they outnumber the others.
-	order  []*cell
-	sorted int // how much of order is in order
+	entries []byte
+	// slots hold the top bits of a key's hash over its entry's offset plus one. Zero is empty.
+	slots []uint64
+	used  int
 }
 
-func (t *table) find(key []byte) *cell {
-	if t == nil {
-		return nil
-	}
-	return t.cells[string(key)]
-}
+const (
+	offsetBits = 40
+	offsetMask = 1<<offsetBits - 1
+)
 
-// apply carries out records. It copies the values that outlast them all, so as to pin none of them.
-func (t *table) apply(records [][]byte) {
-	written := make([]*cell, 0, 32)
-	for _, record := range records {
-		eachKnownWrite(record, func(key, value []byte, created bool) {
-			if c := t.set(key, value, created); !c.borrowed {
-				c.borrowed, written = true, append(written, c)
-			}
-		})
-	}
-	for _, c := range written {
-		c.value, c.borrowed = bytes.Clone(c.value), false
-	}
-}
+var seed = maphash.MakeSeed()
 
-func (t *table) set(key, value []byte, created bool) *cell {
-	c := t.find(key)
-	if c == nil {
-		c = &cell{key: string(key), created: created}
-		t.cells[c.key] = c
-		if t.order != nil {
-			t.order = append(t.order, c)
-		}
-	}
-	if c.value = value; c.vanished() {
-		delete(t.cells, c.key)
-		if len(t.order) > 2*len(t.cells) {
-			t.order, t.sorted = nil, 0
-		}
+// An entry is a byte of flags, the lengths of its key and value, and both of those.
+type entry []byte
+
+const entryHead = 9
+
+const (
+	// superseded says that a later entry has the key.
+	superseded = 1 << iota
+	// created says that nothing under this table has the key, so that a deletion need leave no trace.
+	created
+)
+
+func (e entry) cell() cell {
+	keyEnd := entryHead + int(binary.LittleEndian.Uint32(e[1:]))
+	c := cell{key: e[entryHead:keyEnd:keyEnd]}
+	if end := keyEnd + int(binary.LittleEndian.Uint32(e[5:])); end > keyEnd {
+		c.value = e[keyEnd:end:end]
 	}
 	return c
 }
 
-// from returns the cells from a key upward, in order. A vanished one may have a twin.
-func (t *table) from(key string) []*cell {
-	if t == nil {
-		return nil
-	}
-	if t.order == nil {
-		t.order = slices.Collect(maps.Values(t.cells))
-	}
-	if t.sorted < len(t.order) {
-		added := slices.SortedFunc(slices.Values(t.order[t.sorted:]), byKey)
-		// Merging from the top moves each old cell once.
-		for i, end := len(added)-1, t.sorted; i >= 0; i-- {
-			at, _ := slices.BinarySearchFunc(t.order[:end], added[i], byKey)
-			copy(t.order[at+i+1:], t.order[at:end])
-			t.order[at+i], end = added[i], at
+func (t *table) entry(slot uint64) entry { return t.entries[slot&offsetMask-1:] }
+
+// slot returns the one that holds a key, or the empty one that would.
+func (t *table) slot(key []byte) (slot *uint64, tag uint64) {
+	hash, mask := maphash.Bytes(seed, key), uint64(len(t.slots)-1)
+	tag = hash &^ offsetMask
+	for i := hash & mask; ; i = (i + 1) & mask {
+		if s := t.slots[i]; s == 0 || s&^offsetMask == tag && bytes.Equal(t.entry(s).cell().key, key) {
+			return &t.slots[i], tag
 		}
-		t.sorted = len(t.order)
 	}
-	at, _ := slices.BinarySearchFunc(t.order, &cell{key: key}, byKey)
-	return t.order[at:]
 }
 
-// A record is keys and values in turn, each with a uvarint length in front. A key's length is
-// doubled, and is odd if the key was absent before.
-
-var errBadRecord = errors.New("malformed record")
-
-func appendWrite[T string | []byte](record []byte, key T, value []byte, created bool) []byte {
-	head := 2 * uint64(len(key))
-	if created {
-		head++
-	}
-	record = append(binary.AppendUvarint(record, head), key...)
-	return append(binary.AppendUvarint(record, uint64(len(value))), value...)
-}
-
-// cutField takes a field whose length is shifted up by some bits.
-func cutField(record []byte, shift int) (field, rest []byte, ok bool) {
-	n, k := binary.Uvarint(record)
-	if n >>= shift; k <= 0 || n > uint64(len(record)-k) {
-		return nil, nil, false
-	}
-	return record[k:][:n:n], record[k:][n:], true
-}
-
-// EachWrite visits a record's writes in order. A nil value deletes its key.
-func EachWrite(record []byte, visit func(key, value []byte)) error {
-	return eachWrite(record, func(key, value []byte, _ bool) { visit(key, value) })
-}
-
-func eachWrite(record []byte, visit func(key, value []byte, created bool)) error {
-	for len(record) > 0 {
-		key, rest, _ := cutField(record, 1)
-		value, rest, ok := cutField(rest, 0)
-		if !ok {
-			return errBadRecord
+func (t *table) get(key []byte) (value []byte, found bool) {
+	if t.used > 0 {
+		if slot, _ := t.slot(key); *slot != 0 {
+			return t.entry(*slot).cell().value, true
 		}
-		if len(value) == 0 {
-			value = nil
-		}
-		visit(key, value, record[0]&1 == 1)
-		record = rest
 	}
-	return nil
+	return nil, false
 }
 
-// eachKnownWrite is eachWrite for a record that was made here, or has been checked.
-func eachKnownWrite(record []byte, visit func(key, value []byte, created bool)) {
-	if err := eachWrite(record, visit); err != nil {
-		panic(err)
+func (t *table) set(key, value []byte, isNew bool) {
+	if size := entryHead + len(key) + len(value); 4*t.used >= 3*len(t.slots) || size > cap(t.entries)-len(t.entries) {
+		t.rebuild(size)
 	}
+	slot, tag := t.slot(key)
+	var flags byte
+	if *slot != 0 {
+		old := t.entry(*slot)
+		flags = old[0]
+		old[0] |= superseded
+	} else if t.used++; isNew {
+		flags = created
+	}
+	*slot = tag | uint64(len(t.entries)+1)
+	e := binary.LittleEndian.AppendUint32(append(t.entries, flags), uint32(len(key)))
+	t.entries = append(append(binary.LittleEndian.AppendUint32(e, uint32(len(value))), key...), value...)
+}
+
+// each visits the cells, except those that have come and gone.
+func (t *table) each(visit func(c cell, isNew bool)) {
+	for e := entry(t.entries); len(e) > 0; {
+		c, isNew := e.cell(), e[0]&created != 0
+		if e[0]&superseded == 0 && (c.value != nil || !isNew) {
+			visit(c, isNew)
+		}
+		e = e[entryHead+len(c.key)+len(c.value):]
+	}
+}
+
+// rebuild drops what is dead, and leaves room for as much again as is left, and for size bytes.
+func (t *table) rebuild(size int) {
+	old, cells := *t, 0
+	old.each(func(c cell, _ bool) { cells, size = cells+1, size+entryHead+len(c.key)+len(c.value) })
+	// Room in proportion to what has passed through spares a small, busy table frequent rebuilds.
+	spare := min(cap(old.entries), 512<<10)
+	*t = table{entries: make([]byte, 0, 2*size+spare), slots: make([]uint64, 8<<bits.Len(uint(cells/4+spare/512)))}
+	old.each(func(c cell, isNew bool) { t.set(c.key, c.value, isNew) })
+}
+
+// sorted returns the cells whose keys begin with prefix and are not below from.
+func (t *table) sorted(prefix, from []byte) (cells []cell) {
+	t.each(func(c cell, _ bool) {
+		if within(c.key, prefix, from) {
+			cells = append(cells, c)
+		}
+	})
+	slices.SortFunc(cells, byKey)
+	return cells
 }

@@ -43,7 +43,6 @@ type replica struct {
 //
 // It holds no vote, because a replica that starts always counts its vote as spent.
 type Change struct {
-	_     struct{} `cbor:",toarray"`
 	Node  uint32
 	Index group.Index
 	// Sequence counts the group's Changes. It tells replay which ones a checkpoint has covered.
@@ -56,6 +55,21 @@ type Change struct {
 	Entries []entry
 	// Crew is set in a mark, and when it is new.
 	Crew []byte
+}
+
+// Walk implements codec.Flat.
+func (c *Change) Walk(w *codec.Walker) {
+	codec.Number(w, &c.Node)
+	codec.Number(w, &c.Index)
+	for _, field := range [...]*uint64{&c.Sequence, &c.Term, &c.Commit, &c.Floor, &c.After.Term, &c.After.Index} {
+		codec.Number(w, field)
+	}
+	codec.Bytes(w, &c.Crew)
+	codec.List(w, &c.Entries, func(e *entry, w *codec.Walker) {
+		codec.Number(w, &e.Term)
+		codec.Bytes(w, &e.Crew)
+		codec.Bytes(w, &e.Data)
+	})
 }
 
 // DecodeChange reads a record that a Core appended.
