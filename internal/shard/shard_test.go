@@ -19,7 +19,12 @@ const (
 // apart returns two phones whose channels are on different shards of their hub.
 func apart(t *testing.T) (w *rig.World, hub *rig.Node, a, b *rig.End) {
 	t.Helper()
-	w, hub, phones := rig.Star(t, 1, 4, rig.Options{Shards: 2})
+	return apartOn(t, rig.Options{Shards: 2})
+}
+
+func apartOn(t *testing.T, o rig.Options) (w *rig.World, hub *rig.Node, a, b *rig.End) {
+	t.Helper()
+	w, hub, phones := rig.Star(t, 1, 4, o)
 	a = phones[0]
 	return w, hub, a, phones[slices.IndexFunc(phones, func(p *rig.End) bool { return p.Far.Shard() != a.Far.Shard() })]
 }

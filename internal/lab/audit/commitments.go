@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"time"
 	"bytes"
 	"errors"
 	"runtime"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
@@ -74,6 +76,12 @@ func (a *auditor) checkSnapshot(c *channel, s record.Snapshot) {
 		if !asked || hub != 0 {
 			a.fail("A candidate of channel %d moves %d sat for the member and %d for the hub, which nobody asked for", c.number, member, hub)
 		}
+		// Between an attempt's two signatures an end lists a candidate that it has no commitment for.
+		// It has given no input signature, so that candidate cannot confirm.
+		holds := slices.ContainsFunc(s.Commitments.Commitments, func(c op.Commitment) bool { return c.Funding == candidate.Funding })
+		if !holds && !candidate.Signed && !a.broadcastBy(candidate.Funding.Hash, s.Start) {
+			continue
+		}
 		held := a.checkCommitment(c, s, candidate.Funding, view.Capacity+member+hub)
 		if want := current.ToLocal + candidate.LocalDelta; held != nil && held.ToLocal != want {
 			a.fail("The %s's commitment on a candidate of channel %d pays it %d sat, not %d", name, c.number, held.ToLocal, want)
@@ -85,6 +93,11 @@ func (a *auditor) checkSnapshot(c *channel, s record.Snapshot) {
 			a.fail("At %.1f s the %s held nothing for %v, which could have confirmed and spends channel %d", s.End.Seconds(), name, tx.id, c.number)
 		}
 	}
+}
+
+func (a *auditor) broadcastBy(id chainhash.Hash, at time.Duration) bool {
+	tx := a.ledger.byID[id]
+	return tx != nil && tx.At < at
 }
 
 // checkCommitment finds the snapshot's commitment on a funding, and returns it if it is valid.

@@ -32,6 +32,7 @@ type Options struct {
 	Hub         bool
 	SettleEvery time.Duration
 	MaxMembers  int
+	HoldFor time.Duration
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
@@ -84,7 +85,7 @@ func (w *World) Node(name string, o Options) *Node {
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
-		Coordinator: o.Hub, Policy: Policy, Alone: o.Alone, Observer: n.observe, Log: log,
+		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Alone: o.Alone, Observer: n.observe, Log: log,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{

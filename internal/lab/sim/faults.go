@@ -54,7 +54,7 @@ type tripwire struct {
 }
 
 var tripTypes = [][]lnwire.Type{
-	{lnwire.TypeUpdateAddHTLC, lnwire.TypeUpdateFulfillHTLC, lnwire.TypeUpdateFailHTLC, lnwire.TypeUpdateFee},
+	{lnwire.TypeUpdateAddHTLC, lnwire.TypeUpdateAddShort, lnwire.TypeUpdateFulfillHTLC, lnwire.TypeUpdateFailHTLC, lnwire.TypeUpdateFee},
 	{lnwire.TypeCommitmentSigned, lnwire.TypeRevokeAndAck},
 	{lnwire.TypeStfu, lnwire.TypeSpliceInit, lnwire.TypeSpliceAck, lnwire.TypeTxInitRBF, lnwire.TypeTxAckRBF},
 	{lnwire.TypeTxComplete},

@@ -35,6 +35,7 @@ type node struct {
 
 	// standard makes it a peer that knows only BOLT 2's splices.
 	standard      bool
+	holdFor time.Duration
 	settleEvery   time.Duration
 	anchorReserve ln.Sat
 	maxMembers    int
@@ -74,6 +75,7 @@ func (w *world) nodeByID(id ln.NodeID) *node {
 func (w *world) populate() {
 	w.hub = w.addNode("hub", 3, 2+w.rand.IntN(2))
 	w.hub.settleEvery, w.hub.maxMembers = pick(w, 0, 0, 9*time.Second), pick(w, 0, 0, 2)
+	w.hub.holdFor = 10 * time.Second * time.Duration(w.hub.ring.NodeID()[1]%3)
 	for i := range 3 + w.rand.IntN(2) {
 		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
@@ -106,7 +108,7 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, Alone: !hub, Policy: policy, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 	})
 }
 

@@ -64,7 +64,7 @@ func (w *world) pay() {
 	}
 	p.order = &op.Pay{
 		Key: w.newKey(), Payee: to.node.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
-		FinalDelta: finalDelta, Channel: from.alias,
+		FinalDelta: finalDelta, Channel: from.alias, ShortOnion: p.preimage[0]%2 == 0 && !to.node.standard,
 	}
 	if to.channel != from.channel {
 		p.order.Hints = [][]ln.Hop{{to.stored.Channel.Hint}}

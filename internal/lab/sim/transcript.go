@@ -50,6 +50,9 @@ func (k *link) resumeTalk(e *end, m *lnwire.ChannelReestablish) {
 
 // transcribe takes in a message that e sends.
 func (k *link) transcribe(e *end, message lnwire.Message) {
+	if short, ok := message.(*lnwire.UpdateAddShort); ok {
+		message = &short.UpdateAddHTLC
+	}
 	t, u := k.talk(e.channel), update{kind: message.Type()}
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:

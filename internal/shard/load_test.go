@@ -1,0 +1,64 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// lag makes each of a hub's Steps come that late, while a phone pays it some times.
+func lag(w *rig.World, phone *rig.End, by time.Duration, payments int) {
+	w.BeforeTurn = func() { w.Sim.Skip(by) }
+	for range payments {
+		phone.Pay(phone.Far, 1000)
+		w.Run()
+	}
+	w.BeforeTurn = nil
+}
+
+// refused makes 50 payments, and counts those that fail. They must fail as busy.
+func refused(w *rig.World, phone *rig.End) (n int) {
+	for range 50 {
+		if err := phone.Pay(phone.Far, 1000).Failure(); err != nil {
+			rig.Equal(w, "refusal", err.Code, op.Busy)
+			n++
+		}
+	}
+	return n
+}
+
+func TestAHubThatIsBehindHasItsPeersRefuse(t *testing.T) {
+	w, _, phones := rig.Star(t, 1, 2, rig.Options{})
+	busy, quiet := phones[0], phones[1]
+	lag(w, busy, 20*time.Millisecond, 20)
+	rig.Equal(w, "advice from a hub that keeps up", len(rig.Sent[*lnwire.Throttle](busy.Far.Out)), 0)
+
+	lag(w, busy, 300*time.Millisecond, 20)
+	n := refused(w, quiet)
+	w.Must(n > 10, "even a peer that has sent nothing holds back", n)
+	rig.Equal(w, "payments that reached the hub", len(rig.Sent[*lnwire.UpdateAddHTLC](quiet.Out)), 50-n)
+
+	w.Advance(20 * time.Second)
+	rig.Equal(w, "refusals once it has caught up", refused(w, quiet), 0)
+	quiet.Agree(0)
+}
+
+func TestAHubThatIsBehindRefusesForStandardPeers(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+	other := w.Node("standard", rig.Options{Features: rig.Standard()})
+	w.Connect(hub, other)
+	standard := w.Open(hub, 2*rig.Half, half, other)[0].Far
+	lag(w, phones[0], 300*time.Millisecond, 20)
+	failed := 0
+	for range 50 {
+		if err := standard.Pay(phones[0], 1000).Failure(); err != nil {
+			rig.Equal(w, "refusal", err.Code, op.Busy)
+			failed++
+		}
+	}
+	w.Must(failed > 10, "the hub refuses its share", failed)
+	rig.Equal(w, "advice", len(rig.Sent[*lnwire.Throttle](standard.Far.Out)), 0)
+}
