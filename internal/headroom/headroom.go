@@ -44,3 +44,6 @@ func Read() Heap {
 	metrics.Read(samples)
 	return Heap{int64(samples[0].Value.Uint64() + samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())}
 }
+
+// ForHub is the headroom of a hub's process that has that many threads.
+func ForHub(threads int) int64 { return int64(threads) * 64 << 20 }

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
@@ -99,6 +101,7 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
+		headroom.Keep(headroom.ForHub(runtime.GOMAXPROCS(0)))
 	}
 	if c.Peer.Listen != "" {
 		var err error

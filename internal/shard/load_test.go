@@ -9,14 +9,15 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// lag makes each of a hub's Steps come that late, while a phone pays it some times.
-func lag(w *rig.World, phone *rig.End, by time.Duration, payments int) {
-	w.BeforeTurn = func() { w.Sim.Skip(by) }
-	for range payments {
-		phone.Pay(phone.Far, 1000)
-		w.Run()
+// lag makes each of a hub's Steps come that late for 3 s, while a phone keeps sending it messages.
+func lag(w *rig.World, phone *rig.End, by time.Duration) {
+	for range 3 * time.Second / by {
+		phone.Out.Inject(&lnwire.Throttle{Share: lnwire.WholeShare})
+		phone.Out.Pass(1)
+		phone.Far.Shard().Step()
+		w.Sim.Skip(by)
 	}
-	w.BeforeTurn = nil
+	w.Advance(300 * time.Millisecond)
 }
 
 // refused makes 50 payments, and counts those that fail. They must fail as busy.
@@ -33,10 +34,10 @@ func refused(w *rig.World, phone *rig.End) (n int) {
 func TestAHubThatIsBehindHasItsPeersRefuse(t *testing.T) {
 	w, _, phones := rig.Star(t, 1, 2, rig.Options{})
 	busy, quiet := phones[0], phones[1]
-	lag(w, busy, 20*time.Millisecond, 20)
+	lag(w, busy, 20*time.Millisecond)
 	rig.Equal(w, "advice from a hub that keeps up", len(rig.Sent[*lnwire.Throttle](busy.Far.Out)), 0)
 
-	lag(w, busy, 300*time.Millisecond, 20)
+	lag(w, busy, time.Second/2)
 	n := refused(w, quiet)
 	w.Must(n > 10, "even a peer that has sent nothing holds back", n)
 	rig.Equal(w, "payments that reached the hub", len(rig.Sent[*lnwire.UpdateAddHTLC](quiet.Out)), 50-n)
@@ -51,7 +52,7 @@ func TestAHubThatIsBehindRefusesForStandardPeers(t *testing.T) {
 	other := w.Node("standard", rig.Options{Features: rig.Standard()})
 	w.Connect(hub, other)
 	standard := w.Open(hub, 2*rig.Half, half, other)[0].Far
-	lag(w, phones[0], 300*time.Millisecond, 20)
+	lag(w, phones[0], time.Second/2)
 	failed := 0
 	for range 50 {
 		if err := standard.Pay(phones[0], 1000).Failure(); err != nil {

@@ -1,11 +1,11 @@
 package audit
 
 import (
-	"time"
 	"bytes"
 	"errors"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"

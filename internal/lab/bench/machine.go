@@ -200,7 +200,7 @@ func (m *machine) mount(ctx context.Context) (*proc.Child, error) {
 	if m.locked(func() { due = m.off == 0 && m.child == nil }); !due {
 		return nil, nil
 	}
-	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads, Headroom: int64(m.hubThreads) * hubHeadroom})
+	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads, Headroom: headroom.ForHub(m.hubThreads)})
 	if err != nil {
 		return nil, err
 	}

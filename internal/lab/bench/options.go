@@ -72,9 +72,9 @@ const (
 	coresPerHubCore = 3
 	// coresPerShard leaves a shard's worker the cores that its sockets, log and store need.
 	coresPerShard = 1.5
-	// A heap may grow by this much for each thread between collections.
-	hubHeadroom, peerHeadroom = 64 << 20, 256 << 20
-	anyLoopbackPort           = "127.0.0.1:0"
+	// The peers' heaps may grow by this much for each thread between collections.
+	peerHeadroom    = 256 << 20
+	anyLoopbackPort = "127.0.0.1:0"
 )
 
 // layout is how a run is spread over the hosts, and over this one's cores.

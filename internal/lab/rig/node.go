@@ -32,7 +32,7 @@ type Options struct {
 	Hub         bool
 	SettleEvery time.Duration
 	MaxMembers  int
-	HoldFor time.Duration
+	HoldFor     time.Duration
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat

@@ -35,7 +35,7 @@ type node struct {
 
 	// standard makes it a peer that knows only BOLT 2's splices.
 	standard      bool
-	holdFor time.Duration
+	holdFor       time.Duration
 	settleEvery   time.Duration
 	anchorReserve ln.Sat
 	maxMembers    int

@@ -10,7 +10,7 @@ const (
 	// turns grows, and reaches longestRest at busyRate.
 	calmRate    = 500
 	busyRate    = 2500
-	longestRest = 20 * time.Millisecond
+	longestRest = 10 * time.Millisecond
 	// rateMemory is the time over which the rate is averaged.
 	rateMemory = 100 * time.Millisecond
 )
