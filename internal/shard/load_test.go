@@ -12,8 +12,7 @@ import (
 // lag makes each of a hub's Steps come that late for 3 s, while a phone keeps sending it messages.
 func lag(w *rig.World, phone *rig.End, by time.Duration) {
 	for range 3 * time.Second / by {
-		phone.Out.Inject(&lnwire.Throttle{Share: lnwire.WholeShare})
-		phone.Out.Pass(1)
+		phone.Out.Slip(&lnwire.Throttle{Share: lnwire.WholeShare})
 		phone.Far.Shard().Step()
 		w.Sim.Skip(by)
 	}

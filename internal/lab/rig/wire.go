@@ -168,6 +168,9 @@ func (l *Lane) Inject(messages ...lnwire.Message) {
 	}
 }
 
+// Slip hands messages to the receiver's shard at once, and runs nothing.
+func (l *Lane) Slip(messages ...lnwire.Message) { l.deliver(messages) }
+
 // Take removes and returns the messages that are on their way.
 func (l *Lane) Take() (messages []lnwire.Message) {
 	for _, p := range l.queue {
