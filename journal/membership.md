@@ -41,7 +41,7 @@ wait, as two empty ones do.
 `go test ./internal/replica/core -run SeatsMove -seeds 1500` moves seats and leaders at random among four to seven machines, under the
 restart rule's faults and others aimed at each step of a move. All seeds passed, with 15,475 moves, 5,766 cancelled, 16,470 handovers,
 21,920 crashes, 3,045 rollbacks and 6,226 wipes. That was before the check for two old disks. A later run of 5,000 seeds ran out of
-memory and gave no result, because finished seeds were never freed.
+memory and gave no result, because finished seeds were never freed. With that mended, the first 1,000 seeds pass on the final rules.
 
 | Break | Seeds that fail, of 120 | A directed test that fails |
 | --- | --- | --- |
