@@ -47,14 +47,17 @@ func NewClient(addr, run string) *Client {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func (c *Client) do(ctx context.Context, method, path string, body []byte) (values [][]byte, header http.Header, err error) {
-	for began := time.Now(); ; time.Sleep(retryEvery) {
+	// Patience counts from the first failure, which may itself be due to a long freeze of this host.
+	for failed := (time.Time{}); ; time.Sleep(retryEvery) {
 		values, header, err = c.try(ctx, method, path, body)
 		switch {
 		case err == nil || errors.Is(err, ErrOtherRun) || errors.Is(err, ErrRestarted):
 			return values, header, err
 		case ctx.Err() != nil:
 			return nil, nil, context.Cause(ctx)
-		case time.Since(began) > patience:
+		case failed.IsZero():
+			failed = time.Now()
+		case time.Since(failed) > patience:
 			return nil, nil, fmt.Errorf("the lead has not answered for %v: %w", patience, err)
 		}
 	}
