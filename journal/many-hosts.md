@@ -72,3 +72,39 @@ process's own times run backwards, which the audit would take for a lost commitm
 
 **A lone peer is 41 to 44 MB resident,** over the 35 MB target. Only 8 to 12 MB is its own. The rest is the 46 MB
 program, which the kernel maps in large pieces and all of them share. The result gives both figures.
+
+## Runs
+
+**Nothing has run on separate machines.** Three attempts to start five or six virtual machines, at 15:46, 16:11 and
+16:23 UTC on 5 January 2027, were each refused for lack of capacity. They were charged 67 core-hours. So real power
+loss, a real partition, real clock drift, and `harbor.toml` at scale 1 with 2,000 lone peers are all untried. A
+partition from outside has been worked out only from made-up beats.
+
+Every run below had 6 cores of one 32-core AMD EPYC host with ext4, shared with other work, so the latencies say
+little. *Short* is `harbor.toml`'s peers for 20 s, with 1,100 payments a second at scale 1 and one wave of 300.
+
+| Commit | Run | Hub ran / waited, s | |
+| --- | --- | --- | --- |
+| Before 02d2df0 | Short, scale 1, load 0.3, 2 hub cores | | Stopped in set-up: the elections above |
+| 6995a4a | The same, 3 hub cores | | Stopped after a drain that did not end: the search for ports above |
+| 28da23d | The same | 20 / 11 | Audited: 50,000 channels opened in 37 s, read back in 9 s, judged in 10 s. Failed on a clear p99 of 2,049 ms |
+| 28da23d | Seven lab hosts on loopback, `--outside`, 2,000 channels, 100 s at 172 payments a second | 116 / 301 | **Passed**. See below |
+| a9a9eb8 | `restart-storm.toml`, scale 0.15 | | Broke off at 88 s, when the host stood still for 11 minutes. It was later seen out of memory, from another program |
+| d1c5f1f | The same | 252 / 408 | **Passed**. 3,000 channels converged in 5.9 s |
+| After d1c5f1f | Short, scale 0.1, 2,000 lone peers on 5 cores | | Stopped by hand at 48 s, after two settlements had lost every member |
+| The same, with lone peers looking for blocks once a second | The same | 10 / 62 | Audited. Failed on p99s of 1,656 and 1,793 ms, and on 4 settlements for 1. The load average was 340 |
+
+No run in the table that reached its audit broke a check on money or state. In the last two, members did not answer
+in time. My guess is that each of some 120 lone members looks up the settlement's inputs for itself, on cores that
+were already full. I have not shown that, nor that the slower polling helped.
+
+The faults of the run with seven hosts were signals to the hub hosts' processes, while one settlement was open:
+
+| Done | Recorded | Converged in |
+| --- | --- | --- |
+| SIGKILL to one, started again after 6 s | `kill`, 8.4 to 14.5 s | 3.4 s |
+| SIGSTOP to one for 6 s | `pause`, 30.5 to 36.5 s | 7.8 s |
+| SIGKILL to all four, started again after 4 s | `kill` of all, 52.3 to 56.6 s | 4.6 s |
+| SIGKILL to one, for good | `kill`, from 76.4 s | 2.9 s |
+
+The frozen machine's channels converged only after it woke, which suggests that their peers stayed with it.

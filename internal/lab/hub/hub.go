@@ -174,7 +174,7 @@ func behind(host *replica.Host) string {
 
 func (m *machine) start(ctx context.Context, cfg Config) (*node.Node, *replica.Host, error) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	source, err := cfg.Chain.Dial(ctx)
+	source, err := cfg.Chain.Dial(ctx, 0)
 	if err != nil {
 		return nil, nil, err
 	}

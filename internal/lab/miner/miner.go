@@ -28,9 +28,9 @@ const Role = "chain"
 // Access says how to reach the chain's JSON-RPC.
 type Access struct{ URL, User, Password string }
 
-// Dial connects a chain client.
-func (a Access) Dial(ctx context.Context) (*chain.Client, error) {
-	return chain.Dial(ctx, chain.Config{URL: a.URL, User: a.User, Password: a.Password})
+// Dial connects a chain client, which looks for a new block so often. Zero means the default.
+func (a Access) Dial(ctx context.Context, poll time.Duration) (*chain.Client, error) {
+	return chain.Dial(ctx, chain.Config{URL: a.URL, User: a.User, Password: a.Password, Poll: poll})
 }
 
 // Config describes the chain at its start.

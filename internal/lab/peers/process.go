@@ -139,6 +139,9 @@ const (
 	phoneSegment, mostSegment = 16 << 20, 128 << 20
 )
 
+// lonePoll is how often a peer with a chain client to itself looks for a block. Thousands may share one chain.
+const lonePoll = time.Second
+
 type process struct {
 	plan     workload.Part
 	payments string
@@ -195,7 +198,11 @@ func Register(s *proc.Server) {
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
 	p.plan, p.payments, p.tapAll = cfg.Part, cfg.Payments, cfg.TapAll
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	source, err := cfg.Chain.Dial(ctx)
+	var poll time.Duration
+	if len(p.plan.Peers) == 1 {
+		poll = lonePoll
+	}
+	source, err := cfg.Chain.Dial(ctx, poll)
 	if err != nil {
 		return nil, err
 	}
