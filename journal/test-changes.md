@@ -113,3 +113,39 @@ and the new ones none. The eight records of the last check still pass; no seed w
 The main gap, that the coin itself is unknown, is stated truthfully. It is the driver's, since `GetWallet` gives `reserved_by`. None of these is fixed yet.
 
 **`coinsRespent` now has both small fixes that the review prescribed.** The coin must be 3 deep at the signing, and no withdrawal answered before the cancel counts. Each has a hand-built forgery, the honest case's coin moved from 1 deep to 3, and the twelve saved records of the last two checks still pass. Nobody else has read this change. The slack in `enterBumps`, and the unknown coin, remain.
+
+## After the speed round
+
+This covers e81f02d to a22e9ba. The runs were on 32 AMD EPYC cores without AVX-512 IFMA, so **none exercised the vector curve**. Each was made once.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `CI=true bash .ci/run` | 4d181bc | **Failed** in `TestChildThatDiesFailsTheRunByName`, and so stopped before the race step. Lint, vet and the other 52 packages passed |
+| `go test -race ./...` | a22e9ba | **Failed** in the same test alone. No race was reported |
+| `go run ./check`, four side by side | 4d181bc | Seeds 887667725, 112380253, 840861256 and 608944494 held every promise. Longest pause 1.59 s, slowest convergence 3.02 s |
+| `go run ./check -phones 30 -rate 400` | a22e9ba | Seed 14434781 held every promise, over 394,611 calls. Longest pause 1.59 s, slowest convergence 3.52 s |
+| `go test ./internal/lab/bench -run Workloads -all` | 4d181bc | All five passed |
+| `splicelab sim --seed 466300001`, for 110 s | 4d181bc | 2,324 seeds passed, and none failed |
+
+| Change | Verdict |
+| --- | --- |
+| `checkSnapshot` skips a candidate with no commitment, if it is neither signed nor broadcast | **Right, but it takes the end's word.** Check 3 asks only for candidates that could confirm. `Signed` is set with the end's own signature on the funding input, at the hub too, and without that none can. But an end that lost both the flag and the commitment now passes until the broadcast. For a member the record has `StepInputSig`, which should also end the excuse. No forgery pins either condition alone |
+| `TestChildThatDiesFailsTheRunByName` kills every process of peers, not the first (02d2df0) | **Wrong.** It still expects `peers-0`, and the lab names whichever it sees end first: `peers-5` and `peers-2` above. It should kill one process and require that name |
+| The simulator's hub holds payments for 0, 10 or 20 s, and up to half of the payments ask for short onions | **As strict.** No limit or assertion changed, and the tripwire and transcript know the new message. A seed no longer replays its earlier history |
+| The replica's storm spoils no second disk until the first knows the newest set of machines | **As strict.** It is the documented assumption, and changes nothing while no replica moves |
+| `FuzzPacketBody` skips a packet that ends in a later set of machines | **Justified, but a little wide.** It also skips the three kinds that carry no such stamp |
+| The mesh hears a machine numbered past the founders | **Justified.** Machines can be added. The secret, the cluster's size and the upper bound are still tested |
+| `TestShortLivedKeysNeverReachPebble` marks its keys as created | **Narrower, as the store is.** Only `Create` has that saving now. No answer depends on it |
+| `TestInitWritesNothingAfterAMistake` uses an address without a port | **Justified.** `0.0.0.0:3` became valid, since `init` now writes a certificate for it. The error must still name `api.listen` |
+
+Nothing in `check/` or `workloads/` changed, and no other fault test's limits, timing, workload or seed. So the outside check does not hold the node to these new promises:
+
+| Promise | What the outside check does |
+| --- | --- |
+| Adding, draining and replacing machines, moving replicas and leaders, a rebuild after 10 minutes, `cluster status --wait` | It keeps three fixed machines, so no replica moves |
+| A clean stop hands over within 3 s, and a leader is elected in about a second | It sends SIGTERM and SIGKILL, but times neither |
+| Two old disks wait for the operator | It spoils one at a time |
+| A payment waits 20 s for its payee, survives a failover and raises a wake event; the limits of 64 and 16,384 | Holding is on, so outcomes and books are judged. A held payment that failed early would pass |
+| Shedding and throttling; splices and payments under way are never shed | It does not overload the hub: 9 attempts were `busy` at 400 payments a second |
+| A signature lingers at most 1.5 s; when short onions are used | Only their effect on outcomes, books and convergence is judged |
+| Token scopes and rates, TLS, the bounds on handshakes, the order of admission | Nothing |
