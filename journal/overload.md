@@ -1,0 +1,36 @@
+# Overload, and payments to sleeping phones
+
+## The problem
+
+A Lightning node cannot refuse a payment at the door. By the time that it may fail an HTLC it has done two commitments, and failing it
+takes two more, so a refusal costs half of a forward. Payers retry about once a second for 30 s. At twice the load that a hub can carry,
+refusals alone would need many times its CPU.
+
+## What was tried
+
+| | Commit | Result |
+| --- | --- | --- |
+| The hub refuses when it is 500 ms behind. It also asks its peers to send only a share, on messages that it is sending anyway. The share is cut by 0.7 for each slow probe, and doubles every 2 s | cc441c1 | **10 payments a second** succeeded, of 4,000 offered to a hub of one core |
+| The share is steered by the wait and its growth, and every peer is told within 300 ms | 1b4edff, less its pause after a cut | **1,942 a second**, at 508 us each: the whole core |
+
+The first collapse was found by accident. A comparison ran on a processor without vector lanes, so at four times what the hub could
+carry, and 2 to 3% of payments succeeded in all six runs. There were three faults in it.
+
+- One probe was out at a time. With a queue of 10 s, the share was cut once in 10 s and doubled five times meanwhile.
+- Advice rode on answers, so it waited in the very queue that it was meant to prevent. A peer's first payment always got in.
+- The hub's own refusals were all or nothing, and kept it busy enough never to stop refusing.
+
+The probe first went through the gate, to take in a slow disk as well. But a disk that takes 80 ms for each flush is never caught up
+with, however few payments there are, so the share would have fallen to nothing. A disk that really cannot keep up stops the Steps, and
+the plain probe sees that.
+
+The second version swung between 450 and 2,900 payments a second over about 15 s, because it cut again before the last cut had come back
+from the peers. It now waits 800 ms after a cut, and rises half as fast.
+
+An overloaded run can fail its drain with nothing wrong: a payment that is held for 30 s may make its last attempt 60 s after its time.
+
+## Sleeping phones
+
+Two thirds of phones are asleep, and a payment to one was refused and retried until it woke. At the baseline that made 53,172 retries
+for 162,586 payments, each at half the cost of a forward. The outgoing shard now keeps the payment, durably, for up to 20 s. On
+`harbor.toml` cut to 32 s at `load` 2 there were 2,533 retries for 319,628 payments.

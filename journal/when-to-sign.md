@@ -1,0 +1,59 @@
+# When to sign, and when to step
+
+## The problem
+
+At the baseline a payment on `harbor.toml` cost the hub 10.7 ms, and no one function held much of it. Nearly every event had a Step to
+itself, and so its own record, three flushes, their wake-ups, and a curve batch of two or three jobs. Vector lanes are worth nothing
+at that size. The design's lead was a signing tick for each channel: in its model, 150 ms cut a full channel from 37 commitments a
+second to 13.
+
+There are two places to wait. A *worker* can rest between turns, which batches across channels. A *channel* can wait before it
+signs, which batches within one.
+
+All runs are on one shared 32-core host, with other builds and benchmarks running. The same binary varied by about 15% in CPU.
+
+## Resting between turns
+
+The first idea was a token bucket of turns. It was dropped unbuilt: one payer who pays back to back would empty it, and then wait at
+every gate for no gain. Growing the rest while it yields fuller turns was dropped too, because at no rest every turn holds one event
+and it never starts. What was built goes by the rate of events: no rest below 500 a second, the longest from 2,500 (3f397ce).
+
+| `harbor.toml` cut to 32 s, no splices | Longest rest | Hub CPU per payment | p50 / p99, clear |
+| --- | --- | --- | --- |
+| Scale 0.4, `load` 2 | 20 ms | 706 us | 483 / 840 ms |
+| Scale 1, `load` 2 | 20 ms | 615 us | 554 / 1,179 ms |
+
+The guess was that eleven gates at half of 20 ms each would add about 110 ms. They added over 300: the baseline's p50 was 218 ms. A
+payment waits for the rest, then for the longer turn that the rest has made, and then for a follower that is in such a turn of its
+own. The longest rest is now 10 ms (9c857f8).
+
+## A tick for each channel
+
+`saturate.toml` cut to 26 s, scale 0.01, 12,500 payments a second, workers resting up to 20 ms. The tick is in cc441c1, set by the
+variable `SIGN`. One run each.
+
+| Rule | Hub CPU per payment | Bytes, three replicas | p50 / p99 |
+| --- | --- | --- | --- |
+| At once | 238 us | 6,087 | 543 / 805 ms |
+| Fixed tick, 150 ms | 232 us | 5,917 | 777 / 1,059 ms |
+| 150 ms, from 4 HTLCs in flight | 244 us | 5,956 | 786 / 1,101 ms |
+| 220 ms, from 4 HTLCs in flight | 234 us | 6,020 | 920 / 1,312 ms |
+
+The tick lost: no gain outside the noise, and every setting broke the p99 limit. A channel cannot sign again until the peer has
+revoked, so the round trip and the workers' rests already act as a tick of about 100 ms. What the longer tick saves in commitments it
+probably pays back in HTLCs that live longer; that was not counted. It was not tried with three candidates.
+
+## Waiting only where nobody else does
+
+A payment waits for the commitments that add it, but not for those that remove it once it is settled. So those can wait for the next
+payment at no cost in latency (af9dbb2).
+
+The first version let both ends linger on any settled payment, which makes two commitments of a payment's four. It failed twice.
+
+- Tests that pay twice and expect rest failed. They stand for a real phone that pays twice and is put away: an HTLC left in its
+  commitment closes the channel when it expires. Lingering now needs 5 s of steady traffic.
+- `TestSpliceInAndOutFromEitherEnd` stalled. BOLT 2 lets an end send `stfu` only when its updates are in both commitments, so the other
+  end's lingering ran inside the pause, for up to 1.5 s of the 2 s. A message to hurry it would fix that, for perhaps 5% more. Now an
+  end lingers only on its own settlements, which makes three commitments of four.
+
+The saving in CPU is **not measured**. The one comparison ran on a processor without vector lanes, where both commits were overloaded.
