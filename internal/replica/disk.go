@@ -21,6 +21,8 @@ func (h *Host) until(s signal, work func() error) {
 
 // flushLog is the group commit: whatever is appended during one flush goes out in the next.
 func (h *Host) flushLog() {
+	// Replicas log the same bytes, and would otherwise all be busy with a checkpoint at once.
+	h.log.Shorten(h.cfg.SegmentBytes * int64(h.cfg.Self%3) / 3)
 	h.until(h.appended, func() error {
 		segment := h.log.Segment()
 		err := h.log.Flush()

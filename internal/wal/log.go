@@ -27,8 +27,10 @@ type Log struct {
 	fs           vfs.FS
 	dir          string
 	segmentBytes int64
-	oldest       uint64
-	current      atomic.Uint64
+	// shortBy is taken off the size of the current segment.
+	shortBy int64
+	oldest  uint64
+	current atomic.Uint64
 
 	mu      sync.Mutex
 	waiting batch
@@ -218,7 +220,8 @@ func (l *Log) Flush() error {
 	if cap(b.frame) <= keptBuffer {
 		l.spare.frame = b.frame[:0]
 	}
-	if l.offset >= l.segmentBytes {
+	if l.offset >= l.segmentBytes-l.shortBy {
+		l.shortBy = 0
 		if err := l.beginSegment(); err != nil {
 			return l.fail(err)
 		}
@@ -236,6 +239,9 @@ func (l *Log) fail(err error) error {
 	l.failed = fmt.Errorf("writing the log in %s: %w", l.dir, err)
 	return l.failed
 }
+
+// Shorten closes the current segment that many bytes early. It must come before the first Flush.
+func (l *Log) Shorten(bytes int64) { l.shortBy = bytes }
 
 // Segment returns the number of the segment that is being written.
 func (l *Log) Segment() uint64 { return l.current.Load() }
