@@ -103,3 +103,20 @@ its own disk. Raft's empty appends, which only announce a commit, are not sent.
 
 Nothing slows writers down if checkpoints fall behind: the log and the map just grow. One Step's
 record must fit in a mesh message, 128 MiB.
+
+## After the speed round
+
+Several things above no longer hold. Shares are of the hub's CPU, on a busy host.
+
+| Change | Why | Result |
+| --- | --- | --- |
+| Records of payments are laid out by hand, with one method for both directions (014ce6b) | CBOR's reflection on about 20 records a payment | Not measured alone |
+| A write may say that its key is new (014ce6b) | Looking up each deleted key in pebble was 4% | Gone from the profile |
+| One key for a Step's letters to a group, and the onion inside its HTLC. A leader indexes its unapplied writes only when it reads (8da3ce9) | About 22 writes a payment, each through four hash maps: 17% | `saturate.toml`, scale 0.01: 312 to 257 us, with other changes |
+| Followers gathered 2 MB of records and applied them together (8da3ce9, removed in bc621d7) | To find the map in the cache | 9% to 3-5% on 500 channels, but 7% on 50,000, and stalls |
+| A hash table without pointers, whose entries are appended (bc621d7) | The map took three allocations a key, and was 28% of the live objects | Collector 12% to 5%, allocation 9% to 6%. Applying stayed at 7%: it is cache misses |
+| Segments of 256 MiB, and no compression (17fad2f) | Each compaction rewrites every channel's cold record | `harbor.toml`: 14.4 kB a payment at `load` 1 before, 10.2 to 12.5 kB at `load` 2 after |
+| Checkpoints are staggered | All three machines log the same bytes, so they checkpointed together. p50 rose from 410 to 600 ms for two seconds in every ten | Not measured alone |
+| Huge pages for the heap | The profile is full of cache misses, in a virtual machine | 706 against 686 us, within the noise. Not kept |
+
+Gathering for 1 ms gave way to the rests in [when-to-sign.md](when-to-sign.md).
