@@ -36,7 +36,8 @@ type Config struct {
 	// Dial defaults to TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Workers is how many goroutines run groups. The default is two for every three cores, up to 16:
-	// sockets, the log and the collector need the third, and fewer workers make fuller batches.
+	// sockets, the log and the collector need the third, and fewer workers make fuller batches. A
+	// cluster's machine has twice as many again for its followers.
 	Workers int
 	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
 	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
@@ -89,7 +90,7 @@ func (c *Config) complete() error {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	c.Workers = cmp.Or(c.Workers, min((2*runtime.GOMAXPROCS(0)+2)/3, 16))
+	c.Workers = cmp.Or(c.Workers, int(c.bySize(3, 1))*min((2*runtime.GOMAXPROCS(0)+2)/3, 16))
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)

@@ -139,12 +139,14 @@ func (h *Host) receive(from int, packet []byte) {
 	}
 }
 
-// worker spreads the groups that this machine is meant to lead over all workers. While there are
-// workers to spare it keeps followers off theirs, so that no acknowledgement waits for a Step.
+// worker gives a third of a cluster machine's workers to the groups that it is first in line for, and a
+// third to each of the next two ranks. No acknowledgement then waits for a Step, and a lead that moves
+// here does not land on a worker that is busy already.
 func (h *Host) worker(id GroupID) *worker {
 	machines, workers := h.cfg.machines(), len(h.workers)
 	round := (int(id.Node) + int(id.Index)) / machines
-	return h.workers[(round+core.Rank(id, h.cfg.Self, machines)*workers/machines)%workers]
+	each := max(1, workers/min(machines, 3))
+	return h.workers[(round%each+core.Rank(id, h.cfg.Self, machines)*each)%workers]
 }
 
 func (h *Host) stop(err error) {

@@ -68,8 +68,8 @@ const (
 	maxConnections = 18_000
 	// peersPerProcess is the most that share a process by default.
 	peersPerProcess = 8000
-	// Two peers do about twice the hub's work for a payment, so on one host the hub gets one core in three.
-	coresPerHubCore = 3
+	// Two peers do about 1.7 times the hub's work for a payment.
+	coresPerHubCore = 2.6
 	// coresPerShard leaves a shard's worker the cores that its sockets, log and store need.
 	coresPerShard = 1.5
 	// The peers' heaps may grow by this much for each thread between collections.
@@ -118,7 +118,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 
 	switch o.Role {
 	case All:
-		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, max(1, len(cpus)/coresPerHubCore))
+		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, max(1, int(float64(len(cpus))/coresPerHubCore)))
 		if l.hubCPUs = cpus[:l.HubCores]; l.HubCores < len(cpus) {
 			l.peerCPUs = cpus[l.HubCores:]
 		}
@@ -193,6 +193,6 @@ func (s Shape) sizeHub(hubs []hubHost) Shape {
 	}
 	each := float64(s.HubCores) / float64(s.HubMachines)
 	s.HubShards = cmp.Or(s.HubShards, s.HubMachines*max(1, int(math.Round(each/coresPerShard))))
-	s.HubWorkers = cmp.Or(s.HubWorkers, min(max(2, int(math.Ceil(each))), ceilDiv(s.HubShards, s.HubMachines)))
+	s.HubWorkers = cmp.Or(s.HubWorkers, min(3, s.HubMachines)*min(max(2, int(math.Ceil(each))), ceilDiv(s.HubShards, s.HubMachines)))
 	return s
 }
