@@ -149,3 +149,7 @@ Nothing in `check/` or `workloads/` changed, and no other fault test's limits, t
 | Shedding and throttling; splices and payments under way are never shed | It does not overload the hub: 9 attempts were `busy` at 400 payments a second |
 | A signature lingers at most 1.5 s; when short onions are used | Only their effect on outcomes, books and convergence is judged |
 | Token scopes and rates, TLS, the bounds on handshakes, the order of admission | Nothing |
+
+Both faults were then mended as the review proposed, without a further review. The test runs one process of peers. The audit's excuse
+also ends once the member's input signatures have passed on the wire; it has no forgery of its own yet. The review also found that the
+stored format had changed under its old version number, which is now 2.

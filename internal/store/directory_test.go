@@ -9,8 +9,8 @@ import (
 
 func FuzzLabel(f *testing.F) {
 	for _, seed := range []string{
-		`{"version":1,"machine":1,"machines":3,"founder":true}`, `{"version":2,"machine":1,"machines":3}`,
-		`{"version":1,"machine":2,"machines":3}`, `{"version":1,`, "null", "",
+		`{"version":2,"machine":1,"machines":3,"founder":true}`, `{"version":1,"machine":1,"machines":3}`,
+		`{"version":2,"machine":2,"machines":3}`, `{"version":2,`, "null", "",
 	} {
 		f.Add([]byte(seed))
 	}

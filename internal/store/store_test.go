@@ -161,11 +161,11 @@ func TestDirectoryIsChecked(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, d.Founder && !d.Fresh)
 
-	d.Version = 2
+	d.Version = 1
 	require.NoError(t, d.Save(labelName, d.Label))
 	require.NoError(t, d.Close())
 	_, err = Claim(fs, "/d", label)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 1")
 }
 
 func FuzzRecord(f *testing.F) {

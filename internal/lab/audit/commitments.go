@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -79,7 +80,7 @@ func (a *auditor) checkSnapshot(c *channel, s record.Snapshot) {
 		// Between an attempt's two signatures an end lists a candidate that it has no commitment for.
 		// It has given no input signature, so that candidate cannot confirm.
 		holds := slices.ContainsFunc(s.Commitments.Commitments, func(c op.Commitment) bool { return c.Funding == candidate.Funding })
-		if !holds && !candidate.Signed && !a.broadcastBy(candidate.Funding.Hash, s.Start) {
+		if !holds && !candidate.Signed && !a.boundBy(c, candidate.Funding.Hash, s.Start) {
 			continue
 		}
 		held := a.checkCommitment(c, s, candidate.Funding, view.Capacity+member+hub)
@@ -95,9 +96,12 @@ func (a *auditor) checkSnapshot(c *channel, s record.Snapshot) {
 	}
 }
 
-func (a *auditor) broadcastBy(id chainhash.Hash, at time.Duration) bool {
+// boundBy reports whether the wire or the chain had shown the member's input signatures by then.
+func (a *auditor) boundBy(c *channel, id chainhash.Hash, at time.Duration) bool {
 	tx := a.ledger.byID[id]
-	return tx != nil && tx.At < at
+	return tx != nil && tx.At < at || slices.ContainsFunc(c.steps, func(s record.Step) bool {
+		return s.Step == workload.StepInputSig && s.TxID == id && s.At < at
+	})
 }
 
 // checkCommitment finds the snapshot's commitment on a funding, and returns it if it is valid.
