@@ -269,7 +269,7 @@ func TestInterruptedRunLeavesNothingBehind(t *testing.T) {
 }
 
 func TestChildThatDiesFailsTheRunByName(t *testing.T) {
-	b, err := newBench(t, small, Options{Dir: t.TempDir(), PeerProcesses: 1})
+	b, err := newBench(t, small, Options{Shape: Shape{PeerProcesses: 1}, Dir: t.TempDir()})
 	require.NoError(t, err)
 	b.Progress = onLine{"ready", func() { killChild(t, peers.Role) }}
 	require.Contains(t, b.Run(t.Context()).Failures[0], "process peers-0 ended")
