@@ -34,3 +34,9 @@ An overloaded run can fail its drain with nothing wrong: a payment that is held 
 Two thirds of phones are asleep, and a payment to one was refused and retried until it woke. At the baseline that made 53,172 retries
 for 162,586 payments, each at half the cost of a forward. The outgoing shard now keeps the payment, durably, for up to 20 s. On
 `harbor.toml` cut to 32 s at `load` 2 there were 2,533 retries for 319,628 payments.
+
+## On four cores
+
+At scale 0.3, `load` 2.5 passes and 3 does not. At 6 the hub carried 8,815 payments a second at 412 us each, over twice the passing run's
+rate, because a hub that is behind has full batches. It still swings: some seconds had under 250 successes, and the 30 s after the rush
+averaged 6,328. The longest pause was 1,898 ms, which leaves little room.
