@@ -110,7 +110,7 @@ func (c *Channel) checkExpiries() {
 		}
 		// Its forward is stuck on chain. The sender can now take the money back whatever we do, and
 		// would close this channel to get it.
-		if h.Incoming && h.Removal == nil && c.live() && c.blocksLeft(h) <= giveUpAhead {
+		if h.Incoming && h.Removal == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 		}
 	}

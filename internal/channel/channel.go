@@ -191,10 +191,8 @@ func (c *Channel) Events() []any {
 	return events
 }
 
-func (c *Channel) live() bool { return c.session != nil && c.session.live }
-
 // Online reports whether the channel is re-established on a connection.
-func (c *Channel) Online() bool { return c.live() }
+func (c *Channel) Online() bool { return c.session != nil && c.session.live }
 
 // Gone reports whether the channel needs no more input.
 func (c *Channel) Gone() bool { return c.Stage >= closed }
@@ -287,15 +285,15 @@ func (c *Channel) Advance() (wake time.Time) {
 		c.endOverduePause()
 		wake = c.expireSettlement()
 	}
-	if c.Stage == active && c.live() {
+	if c.Stage == active && c.Online() {
 		c.announcePolicy()
 		c.answerRoll()
 		c.sendUpdates()
 		wake = mail.Sooner(wake, mail.Sooner(c.advanceAttempt(), c.advanceStandard()))
 		// Ending a pause releases the removals that it held.
-		c.sendUpdates()
+		wake = mail.Sooner(wake, c.sendUpdates())
 		c.noteSynced()
-		wake = mail.Sooner(wake, mail.Sooner(c.session.pause.deadline(), c.lingersUntil()))
+		wake = mail.Sooner(wake, c.session.pause.deadline())
 	}
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()

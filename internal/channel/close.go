@@ -79,7 +79,7 @@ func (c *Channel) advanceClosing() {
 		return
 	}
 	s := c.session
-	if !c.live() || s.pause.on() {
+	if !c.Online() || s.pause.on() {
 		return
 	}
 	if !s.shutdownSent && c.latest().Cut.Own == c.Next.Own {

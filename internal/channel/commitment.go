@@ -97,7 +97,7 @@ func (c *Channel) canSign() bool { return c.Signed == nil && c.nextSigned() != c
 
 // signNext signs all waiting updates in one commitment.
 func (c *Channel) signNext() {
-	if !c.canSign() || !c.lingersUntil().IsZero() {
+	if !c.canSign() {
 		return
 	}
 	c.Signed = &commitment{Number: c.Acked.Number + 1, Cut: c.nextSigned(), Point: c.NextRemotePoint}

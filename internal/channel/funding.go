@@ -169,7 +169,7 @@ func (c *Channel) announceFates() {
 		}
 	}
 	if c.LockSent != (chainhash.Hash{}) {
-		if c.live() && c.session.announced != c.LockSent {
+		if c.Online() && c.session.announced != c.LockSent {
 			c.session.announced = c.LockSent
 			c.send(&lnwire.SpliceLocked{On: c.on(), TxID: c.LockSent})
 		}
@@ -235,7 +235,7 @@ func (c *Channel) promote() {
 	c.abortAttempt(overtaken)
 	c.abortNegotiation(overtaken)
 	c.endBump(op.Errorf(op.Conflict, overtaken))
-	if dead := c.unfinished(); dead != nil && !dead.Signed && c.live() {
+	if dead := c.unfinished(); dead != nil && !dead.Signed && c.Online() {
 		c.sendAbort(overtaken) // the peer's commitment_signed for it may be on its way
 	} else if dead != nil {
 		c.resume()

@@ -59,7 +59,7 @@ func (c *Channel) Bump(rate ln.FeeRate) (done bool, err *op.Error) {
 		return false, nil
 	case c.bump != nil || !last.Standard.Complete:
 		return false, op.Errorf(op.Busy, "the splice of channel %v is being signed", c.Alias)
-	case !c.live():
+	case !c.Online():
 		return false, op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
 	}
 	if least := splice.ReplacingFeeRate(last.Standard.FeeRate); rate < least {

@@ -284,7 +284,7 @@ func (c *Channel) advanceOpening() {
 	o := &c.Opening
 	if o.GivenUp != "" {
 		c.failIfFunded(o.GivenUp)
-	} else if c.live() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
+	} else if c.Online() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
 		o.ReadySent = true
 		c.changed()
 		c.sendReady()

@@ -38,7 +38,7 @@ func (c *Channel) Obey(o *settlement.Order) {
 		c.abortAttempt(why)
 		c.abortUnasked(func(k *candidate) bool { return k.OutPoint.Hash == o.TxID }, why)
 	case settlement.Sent:
-		if c.live() {
+		if c.Online() {
 			c.send(&lnwire.CandidateSent{On: c.on(), TxID: o.TxID})
 		}
 	case settlement.End:
@@ -57,7 +57,7 @@ func Refusal(o *settlement.Order, alias ln.ShortID, reason string) *settlement.R
 func (c *Channel) step(o *settlement.Order) {
 	p, k := c.Part, c.candidate(o.TxID)
 	switch {
-	case !c.live():
+	case !c.Online():
 		c.raise(Refusal(o, c.Alias, "its peer is offline"))
 	case o.Step == settlement.Call && p.Agreed: // the roll is called again after a failover
 		p.Step = o.Step

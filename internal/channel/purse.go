@@ -100,7 +100,7 @@ func (c *Channel) returnCoins() {
 		return
 	}
 	inSettlement := r != nil && c.Part != nil && c.Part.Request == r.ID
-	standard := r != nil && r.Mode != op.SpliceAuto && c.live()
+	standard := r != nil && r.Mode != op.SpliceAuto && c.Online()
 	closing := c.Closing.Wanted && p.Ticket != 0 && !c.Gone()
 	if !inSettlement && !standard && !closing && !c.carries(anyCandidate) {
 		*p = purse{Script: p.Script}

@@ -172,7 +172,7 @@ func (c *Channel) settling() *request {
 func (c *Channel) announceRequest() {
 	s, r := c.session, c.settling()
 	switch {
-	case !c.isMember() || !c.live():
+	case !c.isMember() || !c.Online():
 	case r != nil && s.request != r.ID:
 		s.request = r.ID
 		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit})

@@ -77,7 +77,7 @@ func (c *Channel) Splicing() bool {
 
 // Waiting reports whether the hub should call this channel to its next settlement.
 func (c *Channel) Waiting() bool {
-	return c.isHub() && c.live() && c.Part == nil && (c.session.request != 0 || c.settling() != nil) && c.free() == ""
+	return c.isHub() && c.Online() && c.Part == nil && (c.session.request != 0 || c.settling() != nil) && c.free() == ""
 }
 
 func (c *Channel) join(roll uint64, rate ln.FeeRate) *part {
@@ -262,7 +262,7 @@ func (c *Channel) checkInputs() {
 // after we have signed, and leave us with no commitment on the output that confirms.
 func (c *Channel) InputsChecked(id chainhash.Hash, outputs []chain.Output) {
 	p := c.Part
-	if c.checking = false; p == nil || p.Draft == (chainhash.Hash{}) || !c.live() {
+	if c.checking = false; p == nil || p.Draft == (chainhash.Hash{}) || !c.Online() {
 		return
 	}
 	if p.Draft != id {
@@ -283,7 +283,7 @@ func (c *Channel) leave(reason string, tellPeer bool) {
 	c.refuse(reason, false)
 	c.abortAttempt(reason)
 	c.abortUnasked(anyCandidate, reason)
-	if tellPeer && c.live() {
+	if tellPeer && c.Online() {
 		c.send(&lnwire.RollEnd{On: c.on(), Settlement: p.Roll, Reason: reason})
 	}
 	if p.expires = (time.Time{}); len(c.Candidates) == 0 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
@@ -22,7 +23,7 @@ func (c *Channel) Offer(o router.Offer) *op.Error {
 		return op.Errorf(op.NotFound, "channel %v is closed", c.Alias)
 	case c.Stage > active || c.Closing.Wanted:
 		return op.Errorf(op.Rejected, "channel %v is closing", c.Alias)
-	case c.Stage < active || !c.live():
+	case c.Stage < active || !c.Online():
 		return op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
 	case c.uprooted():
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
@@ -91,8 +92,9 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 	}
 }
 
-// sendUpdates sends the removals that are waiting and any fee change, then signs if it may.
-func (c *Channel) sendUpdates() {
+// sendUpdates sends the removals that are waiting and any fee change, then signs if it may. It returns
+// the time for which it holds a signature back, or the zero time.
+func (c *Channel) sendUpdates() (until time.Time) {
 	if !c.session.pause.on() {
 		for _, h := range c.htlcs {
 			if h.Removal != nil && !h.Removal.Logged {
@@ -104,7 +106,10 @@ func (c *Channel) sendUpdates() {
 		}
 		c.updateFee()
 	}
-	c.signNext()
+	if until = c.lingersUntil(); until.IsZero() {
+		c.signNext()
+	}
+	return until
 }
 
 // commitRate is the fee rate that the opener aims for.
@@ -112,7 +117,7 @@ func (e *Env) commitRate() ln.FeeRate { return min(max(e.FeeRate, ln.MinFeeRate)
 
 // FeeIsStale reports whether an idle channel should spend a round on raising its fee.
 func (c *Channel) FeeIsStale() bool {
-	return c.Opener && c.Stage == active && c.live() && c.env.commitRate() > 2*c.Rate
+	return c.Opener && c.Stage == active && c.Online() && c.env.commitRate() > 2*c.Rate
 }
 
 // updateFee follows the market. Small moves wait for a commitment that is being signed anyway, so

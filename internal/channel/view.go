@@ -10,7 +10,7 @@ import (
 func (c *Channel) View() *op.Channel {
 	v := &op.Channel{
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
-		Online: c.live(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
+		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.htlcs), Settled: c.settled(), LocalNumber: c.Held.Number, RemoteNumber: c.latest().Number,
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(),
 	}
