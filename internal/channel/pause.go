@@ -43,7 +43,11 @@ func (c *Channel) resume() {
 	if s == nil || !s.pause.on() {
 		return
 	}
-	c.raise(&op.Pause{Channel: c.ID, Peer: c.Peer, Start: s.pause.since, End: c.env.Now})
+	ended := &op.Pause{Channel: c.ID, Peer: c.Peer, Start: s.pause.since, End: c.env.Now}
+	if s.attempt != nil && c.Part != nil {
+		ended.Settlement = c.Part.Roll
+	}
+	c.raise(ended)
 	s.pause, s.attempt, s.negotiation, c.resumed = pause{}, nil, nil, c.env.Now
 }
 

@@ -22,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/replica"
@@ -83,6 +84,8 @@ type Node struct {
 	ring  *keys.Ring
 	host  caller
 	peers *peer.Manager
+	// meters has one for each shard of a hub.
+	meters []meter.Meter
 }
 
 // Start adds the node's groups to the Host and begins to accept peers. It does not wait for the
@@ -108,6 +111,9 @@ func Start(cfg Config) (*Node, error) {
 
 	splice.Prepare()
 	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: cfg.Host}
+	if cfg.Coordinator {
+		n.meters = make([]meter.Meter, cfg.Shards)
+	}
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
 		Locate: n.locate, Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, Log: cfg.Log,
@@ -120,7 +126,7 @@ func Start(cfg Config) (*Node, error) {
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
-		Observer: cfg.Observer, Log: cfg.Log,
+		Observer: cfg.Observer, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)

@@ -20,6 +20,8 @@ type Pause struct {
 	Channel    ln.ChannelID
 	Peer       ln.NodeID
 	Start, End time.Time
+	// Settlement is zero for a standard splice.
+	Settlement uint64
 }
 
 // Wake says that a payment waits for a peer to connect, and is refused if it has not by Until.

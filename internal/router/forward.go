@@ -2,6 +2,7 @@ package router
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
@@ -24,6 +25,9 @@ func (r *Router) Committed(htlcs []Incoming) {
 			continue
 		}
 		if f := r.dispatch(from, in, layer); f != nil {
+			if layer.Next != nil {
+				r.cfg.Meter.Forwarded(false, time.Time{}, r.env.Now())
+			}
 			r.fail(from, *f)
 		}
 	}
@@ -96,10 +100,16 @@ func (r *Router) offerHere(o *Offer) *op.Error {
 	if _, alias := r.shardOfAlias(o.Channel); !alias && o.Channel != 0 {
 		return r.offerByPlace(*o)
 	}
-	return r.channels.Offer(*o)
+	refusal := r.channels.Offer(*o)
+	if refusal == nil && IsForward(o.Origin) {
+		r.offeredAt[incomingOf(o.Origin)] = r.env.Now()
+	}
+	return refusal
 }
 
 func (r *Router) forwardEnded(from upstream, o Outcome) {
+	r.cfg.Meter.Forwarded(o.Preimage != nil, r.offeredAt[from.HTLC], r.env.Now())
+	delete(r.offeredAt, from.HTLC)
 	switch {
 	case o.Preimage != nil:
 		r.answer(from, Outcome{Preimage: o.Preimage})

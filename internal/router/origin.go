@@ -24,6 +24,11 @@ type htlcID struct {
 	ID      uint64
 }
 
+// incomingOf reads the origin of a forward.
+func incomingOf(origin []byte) htlcID {
+	return htlcID{Channel: ln.ShortID(binary.BigEndian.Uint64(origin[1:])), ID: binary.BigEndian.Uint64(origin[9:])}
+}
+
 // upstream is what it takes to answer an incoming HTLC.
 type upstream struct {
 	_      struct{} `cbor:",toarray"`
@@ -54,8 +59,7 @@ func (a attemptID) origin() []byte {
 func (r *Router) Resolved(origin []byte, o Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
 	case originForward:
-		id := htlcID{Channel: ln.ShortID(binary.BigEndian.Uint64(data)), ID: binary.BigEndian.Uint64(data[8:])}
-		r.forwardEnded(upstream{HTLC: id, Secret: onion.Secret(data[16:])}, o)
+		r.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, o)
 	case originPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		r.deliver(r.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})

@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -101,7 +102,8 @@ type Config struct {
 	Shards int
 	Chain  chainhash.Hash
 	Policy ln.Policy
-	// Observer and Log may be nil.
+	// Meter, Observer and Log may be nil.
+	Meter    *meter.Meter
 	Observer op.Observer
 	Log      *slog.Logger
 }
@@ -122,6 +124,8 @@ type Router struct {
 	incomplete []*set
 	// nextExpiry is no later than that of any open invoice, and zero if there is none.
 	nextExpiry time.Time
+	// offeredAt times the forwards in flight, for the Meter.
+	offeredAt map[htlcID]time.Time
 }
 
 // New reads only what has a deadline. Payments and invoices are read from the store when needed.
@@ -131,7 +135,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 	}
 	r := &Router{
 		env: env, box: box, channels: channels, cfg: cfg, key: cfg.Ring.NodeKey(), id: cfg.Ring.NodeID(),
-		waiting: map[ln.Hash][]*group.Call{}, sets: map[ln.Hash]*set{},
+		waiting: map[ln.Hash][]*group.Call{}, sets: map[ln.Hash]*set{}, offeredAt: map[htlcID]time.Time{},
 	}
 	r.loadSets()
 	_, r.nextExpiry = r.scanExpiries(0)

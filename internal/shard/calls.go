@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -27,6 +28,8 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(s.listChannels(r))
 	case *op.ListSplices:
 		call.Reply(s.listSplices(r))
+	case *meter.Read:
+		call.Reply(s.meter.Read(r, s.env.Now()))
 	case *op.Close:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
 			if r.Force {

@@ -48,7 +48,10 @@ func (s *shard) act(e *entry, event any) {
 	switch ev := event.(type) {
 	case *channel.Ended:
 		s.router.Resolved(ev.Origin, ev.Outcome)
-	case *op.Pause, *op.Splice:
+	case *op.Pause:
+		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
+		s.observe(ev)
+	case *op.Splice:
 		s.observe(ev)
 	case *settlement.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))

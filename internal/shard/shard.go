@@ -22,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/router"
@@ -48,6 +49,8 @@ type Config struct {
 	Birth    int32
 	Observer op.Observer
 	Log      *slog.Logger
+	// Meters has one for each shard, or none.
+	Meters []meter.Meter
 }
 
 type shard struct {
@@ -57,6 +60,7 @@ type shard struct {
 	box      *mail.Box
 	follower *follow.Follower
 	router   *router.Router
+	meter    *meter.Meter
 	started  time.Time
 
 	peers map[ln.NodeID]*remote
@@ -107,8 +111,12 @@ func Start(cfg Config) group.Start {
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
 			Pruner: channel.LoadPruner(env), Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
 		}
+		if cfg.Meters != nil {
+			s.meter = &cfg.Meters[env.Self()-group.Shard(0)]
+		}
 		s.router = router.New(env, s.box, (*links)(s), router.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, Observer: cfg.Observer, Log: cfg.Log,
+			Meter: s.meter,
 		})
 		s.loadPeers()
 		s.loadParked()
