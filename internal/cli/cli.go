@@ -77,7 +77,7 @@ func (a *app) root() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.tokenCommand(), a.infoCommand(), a.clusterCommand(), a.balanceCommand()}},
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.balanceCommand()}},
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.withdrawCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),

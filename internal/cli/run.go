@@ -15,9 +15,11 @@ import (
 	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/machine"
+	"harborlane.example/spliced/internal/monitor"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/statuspage"
 )
 
 // drainTimeout is how long API callers have to read their last answers at a stop.
@@ -70,7 +72,11 @@ func (a *app) loadDaemon() (d daemon, err error) {
 
 // run returns nil only after a stop that was asked for.
 func (d *daemon) run(ctx context.Context) (err error) {
-	m, err := d.Start(ctx, d.log, logEvents(d.log))
+	metrics, log := monitor.NewMetrics(), logEvents(d.log)
+	m, err := d.Start(ctx, d.log, func(event any) {
+		metrics.Observe(event)
+		log(event)
+	})
 	if err != nil {
 		return err
 	}
@@ -80,17 +86,35 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return fmt.Errorf("api.listen: %w", err)
 	}
 	defer listener.Close()
-	return d.serve(ctx, m.Node, m.Host, listener)
+	return d.serve(ctx, m.Node, m.Host, listener, d.routes(m.Node, metrics))
+}
+
+// routes is what the API's port serves besides the API.
+func (d *daemon) routes(n *node.Node, metrics *monitor.Metrics) []api.Route {
+	routes := []api.Route{
+		{Pattern: "GET /healthz", Handler: monitor.Health(), Public: true},
+		{Pattern: "GET /readyz", Handler: monitor.Readiness(n), Public: true},
+		{Pattern: "GET /metrics", Handler: metrics.Handler(n)},
+	}
+	if d.Config.Role != config.Hub {
+		return routes
+	}
+	return append(routes,
+		api.Route{Pattern: "GET /{$}", Handler: statuspage.Shell(), Public: true},
+		api.Route{Pattern: "GET /page.css", Handler: statuspage.Shell(), Public: true},
+		api.Route{Pattern: "GET /page.js", Handler: statuspage.Shell(), Public: true},
+		api.Route{Pattern: "GET /status", Handler: statuspage.Body(n)},
+	)
 }
 
 // serve opens the API at once, so that a machine which waits for the others can say why.
-func (d *daemon) serve(ctx context.Context, n *node.Node, host *replica.Host, listener net.Listener) (err error) {
+func (d *daemon) serve(ctx context.Context, n *node.Node, host *replica.Host, listener net.Listener, routes []api.Route) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if d.tls != nil {
 		listener = tls.NewListener(listener, d.tls)
 	}
-	server := api.NewServer(ctx, n, d.token, d.log)
+	server := api.NewServer(ctx, n, d.token, d.log, routes...)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	d.log.Info("started", "node_id", n.ID().String(), "role", d.Config.Role, "machine", d.Config.Cluster.Self,

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +29,30 @@ func (a *app) tokenCommand() *cobra.Command {
 			return err
 		}
 		return a.printWord("token", token)
+	}
+	return c
+}
+
+func (a *app) pageCommand() *cobra.Command {
+	c := command("page", "Print a link to a hub's status page, with the read-only token in it")
+	c.RunE = func(*cobra.Command, []string) error {
+		dir, err := a.dir()
+		if err != nil {
+			return err
+		}
+		cfg, err := dir.Config()
+		if err != nil {
+			return err
+		}
+		if cfg.Role != config.Hub {
+			return op.Errorf(op.Unsupported, "only a hub serves the status page, and this node is not one")
+		}
+		base, urlErr := apiURL(a.url, cfg.API)
+		token, tokenErr := dir.ScopedToken(config.ReadOnly)
+		if err := cmp.Or(urlErr, tokenErr); err != nil {
+			return err
+		}
+		return a.printWord("url", strings.TrimSuffix(base, "/")+"/#token="+token)
 	}
 	return c
 }

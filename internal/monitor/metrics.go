@@ -1,0 +1,119 @@
+// Package monitor serves one machine's Prometheus metrics, health and readiness. It asks no group, so
+// it answers when the node cannot.
+package monitor
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+// Metrics counts a node's events, and reads the rest from the node at each scrape.
+type Metrics struct {
+	splices, settlements, payments *prometheus.CounterVec
+	wakes                          prometheus.Counter
+	pauses                         prometheus.Histogram
+}
+
+// NewMetrics comes before the node starts, so that Observe misses nothing.
+func NewMetrics() *Metrics {
+	byStatus := func(name, help string) *prometheus.CounterVec {
+		return prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"status"})
+	}
+	var buckets []float64
+	for _, bound := range meter.Bounds {
+		buckets = append(buckets, bound.Seconds())
+	}
+	return &Metrics{
+		splices:     byStatus("spliced_splices_total", "Times that one of this node's splice requests reached a status."),
+		settlements: byStatus("spliced_settlements_total", "Times that a settlement reached a status."),
+		payments:    byStatus("spliced_payments_total", "Times that one of this node's own payments reached a status."),
+		wakes:       prometheus.NewCounter(prometheus.CounterOpts{Name: "spliced_wakes_total", Help: "Payments held for a peer that was offline."}),
+		pauses: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "spliced_pause_seconds", Help: "How long splices paused channels.", Buckets: buckets,
+		}),
+	}
+}
+
+// Observe is an op.Observer.
+func (m *Metrics) Observe(event any) {
+	switch e := event.(type) {
+	case *op.Splice:
+		m.splices.WithLabelValues(string(e.Status)).Inc()
+	case *op.Settlement:
+		m.settlements.WithLabelValues(string(e.Status)).Inc()
+	case *op.Payment:
+		m.payments.WithLabelValues(string(e.Status)).Inc()
+	case *op.Wake:
+		m.wakes.Inc()
+	case *op.Pause:
+		m.pauses.Observe(e.End.Sub(e.Start).Seconds())
+	}
+}
+
+// Handler serves the metrics.
+func (m *Metrics) Handler(n *node.Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, scraper{n},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+}
+
+// scraper is the prometheus.Collector of what the node keeps count of itself.
+type scraper struct{ node *node.Node }
+
+func (s scraper) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCollect(s, to) }
+
+func (s scraper) Collect(to chan<- prometheus.Metric) {
+	gauge := func(name, help string, labels prometheus.Labels, value int) {
+		to <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, float64(value))
+	}
+	cluster := s.node.Cluster()
+	roles := map[core.Role]int{core.Leader: 0, core.Follower: 0, core.Waiting: 0, core.Copying: 0, core.Elsewhere: 0}
+	leaderless := 0
+	for _, g := range cluster.Groups {
+		roles[g.Role]++
+		leaderless += count(g.Leader < 0)
+	}
+	for role, n := range roles {
+		gauge("spliced_groups", "Groups, by this machine's role in them.", prometheus.Labels{"role": string(role)}, n)
+	}
+	gauge("spliced_groups_without_leader", "Groups for which this machine knows no leader.", nil, leaderless)
+	gauge("spliced_cluster_settled", "1 if a machine may be stopped.", nil, count(cluster.Unsettled == ""))
+	for _, m := range cluster.Machines {
+		if !m.Drained {
+			gauge("spliced_machine_reachable", "1 if this machine has a link to that one.",
+				prometheus.Labels{"machine": strconv.Itoa(m.Number)}, count(m.Reachable))
+		}
+	}
+	gauge("spliced_block_height", "The chain server's tip.", nil, int(s.node.Info().Height))
+	collectForwards(to, s.node.ForwardedHere())
+}
+
+func collectForwards(to chan<- prometheus.Metric, f meter.Forwards) {
+	ended := prometheus.NewDesc("spliced_forwards_total", "Forwarded payments that ended.", []string{"outcome"}, nil)
+	to <- prometheus.MustNewConstMetric(ended, prometheus.CounterValue, float64(f.Settled), "settled")
+	to <- prometheus.MustNewConstMetric(ended, prometheus.CounterValue, float64(f.Failed), "failed")
+	buckets, within := map[float64]uint64{}, uint64(0)
+	for i, bound := range meter.Bounds {
+		within += f.Latency.Counts[i]
+		buckets[bound.Seconds()] = within
+	}
+	latency := prometheus.NewDesc("spliced_forward_seconds", "Time from offering a forwarded payment to its preimage.", nil, nil)
+	to <- prometheus.MustNewConstHistogram(latency, f.Latency.Count(), f.Latency.Seconds, buckets)
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
