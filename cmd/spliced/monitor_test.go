@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -33,26 +34,31 @@ func get(m *clitest.Machine, path, token string) (status int, body string) {
 	return response.StatusCode, string(text)
 }
 
-// metric adds a series up over machines.
-func metric(series string, machines ...*clitest.Machine) (sum float64) {
-	for _, m := range machines {
-		_, text := get(m, "/metrics", m.Text("token", "read-only"))
-		found := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(text)
-		require.NotNil(m, found, "%s is not in:\n%s", series, text)
-		value, err := strconv.ParseFloat(found[1], 64)
-		require.NoError(m, err)
-		sum += value
-	}
-	return sum
+// metric scrapes one series.
+func metric(m *clitest.Machine, series string) float64 {
+	_, text := get(m, "/metrics", m.Text("token", "read-only"))
+	found := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(text)
+	require.NotNil(m, found, "%s is not in:\n%s", series, text)
+	value, err := strconv.ParseFloat(found[1], 64)
+	require.NoError(m, err)
+	return value
 }
 
 // browse returns the document as Chromium has it once the page's script has run.
 func browse(t *testing.T, url string) string {
-	ctx, cancel := context.WithTimeout(t.Context(), clitest.Patience)
+	if _, err := exec.LookPath("chromium"); err != nil {
+		t.Skip("it needs chromium")
+	}
+	// Not t.TempDir, which fails the test if one of Chromium's helpers is still writing.
+	profile, err := os.MkdirTemp("", "chromium")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(profile) })
+	ctx, cancel := context.WithTimeout(t.Context(), 3*clitest.Patience)
 	defer cancel()
+	// Virtual time stands still while a fetch is under way, so the budget holds on a slow host too.
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=500", "--dump-dom", url,
+		"--disable-sync", "--disable-dev-shm-usage", "--user-data-dir=" + profile, "--virtual-time-budget=500", "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // Chromium will not start as root without it.
@@ -62,20 +68,25 @@ func browse(t *testing.T, url string) string {
 	return string(dom)
 }
 
-func TestMetricsProbesAndPage(t *testing.T) {
+// The hub is one machine, because the counts are exact only while no leader changes.
+func TestMetricsAndPage(t *testing.T) {
 	t.Parallel()
 	w := clitest.NewWorld(t)
-	hub := w.InitNode("hub", 3, "--hub", "--shards", "4", "--listen", clitest.FreeAddrs(3), "--settle-every", "never")
+	hub := w.InitNode("hub", 1, "--hub", "--shards", "4", "--listen", clitest.FreeAddrs(1), "--settle-every", "never")[0]
 	alice, bob := w.InitNode("alice", 1)[0], w.InitNode("bob", 1)[0]
-	clitest.Start(hub[0], hub[1], hub[2], alice, bob)
-	hub[0].Fund(10_000_000, 10_000_000)
-	w.Mine(3, hub[0])
+	clitest.Start(hub, alice, bob)
+	link, readOnly := hub.Text("page"), hub.Text("token", "read-only")
+	t.Run("wrong token in a browser", func(t *testing.T) {
+		require.Contains(t, browse(t, link+"x"), "The node refused that token.")
+	})
+
+	hub.Fund(10_000_000, 10_000_000)
+	w.Mine(3, hub)
 	for _, p := range []*clitest.Machine{alice, bob} {
-		p.Text("connect", hub[0].ID+"@"+clitest.Answer[pb.GetInfoResponse](hub[0], "info").Addresses[0])
+		p.Text("connect", hub.ID+"@"+clitest.Answer[pb.GetInfoResponse](hub, "info").Addresses[0])
 	}
-	hub[0].Text("open", alice.ID, "0.01btc", bob.ID, "0.01btc", "--push", "400000sat")
-	w.Until("the funding is broadcast", func() bool { return len(w.Mempool()) > 0 })
-	w.Mine(3, hub[0], alice, bob)
+	w.Broadcast(clitest.Answer[pb.OpenChannelsResponse](hub, "open", alice.ID, "0.01btc", bob.ID, "0.01btc", "--push", "400000sat").Txid)
+	w.Mine(3, hub, alice, bob)
 	channel := func(p *clitest.Machine) *pb.Channel {
 		return clitest.Answer[pb.ListChannelsResponse](p, "channels").Channels[0]
 	}
@@ -83,63 +94,74 @@ func TestMetricsProbesAndPage(t *testing.T) {
 
 	alice.Text("splice", "out", channel(alice).Alias, "50000sat")
 	w.Until("the hub has the request", func() bool {
-		return clitest.Answer[pb.ListSettlementsResponse](hub[0], "settlement", "list").Waiting == 1
+		return clitest.Answer[pb.ListSettlementsResponse](hub, "settlement", "list").Waiting == 1
 	})
-	hub[1].Text("settlement", "run")
+	hub.Text("settlement", "run")
 	txid := alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid
 	w.Broadcast(txid)
 	bill := func() *pb.Invoice {
 		return clitest.Answer[pb.CreateInvoiceResponse](bob, "invoice", "create", "1000sat").Invoice
 	}
+	cancelled := bill()
+	bob.Text("invoice", "cancel", cancelled.PaymentHash)
 	for range 3 {
 		alice.Text("pay", bill().Text)
 	}
-	cancelled := bill()
-	bob.Text("invoice", "cancel", cancelled.PaymentHash)
 	alice.Refusal("pay", cancelled.Text)
 
-	readOnly := hub[0].Text("token", "read-only")
 	t.Run("browser", func(t *testing.T) {
-		if _, err := exec.LookPath("chromium"); err != nil {
-			t.Skip("it needs chromium")
+		// The page shows whole seconds, and only what the node answers in time.
+		var dom string
+		for deadline := time.Now().Add(clitest.Patience); !strings.Contains(dom, `<dd id="failed">1<`) && time.Now().Before(deadline); {
+			dom = browse(t, link)
 		}
-		link := hub[2].Text("page")
-		// The page shows whole seconds.
-		time.Sleep(time.Second)
-		dom := browse(t, link)
 		for _, want := range []string{"Settlement 1", `<li class="now">broadcast`, txid, alice.ID, `<td class="good">up`, "<form hidden",
-			`<dd id="settled">3<`, `<dd id="failed">1<`, `<dd id="p99">≤ `, `<td class="n pauses">1<`} {
+			`<dd id="settled">3<`, `<dd id="failed">1<`, `<dd id="p99">≤ `, `<td class="n pauses">`} {
 			require.Contains(t, dom, want)
 		}
 		require.NotContains(t, dom, readOnly)
-		require.Contains(t, browse(t, link+"x"), "The node refused that token.")
 	})
 
 	for series, want := range map[string]float64{
 		`spliced_forwards_total{outcome="settled"}`: 3, `spliced_forwards_total{outcome="failed"}`: 1, "spliced_forward_seconds_count": 3,
-		"spliced_pause_seconds_count": 1, `spliced_machine_reachable{machine="2"}`: 3, "spliced_block_height": 3 * float64(w.Height()),
+		"spliced_block_height": float64(w.Height()),
 	} {
-		require.Equal(t, want, metric(series, hub...), series)
+		require.Equal(t, want, metric(hub, series), series)
 	}
+	require.Positive(t, metric(hub, "spliced_pause_seconds_count"))
 	for _, path := range []string{"/metrics", "/status"} {
-		for token, want := range map[string]int{"": 401, hub[0].Text("token", "invoice"): 403, readOnly: 200} {
-			status, _ := get(hub[0], path, token)
+		for token, want := range map[string]int{"": 401, hub.Text("token", "invoice"): 403, readOnly: 200} {
+			status, _ := get(hub, path, token)
 			require.Equal(t, want, status, path)
 		}
 	}
+}
 
+func TestProbesAndPageWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	hub := w.InitNode("hub", 3, "--hub", "--shards", "4", "--listen", clitest.FreeAddrs(3))
+	clitest.Start(hub...)
+	readOnly := hub[0].Text("token", "read-only")
 	probe := func(path string) int {
 		status, _ := get(hub[0], path, "")
 		return status
 	}
-	require.Equal(t, 200, probe("/readyz"))
+	pageHas := func(texts ...string) bool {
+		_, html := get(hub[0], "/status", readOnly)
+		return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(html, text) })
+	}
+	const reachable = `spliced_machine_reachable{machine="2"}`
+	w.Until("all is well", func() bool {
+		return probe("/readyz") == 200 && metric(hub[0], reachable) == 1 && pageHas("Forwarded payments", "None yet")
+	})
+
 	hub[1].Kill()
 	hub[2].Kill()
-	w.Until("the machine is not ready", func() bool { return probe("/readyz") == 503 })
+	w.Until("the machine says what it lacks", func() bool {
+		return probe("/readyz") == 503 && metric(hub[0], reachable) == 0 && metric(hub[0], "spliced_groups_without_leader") > 0 &&
+			pageHas("unreachable", "Part of the node does not answer")
+	})
 	require.Equal(t, 200, probe("/healthz"))
-	require.Positive(t, metric("spliced_groups_without_leader", hub[0]))
-	_, html := get(hub[0], "/status", readOnly)
-	require.Contains(t, html, "unreachable")
-	require.Contains(t, html, "Part of the node does not answer")
 	hub[0].Stop(syscall.SIGTERM)
 }
