@@ -237,3 +237,22 @@ func TestAChannelThatItsOpenerGaveUpIsNotReestablished(t *testing.T) {
 	w.Mine(6)
 	w.Must(len(w.Chain.Spenders(funding)) == 1, "bob has published his commitment")
 }
+
+// With our payment basepoint as its own, a peer's revoked commitment would read as one of ours, and go unpunished.
+func TestAPeerCannotUseOurPaymentBasepoint(t *testing.T) {
+	w, a, b := strangers(t)
+	x := w.Connect(a, b)
+	ours := curve.Public(b.Ring.Channel(a.ID, [32]byte{}).Payment)
+	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) { m.PaymentBasepoint = ours })
+	orderOpen(w, a, b, 0)
+	w.Run()
+	x.From(b).Said("error")
+
+	w, a, b = strangers(t)
+	x = w.Connect(a, b)
+	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) { ours = m.PaymentBasepoint })
+	rig.Edit(x.From(b), func(m *lnwire.AcceptChannel) { m.PaymentBasepoint = ours })
+	orderOpen(w, a, b, 0)
+	w.Run()
+	x.From(a).Said("open_channel error")
+}
