@@ -130,6 +130,22 @@ func (c *Channel) checkPeerBalance(v view, reserve bool) error {
 	return nil
 }
 
+// checkRelays checks that our commitment v pays enough to relay on each funding. What the opener
+// cannot afford comes off the fee, and updates that cross can each be affordable alone.
+func (c *Channel) checkRelays(v view, fundings []*funding) error {
+	least := commit.Cost(ln.MinFeeRate, v.outputs(&c.Local.Party))
+	for _, f := range fundings {
+		balance := v.theirs.Sat() + f.Stake.RemoteDelta
+		if c.Opener {
+			balance = v.ours.Sat() + f.Stake.LocalDelta
+		}
+		if balance < least {
+			return errors.New("the opener has too little left for a commitment that relays")
+		}
+	}
+	return nil
+}
+
 // checkStake checks a new funding against v: nobody takes more than they have, whoever takes money
 // out keeps their reserve, and the opener can still pay for the commitment.
 func (c *Channel) checkStake(s stake, v view) error {

@@ -172,6 +172,9 @@ func (c *Channel) acceptCommitment(offered []fundingSigs) error {
 		sigs[i], kept[i] = *found, fundingSigs{TxID: f.OutPoint.Hash, Sigs: *found}
 	}
 	next := commitment{Number: c.Held.Number + 1, Cut: c.nextHeld(), Point: c.NextLocalPoint}
+	if err := c.checkRelays(c.view(next.Cut), fundings); err != nil {
+		return err
+	}
 	var following curve.Point
 	c.env.Curve.Public(c.secret(next.Number+1), &following)
 	t, on := c.template(true, next, fundings)
