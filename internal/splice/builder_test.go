@@ -272,3 +272,68 @@ func TestThePeersWitnessesMustSignEverything(t *testing.T) {
 		}
 	}
 }
+
+// A peer with two channels could have both sign one transaction, in which one output serves as the splice-out of each.
+func TestWeAddNoOutputBesideWhatMayBeAnotherChannel(t *testing.T) {
+	other := commit.FundingOutput(curve.Point{2}, curve.Point{3})
+	for _, paysOut := range []bool{false, true} {
+		b := acceptor()
+		if paysOut {
+			b.AddOutput(wire.TxOut{Value: 2000, PkScript: address})
+		}
+		_ = play(b, shared, output(0, 1_000_000, newFunding.PkScript), coin(2, other), &lnwire.TxComplete{})
+		if _, _, err := b.Finish(splice.Terms{Funding: newFunding}); (err != nil) != paysOut {
+			t.Errorf("with an output of ours: %v. Got %v", paysOut, err)
+		}
+	}
+}
+
+func TestThePeersWitnessesMustRelay(t *testing.T) {
+	dropAll := func(items, size int) (script []byte, witness wire.TxWitness) {
+		for range items {
+			script, witness = append(script, txscript.OP_DROP), append(witness, make([]byte, size))
+		}
+		return append(script, txscript.OP_TRUE), witness
+	}
+	for _, c := range []struct {
+		items, size, padding int
+		taproot, annex       bool
+		relays               bool
+	}{
+		{items: 100, size: 80, relays: true},
+		{items: 101, size: 1},
+		{items: 1, size: 81},
+		{padding: 47, relays: true},
+		{padding: 48},
+		{taproot: true, items: 101, size: 80, padding: 48, relays: true},
+		{taproot: true, items: 1, size: 81},
+		{taproot: true, annex: true},
+	} {
+		script, witness := dropAll(c.items, c.size)
+		for range c.padding {
+			script = append(append(append(script, 74), make([]byte, 74)...), txscript.OP_DROP)
+		}
+		lock := commit.ScriptOutput(script)
+		witness = append(witness, script)
+		if c.taproot {
+			key, _ := btcec.PrivKeyFromBytes([]byte{7})
+			tree := txscript.AssembleTaprootScriptTree(txscript.NewBaseTapLeaf(script))
+			root, block := tree.RootNode.TapHash(), tree.LeafMerkleProofs[0].ToControlBlock(key.PubKey())
+			control, _ := block.ToBytes()
+			lock, _ = txscript.PayToTaprootScript(txscript.ComputeTaprootOutputKey(key.PubKey(), root[:]))
+			witness = append(witness, control)
+		}
+		if c.annex {
+			witness = append(witness, []byte{txscript.TaprootAnnexTag})
+		}
+		b := acceptor()
+		_ = play(b, shared, output(0, 1_000_000, newFunding.PkScript), coin(2, lock), &lnwire.TxComplete{})
+		tx, result, err := b.Finish(splice.Terms{Funding: newFunding})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := result.AttachPeer(tx, []wire.TxWitness{witness}); (err == nil) != c.relays {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

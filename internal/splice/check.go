@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -102,6 +103,8 @@ func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
 		return nil, nil, errors.New("the transaction does not spend the channel's funding")
 	case fundings != 1:
 		return nil, nil, fmt.Errorf("the transaction has %d funding outputs", fundings)
+	case b.mayCountTwice(t.Funding):
+		return nil, nil, errors.New("we add no output to a transaction in which the peer spends a script, since that may be another channel of ours")
 	case peerFee < owed:
 		return nil, nil, fmt.Errorf("the peer pays %d sat in fees and owes %d", peerFee, owed)
 	case r.Fee < t.MinFee:
@@ -113,6 +116,14 @@ func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
 	}
 	r.SignFirst = ourInputs < theirInputs || ourInputs == theirInputs && t.LowerID
 	return tx, r, nil
+}
+
+// mayCountTwice reports whether an output of ours could be the one that another of our channels
+// expects of this same transaction. That channel's funding would look like a coin of the peer's here.
+func (b *Builder) mayCountTwice(funding wire.TxOut) bool {
+	paysUs := func(out Output) bool { return out.Ours && !bytes.Equal(out.Out.PkScript, funding.PkScript) }
+	mayBeFunding := func(in Input) bool { return !in.Shared && txscript.IsPayToWitnessScriptHash(in.Spends.PkScript) }
+	return slices.ContainsFunc(b.outputs, paysUs) && slices.ContainsFunc(b.inputs, mayBeFunding)
 }
 
 // Prepare builds the curve table that checking a peer's witnesses needs. Left to the first splice,
@@ -146,11 +157,31 @@ func (r *Result) AttachPeer(tx *wire.MsgTx, witnesses []wire.TxWitness) error {
 		if err != nil {
 			return fmt.Errorf("witness %d: %w", n, err)
 		}
+		if !standardWitness(out.PkScript, witnesses[n]) {
+			return fmt.Errorf("witness %d is not standard", n)
+		}
 		if !signsAll(out.PkScript, witnesses[n]) {
 			return fmt.Errorf("witness %d does not use SIGHASH_ALL", n)
 		}
 	}
 	return nil
+}
+
+// standardWitness applies to a valid witness the limits that mempools have and the script engine lacks.
+func standardWitness(script []byte, witness wire.TxWitness) bool {
+	const maxScript, maxItems, maxItem = 3600, 100, 80
+	small := func(stack wire.TxWitness) bool {
+		return !slices.ContainsFunc(stack, func(item []byte) bool { return len(item) > maxItem })
+	}
+	switch last := len(witness) - 1; {
+	case last < 0:
+		return false
+	case txscript.IsPayToWitnessScriptHash(script):
+		return len(witness[last]) <= maxScript && last <= maxItems && small(witness[:last])
+	case txscript.IsPayToTaproot(script) && last > 0: // a script and its control block, or an annex
+		return witness[last][0] != txscript.TaprootAnnexTag && small(witness[:last-1])
+	}
+	return true
 }
 
 // signsAll looks at whatever in a valid witness is shaped like a signature.
