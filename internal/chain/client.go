@@ -46,6 +46,8 @@ type Client struct {
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
 	feesRead time.Time
+	// Only the broadcasting goroutine uses this.
+	cheap cheapTxs
 
 	mu      sync.Mutex
 	tip     Cursor

@@ -1,0 +1,85 @@
+package chain_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+)
+
+// crowded puts two rules of bitcoind's before a chain: a full mempool's minimum, which one transaction
+// misses unless it comes in a package, and the default of maxfeerate, which all the others exceed.
+type crowded struct {
+	*rig
+	cheap *wire.MsgTx
+}
+
+func (c crowded) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	var calls []struct {
+		Method string
+		Params []any
+	}
+	_ = json.NewDecoder(req.Body).Decode(&calls)
+	rpc := chain.NewRPC(c.url, "", "")
+	defer rpc.Close()
+	replies := make([]map[string]any, len(calls))
+	for i, call := range calls {
+		var result any
+		var err error
+		cheap, _ := chain.Hex(chain.EncodeTx(c.cheap)).MarshalText()
+		switch sends := call.Method == "sendrawtransaction"; {
+		case sends && call.Params[0] == string(cheap):
+			err = &chain.RPCError{Code: chain.CodeRejected, Message: "mempool min fee not met, 200 < 2000"}
+		case (sends || call.Method == "submitpackage") && (len(call.Params) < 2 || call.Params[1] != 0.0):
+			err = &chain.RPCError{Code: chain.CodeVerify, Message: "Fee exceeds maximum configured by user (e.g. -maxtxfee, maxfeerate)"}
+		case call.Method == "submitpackage":
+			result = map[string]string{"package_msg": "success"}
+			for _, raw := range call.Params[0].([]any) {
+				if rpc.Call(req.Context(), nil, "sendrawtransaction", raw) != nil {
+					result = map[string]string{"package_msg": "transaction failed"}
+				}
+			}
+		default:
+			err = rpc.Call(req.Context(), &result, call.Method, call.Params...)
+		}
+		var refusal *chain.RPCError
+		errors.As(err, &refusal)
+		replies[i] = map[string]any{"id": i, "result": result, "error": refusal}
+	}
+	_ = json.NewEncoder(w).Encode(replies)
+}
+
+func dialCrowded(t *testing.T, r *rig, cheap *wire.MsgTx) *chain.Client {
+	s := httptest.NewServer(crowded{r, cheap})
+	t.Cleanup(s.Close)
+	return dial(t, chain.Config{URL: s.URL})
+}
+
+// The child of a large parent pays for both, which can be over 10,000 sat/vB of its own size.
+func TestNoBroadcastIsRefusedForPayingTooMuch(t *testing.T) {
+	r := newRig(t, 2)
+	c := dialCrowded(t, r, chaintest.Spend(r.coins[:1], worth-200))
+	require.NoError(t, broadcast(t, c, chaintest.Spend(r.coins[1:], 1000)))
+}
+
+func TestAChildCarriesItsParentIntoAFullMempool(t *testing.T) {
+	r := newRig(t, 1)
+	parent := chaintest.Spend(r.coins, worth-200)
+	anchor := wire.OutPoint{Hash: parent.TxHash()}
+	c := dialCrowded(t, r, parent)
+	require.ErrorContains(t, broadcast(t, c, parent), "mempool min fee not met")
+	require.ErrorContains(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, 1000)), "missing")
+	require.Empty(t, r.Mempool())
+
+	require.NoError(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{anchor}, worth-50_000)))
+	require.Len(t, r.Mempool(), 2)
+	require.ErrorContains(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{{Hash: anchor.Hash, Index: 1}}, 1000)), "transaction failed")
+}
