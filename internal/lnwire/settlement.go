@@ -11,7 +11,8 @@ import (
 // extensionRecord is the odd TLV type that our extension adds to standard messages.
 const extensionRecord = 41001
 
-// Redirect comes in place of Init, and names the machine that leads the receiver's shard.
+// Redirect comes in place of Init, and names the machine that leads the receiver's shard. Later it is a
+// connection's last message, and says only that this machine no longer does.
 type Redirect struct {
 	Addr string
 	Extension

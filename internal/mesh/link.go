@@ -20,6 +20,7 @@ type link struct {
 	machine int
 	addr    atomic.Pointer[string]
 	ready   chan struct{}
+	heard   atomic.Int64 // the mesh's age at the machine's last message
 
 	mu         sync.Mutex
 	up         bool

@@ -58,6 +58,7 @@ type Config struct {
 type Mesh struct {
 	Config
 	tls      *tls.Config
+	born     time.Time
 	links    [MaxMachines]atomic.Pointer[link]
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -72,7 +73,7 @@ func Start(cfg Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("deriving the cluster's key: %w", err)
 	}
-	m := &Mesh{Config: cfg, tls: config, refusals: rate.Sometimes{Interval: 10 * time.Second}}
+	m := &Mesh{Config: cfg, tls: config, born: time.Now(), refusals: rate.Sometimes{Interval: 10 * time.Second}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Relist(cfg.Machines)
 	m.running.Go(m.accept)
@@ -110,6 +111,11 @@ func (m *Mesh) Connected(to int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.up
+}
+
+// Silence returns the time since a machine's last message.
+func (m *Mesh) Silence(from int) time.Duration {
+	return time.Since(m.born) - time.Duration(m.link(from).heard.Load())
 }
 
 // Close ends all links. Receive is not called after it returns.
@@ -165,7 +171,8 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 		}
 		return
 	}
-	m.link(from).replaceInbound(cancel)
+	l := m.link(from)
+	l.replaceInbound(cancel)
 	m.running.Go(func() {
 		for {
 			if _, err := conn.Write([]byte{0}); err != nil || !sleep(ctx, pulseEvery) {
@@ -178,6 +185,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 		if err != nil {
 			return
 		}
+		l.heard.Store(int64(time.Since(m.born)))
 		m.Receive(from, message)
 	}
 }

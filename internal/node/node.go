@@ -126,7 +126,7 @@ func Start(cfg Config) (*Node, error) {
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
-		Observer: cfg.Observer, Log: cfg.Log, Meters: n.meters,
+		Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)
@@ -185,10 +185,21 @@ func (n *Node) locate(id ln.NodeID) (here bool, addr string) {
 	switch {
 	case ok && machine == n.cfg.Host.Self():
 		return true, ""
-	case ok:
+	case ok && !n.cfg.Host.Suspect(machine):
 		return false, n.peerAddr(machine)
 	}
 	return false, ""
+}
+
+// observe has the links watched closely while an invoice waits to be paid, or a payment for its outcome.
+func (n *Node) observe(event any) {
+	switch e := event.(type) {
+	case *op.Invoice:
+		n.peers.Expect(e.Hash, e.Status == op.InvoiceOpen)
+	case *op.Payment:
+		n.peers.Expect(e.Hash, e.Status == op.PaymentPending)
+	}
+	n.cfg.Observer(event)
 }
 
 func (n *Node) deliver(id ln.NodeID, event any) {

@@ -23,7 +23,7 @@ type Config struct {
 	Limits      Limits
 
 	// Locate tells whether a peer's shard leads here, or else the peer address of the machine where
-	// it does. It returns neither while no leader is known. It must be quick.
+	// it does. It returns neither while no leader is known, or that machine is silent. It must be quick.
 	Locate func(ln.NodeID) (here bool, addr string)
 	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
 	// and one link's Down comes before the next link's Up. It must not block.
@@ -61,10 +61,13 @@ type Limits struct {
 	// LeaderWait is how long a connection waits for its shard to have a leader (1 s).
 	LeaderWait time.Duration
 	// Idle is the silence after which the side that dialled pings (20 s). The other side waits half
-	// as long again, so that usually only one does.
+	// as long again, so that usually only one does. A link to a hub is pinged after half of it.
 	Idle time.Duration
 	// Probe is how long the side that dialled lets a message go unanswered before it pings (3 s).
 	Probe time.Duration
+	// Doubt is how long a hub may leave a message unanswered before it is pinged, and then that ping
+	// before its other machines are asked who serves us (500 ms). A link that was slow lately has longer.
+	Doubt time.Duration
 	// Pong is how long a ping may go unanswered before the link counts as dead (8 s).
 	Pong time.Duration
 	// Rate is how many messages we read from a peer each second (50,000). A message counts once
@@ -86,6 +89,7 @@ func (l Limits) withDefaults() Limits {
 		LeaderWait:   cmp.Or(l.LeaderWait, time.Second),
 		Idle:         cmp.Or(l.Idle, 20*time.Second),
 		Probe:        cmp.Or(l.Probe, 3*time.Second),
+		Doubt:        cmp.Or(l.Doubt, 500*time.Millisecond),
 		Pong:         cmp.Or(l.Pong, 8*time.Second),
 		Rate:         cmp.Or(l.Rate, 50_000),
 		UnreadInput:  cmp.Or(l.UnreadInput, 1<<20),

@@ -28,9 +28,15 @@ type conn struct {
 	socket  net.Conn
 	began   time.Time
 	dialled bool
+	addr    string // that was dialled
 }
 
 func (c *conn) Close() error { return c.socket.Close() }
+
+// closeWith closes the socket when ctx ends. Its result prevents that, or reports that it is too late.
+func (c *conn) closeWith(ctx context.Context) func() bool {
+	return context.AfterFunc(ctx, func() { c.Close() })
+}
 
 func (c *conn) send(messages ...lnwire.Message) error {
 	encoded := make([][]byte, len(messages))
@@ -79,7 +85,7 @@ func (c *conn) drain() {
 
 // open dials addr and shakes hands with peer. The socket's deadline is then timeout from the start.
 func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout time.Duration) (*conn, error) {
-	c := &conn{began: time.Now(), dialled: true}
+	c := &conn{began: time.Now(), dialled: true, addr: addr}
 	deadline := c.began.Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -91,6 +97,7 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 	if !m.track(c.socket, math.MaxInt) {
 		return nil, net.ErrClosed
 	}
+	defer c.closeWith(ctx)()
 	if err = c.socket.SetDeadline(deadline); err == nil {
 		c.Conn, err = m.identity.Initiate(c.socket, peer)
 	}

@@ -44,7 +44,7 @@ type keeper struct {
 	last   string    // where the last link was made
 
 	// Its goroutine's own.
-	silent string // where the last link died without a word
+	shunned string // where the last link died without a word, or was told to leave
 }
 
 // Keep implements Dialer.
@@ -99,19 +99,18 @@ func (k *keeper) run(ctx context.Context) {
 		}
 		if s != nil {
 			linked := time.Now()
-			select {
-			case <-s.gone:
-			case <-ctx.Done():
+			if s = k.attend(ctx, s); s == nil {
 				return
 			}
-			if s.dialled && errors.Is(s.reason, errSilent) {
-				k.m.mu.Lock()
-				k.silent = k.last
-				k.m.mu.Unlock()
+			if s.dialled && (s.sentAway || errors.Is(s.reason, errSilent)) {
+				k.shunned = s.conn.addr
 			}
 			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
 			if time.Since(linked) > lastRetry {
-				failures = 0
+				if failures = 0; s.sentAway {
+					failures-- // the next pass is the first
+					continue
+				}
 			}
 		}
 		// Keep cuts the pause short, but cannot make us spin.
@@ -144,28 +143,52 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 		return nil, err
 	}
 	timeout := min(firstDialTimeout+time.Duration(failures)*time.Second, k.m.cfg.Limits.Handshake)
-	// An address gets one try in a pass, however many machines send us to it.
-	tried := []string{"", k.silent}
-	k.silent, err = "", errNoAddress
-	for _, addr := range addrs {
-		for hop := 0; hop <= maxRedirects && !slices.Contains(tried, addr); hop++ {
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == k.shunned })
+	k.shunned = ""
+	// Only the first pass is wary. After it the hub may be in a storm, which more handshakes would feed.
+	s, err := k.pass(ctx, round{addrs: addrs, timeout: timeout, wary: failures == 0})
+	if s == nil && err != nil {
+		k.remember("")
+	}
+	return s, err
+}
+
+// round is one pass over a peer's addresses.
+type round struct {
+	addrs   []string
+	timeout time.Duration
+	// wary has the other machines asked while the first is slow to answer.
+	wary bool
+	// doubted is the machine that is being asked about. A redirect to it is the answer.
+	doubted string
+}
+
+// pass gives each address one try, however many machines send us to it.
+func (k *keeper) pass(ctx context.Context, r round) (s *session, err error) {
+	tried, err := []string{"", r.doubted}, errNoAddress
+	for _, addr := range r.addrs {
+		for hop := 0; hop <= maxRedirects && !slices.Contains(tried, addr) && ctx.Err() == nil; hop++ {
 			tried = append(tried, addr)
-			var s *session
 			var next string
-			if s, next, err = k.dial(ctx, addr, timeout); s != nil {
-				k.remember(addr)
+			dial := k.dial
+			if r.wary {
+				dial, r.wary = k.dialWarily, false
+			}
+			if s, next, err = dial(ctx, addr, r.timeout); s != nil {
+				k.remember(s.conn.addr)
 				return s, nil
 			}
 			if errors.Is(err, errDuplicate) {
 				return k.m.linkTo(k.peer), nil
 			}
 			if next != "" {
-				err = fmt.Errorf("redirected to %q, which did not take us", next)
+				if err = fmt.Errorf("redirected to %q, which did not take us", next); next == r.doubted {
+					return nil, err
+				}
 			}
 			err, addr = fmt.Errorf("%q: %w", addr, err), next
 		}
 	}
-	k.remember("")
 	return nil, err
 }
 
@@ -190,9 +213,14 @@ func (k *keeper) addresses(ctx context.Context) ([]string, error) {
 		return nil, errElsewhere
 	}
 	k.wanted = time.Now()
-	// A random start spreads a crowd of peers over a hub's machines.
+	return k.rotated(), nil
+}
+
+// rotated begins with where the last link was made. A random start among the rest spreads a crowd of
+// peers over a hub's machines. It needs m.mu.
+func (k *keeper) rotated() []string {
 	first := rand.N(max(len(k.addrs), 1))
-	return slices.Concat([]string{k.last}, k.addrs[first:], k.addrs[:first]), nil
+	return slices.Concat([]string{k.last}, k.addrs[first:], k.addrs[:first])
 }
 
 // dial makes one connection, and returns a running link or the address that it was redirected to.
@@ -210,6 +238,8 @@ func (k *keeper) dial(ctx context.Context, addr string, timeout time.Duration) (
 }
 
 func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next string, err error) {
+	keep := c.closeWith(ctx)
+	defer keep()
 	if err := c.send(k.m.ourInit()); err != nil {
 		return nil, "", err
 	}
@@ -227,8 +257,8 @@ func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next strin
 	if err != nil {
 		return nil, "", err
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, "", err
+	if !keep() {
+		return nil, "", ctx.Err()
 	}
 	s, err = k.m.link(c, k.peer, init)
 	return s, "", err

@@ -76,6 +76,7 @@ func (s *session) account(in *input) (open, over bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if in.work > 0 {
+		s.reassure(now)
 		s.life.hear(now)
 	}
 	s.unread += in.size
@@ -145,7 +146,9 @@ func (s *session) take(in *input, data []byte) error {
 		if m.PongBytes < noPong {
 			s.pong(int(m.PongBytes))
 		}
-	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Redirect, *lnwire.Relay:
+	case *lnwire.Redirect:
+		s.sentAway = true
+	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Relay:
 	default:
 		if in.messages == nil {
 			in.messages = make([]lnwire.Message, 0, 4)

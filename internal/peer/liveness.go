@@ -19,6 +19,7 @@ type liveness struct {
 	pinged  time.Time // the first ping since then, or zero
 	paused  bool      // we are not reading, so silence means nothing
 	waiting bool      // the same, because the link is not yet admitted
+	wary    *wariness // nil unless we dialled a hub
 }
 
 func (l *liveness) hear(now time.Time) { l.heard, l.asked, l.pinged = now, time.Time{}, time.Time{} }
@@ -26,16 +27,31 @@ func (l *liveness) hear(now time.Time) { l.heard, l.asked, l.pinged = now, time.
 // watch starts the clocks. The caller holds mu.
 func (s *session) watch() {
 	s.life.hear(time.Now())
-	s.life.due = s.life.heard.Add(s.idleLimit())
+	idle := s.idleLimit()
+	s.life.due = s.life.heard.Add(idle)
 	s.life.sent = s.life.heard
-	s.life.timer = time.AfterFunc(s.idleLimit(), s.check)
+	s.life.timer = time.AfterFunc(idle, s.check)
 }
 
 func (s *session) idleLimit() time.Duration {
-	if s.dialled {
-		return s.m.cfg.Limits.Idle
+	switch limits := &s.m.cfg.Limits; {
+	case !s.dialled:
+		return limits.Idle * 3 / 2
+	case s.life.wary == nil:
+		return limits.Idle
+	case s.m.expected.any():
+		return min(limits.Idle/2, 2*s.patience())
+	default:
+		return limits.Idle / 2
 	}
-	return s.m.cfg.Limits.Idle * 3 / 2
+}
+
+// probeLimit is how long a message may go unanswered before a ping.
+func (s *session) probeLimit() time.Duration {
+	if s.life.wary == nil {
+		return s.m.cfg.Limits.Probe
+	}
+	return min(s.m.cfg.Limits.Probe, s.patience())
 }
 
 // expectAnswer starts the probe's clock. Only the side that dialled is in a hurry to learn of a
@@ -43,7 +59,7 @@ func (s *session) idleLimit() time.Duration {
 func (s *session) expectAnswer() {
 	if s.dialled && s.life.asked.IsZero() {
 		s.life.asked = s.life.sent
-		s.life.checkBy(s.life.asked.Add(s.m.cfg.Limits.Probe))
+		s.life.checkBy(s.life.asked.Add(s.probeLimit()))
 	}
 }
 
@@ -61,6 +77,7 @@ func (s *session) check() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !here {
+		s.sendAway()
 		s.endLocked(errElsewhere, linger)
 	}
 	if s.reason != nil {
@@ -84,6 +101,7 @@ func (s *session) check() {
 	}
 	if deadline := l.pinged.Add(limits.Pong); deadline.After(now) {
 		l.checkBy(deadline)
+		s.doubtInTime(now)
 		return
 	}
 	s.endLocked(errSilent, 0)
@@ -96,7 +114,7 @@ func (s *session) pingDue() time.Time {
 	if l.asked.IsZero() {
 		return due
 	}
-	return earlier(due, l.asked.Add(s.m.cfg.Limits.Probe))
+	return earlier(due, l.asked.Add(s.probeLimit()))
 }
 
 func earlier(a, b time.Time) time.Time {

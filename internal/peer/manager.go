@@ -35,6 +35,7 @@ type Manager struct {
 	identity   *noise.Identity
 	handshakes *handshakes
 	admission  *admission
+	expected   expectations
 	crowded    rate.Sometimes
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -31,6 +31,8 @@ type session struct {
 	reader  func()        // read, bound once
 	writer  sync.WaitGroup
 	cutOnce sync.Once
+	// sentAway says that the other end no longer serves us. It is the reader's until gone is closed.
+	sentAway bool
 
 	mu        sync.Mutex
 	reason    error // why it ends; nil until then
@@ -52,6 +54,9 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 		socket: socket.Adopt(c.socket), gone: make(chan struct{}),
 	}
 	s.reader, s.out.eager.socket = s.read, s.socket
+	if c.dialled && init.Coordinator && init.Has(lnwire.Settlements) {
+		s.life.wary = newWariness(c.began)
+	}
 	if m.cfg.Tap != nil {
 		s.stream = m.cfg.Tap(peer, c)
 	}
@@ -128,7 +133,23 @@ func (s *session) Peer() ln.NodeID { return s.peer }
 
 func (s *session) Init() *lnwire.Init { return s.init }
 
-func (s *session) Close() { s.end(errClosedHere, linger) }
+func (s *session) Close() {
+	here, _ := s.m.cfg.Locate(s.peer)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !here {
+		s.sendAway()
+	}
+	s.endLocked(errClosedHere, linger)
+}
+
+// sendAway tells a caller not to try this machine first, since it may be cut off from the one that leads
+// now. The caller holds mu.
+func (s *session) sendAway() {
+	if !s.dialled && s.init.Has(lnwire.Settlements) {
+		s.send(&lnwire.Redirect{})
+	}
+}
 
 // end stops reading and queueing at once, and gives what is queued until grace has passed.
 func (s *session) end(reason error, grace time.Duration) {

@@ -284,6 +284,12 @@ func (h *Host) Machines() int { return h.cfg.machines() }
 // Linked reports whether this machine can reach another one, or is that one.
 func (h *Host) Linked(machine int) bool { return machine == h.cfg.Self || h.mesh.Connected(machine) }
 
+// suspectAfter is over twice the time between a leader's notices, and half the time to replace it.
+const suspectAfter = 500 * time.Millisecond
+
+// Suspect reports whether another machine has been too quiet for one that leads a group.
+func (h *Host) Suspect(machine int) bool { return h.mesh.Silence(machine) > suspectAfter }
+
 // Status describes every group, in order, and says why any of them waits.
 func (h *Host) Status() []GroupStatus {
 	var all []GroupStatus

@@ -10,14 +10,17 @@ import (
 // besideOutage is how long before and after a machine fails the payments of the other machines are compared.
 const besideOutage = 5 * time.Second
 
-// bystanders has the latencies of payments between channels that an outage of one machine did not hit.
+// intoOutage is how soon after a machine fails a payment over one of its channels has to wait for the failover.
+const intoOutage = time.Second
+
+// bystanders has the latencies of payments around an outage of one machine, by whether it hit their channels.
 // They are reported and not judged, since those after it are disturbed.
 type bystanders struct {
 	at time.Duration
 	// spared is by channel.
-	spared        []bool
-	before, after histogram
-	outage        int
+	spared             []bool
+	before, after, hit histogram
+	outage             int
 }
 
 func (a *auditor) watchBystanders(outage, machine int, at time.Duration) {
@@ -32,15 +35,19 @@ func (a *auditor) watchBystanders(outage, machine int, at time.Duration) {
 // countBystander leaves out a payment that had to wake a phone, whose latency is the phone's.
 func (a *auditor) countBystander(pay *workload.Payment, latency time.Duration) {
 	for _, b := range a.bystanders {
-		if (pay.At-b.at).Abs() >= besideOutage || !b.spared[pay.From] || !b.spared[pay.To] {
+		since, spared := pay.At-b.at, b.spared[pay.From] && b.spared[pay.To]
+		if since.Abs() >= besideOutage || !spared && (since < 0 || since >= intoOutage) {
 			continue
 		}
 		if slices.ContainsFunc(slices.Concat(a.channels[pay.From].naps, a.channels[pay.To].naps), func(n nap) bool { return n.delays(pay.At) }) {
 			return
 		}
-		if pay.At < b.at {
+		switch {
+		case !spared:
+			b.hit.add(latency)
+		case since < 0:
 			b.before.add(latency)
-		} else {
+		default:
 			b.after.add(latency)
 		}
 	}
@@ -50,5 +57,6 @@ func (a *auditor) reportBystanders() {
 	for _, b := range a.bystanders {
 		o := &a.result.Outages[b.outage]
 		o.SparedBefore, o.SparedAfter = b.before.percentile(99), b.after.percentile(99)
+		o.HitP50, o.HitP99 = b.hit.percentile(50), b.hit.percentile(99)
 	}
 }

@@ -250,3 +250,14 @@ func TestOutageReportsThePaymentsThatItSpared(t *testing.T) {
 		require.Equal(t, Millis(sec(want[1])), r.Outages[0].SparedAfter)
 	}
 }
+
+func TestOutageReportsThePaymentsThatItHit(t *testing.T) {
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Kill, Machine: 1, Span: during(20, 30)}}
+	s.pay(19.5, 25)
+	s.pay(20.5, 22.5)
+	s.pay(21.5, 26)
+	r, _ := s.judge()
+	require.Equal(t, Millis(sec(2)), r.Outages[0].HitP50)
+	require.Equal(t, Millis(sec(2)), r.Outages[0].HitP99)
+}

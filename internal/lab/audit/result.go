@@ -110,6 +110,9 @@ type Outage struct {
 	// These are the p99 latencies of payments between the other machines' channels, just before and after it.
 	SparedBefore Millis `json:"p99_spared_before_ms,omitzero"`
 	SparedAfter  Millis `json:"p99_spared_after_ms,omitzero"`
+	// These are the latencies of payments over its own channels that were due in its first second.
+	HitP50 Millis `json:"p50_hit_ms,omitzero"`
+	HitP99 Millis `json:"p99_hit_ms,omitzero"`
 }
 
 // Broadcast is the time from an order until the chain had the transaction that it asked for.

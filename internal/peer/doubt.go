@@ -1,0 +1,145 @@
+package peer
+
+import (
+	"context"
+	"time"
+)
+
+// A hub's machine that freezes or loses power closes nothing, and a peer cannot tell it from a slow one.
+// The hub's other machines can, so a peer in doubt keeps its link and dials them too. It moves only if
+// one of them takes it. A doubt that was needless costs a handshake.
+
+// lagMemory is how long a slow answer makes a link more patient.
+const lagMemory = 30 * time.Second
+
+// wariness is what a link to a hub keeps beside its liveness. The session's mu guards it.
+type wariness struct {
+	// doubts carries a context for each silence, which ends when the hub speaks.
+	doubts chan context.Context
+	dispel context.CancelFunc // nil unless in doubt
+	// served says that the hub has spoken. Until then the link may be waiting for admission.
+	served bool
+	lag    time.Duration // the slowest recent round trip
+	lagAt  time.Time
+}
+
+func newWariness(dialled time.Time) *wariness {
+	const roundTrips = 3 // TCP, the handshake and init
+	now := time.Now()
+	return &wariness{doubts: make(chan context.Context, 1), lag: now.Sub(dialled) / roundTrips, lagAt: now}
+}
+
+// patience is how long the hub may take to answer. The caller holds mu.
+func (s *session) patience() time.Duration {
+	if w := s.life.wary; time.Since(w.lagAt) < lagMemory {
+		return max(s.m.cfg.Limits.Doubt, 2*w.lag)
+	}
+	return s.m.cfg.Limits.Doubt
+}
+
+// doubtInTime tells the keeper once a ping is overdue. The caller holds mu.
+func (s *session) doubtInTime(now time.Time) {
+	w := s.life.wary
+	if w == nil || !w.served || w.dispel != nil {
+		return
+	}
+	if due := s.life.pinged.Add(s.patience()); due.After(now) {
+		s.life.checkBy(due)
+		return
+	}
+	select {
+	case <-w.doubts: // already dispelled
+	default:
+	}
+	doubt, dispel := context.WithCancel(context.Background())
+	w.dispel = dispel
+	w.doubts <- doubt
+}
+
+// reassure notes that the hub has spoken. The caller holds mu.
+func (s *session) reassure(now time.Time) {
+	w, pinged := s.life.wary, s.life.pinged
+	if w == nil {
+		return
+	}
+	if w.served = true; pinged.IsZero() {
+		return
+	}
+	if lag := now.Sub(pinged); lag > w.lag || now.Sub(w.lagAt) >= lagMemory {
+		w.lag, w.lagAt = lag, now
+	}
+	if w.dispel != nil {
+		w.dispel()
+		w.dispel = nil
+		s.life.checkBy(now.Add(s.idleLimit()))
+	}
+}
+
+// attend stays with a link, and with those that it is exchanged for. It returns the one that has ended,
+// or nil if ctx does first.
+func (k *keeper) attend(ctx context.Context, s *session) *session {
+	for {
+		var doubts <-chan context.Context
+		if w := s.life.wary; w != nil {
+			doubts = w.doubts
+		}
+		select {
+		case <-s.gone:
+			return s
+		case <-ctx.Done():
+			return nil
+		case doubt := <-doubts:
+			s = k.resolve(ctx, doubt, s)
+		}
+	}
+}
+
+// resolve asks about a silent link ever less often, until it speaks, ends, or is exchanged for the result.
+func (k *keeper) resolve(ctx, doubt context.Context, s *session) *session {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(doubt, cancel)()
+	for pause := k.m.cfg.Limits.Doubt; doubt.Err() == nil && !s.ending(); pause *= 2 {
+		if next := k.askOthers(ctx, s.conn.addr); next != nil {
+			k.m.cfg.Log.Info("left a hub's silent machine", "peer", k.peer, "from", s.conn.addr, "to", next.conn.addr)
+			return next
+		}
+		if !sleep(pause, ctx.Done(), s.gone) {
+			break
+		}
+	}
+	return s
+}
+
+// askOthers returns a link to another machine than the doubted one, if that no longer serves us.
+func (k *keeper) askOthers(ctx context.Context, doubted string) *session {
+	k.m.mu.Lock()
+	addrs := k.rotated()
+	k.m.mu.Unlock()
+	s, _ := k.pass(ctx, round{addrs: addrs, timeout: firstDialTimeout, doubted: doubted}) // the doubted one may yet answer
+	return s
+}
+
+// dialWarily is dial, with the other machines asked once it takes long.
+func (k *keeper) dialWarily(ctx context.Context, addr string, timeout time.Duration) (*session, string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := make(chan *session, 1)
+	slow := time.AfterFunc(2*k.m.cfg.Limits.Doubt, func() {
+		other := k.askOthers(ctx, addr)
+		if found <- other; other != nil {
+			cancel()
+		}
+	})
+	s, next, err := k.dial(ctx, addr, timeout)
+	if slow.Stop() {
+		return s, next, err
+	}
+	if err == nil {
+		cancel()
+	}
+	if other := <-found; other != nil {
+		return other, "", nil
+	}
+	return s, next, err
+}

@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// quickToDoubt leaves doubt as the only way off a silent machine.
+var quickToDoubt = limited(Limits{Idle: time.Hour, Pong: time.Hour, Doubt: 20 * time.Millisecond})
+
+// counting is a tap that counts the pings that it reads, and withholds its pongs while mute.
+type counting struct {
+	Stream
+	*ear
+}
+
+type ear struct {
+	pings atomic.Int32
+	mute  atomic.Bool
+}
+
+func (e *ear) tap(c *Config) {
+	c.Tap = func(_ ln.NodeID, s Stream) Stream { return counting{s, e} }
+}
+
+func (c counting) Read() ([]byte, error) {
+	for {
+		data, err := c.Stream.Read()
+		if kind, _ := lnwire.TypeOf(data); kind != lnwire.TypePing {
+			return data, err
+		}
+		if c.pings.Add(1); !c.mute.Load() {
+			return data, err
+		}
+	}
+}
+
+// served connects a phone to the leader of two machines, which has spoken to it.
+func served(t *testing.T) (phone, leader, other *machine, e *ear, near, far Link) {
+	e = new(ear)
+	other, leader = cluster(t, e.tap)
+	phone = start(t, phoneKey, quickToDoubt)
+	near, far = connect(phone, leader, leader.addr)
+	phone.Keep(id(hubKey), []string{leader.addr, other.addr})
+	far.Send(&lnwire.Stfu{})
+	phone.collect(1)
+	phone.takeDials()
+	return phone, leader, other, e, near, far
+}
+
+func (m *machine) awaitDials(n int) (dials []string) {
+	require.Eventually(m.t, func() bool {
+		dials = append(dials, m.takeDials()...)
+		return len(dials) >= n
+	}, patience, 5*time.Millisecond)
+	return dials
+}
+
+func TestASilentMachineIsLeftOnlyOnceAnotherServesUs(t *testing.T) {
+	t.Parallel()
+	phone, _, other, e, near, _ := served(t)
+	e.mute.Store(true)
+	near.Send(&lnwire.Stfu{})
+	require.Equal(t, []string{other.addr, other.addr}, phone.awaitDials(2)[:2])
+	require.Empty(t, phone.events, "the other machine still names the silent one")
+
+	other.leader.Store(other)
+	require.Same(t, near, next[Down](phone).Link)
+	next[Up](phone)
+	next[Up](other)
+}
+
+func TestASlowMachineKeepsItsLinkAndIsGivenLonger(t *testing.T) {
+	t.Parallel()
+	phone, leader, _, e, near, far := served(t)
+	e.mute.Store(true)
+	near.Send(&lnwire.Stfu{})
+	leader.collect(1)
+	phone.awaitDials(1)
+	phone.quiet(moment)
+	far.Send(&lnwire.Stfu{})
+	phone.collect(1)
+
+	s := near.(*session)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	require.NoError(t, s.reason)
+	require.Nil(t, s.life.wary.dispel)
+	require.Greater(t, s.patience(), 2*moment)
+}
+
+func TestALinkThatWaitsForAdmissionIsNotDoubted(t *testing.T) {
+	t.Parallel()
+	other, leader := cluster(t, freeze)
+	phone := start(t, phoneKey, quickToDoubt)
+	near, _ := connect(phone, leader, leader.addr)
+	phone.Keep(id(hubKey), []string{leader.addr, other.addr})
+	near.Send(&lnwire.Stfu{})
+	phone.quiet(moment)
+	require.Equal(t, []string{leader.addr}, phone.takeDials())
+}
+
+func TestAnIdleLinkIsWatchedOnlyWhileAPaymentIsExpected(t *testing.T) {
+	t.Parallel()
+	phone, _, other, e, _, _ := served(t)
+	phone.Expect(ln.Hash{1}, true)
+	phone.Expect(ln.Hash{2}, true)
+	phone.Expect(ln.Hash{1}, false)
+	require.Eventually(t, func() bool { return e.pings.Load() >= 3 }, patience, 5*time.Millisecond)
+
+	phone.Expect(ln.Hash{2}, false)
+	before := e.pings.Load()
+	phone.quiet(moment)
+	require.LessOrEqual(t, e.pings.Load(), before+1, "one may have been on its way")
+
+	e.mute.Store(true)
+	other.leader.Store(other)
+	phone.Expect(ln.Hash{3}, true)
+	next[Up](other)
+}
+
+func TestStaleExpectationsAreForgotten(t *testing.T) {
+	e := expectations{until: map[ln.Hash]time.Time{{1}: time.Now(), {2}: time.Now()}}
+	require.False(t, e.any())
+	require.Empty(t, e.until)
+}
+
+func TestADeposedMachineSendsItsPeersAway(t *testing.T) {
+	t.Parallel()
+	other, cutOff := cluster(t)
+	phone := start(t, phoneKey)
+	_, far := connect(phone, cutOff, cutOff.addr)
+	phone.Keep(id(hubKey), []string{cutOff.addr, other.addr})
+	standard := cutOff.visit(otherKey)
+	link := next[Up](cutOff).Link
+
+	cutOff.leader.Store(nil)
+	other.leader.Store(other)
+	far.Close()
+	next[Up](other)
+	require.Equal(t, []string{cutOff.addr, other.addr}, phone.takeDials())
+
+	link.Close()
+	standard.hungUp()
+}
+
+func TestAFirstDialThatHangsDoesNotHoldUpTheNext(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey)
+	const gone = "gone.invalid:9735"
+	phone := start(t, phoneKey, quickToDoubt, func(c *Config) {
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != gone {
+				return dialTCP(ctx, addr)
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+	})
+	k := &keeper{m: phone.Manager, peer: id(hubKey), addrs: []string{hub.addr}}
+	s, err := k.pass(t.Context(), round{addrs: []string{gone}, timeout: time.Hour, wary: true})
+	require.NoError(t, err)
+	require.Equal(t, hub.addr, s.conn.addr)
+	next[Up](hub)
+}
