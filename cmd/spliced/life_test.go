@@ -38,6 +38,8 @@ type life struct {
 	alice, bob *phone
 	// turn spreads commands over the hub's machines, since any must answer for all.
 	turn int
+	// cursor is from before the first channel.
+	cursor string
 }
 
 func TestChannelsFromOpenToClose(t *testing.T) {
@@ -58,6 +60,7 @@ func TestChannelsFromOpenToClose(t *testing.T) {
 		{"restart one machine while another is gone", l.override},
 		{"close", l.close},
 		{"withdraw", l.withdraw},
+		{"history", l.history},
 	} {
 		began := time.Now()
 		step.run()
@@ -130,6 +133,7 @@ func (l *life) start() {
 	require.EqualValues(l, l.shards, info().Shards)
 	require.Contains(l, l.anyHub().Text("cluster", "status"), fmt.Sprintf("%d of %[1]d groups have a leader", l.shards+1))
 
+	l.markEvents()
 	l.anyHub().Fund(5_000_000, 1_000_000, 1_000_000)
 	l.alice.Fund(600_000, 400_000)
 	l.hubWallet, l.alice.wallet = 7_000_000, 1_000_000
@@ -250,11 +254,18 @@ func (l *life) holdInvoices() {
 
 func (l *life) standardSplice() {
 	alice := l.alice
-	alice.Text("splice", "in", alice.channelID, "50000sat", "--mode", "join")
+	alice.Text("splice", "in", alice.channelID, "50000sat", "--mode", "join", "--key", "old")
 	require.Contains(l, alice.Text("splice", "cancel", alice.channelID), "cancelled")
+	alice.Text("splice", "in", alice.channelID, "60000sat", "--mode", "join", "--key", "new")
+	require.Contains(l, alice.Text("splice", "cancel", alice.channelID, "--splice-key", "old"), "+50000sat", "a repeat spares the newer")
+	alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_QUEUED)
+	require.Contains(l, alice.Text("splice", "cancel", alice.channelID, "--splice-key", "new"), "cancelled")
+	l.checkBooks()
 
+	quote := clitest.Answer[pb.QuoteSpliceResponse](alice.Machine, "splice", "quote", "in", alice.channelID, "300000sat", "--mode", "now", "--sat-per-vbyte", "2")
 	alice.Text("splice", "in", alice.channelID, "300000sat", "--mode", "now", "--sat-per-vbyte", "2", "--fee-limit", "20000sat")
 	first := l.Broadcast(alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
+	require.Equal(l, quote.FeeSat, first)
 	bumped := clitest.Answer[pb.BumpSpliceResponse](alice.Machine, "splice", "bump", alice.channelID, "--sat-per-vbyte", "12").Channel
 	require.Len(l, bumped.Candidates, 2)
 	txid, _, _ := strings.Cut(bumped.Candidates[1].FundingOutpoint, ":")

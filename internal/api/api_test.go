@@ -107,6 +107,9 @@ func TestEveryMethodNeedsTheToken(t *testing.T) {
 	methods := pb.File_spliced_v1_service_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
 		for _, authorization := range []string{"", "Bearer", "Bearer wrong", token, "Basic " + token, "Bearer " + token + "x"} {
+			if methods.Get(i).IsStreamingServer() {
+				continue // TestStreamsAreGuarded has these
+			}
 			status, header, _ := post(t, url, authorization, string(methods.Get(i).Name()), "{}")
 			require.Equal(t, http.StatusUnauthorized, status)
 			require.Equal(t, "unauthenticated", header.Get("Spliced-Code"))
@@ -141,6 +144,11 @@ func TestBadFieldsAreNamed(t *testing.T) {
 		{"OpenChannels", `{"channels":[{"node":"$PEER"}]}`, "invalid", "channels"},
 		{"ListChannels", `{"page_size":1001}`, "invalid", "page_size"},
 		{"ListChannels", `{"page_token":"next"}`, "invalid", "page_token"},
+		{"ListPayments", `{"page_size":-1}`, "invalid", "page_size"},
+		{"ListInvoices", `{"page_token":"a b"}`, "invalid", "page_token"},
+		{"ListSettlements", `{"page_token":"x"}`, "invalid", "page_token"},
+		{"QuoteSplice", `{}`, "invalid", "splice_in"},
+		{"QuoteSplice", `{"splice_out":{"channel":"$ALIAS","amount_sat":5000}}`, "not_found", "channel"},
 		{"GetChannel", `{"channel":"first"}`, "invalid", "channel"},
 		{"GetChannel", `{"channel":"$ALIAS"}`, "not_found", "channel"},
 		{"CloseChannel", `{"channel":"$HASH"}`, "not_found", "channel"},
@@ -211,6 +219,7 @@ func TestGuardBoundsCallsAndEndsThemAtAStop(t *testing.T) {
 	_, err := call(t.Context(), connect.NewRequest(&pb.GetInfoRequest{}))
 	require.Equal(t, "busy", Detail(err).Code)
 	require.True(t, Detail(err).Retryable)
+	require.EqualValues(t, 1000, Detail(err).RetryAfterMs)
 	stopNow()
 	require.Equal(t, "no_answer", Detail(<-first).Code)
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -30,12 +29,9 @@ func (s *service) DisconnectPeer(ctx context.Context, r *pb.DisconnectPeerReques
 	return &pb.DisconnectPeerResponse{}, s.node.Disconnect(ctx, request)
 }
 
-func (s *service) ListPeers(ctx context.Context, _ *pb.ListPeersRequest) (*pb.ListPeersResponse, error) {
-	peers, err := s.node.ListPeers(ctx, &op.ListPeers{})
-	if err != nil {
-		return nil, err
-	}
-	return &pb.ListPeersResponse{Peers: each(peers, peerView)}, nil
+func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.ListPeersResponse, error) {
+	peers, next, err := onePage(ctx, s.parser(), r, s.node.Peers, peerView)
+	return &pb.ListPeersResponse{Peers: peers, NextPageToken: next}, err
 }
 
 func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
@@ -54,10 +50,7 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
 	p := s.parser()
-	size := int(cmp.Or(r.PageSize, MaxPageSize))
-	if size < 1 || size > MaxPageSize {
-		p.fail("page_size", "must be from 1 to %d", MaxPageSize)
-	}
+	size := p.pageSize(r.PageSize)
 	// One more than the page shows whether another follows.
 	request := &op.ListChannels{Limit: size + 1}
 	if r.NodeId != "" {

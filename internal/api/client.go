@@ -30,5 +30,5 @@ func NewClient(url, token string, roots *x509.CertPool, options ...connect.Clien
 			return next(ctx, request)
 		}
 	})
-	return splicedv1connect.NewNodeServiceClient(client, url, connect.WithInterceptors(sign), connect.WithClientOptions(options...))
+	return splicedv1connect.NewNodeServiceClient(client, url, connect.WithInterceptors(streamSigner{sign, token}), connect.WithClientOptions(options...))
 }

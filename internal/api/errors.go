@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -39,13 +40,19 @@ var statusOf = map[op.Code]connect.Code{
 	NoAnswer:             connect.CodeDeadlineExceeded,
 }
 
+// retryAfter is about how long each cause takes to pass.
+var retryAfter = map[op.Code]time.Duration{
+	op.Paused: 500 * time.Millisecond, op.Busy: time.Second, op.Unavailable: 2 * time.Second, op.PeerOffline: 5 * time.Second,
+	NoAnswer: time.Second,
+}
+
 func errorMessage(e *op.Error) *pb.Error {
 	if e == nil {
 		return nil
 	}
 	return &pb.Error{
 		Code: string(e.Code), Field: text(e.Field), Message: text(e.Message),
-		Retryable: e.Code.Retryable() || e.Code == NoAnswer,
+		Retryable: e.Code.Retryable() || e.Code == NoAnswer, RetryAfterMs: int32(retryAfter[e.Code].Milliseconds()),
 	}
 }
 
@@ -62,6 +69,9 @@ func wireError(e *op.Error) *connect.Error {
 	}
 	err.Meta().Set("Spliced-Code", message.Code)
 	err.Meta().Set("Spliced-Retryable", strconv.FormatBool(message.Retryable))
+	if message.Retryable {
+		err.Meta().Set("Retry-After", strconv.Itoa(int(message.RetryAfterMs+999)/1000))
+	}
 	return err
 }
 

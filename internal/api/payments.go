@@ -89,3 +89,13 @@ func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.
 	payment, err := ask(ctx, p, s.node.GetPayment, request, paymentView)
 	return &pb.GetPaymentResponse{Payment: payment}, err
 }
+
+func (s *service) ListInvoices(ctx context.Context, r *pb.ListInvoicesRequest) (*pb.ListInvoicesResponse, error) {
+	invoices, next, err := onePage(ctx, s.parser(), r, s.node.Invoices, invoiceView)
+	return &pb.ListInvoicesResponse{Invoices: invoices, NextPageToken: next}, err
+}
+
+func (s *service) ListPayments(ctx context.Context, r *pb.ListPaymentsRequest) (*pb.ListPaymentsResponse, error) {
+	payments, next, err := onePage(ctx, s.parser(), r, s.node.Payments, paymentView)
+	return &pb.ListPaymentsResponse{Payments: payments, NextPageToken: next}, err
+}

@@ -27,7 +27,7 @@ const (
 	MaxCalls = 10_000
 	// DefaultTimeout applies to a call that brings no deadline of its own.
 	DefaultTimeout = time.Minute
-	// MaxPageSize is the most channels in one page.
+	// MaxPageSize is the most items in one page.
 	MaxPageSize = 1000
 )
 
@@ -44,7 +44,7 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 	}
 	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n},
 		connect.WithRequestGate(tokens.gate),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), newStreamGuard(g)),
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompressMinBytes(4096),
 		connect.WithCodec(jsonCodec{"json"}),

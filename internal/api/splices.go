@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -46,20 +48,42 @@ func (s *service) SpliceIn(ctx context.Context, r *pb.SpliceInRequest) (*pb.Spli
 	return &pb.SpliceInResponse{Splice: splice}, err
 }
 
-func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.SpliceOutResponse, error) {
-	p := s.parser()
+func (p *parser) spliceOut(ctx context.Context, r *pb.SpliceOutRequest) *op.RequestSplice {
 	request := p.splice(ctx, r)
 	request.Amount = -request.Amount
-	if r.Address != "" {
+	if r.GetAddress() != "" {
 		request.Script = p.script(r.Address)
 	}
-	splice, err := ask(ctx, p, s.node.RequestSplice, request, spliceView)
+	return request
+}
+
+func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.SpliceOutResponse, error) {
+	p := s.parser()
+	splice, err := ask(ctx, p, s.node.RequestSplice, p.spliceOut(ctx, r), spliceView)
 	return &pb.SpliceOutResponse{Splice: splice}, err
+}
+
+func (s *service) QuoteSplice(ctx context.Context, r *pb.QuoteSpliceRequest) (*pb.QuoteSpliceResponse, error) {
+	p := s.parser()
+	var request *op.RequestSplice
+	switch r := r.Request.(type) {
+	case *pb.QuoteSpliceRequest_SpliceIn:
+		request = p.splice(ctx, r.SpliceIn)
+	case *pb.QuoteSpliceRequest_SpliceOut:
+		request = p.spliceOut(ctx, r.SpliceOut)
+	default:
+		p.fail("splice_in", "is required, or else splice_out")
+	}
+	return ask(ctx, p, s.node.QuoteSplice, request, func(q *op.SpliceQuote) *pb.QuoteSpliceResponse {
+		return &pb.QuoteSpliceResponse{
+			FeeSat: int64(q.Fee), FeeRateSatPerVbyte: q.FeeRate.SatPerVByte(), LocalChangeSat: int64(q.Delta), InSettlement: q.InSettlement,
+		}
+	})
 }
 
 func (s *service) CancelSplice(ctx context.Context, r *pb.CancelSpliceRequest) (*pb.CancelSpliceResponse, error) {
 	p := s.parser()
-	splice, err := ask(ctx, p, s.node.CancelSplice, &op.CancelSplice{Channel: p.channel(ctx, r.Channel)}, spliceView)
+	splice, err := ask(ctx, p, s.node.CancelSplice, &op.CancelSplice{Channel: p.channel(ctx, r.Channel), Key: r.SpliceKey}, spliceView)
 	return &pb.CancelSpliceResponse{Splice: splice}, err
 }
 
@@ -72,12 +96,11 @@ func (s *service) BumpSplice(ctx context.Context, r *pb.BumpSpliceRequest) (*pb.
 
 func (s *service) ListSplices(ctx context.Context, r *pb.ListSplicesRequest) (*pb.ListSplicesResponse, error) {
 	p := s.parser()
-	request := &op.ListSplices{Channel: p.optionalChannel(ctx, r.Channel)}
-	if p.err != nil {
-		return nil, p.err
-	}
-	splices, err := s.node.ListSplices(ctx, request)
-	return &pb.ListSplicesResponse{Splices: each(splices, spliceView)}, err
+	channel := p.optionalChannel(ctx, r.Channel)
+	splices, next, err := onePage(ctx, p, r, func(ctx context.Context, page node.Page) (*node.Listing[op.Splice], error) {
+		return s.node.Splices(ctx, channel, page)
+	}, spliceView)
+	return &pb.ListSplicesResponse{Splices: splices, NextPageToken: next}, err
 }
 
 func (s *service) RunSettlement(ctx context.Context, r *pb.RunSettlementRequest) (*pb.RunSettlementResponse, error) {
@@ -99,11 +122,19 @@ func (s *service) BumpSettlement(ctx context.Context, r *pb.BumpSettlementReques
 }
 
 func (s *service) ListSettlements(ctx context.Context, r *pb.ListSettlementsRequest) (*pb.ListSettlementsResponse, error) {
-	all, err := s.node.ListSettlements(ctx, &op.ListSettlements{OpenOnly: r.OpenOnly})
+	p := s.parser()
+	after, err := strconv.ParseUint(cmp.Or(r.PageToken, "0"), 10, 64)
 	if err != nil {
-		return nil, err
+		p.fail("page_token", "is not one that this node gave")
 	}
-	return &pb.ListSettlementsResponse{Settlements: each(all.Settlements, settlementSummary), Waiting: int32(all.Waiting)}, nil
+	request := &op.ListSettlements{OpenOnly: r.OpenOnly, After: after, Limit: p.pageSize(r.PageSize)}
+	return ask(ctx, p, s.node.ListSettlements, request, func(page *op.Settlements) *pb.ListSettlementsResponse {
+		response := &pb.ListSettlementsResponse{Settlements: each(page.Settlements, settlementSummary), Waiting: int32(page.Waiting)}
+		if page.More {
+			response.NextPageToken = strconv.FormatUint(page.Settlements[len(page.Settlements)-1].ID, 10)
+		}
+		return response
+	})
 }
 
 func (s *service) GetSettlement(ctx context.Context, r *pb.GetSettlementRequest) (*pb.GetSettlementResponse, error) {

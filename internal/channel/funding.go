@@ -260,6 +260,10 @@ func (c *Channel) adopt(k *candidate) {
 	c.Theirs += moved.RemoteDelta.Msat()
 	k.Stake.LocalDelta, k.Stake.RemoteDelta = 0, 0
 	c.Funding, c.Candidates = &k.funding, nil
+	c.raise(&op.Resized{
+		Channel: c.Alias, Peer: c.Peer, TxID: k.OutPoint.Hash, Capacity: k.Capacity,
+		LocalDelta: moved.LocalDelta, RemoteDelta: moved.RemoteDelta, Fee: k.Fee, At: c.env.Now,
+	})
 	c.LockSent, c.LockGot = chainhash.Hash{}, chainhash.Hash{}
 	c.unsaved.round, c.unsaved.sigs = true, true
 	c.changed()

@@ -43,7 +43,8 @@ func (a *app) disconnectCommand() *cobra.Command {
 func (a *app) peersCommand() *cobra.Command {
 	return remote(a, command("peers", "List peers"),
 		func(ctx context.Context, node api.Client, _ []string) (*pb.ListPeersResponse, error) {
-			return node.ListPeers(ctx, &pb.ListPeersRequest{})
+			request := &pb.ListPeersRequest{}
+			return allPages(ctx, node.ListPeers, request, &request.PageToken)
 		},
 		func(p *page, r *pb.ListPeersResponse) {
 			table(p, r.Peers, "No peers.", []any{"NODE ID", "CONNECTED", "CHANNELS", "ADDRESSES"}, func(peer *pb.Peer) []any {
@@ -79,19 +80,9 @@ func (a *app) openCommand() *cobra.Command {
 		})
 }
 
-// allChannels follows the pages to the end.
 func allChannels(ctx context.Context, node api.Client, peer string) (*pb.ListChannelsResponse, error) {
-	all := &pb.ListChannelsResponse{}
-	for request := (&pb.ListChannelsRequest{NodeId: peer}); ; {
-		page, err := node.ListChannels(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		all.Channels = append(all.Channels, page.Channels...)
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return all, nil
-		}
-	}
+	request := &pb.ListChannelsRequest{NodeId: peer}
+	return allPages(ctx, node.ListChannels, request, &request.PageToken)
 }
 
 func (a *app) channelsCommand() *cobra.Command {

@@ -77,13 +77,13 @@ func (a *app) root() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.balanceCommand()}},
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.balanceCommand(), a.eventsCommand()}},
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.withdrawCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
 			a.channelCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
 		}},
-		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand()}},
+		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
 		for _, c := range section.commands {
@@ -175,7 +175,7 @@ func describe(failure *pb.Error) string {
 		message = failure.Field + ": " + message
 	}
 	if failure.Retryable {
-		advice = ", retryable"
+		advice = fmt.Sprintf(", retryable after %v", time.Duration(failure.RetryAfterMs)*time.Millisecond)
 	}
 	return fmt.Sprintf("%s (%s%s)", message, failure.Code, advice)
 }

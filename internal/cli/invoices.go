@@ -14,6 +14,7 @@ import (
 
 func (a *app) invoiceCommand() *cobra.Command {
 	return parent("invoice", "Ask to be paid",
+		a.listInvoicesCommand(),
 		a.newInvoiceCommand(command("create [AMOUNT]", "Make an invoice; with no amount, the payer chooses"), false),
 		a.newInvoiceCommand(command("hold PAYMENT_HASH [AMOUNT]", "Make an invoice whose payment waits to be settled or cancelled"), true),
 		remote(a, command("settle PREIMAGE", "Accept a held payment"),
@@ -70,4 +71,20 @@ func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 	p.field("Description", i.Description)
 	p.field("Created", i.CreatedAt)
 	p.field("Expires", i.ExpiresAt)
+}
+
+func (a *app) listInvoicesCommand() *cobra.Command {
+	c := command("list", "List invoices and received keysends, newest first")
+	flags := addPageFlags(c)
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, _ []string) (*pb.ListInvoicesResponse, error) {
+			return node.ListInvoices(ctx, &pb.ListInvoicesRequest{PageSize: flags.size, PageToken: flags.token})
+		},
+		func(p *page, r *pb.ListInvoicesResponse) {
+			heading := []any{"CREATED", "PAYMENT HASH", "STATUS", "AMOUNT", "RECEIVED", "DESCRIPTION"}
+			table(p, r.Invoices, "No invoices.", heading, func(i *pb.Invoice) []any {
+				return []any{i.CreatedAt, i.PaymentHash, i.Status, msat(i.AmountMsat), msat(i.ReceivedMsat), i.Description}
+			})
+			showMore(p, r)
+		})
 }

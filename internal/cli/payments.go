@@ -135,3 +135,19 @@ func showPayment[A interface{ GetPayment() *pb.Payment }](p *page, answer A) {
 	p.field("Preimage", payment.Preimage)
 	p.field("Key", payment.IdempotencyKey)
 }
+
+func (a *app) paymentsCommand() *cobra.Command {
+	c := command("payments", "List the payments that this node sent, newest first")
+	flags := addPageFlags(c)
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, _ []string) (*pb.ListPaymentsResponse, error) {
+			return node.ListPayments(ctx, &pb.ListPaymentsRequest{PageSize: flags.size, PageToken: flags.token})
+		},
+		func(p *page, r *pb.ListPaymentsResponse) {
+			heading := []any{"CREATED", "PAYMENT HASH", "PAYEE", "STATUS", "AMOUNT", "FEE"}
+			table(p, r.Payments, "No payments.", heading, func(m *pb.Payment) []any {
+				return []any{m.CreatedAt, m.PaymentHash, short(m.NodeId), m.Status, msat(m.AmountMsat), msat(m.FeeMsat)}
+			})
+			showMore(p, r)
+		})
+}

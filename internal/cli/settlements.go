@@ -34,7 +34,8 @@ func (a *app) settlementCommand() *cobra.Command {
 			return node.BumpSettlement(ctx, &pb.BumpSettlementRequest{SettlementId: id, FeeRateSatPerVbyte: *bumpRate, Child: *child})
 		}, showSettlement),
 		remote(a, list, func(ctx context.Context, node api.Client, _ []string) (*pb.ListSettlementsResponse, error) {
-			return node.ListSettlements(ctx, &pb.ListSettlementsRequest{OpenOnly: *openOnly})
+			request := &pb.ListSettlementsRequest{OpenOnly: *openOnly}
+			return allPages(ctx, node.ListSettlements, request, &request.PageToken)
 		}, showSettlements),
 		remote(a, command("show ID", "Show a settlement's transactions and members"),
 			func(ctx context.Context, node api.Client, args []string) (*pb.GetSettlementResponse, error) {

@@ -11,15 +11,18 @@ import (
 )
 
 func (a *app) spliceCommand() *cobra.Command {
+	cancel := command("cancel CHANNEL", "Withdraw a request for which no input has been signed")
+	key := cancel.Flags().String("splice-key", "", "the key of the request to withdraw, so that a repeat spares a newer one")
 	return parent("splice", "Resize a channel while it keeps paying",
-		a.spliceInCommand(), a.spliceOutCommand(), a.spliceBumpCommand(),
-		remote(a, command("cancel CHANNEL", "Withdraw a request for which no input has been signed"),
+		a.spliceQuoteCommand(), a.spliceInCommand(), a.spliceOutCommand(), a.spliceBumpCommand(),
+		remote(a, cancel,
 			func(ctx context.Context, node api.Client, args []string) (*pb.CancelSpliceResponse, error) {
-				return node.CancelSplice(ctx, &pb.CancelSpliceRequest{Channel: args[0]})
+				return node.CancelSplice(ctx, &pb.CancelSpliceRequest{Channel: args[0], SpliceKey: *key})
 			}, showSplice),
 		remote(a, command("list [CHANNEL]", "List this node's requests"),
 			func(ctx context.Context, node api.Client, args []string) (*pb.ListSplicesResponse, error) {
-				return node.ListSplices(ctx, &pb.ListSplicesRequest{Channel: optional(args)})
+				request := &pb.ListSplicesRequest{Channel: optional(args)}
+				return allPages(ctx, node.ListSplices, request, &request.PageToken)
 			},
 			func(p *page, r *pb.ListSplicesResponse) {
 				heading := []any{"CREATED", "CHANNEL", "STATUS", "AMOUNT", "FEE", "TRANSACTION", "REASON"}
@@ -69,16 +72,27 @@ func addSpliceFlags(c *cobra.Command) *spliceFlags {
 	return f
 }
 
+func (f *spliceFlags) in(parse *amounts, key string, args []string) *pb.SpliceInRequest {
+	return &pb.SpliceInRequest{
+		IdempotencyKey: key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Mode: f.mode,
+		FeeLimitSat: parse.sat("--fee-limit", parse.limit(f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
+	}
+}
+
+func (f *spliceFlags) out(parse *amounts, key string, args []string) *pb.SpliceOutRequest {
+	return &pb.SpliceOutRequest{
+		IdempotencyKey: key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Address: optional(args[2:]),
+		Mode: f.mode, FeeLimitSat: parse.sat("--fee-limit", parse.limit(f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
+	}
+}
+
 func (a *app) spliceInCommand() *cobra.Command {
 	c := a.keyed(command("in CHANNEL AMOUNT", "Add to a channel from the wallet, which also pays the fee"))
 	flags := addSpliceFlags(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.SpliceInResponse, error) {
 			var parse amounts
-			request := &pb.SpliceInRequest{
-				IdempotencyKey: a.key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Mode: flags.mode,
-				FeeLimitSat: parse.sat("--fee-limit", parse.limit(flags.feeLimit)), FeeRateSatPerVbyte: *flags.rate,
-			}
+			request := flags.in(&parse, a.key, args)
 			return send(ctx, parse, node.SpliceIn, request)
 		}, showSplice)
 }
@@ -89,12 +103,34 @@ func (a *app) spliceOutCommand() *cobra.Command {
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.SpliceOutResponse, error) {
 			var parse amounts
-			request := &pb.SpliceOutRequest{
-				IdempotencyKey: a.key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Address: optional(args[2:]),
-				Mode: flags.mode, FeeLimitSat: parse.sat("--fee-limit", parse.limit(flags.feeLimit)), FeeRateSatPerVbyte: *flags.rate,
-			}
+			request := flags.out(&parse, a.key, args)
 			return send(ctx, parse, node.SpliceOut, request)
 		}, showSplice)
+}
+
+func (a *app) spliceQuoteCommand() *cobra.Command {
+	c := command("quote in|out CHANNEL AMOUNT [ADDRESS]", "Say what a splice would cost now, without asking for it")
+	flags := addSpliceFlags(c)
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, args []string) (*pb.QuoteSpliceResponse, error) {
+			var parse amounts
+			request := &pb.QuoteSpliceRequest{}
+			switch {
+			case args[0] == "in" && len(args) == 3:
+				request.Request = &pb.QuoteSpliceRequest_SpliceIn{SpliceIn: flags.in(&parse, "", args[1:])}
+			case args[0] == "out":
+				request.Request = &pb.QuoteSpliceRequest_SpliceOut{SpliceOut: flags.out(&parse, "", args[1:])}
+			default:
+				return nil, errors.New("usage: spliced splice quote in CHANNEL AMOUNT, or out CHANNEL AMOUNT [ADDRESS]")
+			}
+			return send(ctx, parse, node.QuoteSplice, request)
+		},
+		func(p *page, q *pb.QuoteSpliceResponse) {
+			p.field("Fee", sat(q.FeeSat))
+			p.field("Fee rate", feeRate(q.FeeRateSatPerVbyte))
+			p.field("Our balance", change(q.LocalChangeSat))
+			p.field("Waits for a settlement", q.InSettlement)
+		})
 }
 
 func (a *app) spliceBumpCommand() *cobra.Command {

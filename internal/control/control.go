@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
@@ -45,6 +46,7 @@ type control struct {
 	env         group.Env
 	box         *mail.Box
 	follower    *follow.Follower
+	feed        *feed.Feed
 	wallet      *wallet.Wallet
 	coordinator *settlement.Coordinator
 	opens       []*open
@@ -57,14 +59,14 @@ func Start(cfg Config) group.Start {
 		cfg.SettleEvery = 0
 	}
 	return func(env group.Env) group.App {
-		c := &control{Config: cfg, env: env, box: mail.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.follower = follow.Open(env, cfg.Chain, cfg.Birth)
 		c.wallet.Log, c.wallet.AnchorReserve = cfg.Log, cfg.AnchorReserve
 		c.wallet.Resume(c.follower.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers),
-			Height: c.follower.Height, Observer: cfg.Observer, Log: cfg.Log,
+			Height: c.follower.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.abandonOldOpens()
 		return c
@@ -101,13 +103,16 @@ func (c *control) call(call *group.Call) {
 	case *op.Open:
 		c.open(r, call)
 		return
+	case *op.PriceSplice:
+		call.Reply(c.price(r))
+		return
 	case *op.Settle:
 		if !c.Coordinator {
 			call.Reply(op.Errorf(op.Unsupported, "only a hub runs settlements"))
 			return
 		}
 	}
-	if !c.wallet.Call(call) && !c.coordinator.Call(call) {
+	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
 }

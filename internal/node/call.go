@@ -45,12 +45,17 @@ func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A,
 
 // callShards asks every shard, and fails if any does: a partial listing would look complete.
 func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) {
-	answers := make([]*A, n.cfg.Shards)
+	return callGroups[A](ctx, n, group.Shard(0), request)
+}
+
+// callGroups asks every group from first on.
+func callGroups[A any](ctx context.Context, n *Node, first group.Index, request any) ([]*A, error) {
+	answers := make([]*A, group.Shard(n.cfg.Shards)-first)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxFanOut)
 	for i := range answers {
 		calls.Go(func() (err error) {
-			answers[i], err = call[A](ctx, n, group.Shard(i), request)
+			answers[i], err = call[A](ctx, n, first+group.Index(i), request)
 			return err
 		})
 	}

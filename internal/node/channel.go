@@ -1,11 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
@@ -28,20 +26,6 @@ func (n *Node) Disconnect(ctx context.Context, r *op.Disconnect) error {
 	}
 	_, err := call[op.Done](ctx, n, n.shardOf(r.Peer[:]), r)
 	return err
-}
-
-// ListPeers lists the peers of every shard, in order of id.
-func (n *Node) ListPeers(ctx context.Context, r *op.ListPeers) ([]op.Peer, error) {
-	answers, err := callShards[op.Peers](ctx, n, r)
-	if err != nil {
-		return nil, err
-	}
-	var peers []op.Peer
-	for _, a := range answers {
-		peers = append(peers, a.Peers...)
-	}
-	slices.SortFunc(peers, func(a, b op.Peer) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	return peers, nil
 }
 
 // Open funds channels to connected peers with one transaction.

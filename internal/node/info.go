@@ -31,20 +31,13 @@ func (n *Node) Info() Info {
 // Balance is the node's money. Each group is read at its own moment, so money that moves between
 // them meanwhile may be counted in both or in neither.
 type Balance struct {
-	// Local is our share of the open channels. Spendable is the part of it that payments can use.
-	Local, Spendable, Receivable ln.Msat
-	// InFlight is held by unfinished payments, in either direction.
-	InFlight ln.Msat
-	// PendingIn and PendingOut are what splices will add to and take from Local when they lock.
-	PendingIn, PendingOut ln.Sat
-	// Opening and Closing are our share of the channels that are not yet, or no longer, open.
-	Opening, Closing ln.Msat
-	Wallet           op.Wallet
+	op.Totals
+	Wallet op.Wallet
 }
 
 // Balance adds up the channels of every shard, and reads the wallet.
 func (n *Node) Balance(ctx context.Context) (*Balance, error) {
-	channels, err := n.ListChannels(ctx, &op.ListChannels{})
+	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
 	if err != nil {
 		return nil, err
 	}
@@ -53,27 +46,8 @@ func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 		return nil, err
 	}
 	b := &Balance{Wallet: *wallet}
-	for i := range channels {
-		b.add(&channels[i])
+	for _, totals := range shards {
+		b.Add(totals)
 	}
 	return b, nil
-}
-
-func (b *Balance) add(c *op.Channel) {
-	switch c.Status {
-	case op.ChannelOpening:
-		b.Opening += c.Local
-	case op.ChannelOpen:
-		b.Local += c.Local
-		b.Spendable += c.Spendable
-		b.Receivable += c.Receivable
-		b.PendingIn += max(c.Pending, 0)
-		b.PendingOut += max(-c.Pending, 0)
-	case op.ChannelClosing, op.ChannelForceClosing:
-		b.Closing += c.Recovering.Msat()
-		return
-	case op.ChannelClosed:
-		return
-	}
-	b.InFlight += c.InFlight
 }

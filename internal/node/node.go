@@ -59,6 +59,9 @@ type Config struct {
 	Birth int32
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
+	// NoHistory saves the writes behind SubscribeEvents and the paged lists of payments, invoices and
+	// splices, which then fail as unsupported.
+	NoHistory bool
 
 	// Listener, if set, accepts peers. The node closes it.
 	Listener net.Listener
@@ -126,7 +129,7 @@ func Start(cfg Config) (*Node, error) {
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
-		Observer: n.observe, Log: cfg.Log, Meters: n.meters,
+		NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)

@@ -137,7 +137,7 @@ func TestOneFailedShardFailsAListing(t *testing.T) {
 		if to == group.Shard(5) {
 			return op.Errorf(op.Busy, "overloaded")
 		}
-		return threeEach(to, request)
+		return &op.Totals{}
 	})
 	_, err := n.Balance(t.Context())
 	require.True(t, hasCode(err, op.Busy))
@@ -152,9 +152,11 @@ func TestBalanceKeepsPendingApart(t *testing.T) {
 		{Status: op.ChannelForceClosing, Local: 80, Spendable: 80, InFlight: 2, Recovering: 7},
 		{Status: op.ChannelClosed, Local: 160, InFlight: 4},
 	} {
-		b.add(&c)
+		var shard op.Totals
+		shard.Count(&c)
+		b.Add(&shard)
 	}
-	require.Equal(t, Balance{Local: 30, Spendable: 12, Receivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000}, b)
+	require.Equal(t, op.Totals{Local: 30, Spendable: 12, Receivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000}, b.Totals)
 }
 
 func TestExpiredInvoiceIsRefusedUnlessItWasSentInTime(t *testing.T) {

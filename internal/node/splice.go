@@ -27,6 +27,19 @@ func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*o
 	return call[op.Splice](ctx, n, to, &r)
 }
 
+// QuoteSplice says what a request would cost now, and changes nothing.
+func (n *Node) QuoteSplice(ctx context.Context, request *op.RequestSplice) (*op.SpliceQuote, error) {
+	r := *request
+	if err := cmp.Or(checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
+		return nil, err
+	}
+	price, err := callChannel[op.PriceSplice](ctx, n, r.Channel, &op.QuoteSplice{Request: r})
+	if err != nil {
+		return nil, err
+	}
+	return call[op.SpliceQuote](ctx, n, group.Control, price)
+}
+
 // checkCoins refuses a new splice-in that the wallet cannot fund, which would otherwise fail only at
 // the next settlement. Coins that are pending or reserved may be free by then, so they count.
 func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {

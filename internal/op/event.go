@@ -11,6 +11,7 @@ import (
 //
 //   - *Channel, when anything changes other than by a payment
 //   - *Splice, *Settlement, *Invoice or *Payment, when its status changes
+//   - *Resized, when a splice locks
 //   - *Pause, when one ends
 //   - *Wake, when a payment begins to wait for a peer that is offline
 type Observer func(event any)

@@ -40,6 +40,26 @@ type RequestSplice struct {
 	Mode    SpliceMode
 }
 
+// QuoteSplice asks a channel's shard to check a request, and answers with a PriceSplice.
+type QuoteSplice struct{ Request RequestSplice }
+
+// PriceSplice has the control group complete a Quote, and answers with that.
+type PriceSplice struct {
+	Quote  SpliceQuote
+	Amount ln.Sat
+	Script []byte
+	// Common is the weight that we pay for besides our own inputs and outputs.
+	Common ln.Weight
+}
+
+// SpliceQuote is what a request would cost now.
+type SpliceQuote struct {
+	InSettlement bool
+	FeeRate      ln.FeeRate
+	// Delta is the change in our balance.
+	Fee, Delta ln.Sat
+}
+
 // CancelSplice withdraws the channel's request, unless inputs have been signed for it, and answers
 // with the Splice.
 type CancelSplice struct {
@@ -120,6 +140,9 @@ const (
 type ListSettlements struct {
 	ID       uint64
 	OpenOnly bool
+	// Limit, if set, asks for a page of those whose ID is above After.
+	After uint64
+	Limit int
 }
 
 // Settlements answers Settle and ListSettlements.
@@ -127,6 +150,8 @@ type Settlements struct {
 	Settlements []Settlement
 	// Waiting counts the channels with a request that no settlement holds.
 	Waiting int
+	// More says that the page is not the last.
+	More bool
 }
 
 // SettlementStatus is the step that a settlement has reached. A bump goes back to drafting.

@@ -14,6 +14,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -102,7 +103,8 @@ type Config struct {
 	Shards int
 	Chain  chainhash.Hash
 	Policy ln.Policy
-	// Meter, Observer and Log may be nil.
+	// Feed, Meter, Observer and Log may be nil.
+	Feed     *feed.Feed
 	Meter    *meter.Meter
 	Observer op.Observer
 	Log      *slog.Logger
@@ -238,6 +240,7 @@ func (r *Router) shardOfAlias(alias ln.ShortID) (group.Index, bool) {
 func (r *Router) blocksLeft(expiry uint32) int64 { return int64(expiry) - int64(r.channels.Height()) }
 
 func (r *Router) announce(event any) {
+	r.cfg.Feed.Add(event)
 	if observer := r.cfg.Observer; observer != nil {
 		r.env.After(func() { observer(event) })
 	}

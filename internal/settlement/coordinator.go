@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -28,6 +29,7 @@ type Config struct {
 	MaxMembers int
 	// Height returns the last block that the group has seen.
 	Height   func() int32
+	Feed     *feed.Feed
 	Observer op.Observer
 	Log      *slog.Logger
 }
@@ -150,6 +152,9 @@ func (c *Coordinator) bump(r *op.BumpSettlement) any {
 	return s.view()
 }
 
+// pageMembers bounds the work of one page of settlements.
+const pageMembers = 10_000
+
 func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 	list := &op.Settlements{Waiting: c.waiting()}
 	if r.ID != 0 {
@@ -158,13 +163,17 @@ func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 		}
 		return list
 	}
-	if !r.OpenOnly {
-		list.Settlements = c.finished()
+	members := 0
+	for id := r.After + 1; id <= c.head.LastID && id != 0; id++ {
+		if r.OpenOnly && c.find(id) == nil {
+			continue
+		}
+		if list.More = r.Limit > 0 && (len(list.Settlements) == r.Limit || members >= pageMembers); list.More {
+			break
+		}
+		v := c.view(id)
+		list.Settlements, members = append(list.Settlements, *v), members+len(v.Members)
 	}
-	for _, s := range c.open {
-		list.Settlements = append(list.Settlements, *s.view())
-	}
-	slices.SortFunc(list.Settlements, func(a, b op.Settlement) int { return int(a.ID) - int(b.ID) })
 	return list
 }
 

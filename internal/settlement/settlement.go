@@ -59,6 +59,8 @@ type record struct {
 	Draft    *draft
 	Released []*draft
 	Reason   string
+	// Logged is the status in its last event.
+	Logged op.SettlementStatus
 }
 
 // draft is one round's transaction.

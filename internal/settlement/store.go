@@ -67,15 +67,19 @@ func (s *settlement) save() {
 	}
 	s.dirty = false
 	env := s.c.Env
+	view := s.view()
+	if view.Status != s.Logged {
+		s.Logged = view.Status
+		s.c.Feed.Add(view)
+	}
 	if observe := s.c.Observer; observe != nil {
-		view := s.view()
 		env.After(func() { observe(view) })
 	}
 	if s.Phase != finished {
 		env.Put(key(openKind, s.ID), codec.Marshal(&s.record))
 		return
 	}
-	env.Put(key(finishedKind, s.ID), codec.Marshal(s.view()))
+	env.Put(key(finishedKind, s.ID), codec.Marshal(view))
 	env.Delete(key(openKind, s.ID))
 	for _, m := range s.members {
 		env.Delete(memberKey(s.ID, m.Channel))
@@ -94,13 +98,6 @@ func (c *Coordinator) view(id uint64) *op.Settlement {
 		return codec.Stored[op.Settlement](data)
 	}
 	return nil
-}
-
-func (c *Coordinator) finished() (list []op.Settlement) {
-	for _, v := range group.All[op.Settlement](c.Env, []byte{'s', finishedKind}) {
-		list = append(list, *v)
-	}
-	return list
 }
 
 var statusOf = [...]op.SettlementStatus{

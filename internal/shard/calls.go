@@ -13,7 +13,7 @@ import (
 
 // call answers a request from outside the groups.
 func (s *shard) call(call *group.Call) {
-	if s.router.Call(call) {
+	if s.router.Call(call) || s.list(call) {
 		return
 	}
 	switch r := call.Request.(type) {
@@ -43,6 +43,8 @@ func (s *shard) call(call *group.Call) {
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.Commitments(), nil })
 	case *op.RequestSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(r) })
+	case *op.QuoteSplice:
+		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) { return e.Quote(&r.Request) })
 	case *op.CancelSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice(r.Key) })
 	case *op.BumpSplice:

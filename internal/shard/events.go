@@ -51,8 +51,8 @@ func (s *shard) act(e *entry, event any) {
 	case *op.Pause:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe(ev)
-	case *op.Splice:
-		s.observe(ev)
+	case *op.Splice, *op.Resized:
+		s.report(ev)
 	case *settlement.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
 		s.box.Send(group.Control, ev)

@@ -17,6 +17,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
@@ -46,9 +47,11 @@ type Config struct {
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.
 	HoldFor time.Duration
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
-	Birth    int32
-	Observer op.Observer
-	Log      *slog.Logger
+	Birth int32
+	// NoHistory leaves out the event log and the tables.
+	NoHistory bool
+	Observer  op.Observer
+	Log       *slog.Logger
 	// Meters has one for each shard, or none.
 	Meters []meter.Meter
 }
@@ -61,6 +64,7 @@ type shard struct {
 	follower *follow.Follower
 	router   *router.Router
 	meter    *meter.Meter
+	feed     *feed.Feed
 	started  time.Time
 
 	peers map[ln.NodeID]*remote
@@ -96,6 +100,8 @@ type entry struct {
 	isTimed, isWaiting, gone bool
 	wake                     time.Time
 	bumps                    []*group.Call
+	// logged is the status in its last event.
+	logged op.ChannelStatus
 }
 
 // Start returns a shard's state machine.
@@ -111,17 +117,20 @@ func Start(cfg Config) group.Start {
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
 			Pruner: channel.LoadPruner(env), Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
 		}
+		if !cfg.NoHistory {
+			s.feed = feed.Open(env)
+		}
 		if cfg.Meters != nil {
 			s.meter = &cfg.Meters[env.Self()-group.Shard(0)]
 		}
 		s.router = router.New(env, s.box, (*links)(s), router.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, Observer: cfg.Observer, Log: cfg.Log,
-			Meter: s.meter,
+			Feed: s.feed, Meter: s.meter,
 		})
 		s.loadPeers()
 		s.loadParked()
 		for _, c := range channel.Load(&s.shared) {
-			s.adopt(c)
+			s.adopt(c).logged = c.Status()
 		}
 		s.startRecoveries()
 		return s
@@ -266,7 +275,7 @@ func (s *shard) save() {
 	for _, e := range s.touched {
 		e.isTouched = false
 		if e.Save() && e.Listed() {
-			s.observe(e.View())
+			s.viewChanged(e)
 		}
 		if waiting := e.Waiting(); waiting != e.isWaiting {
 			if e.isWaiting = waiting; waiting {

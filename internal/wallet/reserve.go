@@ -32,6 +32,24 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 	if owner == "" {
 		panic("wallet: a reservation needs an owner")
 	}
+	chosen, err := w.pick(n)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range chosen {
+		c.Owner = owner
+		w.saveCoin(c)
+	}
+	return plain(chosen), nil
+}
+
+// Select returns the coins that Reserve would, and sets none aside.
+func (w *Wallet) Select(n Need) ([]Coin, *op.Error) {
+	chosen, err := w.pick(n)
+	return plain(chosen), err
+}
+
+func (w *Wallet) pick(n Need) ([]*coin, *op.Error) {
 	if n.MaxCoins <= 0 || n.MaxCoins > maxCoins {
 		n.MaxCoins = maxCoins
 	}
@@ -51,11 +69,7 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 		}
 		return nil, err
 	}
-	for _, c := range chosen {
-		c.Owner = owner
-		w.saveCoin(c)
-	}
-	return plain(chosen), nil
+	return chosen, nil
 }
 
 // choose takes the largest coins until one more can finish the sum, and then the smallest that does.

@@ -219,7 +219,7 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 		peer := newPeer(p, n)
 		peer.config = node.Config{
 			Seed: record.Derive(p.plan.Seed, "peer", n), Params: &chaincfg.RegressionNetParams, Host: host, Tenant: uint32(tenant), Chain: source,
-			Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", n),
+			NoHistory: true, Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", n),
 		}
 		p.peers[n] = peer
 		for _, channel := range peer.Channels {

@@ -197,6 +197,8 @@ func (n *Node) Call(request any) *grouptest.Call {
 		alias = r.Channel
 	case *op.RequestSplice:
 		alias = r.Channel
+	case *op.QuoteSplice:
+		alias = r.Request.Channel
 	case *op.CancelSplice:
 		alias = r.Channel
 	case *op.BumpSplice:

@@ -426,6 +426,8 @@ func (*DisconnectPeerResponse) Descriptor() ([]byte, []int) {
 
 type ListPeersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,9 +462,24 @@ func (*ListPeersRequest) Descriptor() ([]byte, []int) {
 	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *ListPeersRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListPeersRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListPeersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peers         []*Peer                `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +519,13 @@ func (x *ListPeersResponse) GetPeers() []*Peer {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *ListPeersResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type NewAddressRequest struct {
@@ -2282,8 +2306,11 @@ func (x *SpliceOutResponse) GetSplice() *Splice {
 }
 
 type CancelSpliceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// The idempotency key of the request to withdraw, which makes this call safe to repeat. If empty,
+	// the channel's newest request at the time of the call.
+	SpliceKey     string `protobuf:"bytes,2,opt,name=splice_key,json=spliceKey,proto3" json:"splice_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2321,6 +2348,13 @@ func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
 func (x *CancelSpliceRequest) GetChannel() string {
 	if x != nil {
 		return x.Channel
+	}
+	return ""
+}
+
+func (x *CancelSpliceRequest) GetSpliceKey() string {
+	if x != nil {
+		return x.SpliceKey
 	}
 	return ""
 }
@@ -2469,6 +2503,8 @@ type ListSplicesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this channel's, if set.
 	Channel       string `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	PageSize      int32  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2510,9 +2546,24 @@ func (x *ListSplicesRequest) GetChannel() string {
 	return ""
 }
 
+func (x *ListSplicesRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListSplicesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListSplicesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Splices       []*Splice              `protobuf:"bytes,1,rep,name=splices,proto3" json:"splices,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2552,6 +2603,13 @@ func (x *ListSplicesResponse) GetSplices() []*Splice {
 		return x.Splices
 	}
 	return nil
+}
+
+func (x *ListSplicesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type RunSettlementRequest struct {
@@ -2768,6 +2826,8 @@ func (x *BumpSettlementResponse) GetSettlement() *Settlement {
 type ListSettlementsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OpenOnly      bool                   `protobuf:"varint,1,opt,name=open_only,json=openOnly,proto3" json:"open_only,omitempty"`
+	PageSize      int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2809,11 +2869,26 @@ func (x *ListSettlementsRequest) GetOpenOnly() bool {
 	return false
 }
 
+func (x *ListSettlementsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListSettlementsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListSettlementsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Settlements []*Settlement          `protobuf:"bytes,1,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	// Channels with a request that no settlement holds.
-	Waiting       int32 `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting       int32  `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2860,6 +2935,13 @@ func (x *ListSettlementsResponse) GetWaiting() int32 {
 		return x.Waiting
 	}
 	return 0
+}
+
+func (x *ListSettlementsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type GetSettlementRequest struct {
@@ -2950,6 +3032,475 @@ func (x *GetSettlementResponse) GetSettlement() *Settlement {
 	return nil
 }
 
+type ListInvoicesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInvoicesRequest) Reset() {
+	*x = ListInvoicesRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInvoicesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInvoicesRequest) ProtoMessage() {}
+
+func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
+func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ListInvoicesRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListInvoicesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListInvoicesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Invoices      []*Invoice             `protobuf:"bytes,1,rep,name=invoices,proto3" json:"invoices,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInvoicesResponse) Reset() {
+	*x = ListInvoicesResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInvoicesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInvoicesResponse) ProtoMessage() {}
+
+func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
+func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
+	if x != nil {
+		return x.Invoices
+	}
+	return nil
+}
+
+func (x *ListInvoicesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ListPaymentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPaymentsRequest) Reset() {
+	*x = ListPaymentsRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPaymentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPaymentsRequest) ProtoMessage() {}
+
+func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
+func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ListPaymentsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListPaymentsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListPaymentsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payments      []*Payment             `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPaymentsResponse) Reset() {
+	*x = ListPaymentsResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPaymentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPaymentsResponse) ProtoMessage() {}
+
+func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
+func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ListPaymentsResponse) GetPayments() []*Payment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *ListPaymentsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type QuoteSpliceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*QuoteSpliceRequest_SpliceIn
+	//	*QuoteSpliceRequest_SpliceOut
+	Request       isQuoteSpliceRequest_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteSpliceRequest) Reset() {
+	*x = QuoteSpliceRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteSpliceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteSpliceRequest) ProtoMessage() {}
+
+func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
+func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *QuoteSpliceRequest) GetSpliceIn() *SpliceInRequest {
+	if x != nil {
+		if x, ok := x.Request.(*QuoteSpliceRequest_SpliceIn); ok {
+			return x.SpliceIn
+		}
+	}
+	return nil
+}
+
+func (x *QuoteSpliceRequest) GetSpliceOut() *SpliceOutRequest {
+	if x != nil {
+		if x, ok := x.Request.(*QuoteSpliceRequest_SpliceOut); ok {
+			return x.SpliceOut
+		}
+	}
+	return nil
+}
+
+type isQuoteSpliceRequest_Request interface {
+	isQuoteSpliceRequest_Request()
+}
+
+type QuoteSpliceRequest_SpliceIn struct {
+	SpliceIn *SpliceInRequest `protobuf:"bytes,1,opt,name=splice_in,json=spliceIn,proto3,oneof"`
+}
+
+type QuoteSpliceRequest_SpliceOut struct {
+	SpliceOut *SpliceOutRequest `protobuf:"bytes,2,opt,name=splice_out,json=spliceOut,proto3,oneof"`
+}
+
+func (*QuoteSpliceRequest_SpliceIn) isQuoteSpliceRequest_Request() {}
+
+func (*QuoteSpliceRequest_SpliceOut) isQuoteSpliceRequest_Request() {}
+
+type QuoteSpliceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To pay no more than this, send it as the request's fee_limit_sat.
+	FeeSat             int64   `protobuf:"varint,1,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	FeeRateSatPerVbyte float64 `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
+	// What the splice would add to our balance in the channel.
+	LocalChangeSat int64 `protobuf:"varint,3,opt,name=local_change_sat,json=localChangeSat,proto3" json:"local_change_sat,omitempty"`
+	// Whether it would wait for a settlement, which is priced at the rate of its own time.
+	InSettlement  bool `protobuf:"varint,4,opt,name=in_settlement,json=inSettlement,proto3" json:"in_settlement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteSpliceResponse) Reset() {
+	*x = QuoteSpliceResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteSpliceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteSpliceResponse) ProtoMessage() {}
+
+func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
+func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *QuoteSpliceResponse) GetFeeSat() int64 {
+	if x != nil {
+		return x.FeeSat
+	}
+	return 0
+}
+
+func (x *QuoteSpliceResponse) GetFeeRateSatPerVbyte() float64 {
+	if x != nil {
+		return x.FeeRateSatPerVbyte
+	}
+	return 0
+}
+
+func (x *QuoteSpliceResponse) GetLocalChangeSat() int64 {
+	if x != nil {
+		return x.LocalChangeSat
+	}
+	return 0
+}
+
+func (x *QuoteSpliceResponse) GetInSettlement() bool {
+	if x != nil {
+		return x.InSettlement
+	}
+	return false
+}
+
+type SubscribeEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From an earlier response. With neither field, the stream begins now.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Begin with the oldest event that is kept.
+	FromStart     bool `protobuf:"varint,2,opt,name=from_start,json=fromStart,proto3" json:"from_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeEventsRequest) Reset() {
+	*x = SubscribeEventsRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeEventsRequest) ProtoMessage() {}
+
+func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
+func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *SubscribeEventsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SubscribeEventsRequest) GetFromStart() bool {
+	if x != nil {
+		return x.FromStart
+	}
+	return false
+}
+
+// The first response has no events.
+type SubscribeEventsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// Resumes after these events.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeEventsResponse) Reset() {
+	*x = SubscribeEventsResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeEventsResponse) ProtoMessage() {}
+
+func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
+func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *SubscribeEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *SubscribeEventsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 var File_spliced_v1_service_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_service_proto_rawDesc = "" +
@@ -2977,10 +3528,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x13ConnectPeerResponse\"0\n" +
 	"\x15DisconnectPeerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\"\x18\n" +
-	"\x16DisconnectPeerResponse\"\x12\n" +
-	"\x10ListPeersRequest\";\n" +
+	"\x16DisconnectPeerResponse\"N\n" +
+	"\x10ListPeersRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"c\n" +
 	"\x11ListPeersResponse\x12&\n" +
-	"\x05peers\x18\x01 \x03(\v2\x10.spliced.v1.PeerR\x05peers\"\x13\n" +
+	"\x05peers\x18\x01 \x03(\v2\x10.spliced.v1.PeerR\x05peers\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x13\n" +
 	"\x11NewAddressRequest\".\n" +
 	"\x12NewAddressResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x12\n" +
@@ -3092,20 +3647,26 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\"?\n" +
 	"\x11SpliceOutResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"/\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"N\n" +
 	"\x13CancelSpliceRequest\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\"B\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1d\n" +
+	"\n" +
+	"splice_key\x18\x02 \x01(\tR\tspliceKey\"B\n" +
 	"\x14CancelSpliceResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"a\n" +
 	"\x11BumpSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"C\n" +
 	"\x12BumpSpliceResponse\x12-\n" +
-	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\".\n" +
+	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"j\n" +
 	"\x12ListSplicesRequest\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\"C\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListSplicesResponse\x12,\n" +
-	"\asplices\x18\x01 \x03(\v2\x12.spliced.v1.SpliceR\asplices\"s\n" +
+	"\asplices\x18\x01 \x03(\v2\x12.spliced.v1.SpliceR\asplices\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"s\n" +
 	"\x14RunSettlementRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"k\n" +
@@ -3119,18 +3680,53 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16BumpSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +
-	"settlement\"5\n" +
+	"settlement\"q\n" +
 	"\x16ListSettlementsRequest\x12\x1b\n" +
-	"\topen_only\x18\x01 \x01(\bR\bopenOnly\"m\n" +
+	"\topen_only\x18\x01 \x01(\bR\bopenOnly\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x95\x01\n" +
 	"\x17ListSettlementsResponse\x128\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x16.spliced.v1.SettlementR\vsettlements\x12\x18\n" +
-	"\awaiting\x18\x02 \x01(\x05R\awaiting\";\n" +
+	"\awaiting\x18\x02 \x01(\x05R\awaiting\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\";\n" +
 	"\x14GetSettlementRequest\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\"O\n" +
 	"\x15GetSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +
-	"settlement2\x8d\x14\n" +
+	"settlement\"Q\n" +
+	"\x13ListInvoicesRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"o\n" +
+	"\x14ListInvoicesResponse\x12/\n" +
+	"\binvoices\x18\x01 \x03(\v2\x13.spliced.v1.InvoiceR\binvoices\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"Q\n" +
+	"\x13ListPaymentsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"o\n" +
+	"\x14ListPaymentsResponse\x12/\n" +
+	"\bpayments\x18\x01 \x03(\v2\x13.spliced.v1.PaymentR\bpayments\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9a\x01\n" +
+	"\x12QuoteSpliceRequest\x12:\n" +
+	"\tsplice_in\x18\x01 \x01(\v2\x1b.spliced.v1.SpliceInRequestH\x00R\bspliceIn\x12=\n" +
+	"\n" +
+	"splice_out\x18\x02 \x01(\v2\x1c.spliced.v1.SpliceOutRequestH\x00R\tspliceOutB\t\n" +
+	"\arequest\"\xb1\x01\n" +
+	"\x13QuoteSpliceResponse\x12\x17\n" +
+	"\afee_sat\x18\x01 \x01(\x03R\x06feeSat\x122\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12(\n" +
+	"\x10local_change_sat\x18\x03 \x01(\x03R\x0elocalChangeSat\x12#\n" +
+	"\rin_settlement\x18\x04 \x01(\bR\finSettlement\"O\n" +
+	"\x16SubscribeEventsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
+	"\x17SubscribeEventsResponse\x12)\n" +
+	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xe1\x16\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -3140,7 +3736,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fDrainMachine\x12\x1f.spliced.v1.DrainMachineRequest\x1a .spliced.v1.DrainMachineResponse\x12Z\n" +
 	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12K\n" +
 	"\n" +
-	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12N\n" +
+	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12\\\n" +
+	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12N\n" +
 	"\vConnectPeer\x12\x1e.spliced.v1.ConnectPeerRequest\x1a\x1f.spliced.v1.ConnectPeerResponse\x12W\n" +
 	"\x0eDisconnectPeer\x12!.spliced.v1.DisconnectPeerRequest\x1a\".spliced.v1.DisconnectPeerResponse\x12H\n" +
 	"\tListPeers\x12\x1c.spliced.v1.ListPeersRequest\x1a\x1d.spliced.v1.ListPeersResponse\x12K\n" +
@@ -3157,12 +3754,15 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rSettleInvoice\x12 .spliced.v1.SettleInvoiceRequest\x1a!.spliced.v1.SettleInvoiceResponse\x12T\n" +
 	"\rCancelInvoice\x12 .spliced.v1.CancelInvoiceRequest\x1a!.spliced.v1.CancelInvoiceResponse\x12K\n" +
 	"\n" +
-	"GetInvoice\x12\x1d.spliced.v1.GetInvoiceRequest\x1a\x1e.spliced.v1.GetInvoiceResponse\x12K\n" +
+	"GetInvoice\x12\x1d.spliced.v1.GetInvoiceRequest\x1a\x1e.spliced.v1.GetInvoiceResponse\x12Q\n" +
+	"\fListInvoices\x12\x1f.spliced.v1.ListInvoicesRequest\x1a .spliced.v1.ListInvoicesResponse\x12K\n" +
 	"\n" +
 	"PayInvoice\x12\x1d.spliced.v1.PayInvoiceRequest\x1a\x1e.spliced.v1.PayInvoiceResponse\x12B\n" +
 	"\aKeysend\x12\x1a.spliced.v1.KeysendRequest\x1a\x1b.spliced.v1.KeysendResponse\x12K\n" +
 	"\n" +
-	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12E\n" +
+	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12Q\n" +
+	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12N\n" +
+	"\vQuoteSplice\x12\x1e.spliced.v1.QuoteSpliceRequest\x1a\x1f.spliced.v1.QuoteSpliceResponse\x12E\n" +
 	"\bSpliceIn\x12\x1b.spliced.v1.SpliceInRequest\x1a\x1c.spliced.v1.SpliceInResponse\x12H\n" +
 	"\tSpliceOut\x12\x1c.spliced.v1.SpliceOutRequest\x1a\x1d.spliced.v1.SpliceOutResponse\x12Q\n" +
 	"\fCancelSplice\x12\x1f.spliced.v1.CancelSpliceRequest\x1a .spliced.v1.CancelSpliceResponse\x12K\n" +
@@ -3186,7 +3786,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),          // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),         // 1: spliced.v1.GetInfoResponse
@@ -3245,126 +3845,148 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*ListSettlementsResponse)(nil), // 54: spliced.v1.ListSettlementsResponse
 	(*GetSettlementRequest)(nil),    // 55: spliced.v1.GetSettlementRequest
 	(*GetSettlementResponse)(nil),   // 56: spliced.v1.GetSettlementResponse
-	(*Policy)(nil),                  // 57: spliced.v1.Policy
-	(*ChannelBalance)(nil),          // 58: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),           // 59: spliced.v1.WalletBalance
-	(*Peer)(nil),                    // 60: spliced.v1.Peer
-	(*Coin)(nil),                    // 61: spliced.v1.Coin
-	(*Channel)(nil),                 // 62: spliced.v1.Channel
-	(*Invoice)(nil),                 // 63: spliced.v1.Invoice
-	(*Payment)(nil),                 // 64: spliced.v1.Payment
-	(*Hint)(nil),                    // 65: spliced.v1.Hint
-	(SpliceMode)(0),                 // 66: spliced.v1.SpliceMode
-	(*Splice)(nil),                  // 67: spliced.v1.Splice
-	(*Settlement)(nil),              // 68: spliced.v1.Settlement
-	(*GetClusterRequest)(nil),       // 69: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),       // 70: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),     // 71: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),  // 72: spliced.v1.OverrideRestartRequest
-	(*GetClusterResponse)(nil),      // 73: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),      // 74: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),    // 75: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil), // 76: spliced.v1.OverrideRestartResponse
+	(*ListInvoicesRequest)(nil),     // 57: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),    // 58: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),     // 59: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),    // 60: spliced.v1.ListPaymentsResponse
+	(*QuoteSpliceRequest)(nil),      // 61: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),     // 62: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),  // 63: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil), // 64: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                  // 65: spliced.v1.Policy
+	(*ChannelBalance)(nil),          // 66: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),           // 67: spliced.v1.WalletBalance
+	(*Peer)(nil),                    // 68: spliced.v1.Peer
+	(*Coin)(nil),                    // 69: spliced.v1.Coin
+	(*Channel)(nil),                 // 70: spliced.v1.Channel
+	(*Invoice)(nil),                 // 71: spliced.v1.Invoice
+	(*Payment)(nil),                 // 72: spliced.v1.Payment
+	(*Hint)(nil),                    // 73: spliced.v1.Hint
+	(SpliceMode)(0),                 // 74: spliced.v1.SpliceMode
+	(*Splice)(nil),                  // 75: spliced.v1.Splice
+	(*Settlement)(nil),              // 76: spliced.v1.Settlement
+	(*Event)(nil),                   // 77: spliced.v1.Event
+	(*GetClusterRequest)(nil),       // 78: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),       // 79: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),     // 80: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),  // 81: spliced.v1.OverrideRestartRequest
+	(*GetClusterResponse)(nil),      // 82: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),      // 83: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),    // 84: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil), // 85: spliced.v1.OverrideRestartResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	57, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	58, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	59, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	60, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	59, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	61, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	65, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	66, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	67, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	68, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	67, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	69, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
 	17, // 6: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	62, // 7: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	62, // 8: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	62, // 9: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	63, // 10: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	63, // 11: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	63, // 12: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	63, // 13: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	64, // 14: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	65, // 15: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	64, // 16: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	64, // 17: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	66, // 18: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	67, // 19: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	66, // 20: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	67, // 21: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	67, // 22: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	62, // 23: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	67, // 24: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	68, // 25: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	68, // 26: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	68, // 27: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	68, // 28: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	0,  // 29: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	69, // 30: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	70, // 31: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	71, // 32: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	72, // 33: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,  // 34: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	4,  // 35: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,  // 36: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,  // 37: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10, // 38: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12, // 39: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14, // 40: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16, // 41: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	19, // 42: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	21, // 43: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	23, // 44: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	25, // 45: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	27, // 46: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	29, // 47: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	31, // 48: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	33, // 49: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	35, // 50: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	37, // 51: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	39, // 52: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	41, // 53: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	43, // 54: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	45, // 55: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	47, // 56: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	49, // 57: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	51, // 58: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	53, // 59: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	55, // 60: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	1,  // 61: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	73, // 62: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	74, // 63: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	75, // 64: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	76, // 65: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,  // 66: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	5,  // 67: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,  // 68: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,  // 69: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11, // 70: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13, // 71: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15, // 72: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	18, // 73: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	20, // 74: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	22, // 75: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	24, // 76: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	26, // 77: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	28, // 78: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	30, // 79: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	32, // 80: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	34, // 81: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	36, // 82: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	38, // 83: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	40, // 84: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	42, // 85: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	44, // 86: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	46, // 87: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	48, // 88: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	50, // 89: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	52, // 90: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	54, // 91: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	56, // 92: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	61, // [61:93] is the sub-list for method output_type
-	29, // [29:61] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	70, // 7: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	70, // 8: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	70, // 9: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	71, // 10: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	71, // 11: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	71, // 12: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	71, // 13: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	72, // 14: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	73, // 15: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	72, // 16: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	72, // 17: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	74, // 18: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	75, // 19: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	74, // 20: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	75, // 21: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	75, // 22: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	70, // 23: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	75, // 24: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	76, // 25: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	76, // 26: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	76, // 27: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	76, // 28: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	71, // 29: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	72, // 30: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	39, // 31: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	41, // 32: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	77, // 33: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,  // 34: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	78, // 35: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	79, // 36: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	80, // 37: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	81, // 38: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,  // 39: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	63, // 40: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	4,  // 41: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,  // 42: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,  // 43: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10, // 44: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12, // 45: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14, // 46: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16, // 47: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	19, // 48: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	21, // 49: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	23, // 50: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	25, // 51: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	27, // 52: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	29, // 53: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	31, // 54: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	57, // 55: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	33, // 56: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	35, // 57: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	37, // 58: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	59, // 59: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	61, // 60: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	39, // 61: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	41, // 62: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	43, // 63: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	45, // 64: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	47, // 65: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	49, // 66: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	51, // 67: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	53, // 68: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	55, // 69: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	1,  // 70: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	82, // 71: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	83, // 72: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	84, // 73: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	85, // 74: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,  // 75: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	64, // 76: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	5,  // 77: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,  // 78: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,  // 79: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11, // 80: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13, // 81: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15, // 82: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	18, // 83: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	20, // 84: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	22, // 85: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	24, // 86: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	26, // 87: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	28, // 88: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	30, // 89: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	32, // 90: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	58, // 91: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	34, // 92: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	36, // 93: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	38, // 94: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	60, // 95: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	62, // 96: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	40, // 97: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	42, // 98: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	44, // 99: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	46, // 100: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	48, // 101: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	50, // 102: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	52, // 103: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	54, // 104: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	56, // 105: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	70, // [70:106] is the sub-list for method output_type
+	34, // [34:70] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -3374,13 +3996,17 @@ func file_spliced_v1_service_proto_init() {
 	}
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
+	file_spliced_v1_service_proto_msgTypes[61].OneofWrappers = []any{
+		(*QuoteSpliceRequest_SpliceIn)(nil),
+		(*QuoteSpliceRequest_SpliceOut)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -380,7 +380,9 @@ type Error struct {
 	// For people. It may change, and may quote a peer.
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// Whether the same request, under the same idempotency key, may succeed later.
-	Retryable     bool `protobuf:"varint,4,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Retryable bool `protobuf:"varint,4,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// How long to wait first, if it is retryable.
+	RetryAfterMs  int32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +443,13 @@ func (x *Error) GetRetryable() bool {
 		return x.Retryable
 	}
 	return false
+}
+
+func (x *Error) GetRetryAfterMs() int32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 // ChannelBalance adds up a node's channels.
@@ -1882,17 +1891,354 @@ func (x *SettlementTransaction) GetChildFeeSat() int64 {
 	return 0
 }
 
+// Event is a change, with its subject as it was then.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// The first five come when their status changes.
+	//
+	// Types that are valid to be assigned to Subject:
+	//
+	//	*Event_Channel
+	//	*Event_Splice
+	//	*Event_Settlement
+	//	*Event_Invoice
+	//	*Event_Payment
+	//	*Event_Resized
+	//	*Event_Wake
+	Subject       isEvent_Subject `protobuf_oneof:"subject"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Event) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Event) GetSubject() isEvent_Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
+func (x *Event) GetChannel() *Channel {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Channel); ok {
+			return x.Channel
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetSplice() *Splice {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Splice); ok {
+			return x.Splice
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetSettlement() *Settlement {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Settlement); ok {
+			return x.Settlement
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetInvoice() *Invoice {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Invoice); ok {
+			return x.Invoice
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetPayment() *Payment {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Payment); ok {
+			return x.Payment
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetResized() *Resized {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Resized); ok {
+			return x.Resized
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetWake() *Wake {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Wake); ok {
+			return x.Wake
+		}
+	}
+	return nil
+}
+
+type isEvent_Subject interface {
+	isEvent_Subject()
+}
+
+type Event_Channel struct {
+	Channel *Channel `protobuf:"bytes,2,opt,name=channel,proto3,oneof"`
+}
+
+type Event_Splice struct {
+	Splice *Splice `protobuf:"bytes,3,opt,name=splice,proto3,oneof"`
+}
+
+type Event_Settlement struct {
+	Settlement *Settlement `protobuf:"bytes,4,opt,name=settlement,proto3,oneof"`
+}
+
+type Event_Invoice struct {
+	Invoice *Invoice `protobuf:"bytes,5,opt,name=invoice,proto3,oneof"`
+}
+
+type Event_Payment struct {
+	Payment *Payment `protobuf:"bytes,6,opt,name=payment,proto3,oneof"`
+}
+
+type Event_Resized struct {
+	Resized *Resized `protobuf:"bytes,7,opt,name=resized,proto3,oneof"`
+}
+
+type Event_Wake struct {
+	Wake *Wake `protobuf:"bytes,8,opt,name=wake,proto3,oneof"`
+}
+
+func (*Event_Channel) isEvent_Subject() {}
+
+func (*Event_Splice) isEvent_Subject() {}
+
+func (*Event_Settlement) isEvent_Subject() {}
+
+func (*Event_Invoice) isEvent_Subject() {}
+
+func (*Event_Payment) isEvent_Subject() {}
+
+func (*Event_Resized) isEvent_Subject() {}
+
+func (*Event_Wake) isEvent_Subject() {}
+
+// Resized says that a splice has locked, whichever end asked for it.
+type Resized struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Channel         string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	NodeId          string                 `protobuf:"bytes,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Txid            string                 `protobuf:"bytes,3,opt,name=txid,proto3" json:"txid,omitempty"`
+	CapacitySat     int64                  `protobuf:"varint,4,opt,name=capacity_sat,json=capacitySat,proto3" json:"capacity_sat,omitempty"`
+	LocalChangeSat  int64                  `protobuf:"varint,5,opt,name=local_change_sat,json=localChangeSat,proto3" json:"local_change_sat,omitempty"`
+	RemoteChangeSat int64                  `protobuf:"varint,6,opt,name=remote_change_sat,json=remoteChangeSat,proto3" json:"remote_change_sat,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Resized) Reset() {
+	*x = Resized{}
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resized) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resized) ProtoMessage() {}
+
+func (x *Resized) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resized.ProtoReflect.Descriptor instead.
+func (*Resized) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Resized) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Resized) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Resized) GetTxid() string {
+	if x != nil {
+		return x.Txid
+	}
+	return ""
+}
+
+func (x *Resized) GetCapacitySat() int64 {
+	if x != nil {
+		return x.CapacitySat
+	}
+	return 0
+}
+
+func (x *Resized) GetLocalChangeSat() int64 {
+	if x != nil {
+		return x.LocalChangeSat
+	}
+	return 0
+}
+
+func (x *Resized) GetRemoteChangeSat() int64 {
+	if x != nil {
+		return x.RemoteChangeSat
+	}
+	return 0
+}
+
+// Wake says that a payment waits for a peer that is offline.
+type Wake struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Channel     string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	PaymentHash string                 `protobuf:"bytes,3,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	AmountMsat  int64                  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// The payment is refused if the peer has not connected by then.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wake) Reset() {
+	*x = Wake{}
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wake) ProtoMessage() {}
+
+func (x *Wake) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wake.ProtoReflect.Descriptor instead.
+func (*Wake) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Wake) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Wake) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Wake) GetPaymentHash() string {
+	if x != nil {
+		return x.PaymentHash
+	}
+	return ""
+}
+
+func (x *Wake) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *Wake) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 var File_spliced_v1_types_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16spliced/v1/types.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"i\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1c\n" +
-	"\tretryable\x18\x04 \x01(\bR\tretryable\"\xb9\x02\n" +
+	"\tretryable\x18\x04 \x01(\bR\tretryable\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\"\xb9\x02\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +
 	"local_msat\x18\x01 \x01(\x03R\tlocalMsat\x12%\n" +
@@ -2041,7 +2387,33 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"releasedAt\x12\x1d\n" +
 	"\n" +
 	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
-	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat*\xbd\x01\n" +
+	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\"\x92\x03\n" +
+	"\x05Event\x12*\n" +
+	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
+	"\achannel\x18\x02 \x01(\v2\x13.spliced.v1.ChannelH\x00R\achannel\x12,\n" +
+	"\x06splice\x18\x03 \x01(\v2\x12.spliced.v1.SpliceH\x00R\x06splice\x128\n" +
+	"\n" +
+	"settlement\x18\x04 \x01(\v2\x16.spliced.v1.SettlementH\x00R\n" +
+	"settlement\x12/\n" +
+	"\ainvoice\x18\x05 \x01(\v2\x13.spliced.v1.InvoiceH\x00R\ainvoice\x12/\n" +
+	"\apayment\x18\x06 \x01(\v2\x13.spliced.v1.PaymentH\x00R\apayment\x12/\n" +
+	"\aresized\x18\a \x01(\v2\x13.spliced.v1.ResizedH\x00R\aresized\x12&\n" +
+	"\x04wake\x18\b \x01(\v2\x10.spliced.v1.WakeH\x00R\x04wakeB\t\n" +
+	"\asubject\"\xc9\x01\n" +
+	"\aResized\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x12\n" +
+	"\x04txid\x18\x03 \x01(\tR\x04txid\x12!\n" +
+	"\fcapacity_sat\x18\x04 \x01(\x03R\vcapacitySat\x12(\n" +
+	"\x10local_change_sat\x18\x05 \x01(\x03R\x0elocalChangeSat\x12*\n" +
+	"\x11remote_change_sat\x18\x06 \x01(\x03R\x0fremoteChangeSat\"\xaf\x01\n" +
+	"\x04Wake\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\tR\achannel\x12!\n" +
+	"\fpayment_hash\x18\x03 \x01(\tR\vpaymentHash\x12\x1f\n" +
+	"\vamount_msat\x18\x04 \x01(\x03R\n" +
+	"amountMsat\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until*\xbd\x01\n" +
 	"\rChannelStatus\x12\x1e\n" +
 	"\x1aCHANNEL_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_OPENING\x10\x01\x12\x17\n" +
@@ -2097,7 +2469,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -2120,7 +2492,10 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*Settlement)(nil),            // 18: spliced.v1.Settlement
 	(*Member)(nil),                // 19: spliced.v1.Member
 	(*SettlementTransaction)(nil), // 20: spliced.v1.SettlementTransaction
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*Event)(nil),                 // 21: spliced.v1.Event
+	(*Resized)(nil),               // 22: spliced.v1.Resized
+	(*Wake)(nil),                  // 23: spliced.v1.Wake
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
 	11, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
@@ -2128,23 +2503,32 @@ var file_spliced_v1_types_proto_depIdxs = []int32{
 	14, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
 	12, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
 	1,  // 4: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	21, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	21, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	24, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 7: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
 	6,  // 8: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	21, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	24, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
 	4,  // 10: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	21, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	24, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
 	5,  // 12: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
 	19, // 13: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
 	20, // 14: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	21, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	21, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	24, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	24, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	24, // 17: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	13, // 18: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	17, // 19: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	18, // 20: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	15, // 21: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	16, // 22: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	22, // 23: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	23, // 24: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	24, // 25: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -2152,13 +2536,22 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
+	file_spliced_v1_types_proto_msgTypes[15].OneofWrappers = []any{
+		(*Event_Channel)(nil),
+		(*Event_Splice)(nil),
+		(*Event_Settlement)(nil),
+		(*Event_Invoice)(nil),
+		(*Event_Payment)(nil),
+		(*Event_Resized)(nil),
+		(*Event_Wake)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

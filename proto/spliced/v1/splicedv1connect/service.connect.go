@@ -47,6 +47,9 @@ const (
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
 	// NodeServiceGetBalanceProcedure is the fully-qualified name of the NodeService's GetBalance RPC.
 	NodeServiceGetBalanceProcedure = "/spliced.v1.NodeService/GetBalance"
+	// NodeServiceSubscribeEventsProcedure is the fully-qualified name of the NodeService's
+	// SubscribeEvents RPC.
+	NodeServiceSubscribeEventsProcedure = "/spliced.v1.NodeService/SubscribeEvents"
 	// NodeServiceConnectPeerProcedure is the fully-qualified name of the NodeService's ConnectPeer RPC.
 	NodeServiceConnectPeerProcedure = "/spliced.v1.NodeService/ConnectPeer"
 	// NodeServiceDisconnectPeerProcedure is the fully-qualified name of the NodeService's
@@ -82,12 +85,20 @@ const (
 	NodeServiceCancelInvoiceProcedure = "/spliced.v1.NodeService/CancelInvoice"
 	// NodeServiceGetInvoiceProcedure is the fully-qualified name of the NodeService's GetInvoice RPC.
 	NodeServiceGetInvoiceProcedure = "/spliced.v1.NodeService/GetInvoice"
+	// NodeServiceListInvoicesProcedure is the fully-qualified name of the NodeService's ListInvoices
+	// RPC.
+	NodeServiceListInvoicesProcedure = "/spliced.v1.NodeService/ListInvoices"
 	// NodeServicePayInvoiceProcedure is the fully-qualified name of the NodeService's PayInvoice RPC.
 	NodeServicePayInvoiceProcedure = "/spliced.v1.NodeService/PayInvoice"
 	// NodeServiceKeysendProcedure is the fully-qualified name of the NodeService's Keysend RPC.
 	NodeServiceKeysendProcedure = "/spliced.v1.NodeService/Keysend"
 	// NodeServiceGetPaymentProcedure is the fully-qualified name of the NodeService's GetPayment RPC.
 	NodeServiceGetPaymentProcedure = "/spliced.v1.NodeService/GetPayment"
+	// NodeServiceListPaymentsProcedure is the fully-qualified name of the NodeService's ListPayments
+	// RPC.
+	NodeServiceListPaymentsProcedure = "/spliced.v1.NodeService/ListPayments"
+	// NodeServiceQuoteSpliceProcedure is the fully-qualified name of the NodeService's QuoteSplice RPC.
+	NodeServiceQuoteSpliceProcedure = "/spliced.v1.NodeService/QuoteSplice"
 	// NodeServiceSpliceInProcedure is the fully-qualified name of the NodeService's SpliceIn RPC.
 	NodeServiceSpliceInProcedure = "/spliced.v1.NodeService/SpliceIn"
 	// NodeServiceSpliceOutProcedure is the fully-qualified name of the NodeService's SpliceOut RPC.
@@ -129,9 +140,12 @@ type NodeServiceClient interface {
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
+	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
+	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
+	// ListPeers lists in order of id.
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	NewAddress(context.Context, *v1.NewAddressRequest) (*v1.NewAddressResponse, error)
 	GetWallet(context.Context, *v1.GetWalletRequest) (*v1.GetWalletResponse, error)
@@ -151,11 +165,17 @@ type NodeServiceClient interface {
 	CancelInvoice(context.Context, *v1.CancelInvoiceRequest) (*v1.CancelInvoiceResponse, error)
 	// GetInvoice also finds a keysend that this node received.
 	GetInvoice(context.Context, *v1.GetInvoiceRequest) (*v1.GetInvoiceResponse, error)
+	// ListInvoices lists newest first, with the keysends that this node received.
+	ListInvoices(context.Context, *v1.ListInvoicesRequest) (*v1.ListInvoicesResponse, error)
 	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
+	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
+	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// QuoteSplice says what a request would cost now, and changes nothing.
+	QuoteSplice(context.Context, *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error)
 	// SpliceIn stores a request to add wallet coins to a channel. The wallet pays the fee.
 	SpliceIn(context.Context, *v1.SpliceInRequest) (*v1.SpliceInResponse, error)
 	// SpliceOut stores a request to pay on chain from a channel. Our balance in it pays the fee.
@@ -220,6 +240,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceGetBalanceProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("GetBalance")),
+			connect.WithClientOptions(opts...),
+		),
+		subscribeEvents: connect.NewClient[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse](
+			httpClient,
+			baseURL+NodeServiceSubscribeEventsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SubscribeEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		connectPeer: connect.NewClient[v1.ConnectPeerRequest, v1.ConnectPeerResponse](
@@ -306,6 +332,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("GetInvoice")),
 			connect.WithClientOptions(opts...),
 		),
+		listInvoices: connect.NewClient[v1.ListInvoicesRequest, v1.ListInvoicesResponse](
+			httpClient,
+			baseURL+NodeServiceListInvoicesProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListInvoices")),
+			connect.WithClientOptions(opts...),
+		),
 		payInvoice: connect.NewClient[v1.PayInvoiceRequest, v1.PayInvoiceResponse](
 			httpClient,
 			baseURL+NodeServicePayInvoiceProcedure,
@@ -322,6 +354,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceGetPaymentProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("GetPayment")),
+			connect.WithClientOptions(opts...),
+		),
+		listPayments: connect.NewClient[v1.ListPaymentsRequest, v1.ListPaymentsResponse](
+			httpClient,
+			baseURL+NodeServiceListPaymentsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
+			connect.WithClientOptions(opts...),
+		),
+		quoteSplice: connect.NewClient[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse](
+			httpClient,
+			baseURL+NodeServiceQuoteSpliceProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("QuoteSplice")),
 			connect.WithClientOptions(opts...),
 		),
 		spliceIn: connect.NewClient[v1.SpliceInRequest, v1.SpliceInResponse](
@@ -389,6 +433,7 @@ type nodeServiceClient struct {
 	drainMachine    *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
 	overrideRestart *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	getBalance      *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	subscribeEvents *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
 	connectPeer     *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
 	disconnectPeer  *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
 	listPeers       *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
@@ -403,9 +448,12 @@ type nodeServiceClient struct {
 	settleInvoice   *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
 	cancelInvoice   *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
 	getInvoice      *connect.Client[v1.GetInvoiceRequest, v1.GetInvoiceResponse]
+	listInvoices    *connect.Client[v1.ListInvoicesRequest, v1.ListInvoicesResponse]
 	payInvoice      *connect.Client[v1.PayInvoiceRequest, v1.PayInvoiceResponse]
 	keysend         *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
 	getPayment      *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
+	listPayments    *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	quoteSplice     *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
 	spliceIn        *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
 	spliceOut       *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
 	cancelSplice    *connect.Client[v1.CancelSpliceRequest, v1.CancelSpliceResponse]
@@ -469,6 +517,11 @@ func (c *nodeServiceClient) GetBalance(ctx context.Context, req *v1.GetBalanceRe
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// SubscribeEvents calls spliced.v1.NodeService.SubscribeEvents.
+func (c *nodeServiceClient) SubscribeEvents(ctx context.Context, req *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error) {
+	return c.subscribeEvents.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // ConnectPeer calls spliced.v1.NodeService.ConnectPeer.
@@ -597,6 +650,15 @@ func (c *nodeServiceClient) GetInvoice(ctx context.Context, req *v1.GetInvoiceRe
 	return nil, err
 }
 
+// ListInvoices calls spliced.v1.NodeService.ListInvoices.
+func (c *nodeServiceClient) ListInvoices(ctx context.Context, req *v1.ListInvoicesRequest) (*v1.ListInvoicesResponse, error) {
+	response, err := c.listInvoices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PayInvoice calls spliced.v1.NodeService.PayInvoice.
 func (c *nodeServiceClient) PayInvoice(ctx context.Context, req *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error) {
 	response, err := c.payInvoice.CallUnary(ctx, connect.NewRequest(req))
@@ -618,6 +680,24 @@ func (c *nodeServiceClient) Keysend(ctx context.Context, req *v1.KeysendRequest)
 // GetPayment calls spliced.v1.NodeService.GetPayment.
 func (c *nodeServiceClient) GetPayment(ctx context.Context, req *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error) {
 	response, err := c.getPayment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPayments calls spliced.v1.NodeService.ListPayments.
+func (c *nodeServiceClient) ListPayments(ctx context.Context, req *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
+	response, err := c.listPayments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// QuoteSplice calls spliced.v1.NodeService.QuoteSplice.
+func (c *nodeServiceClient) QuoteSplice(ctx context.Context, req *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error) {
+	response, err := c.quoteSplice.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -721,9 +801,12 @@ type NodeServiceHandler interface {
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
+	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
+	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
+	// ListPeers lists in order of id.
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	NewAddress(context.Context, *v1.NewAddressRequest) (*v1.NewAddressResponse, error)
 	GetWallet(context.Context, *v1.GetWalletRequest) (*v1.GetWalletResponse, error)
@@ -743,11 +826,17 @@ type NodeServiceHandler interface {
 	CancelInvoice(context.Context, *v1.CancelInvoiceRequest) (*v1.CancelInvoiceResponse, error)
 	// GetInvoice also finds a keysend that this node received.
 	GetInvoice(context.Context, *v1.GetInvoiceRequest) (*v1.GetInvoiceResponse, error)
+	// ListInvoices lists newest first, with the keysends that this node received.
+	ListInvoices(context.Context, *v1.ListInvoicesRequest) (*v1.ListInvoicesResponse, error)
 	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
+	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
+	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// QuoteSplice says what a request would cost now, and changes nothing.
+	QuoteSplice(context.Context, *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error)
 	// SpliceIn stores a request to add wallet coins to a channel. The wallet pays the fee.
 	SpliceIn(context.Context, *v1.SpliceInRequest) (*v1.SpliceInResponse, error)
 	// SpliceOut stores a request to pay on chain from a channel. Our balance in it pays the fee.
@@ -808,6 +897,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceGetBalanceProcedure,
 		svc.GetBalance,
 		connect.WithSchema(nodeServiceMethods.ByName("GetBalance")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSubscribeEventsHandler := connect.NewServerStreamHandlerSimple(
+		NodeServiceSubscribeEventsProcedure,
+		svc.SubscribeEvents,
+		connect.WithSchema(nodeServiceMethods.ByName("SubscribeEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceConnectPeerHandler := connect.NewUnaryHandlerSimple(
@@ -894,6 +989,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("GetInvoice")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceListInvoicesHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListInvoicesProcedure,
+		svc.ListInvoices,
+		connect.WithSchema(nodeServiceMethods.ByName("ListInvoices")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServicePayInvoiceHandler := connect.NewUnaryHandlerSimple(
 		NodeServicePayInvoiceProcedure,
 		svc.PayInvoice,
@@ -910,6 +1011,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceGetPaymentProcedure,
 		svc.GetPayment,
 		connect.WithSchema(nodeServiceMethods.ByName("GetPayment")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListPaymentsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListPaymentsProcedure,
+		svc.ListPayments,
+		connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceQuoteSpliceHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceQuoteSpliceProcedure,
+		svc.QuoteSplice,
+		connect.WithSchema(nodeServiceMethods.ByName("QuoteSplice")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceSpliceInHandler := connect.NewUnaryHandlerSimple(
@@ -980,6 +1093,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
+		case NodeServiceSubscribeEventsProcedure:
+			nodeServiceSubscribeEventsHandler.ServeHTTP(w, r)
 		case NodeServiceConnectPeerProcedure:
 			nodeServiceConnectPeerHandler.ServeHTTP(w, r)
 		case NodeServiceDisconnectPeerProcedure:
@@ -1008,12 +1123,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceCancelInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceGetInvoiceProcedure:
 			nodeServiceGetInvoiceHandler.ServeHTTP(w, r)
+		case NodeServiceListInvoicesProcedure:
+			nodeServiceListInvoicesHandler.ServeHTTP(w, r)
 		case NodeServicePayInvoiceProcedure:
 			nodeServicePayInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceKeysendProcedure:
 			nodeServiceKeysendHandler.ServeHTTP(w, r)
 		case NodeServiceGetPaymentProcedure:
 			nodeServiceGetPaymentHandler.ServeHTTP(w, r)
+		case NodeServiceListPaymentsProcedure:
+			nodeServiceListPaymentsHandler.ServeHTTP(w, r)
+		case NodeServiceQuoteSpliceProcedure:
+			nodeServiceQuoteSpliceHandler.ServeHTTP(w, r)
 		case NodeServiceSpliceInProcedure:
 			nodeServiceSpliceInHandler.ServeHTTP(w, r)
 		case NodeServiceSpliceOutProcedure:
@@ -1063,6 +1184,10 @@ func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.Over
 
 func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetBalance is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SubscribeEvents is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error) {
@@ -1121,6 +1246,10 @@ func (UnimplementedNodeServiceHandler) GetInvoice(context.Context, *v1.GetInvoic
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetInvoice is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) ListInvoices(context.Context, *v1.ListInvoicesRequest) (*v1.ListInvoicesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListInvoices is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PayInvoice is not implemented"))
 }
@@ -1131,6 +1260,14 @@ func (UnimplementedNodeServiceHandler) Keysend(context.Context, *v1.KeysendReque
 
 func (UnimplementedNodeServiceHandler) GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetPayment is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListPayments is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) QuoteSplice(context.Context, *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.QuoteSplice is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) SpliceIn(context.Context, *v1.SpliceInRequest) (*v1.SpliceInResponse, error) {

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (s *service) SubscribeEvents(ctx context.Context, r *pb.SubscribeEventsRequest, stream *connect.ServerStream[pb.SubscribeEventsResponse]) error {
+	p := s.parser()
+	watch := node.Watch{Cursor: p.token("cursor", r.Cursor), FromStart: r.FromStart}
+	if p.err != nil {
+		return p.err
+	}
+	return s.node.SubscribeEvents(ctx, watch, func(events []node.Event, cursor []byte) error {
+		return stream.Send(&pb.SubscribeEventsResponse{Events: each(events, eventView), Cursor: tokenText.EncodeToString(cursor)})
+	})
+}
+
+func eventView(e *node.Event) *pb.Event {
+	view := &pb.Event{At: timestamp(e.At)}
+	switch b := e.Body.(type) {
+	case *op.Channel:
+		view.Subject = &pb.Event_Channel{Channel: channelView(b)}
+	case *op.Splice:
+		view.Subject = &pb.Event_Splice{Splice: spliceView(b)}
+	case *op.Settlement:
+		view.Subject = &pb.Event_Settlement{Settlement: settlementSummary(b)}
+	case *op.Invoice:
+		view.Subject = &pb.Event_Invoice{Invoice: invoiceView(b)}
+	case *op.Payment:
+		view.Subject = &pb.Event_Payment{Payment: paymentView(b)}
+	case *op.Resized:
+		view.Subject = &pb.Event_Resized{Resized: &pb.Resized{
+			Channel: b.Channel.String(), NodeId: b.Peer.String(), Txid: txid(b.TxID), CapacitySat: int64(b.Capacity),
+			LocalChangeSat: int64(b.LocalDelta), RemoteChangeSat: int64(b.RemoteDelta),
+		}}
+	case *op.Wake:
+		view.Subject = &pb.Event_Wake{Wake: &pb.Wake{
+			NodeId: b.Peer.String(), Channel: b.Channel.String(), PaymentHash: b.Hash.String(),
+			AmountMsat: int64(b.Amount), Until: timestamp(b.Until),
+		}}
+	}
+	return view
+}

@@ -1,0 +1,107 @@
+// Package feed keeps a group's history for callers of the API: a numbered log of recent events, and
+// tables in order of time. Both are written in the record of the change that they report, so they
+// survive whatever it does. A forwarded payment writes to neither.
+package feed
+
+import (
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// Kept is how many events a group keeps.
+	Kept = 100_000
+	// batch bounds the work of one read.
+	batch = 256
+	// maxWaiting bounds the reads that wait for an event. Most of them have been given up.
+	maxWaiting = 1024
+)
+
+const (
+	eventPrefix = "Ee" // number: op.Event
+	tablePrefix = "Et" // table, row key: its value
+)
+
+var nextKey = []byte("En")
+
+func eventKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(eventPrefix), number)
+}
+
+// Feed belongs to its group's App. A nil Feed records nothing.
+type Feed struct {
+	env     group.Env
+	next    uint64
+	waiting []*group.Call
+}
+
+// Open resumes a group's Feed.
+func Open(env group.Env) *Feed {
+	f := &Feed{env: env}
+	if data := env.Get(nextKey); data != nil {
+		f.next = binary.BigEndian.Uint64(data)
+	}
+	return f
+}
+
+// Add logs an event, and files it if it is a row of a table.
+func (f *Feed) Add(body any) {
+	if f == nil {
+		return
+	}
+	f.File(body)
+	event := op.Event{At: f.env.Now(), Body: codec.Pack(body)}
+	f.env.Create(eventKey(f.next), codec.Marshal(&event))
+	if f.next >= Kept {
+		f.env.Delete(eventKey(f.next - Kept))
+	}
+	f.next++
+	f.env.Put(nextKey, binary.BigEndian.AppendUint64(nil, f.next))
+	for _, call := range f.waiting {
+		call.Reply(&op.Events{Events: []op.Event{event}})
+	}
+	f.waiting = nil
+}
+
+// Call answers ReadEvents, GetEventSpan and ListRows. It returns false for any other request.
+func (f *Feed) Call(call *group.Call) bool {
+	if f == nil {
+		return false
+	}
+	switch r := call.Request.(type) {
+	case *op.GetEventSpan:
+		call.Reply(&op.EventSpan{Oldest: f.oldest(), Next: f.next})
+	case *op.ReadEvents:
+		f.read(r.From, call)
+	case *op.ListRows:
+		call.Reply(f.rows(r))
+	default:
+		return false
+	}
+	return true
+}
+
+func (f *Feed) oldest() uint64 { return f.next - min(f.next, Kept) }
+
+func (f *Feed) read(from uint64, call *group.Call) {
+	switch {
+	case from < f.oldest():
+		call.Reply(&op.Error{Code: op.NotFound, Field: "cursor", Message: "events after it are no longer kept; read the lists, and follow from now"})
+	case from > f.next:
+		call.Reply(op.BadField("cursor", "is ahead of this node's events"))
+	case from == f.next:
+		if f.waiting = append(f.waiting, call); len(f.waiting) > maxWaiting {
+			f.waiting[0].Reply(&op.Events{})
+			f.waiting = f.waiting[1:]
+		}
+	default:
+		answer := &op.Events{}
+		for n := from; n < min(f.next, from+batch); n++ {
+			answer.Events = append(answer.Events, *codec.Stored[op.Event](f.env.Get(eventKey(n))))
+		}
+		call.Reply(answer)
+	}
+}

@@ -1,0 +1,55 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// memory is as much of an Env as the log uses.
+type memory struct {
+	group.Env
+	records map[string][]byte
+}
+
+func (memory) Now() time.Time             { return time.Unix(1, 0) }
+func (m memory) Get(key []byte) []byte    { return m.records[string(key)] }
+func (m memory) Put(key, value []byte)    { m.records[string(key)] = value }
+func (m memory) Create(key, value []byte) { m.Put(key, value) }
+func (m memory) Delete(key []byte)        { delete(m.records, string(key)) }
+
+func read(f *Feed, from uint64) *any {
+	answer := new(any)
+	f.Call(&group.Call{Request: &op.ReadEvents{From: from}, Reply: func(a any) { *answer = a }})
+	return answer
+}
+
+func TestTheLogIsBoundedAndSaysWhatItHasDropped(t *testing.T) {
+	env := memory{records: map[string][]byte{}}
+	f := Open(env)
+	for i := range Kept + 5 {
+		f.Add(&op.Wake{Amount: ln.Msat(i)})
+	}
+	require.Len(t, env.records, Kept+1)
+
+	f = Open(env)
+	require.Equal(t, op.NotFound, (*read(f, 4)).(*op.Error).Code)
+	require.Equal(t, op.Invalid, (*read(f, Kept+6)).(*op.Error).Code)
+	require.Equal(t, codec.Pack(&op.Wake{Amount: 5}), (*read(f, 5)).(*op.Events).Events[0].Body)
+
+	first := read(f, Kept+5)
+	var last *any
+	for range maxWaiting {
+		last = read(f, Kept+5)
+	}
+	require.Equal(t, &op.Events{}, *first)
+	require.Nil(t, *last)
+	f.Add(&op.Wake{})
+	require.Len(t, (*last).(*op.Events).Events, 1)
+}

@@ -1,0 +1,57 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/op"
+)
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+func oldestFirst(t time.Time) []byte { return number(uint64(t.UnixNano())) }
+
+func newestFirst(t time.Time) []byte { return number(^uint64(t.UnixNano())) }
+
+// Place returns the table and key of a value, or a nil key if it is in no table.
+func Place(value any) (op.Table, []byte) {
+	switch v := value.(type) {
+	case *op.Payment:
+		return op.PaymentTable, slices.Concat(newestFirst(v.Created), v.Hash[:], []byte(v.Key))
+	case *op.Invoice:
+		return op.InvoiceTable, slices.Concat(newestFirst(v.Created), v.Hash[:])
+	case *op.Splice:
+		return op.SpliceTable, slices.Concat(oldestFirst(v.Created), number(uint64(v.Channel)), []byte(v.Key))
+	case *op.Resized:
+		return op.ResizeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), v.TxID[:])
+	case *op.CoinHistory:
+		return op.CoinTable, binary.BigEndian.AppendUint32(slices.Clone(v.OutPoint.Hash[:]), v.OutPoint.Index)
+	}
+	return 0, nil
+}
+
+func prefixOf(table op.Table) []byte { return append([]byte(tablePrefix), byte(table)) }
+
+// File adds or replaces a row, and logs no event.
+func (f *Feed) File(value any) {
+	if f == nil {
+		return
+	}
+	if table, key := Place(value); key != nil {
+		f.env.Put(append(prefixOf(table), key...), codec.Marshal(value))
+	}
+}
+
+func (f *Feed) rows(r *op.ListRows) *op.Rows {
+	answer, prefix := &op.Rows{}, prefixOf(r.Table)
+	f.env.Scan(prefix, slices.Concat(prefix, r.After, []byte{0}), func(key, value []byte) bool {
+		if answer.More = len(answer.Rows) == r.Limit; !answer.More {
+			answer.Rows = append(answer.Rows, op.Row{Key: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
+		}
+		return !answer.More
+	})
+	return answer
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Watch says where a stream of events begins: at Cursor, at the oldest event kept, or else now.
+type Watch struct {
+	Cursor    []byte
+	FromStart bool
+}
+
+// Event is a change that is durable. Body is one of the types that op.Event lists.
+type Event struct {
+	At   time.Time
+	Body any
+}
+
+// readGap lets a busy group's events gather, since each read costs it a record.
+const readGap = 20 * time.Millisecond
+
+// SubscribeEvents calls deliver, one call at a time, until ctx ends or something fails. The first call
+// has no events. Each has the cursor that resumes after its events, on any machine. Events of one
+// channel, invoice, payment or settlement come in order; others may not.
+func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events []Event, cursor []byte) error) error {
+	next, err := n.startOf(ctx, w)
+	if err != nil {
+		return err
+	}
+	if err := deliver(nil, n.cursor(next)); err != nil {
+		return err
+	}
+	var turn sync.Mutex
+	readers, ctx := errgroup.WithContext(ctx)
+	for i := range next {
+		readers.Go(func() error {
+			for {
+				events, err := n.readEvents(ctx, group.Index(i), next[i])
+				if err == nil && len(events) > 0 {
+					turn.Lock()
+					next[i] += uint64(len(events))
+					err = deliver(events, n.cursor(next))
+					turn.Unlock()
+				}
+				if err != nil {
+					return err
+				}
+				time.Sleep(readGap)
+			}
+		})
+	}
+	return readers.Wait()
+}
+
+func (n *Node) readEvents(ctx context.Context, from group.Index, number uint64) ([]Event, error) {
+	answer, err := call[op.Events](ctx, n, from, &op.ReadEvents{From: number})
+	if err != nil {
+		return nil, err
+	}
+	events := make([]Event, len(answer.Events))
+	for i, e := range answer.Events {
+		events[i].At = e.At
+		if events[i].Body, err = codec.Unpack(e.Body); err != nil {
+			return nil, err
+		}
+	}
+	return events, nil
+}
+
+// startOf returns the number of the first event wanted from each group.
+func (n *Node) startOf(ctx context.Context, w Watch) ([]uint64, error) {
+	switch {
+	case len(w.Cursor) > 0 && w.FromStart:
+		return nil, op.BadField("from_start", "cannot be given together with a cursor")
+	case len(w.Cursor) > 0:
+		return n.parseCursor(w.Cursor)
+	}
+	spans, err := callGroups[op.EventSpan](ctx, n, group.Control, &op.GetEventSpan{})
+	next := make([]uint64, len(spans))
+	for i, span := range spans {
+		if next[i] = span.Next; w.FromStart {
+			next[i] = span.Oldest
+		}
+	}
+	return next, err
+}
+
+// A cursor begins with some of the node's id, so that another node's is refused.
+func (n *Node) cursor(next []uint64) []byte {
+	id := n.ID()
+	cursor := bytes.Clone(id[1:5])
+	for _, number := range next {
+		cursor = binary.AppendUvarint(cursor, number)
+	}
+	return cursor
+}
+
+func (n *Node) parseCursor(cursor []byte) (next []uint64, err error) {
+	rest, ok := bytes.CutPrefix(cursor, n.cursor(nil))
+	for ok && len(rest) > 0 {
+		number, size := binary.Uvarint(rest)
+		if ok = size > 0; ok {
+			next, rest = append(next, number), rest[size:]
+		}
+	}
+	if !ok || len(next) != 1+n.cfg.Shards {
+		return nil, op.BadField("cursor", "is not one that this node gave")
+	}
+	return next, nil
+}

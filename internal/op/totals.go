@@ -1,0 +1,50 @@
+package op
+
+import "harborlane.example/spliced/internal/ln"
+
+// GetTotals asks one shard for the Totals of its channels.
+type GetTotals struct{}
+
+// Totals adds up channels.
+type Totals struct {
+	// Local is our share of the open channels. Spendable is the part of it that payments can use.
+	Local, Spendable, Receivable ln.Msat
+	// InFlight is held by unfinished payments, in either direction.
+	InFlight ln.Msat
+	// PendingIn and PendingOut are what splices will add to and take from Local when they lock.
+	PendingIn, PendingOut ln.Sat
+	// Opening and Closing are our share of the channels that are not yet, or no longer, open.
+	Opening, Closing ln.Msat
+}
+
+// Count adds one channel.
+func (t *Totals) Count(c *Channel) {
+	switch c.Status {
+	case ChannelOpening:
+		t.Opening += c.Local
+	case ChannelOpen:
+		t.Local += c.Local
+		t.Spendable += c.Spendable
+		t.Receivable += c.Receivable
+		t.PendingIn += max(c.Pending, 0)
+		t.PendingOut += max(-c.Pending, 0)
+	case ChannelClosing, ChannelForceClosing:
+		t.Closing += c.Recovering.Msat()
+		return
+	case ChannelClosed:
+		return
+	}
+	t.InFlight += c.InFlight
+}
+
+// Add adds the totals of other channels.
+func (t *Totals) Add(o *Totals) {
+	t.Local += o.Local
+	t.Spendable += o.Spendable
+	t.Receivable += o.Receivable
+	t.InFlight += o.InFlight
+	t.PendingIn += o.PendingIn
+	t.PendingOut += o.PendingOut
+	t.Opening += o.Opening
+	t.Closing += o.Closing
+}

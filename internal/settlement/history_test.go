@@ -1,0 +1,50 @@
+package settlement_test
+
+import (
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAQuoteIsWhatTheSpliceCosts(t *testing.T) {
+	for _, mode := range []op.SpliceMode{op.SpliceAuto, op.SpliceNow} {
+		for _, amount := range []ln.Sat{in, out, rig.Coin + 1} {
+			h := newHarbor(t, 1, rig.Options{})
+			p := h.phones[0]
+			price := rig.Ask[op.PriceSplice](p.Node, &op.QuoteSplice{Request: op.RequestSplice{Channel: p.Alias, Amount: amount, Mode: mode}})
+			quote := rig.Ask[op.SpliceQuote](p.Node, price)
+			rig.Equal(h.World, "reserved by a quote", p.Wallet().Reserved, 0)
+			p.Request(amount, mode)
+			h.finish()
+			want := op.SpliceQuote{InSettlement: mode == op.SpliceAuto, FeeRate: market, Fee: p.Splice().Fee, Delta: p.View().Capacity - rig.Capacity}
+			rig.Equal(h.World, "the quote", *quote, want)
+		}
+	}
+}
+
+func TestAForwardLogsNoEvent(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{Shards: 2})
+	logged := func() (n uint64) {
+		for _, g := range h.hub.Groups {
+			n += g.Ask(&op.GetEventSpan{}).(*op.EventSpan).Next
+		}
+		return n
+	}
+	rig.Equal(h.World, "events of two channels that opened", logged(), 4)
+	h.phones[0].Pay(h.phones[1], some).Succeeds()
+	h.hub.Crash()
+	h.Heal()
+	rig.Equal(h.World, "events after a forward and a restart", logged(), 4)
+}
+
+func TestSettlementsPage(t *testing.T) {
+	h := newHarbor(t, 3, rig.Options{MaxMembers: 1})
+	h.request(h.phones...)
+	h.settle(brief)
+	first := rig.Ask[op.Settlements](h.hub, &op.ListSettlements{Limit: 2})
+	rest := rig.Ask[op.Settlements](h.hub, &op.ListSettlements{After: 2, Limit: 2})
+	h.Must(first.More && !rest.More, "only the first page has more", first, rest)
+	rig.Equal(h.World, "the pages", append(first.Settlements, rest.Settlements...), h.list().Settlements)
+}

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"bytes"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// report stores an event for the API's stream, and tells the Observer.
+func (s *shard) report(event any) {
+	s.feed.Add(event)
+	s.observe(event)
+}
+
+// viewChanged logs a channel only when its status is new: its connections come and go too often.
+func (s *shard) viewChanged(e *entry) {
+	view := e.View()
+	if view.Status != e.logged {
+		e.logged = view.Status
+		s.feed.Add(view)
+	}
+	// A bump changes a request's fee and txid, but not its status.
+	if e.Request != nil {
+		s.feed.File(e.Splice())
+	}
+	s.observe(view)
+}
+
+// list answers the requests that read many things and change none. It returns false for any other.
+func (s *shard) list(call *group.Call) bool {
+	switch r := call.Request.(type) {
+	case *op.GetTotals:
+		totals := &op.Totals{}
+		for _, e := range s.channels {
+			if e.Listed() {
+				totals.Count(e.View())
+			}
+		}
+		call.Reply(totals)
+		return true
+	case *op.ListRows:
+		if r.Table == op.PeerTable {
+			call.Reply(s.peerRows(r))
+			return true
+		}
+	}
+	return s.feed.Call(call)
+}
+
+func (s *shard) peerRows(r *op.ListRows) *op.Rows {
+	answer := &op.Rows{}
+	for _, p := range s.listPeers().Peers {
+		if bytes.Compare(p.ID[:], r.After) <= 0 {
+			continue
+		}
+		if answer.More = len(answer.Rows) == r.Limit; answer.More {
+			break
+		}
+		answer.Rows = append(answer.Rows, op.Row{Key: p.ID[:], Value: codec.Marshal(&p)})
+	}
+	return answer
+}
