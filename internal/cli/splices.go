@@ -109,7 +109,7 @@ func (a *app) spliceOutCommand() *cobra.Command {
 }
 
 func (a *app) spliceQuoteCommand() *cobra.Command {
-	c := command("quote in|out CHANNEL AMOUNT [ADDRESS]", "Say what a splice would cost now, without asking for it")
+	c := command("quote DIRECTION CHANNEL AMOUNT [ADDRESS]", "Say what a splice, in or out, would cost now")
 	flags := addSpliceFlags(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.QuoteSpliceResponse, error) {
