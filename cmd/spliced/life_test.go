@@ -317,6 +317,8 @@ func (l *life) timedSettlement() {
 	s := l.waitForTransaction(1)
 	l.Broadcast(s.Transactions[0].Txid)
 	id := fmt.Sprint(s.SettlementId)
+	require.Equal(l, "fee_budget_sat", l.anyHub().Refusal("settlement", "bump", id, "--sat-per-vbyte", "9000").Field)
+	require.Equal(l, "fee_budget_sat", l.anyHub().Refusal("settlement", "bump", id, "--sat-per-vbyte", "20", "--fee-budget", "2000sat").Field)
 	l.anyHub().Text("settlement", "bump", id, "--sat-per-vbyte", "20")
 	winner := l.waitForTransaction(2).Transactions[1].Txid
 	winnerFee := l.Broadcast(winner)

@@ -105,7 +105,7 @@ func (s *service) ListSplices(ctx context.Context, r *pb.ListSplicesRequest) (*p
 
 func (s *service) RunSettlement(ctx context.Context, r *pb.RunSettlementRequest) (*pb.RunSettlementResponse, error) {
 	p := s.parser()
-	request := &op.Settle{Key: r.IdempotencyKey, FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	request := &op.Settle{Key: r.IdempotencyKey, FeeBudget: ln.Sat(r.FeeBudgetSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
 	return ask(ctx, p, s.node.Settle, request, func(all *op.Settlements) *pb.RunSettlementResponse {
 		return &pb.RunSettlementResponse{Settlements: each(all.Settlements, settlementView), Waiting: int32(all.Waiting)}
 	})
@@ -113,7 +113,7 @@ func (s *service) RunSettlement(ctx context.Context, r *pb.RunSettlementRequest)
 
 func (s *service) BumpSettlement(ctx context.Context, r *pb.BumpSettlementRequest) (*pb.BumpSettlementResponse, error) {
 	p := s.parser()
-	request := &op.BumpSettlement{ID: r.SettlementId, FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	request := &op.BumpSettlement{ID: r.SettlementId, FeeBudget: ln.Sat(r.FeeBudgetSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
 	if r.Child {
 		request.Method = op.BumpChild
 	}

@@ -148,7 +148,7 @@ func settlementSummary(s *op.Settlement) *pb.Settlement {
 	return &pb.Settlement{
 		SettlementId: s.ID, Status: status[pb.SettlementStatus](s.Status), FeeRateSatPerVbyte: s.FeeRate.SatPerVByte(),
 		Called: int32(len(s.Members)), Transactions: each(s.Released, settlementTxView),
-		ConfirmedTxid: txid(s.Confirmed), Confirmations: int32(s.Confirmations),
+		ConfirmedTxid: txid(s.Confirmed), Confirmations: int32(s.Confirmations), FeeBudgetSat: int64(s.FeeBudget),
 		Reason: text(s.Reason), CreatedAt: timestamp(s.Created),
 	}
 }
@@ -165,6 +165,6 @@ func settlementTxView(t *op.SettlementTx) *pb.SettlementTransaction {
 	return &pb.SettlementTransaction{
 		Txid: t.TxID.String(), Members: int32(t.Members), FeeRateSatPerVbyte: t.FeeRate.SatPerVByte(),
 		FeeSat: int64(t.Fee), WeightWu: int64(t.Weight), ReleasedAt: timestamp(t.At),
-		ChildTxid: txid(t.Child), ChildFeeSat: int64(t.ChildFee),
+		ChildTxid: txid(t.Child), ChildFeeSat: int64(t.ChildFee), HubFeeSat: int64(t.HubFee),
 	}
 }

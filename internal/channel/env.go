@@ -27,6 +27,7 @@ type Env struct {
 	Pruner *Pruner
 	Chain  chainhash.Hash
 	Policy ln.Policy
+	Accept Acceptance
 	// Coordinator says that this node runs settlements.
 	Coordinator bool
 	// Alone says that no other replica can tell whether the store is current.

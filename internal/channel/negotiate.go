@@ -312,6 +312,8 @@ func (c *Channel) consider(n *negotiation, replace bool) error {
 	switch err := c.cannotSplice(replace); {
 	case err != nil:
 		return err
+	case !replace && c.env.Accept.NoStandardSplices:
+		return errors.New("we take splices only in settlements")
 	case n.rate < ln.MinFeeRate || replace && n.rate < splice.NextFeeRate(c.lastStandard().Standard.FeeRate):
 		return errors.New("the fee rate is too low")
 	case int64(n.lockTime) > int64(c.env.Height)+maxLockAhead:
@@ -336,7 +338,7 @@ func (c *Channel) beginTurns(delta ln.Sat, key *curve.Point) error {
 		}
 	}
 	f.Stake, f.Capacity = c.standardStake(n.share.Delta, delta), c.Funding.Capacity+n.share.Delta+delta
-	if err := c.checkStake(f.Stake, c.view(c.Next)); err != nil {
+	if err := cmp.Or(c.checkStake(f.Stake, c.view(c.Next)), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
 		return err
 	}
 	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.output())

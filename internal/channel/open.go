@@ -157,6 +157,9 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	case err != nil:
 		return nil, err
 	}
+	if err := env.Accept.checkOpen(peer, m.Funding); err != nil {
+		return nil, err
+	}
 	c := newChannel(env, conn, peer, alias, m.Funding)
 	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return nil, err

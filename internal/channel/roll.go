@@ -157,6 +157,8 @@ func (c *Channel) receiveRollCall(m *lnwire.RollCall) {
 		refusal = "the request was cancelled"
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = "the roll call has a bad key or fee rate"
+	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta); err != nil {
+		refusal = err.Error()
 	}
 	if refusal != "" {
 		c.send(&lnwire.RollEnd{On: c.on(), Settlement: m.Settlement, Reason: refusal})
@@ -203,7 +205,7 @@ func (c *Channel) takeAnswer(m *lnwire.RollAnswer) (err error) {
 	if c.Theirs+m.Delta.Msat()+c.room(c.Rate).inFlight < 0 || m.Delta > ln.MaxMoney-c.Funding.Capacity {
 		return errors.New("it takes out more than it has")
 	}
-	return nil
+	return c.env.Accept.checkSize(c.Funding.Capacity+p.Stake.LocalDelta+m.Delta, m.Delta)
 }
 
 // partOf returns the part if it belongs to that roll call, and notes that the settlement is alive.

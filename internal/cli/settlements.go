@@ -19,19 +19,27 @@ func (a *app) settlementCommand() *cobra.Command {
 	bump := command("bump ID", "Order a higher fee rate, which the hub pays for")
 	bumpRate := requireFeeRate(bump)
 	child := bump.Flags().Bool("child", false, "spend the hub's change (CPFP) instead of replacing the transaction; no channel pauses")
+	var budget string
+	for _, c := range []*cobra.Command{run, bump} {
+		c.Flags().StringVar(&budget, budgetFlag, "", "the largest `amount` that a settlement may cost the hub, with all its bumps")
+	}
 	list := command("list", "List settlements")
 	openOnly := list.Flags().Bool("open", false, "only those that are neither locked nor abandoned")
 
 	return parent("settlement", "Run a hub's shared splice transactions",
 		remote(a, run, func(ctx context.Context, node api.Client, _ []string) (*pb.RunSettlementResponse, error) {
-			return node.RunSettlement(ctx, &pb.RunSettlementRequest{IdempotencyKey: a.key, FeeRateSatPerVbyte: *runRate})
+			var parse amounts
+			request := &pb.RunSettlementRequest{IdempotencyKey: a.key, FeeRateSatPerVbyte: *runRate, FeeBudgetSat: parse.budget(budget)}
+			return send(ctx, parse, node.RunSettlement, request)
 		}, showSettlements),
 		remote(a, bump, func(ctx context.Context, node api.Client, args []string) (*pb.BumpSettlementResponse, error) {
 			id, err := settlementID(args[0])
 			if err != nil {
 				return nil, err
 			}
-			return node.BumpSettlement(ctx, &pb.BumpSettlementRequest{SettlementId: id, FeeRateSatPerVbyte: *bumpRate, Child: *child})
+			var parse amounts
+			request := &pb.BumpSettlementRequest{SettlementId: id, FeeRateSatPerVbyte: *bumpRate, Child: *child, FeeBudgetSat: parse.budget(budget)}
+			return send(ctx, parse, node.BumpSettlement, request)
 		}, showSettlement),
 		remote(a, list, func(ctx context.Context, node api.Client, _ []string) (*pb.ListSettlementsResponse, error) {
 			request := &pb.ListSettlementsRequest{OpenOnly: *openOnly}
@@ -46,6 +54,17 @@ func (a *app) settlementCommand() *cobra.Command {
 				return node.GetSettlement(ctx, &pb.GetSettlementRequest{SettlementId: id})
 			}, showSettlement),
 	)
+}
+
+const budgetFlag = "fee-budget"
+
+// budget refuses zero, which the node would take for no change.
+func (a *amounts) budget(text string) int64 {
+	amount := a.sat("--"+budgetFlag, text)
+	if text != "" && amount == 0 {
+		a.fail("--"+budgetFlag, text, "must be more than zero")
+	}
+	return amount
 }
 
 func settlementID(text string) (uint64, error) {
@@ -78,11 +97,12 @@ func showSettlement[A interface{ GetSettlement() *pb.Settlement }](p *page, answ
 	p.field("Reason", s.Reason)
 	p.field("Created", s.CreatedAt)
 	p.field("Fee rate", feeRate(s.FeeRateSatPerVbyte))
+	p.field("Fee budget", sat(s.FeeBudgetSat))
 	p.field("Confirmed", s.ConfirmedTxid)
 	p.field("Confirmations", s.Confirmations)
-	heading := []any{"TRANSACTION", "RELEASED", "MEMBERS", "FEE RATE", "FEE", "CHILD'S FEE", "WEIGHT"}
+	heading := []any{"TRANSACTION", "RELEASED", "MEMBERS", "FEE RATE", "FEE", "HUB'S PART", "CHILD'S FEE", "WEIGHT"}
 	table(p, s.Transactions, "", heading, func(t *pb.SettlementTransaction) []any {
-		return []any{t.Txid, t.ReleasedAt, t.Members, feeRate(t.FeeRateSatPerVbyte), sat(t.FeeSat), sat(t.ChildFeeSat), t.WeightWu}
+		return []any{t.Txid, t.ReleasedAt, t.Members, feeRate(t.FeeRateSatPerVbyte), sat(t.FeeSat), sat(t.HubFeeSat), sat(t.ChildFeeSat), t.WeightWu}
 	})
 	table(p, s.Members, "", []any{"MEMBER", "PEER", "LEFT OUT"}, func(m *pb.Member) []any {
 		return []any{m.Channel, m.NodeId, m.LeftOut}

@@ -20,6 +20,8 @@ const (
 	minExpiryDelta = 34
 	// minAnchorReserve keeps each of its coins large enough to pay for something.
 	minAnchorReserve = 80_000
+	// minFeeBudget pays for the hub's own input and change.
+	minFeeBudget = 1_000
 	// maxHold is about one block, of the few that a held payment has to spare.
 	maxHold = 10 * time.Minute
 )
@@ -40,6 +42,7 @@ func (c *Config) Check() error {
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),
 		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, minExpiryDelta, 1008),
 		c.Forwarding.checkHold(),
+		c.Accept.check(),
 		c.Settlement.check(),
 		c.checkCluster(),
 	)
@@ -128,7 +131,12 @@ func (f Forwarding) checkHold() error {
 }
 
 func (s Settlement) check() error {
-	if err := within("settlement.max_members", s.MaxMembers, 1, maxMembers); err != nil || s.Every == Never {
+	err := cmp.Or(
+		within("settlement.max_members", s.MaxMembers, 1, maxMembers),
+		within("settlement.fee_budget_sat", s.FeeBudgetSat, minFeeBudget, int64(ln.MaxMoney)),
+		within("settlement.deadline_blocks", s.DeadlineBlocks, 0, 1008),
+	)
+	if err != nil || s.Every == Never {
 		return err
 	}
 	return s.Every.check("settlement.every", time.Second)

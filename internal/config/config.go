@@ -40,6 +40,7 @@ type Config struct {
 	Chain      Chain      `toml:"chain"`
 	Wallet     Wallet     `toml:"wallet"`
 	Forwarding Forwarding `toml:"forwarding"`
+	Accept     Accept     `toml:"accept"`
 	Settlement Settlement `toml:"settlement"`
 	Cluster    Cluster    `toml:"cluster"`
 }
@@ -86,8 +87,10 @@ func (f Forwarding) Hold() time.Duration { return cmp.Or(f.HoldFor.Duration(), -
 
 // Settlement says when a hub settles, and how much at once.
 type Settlement struct {
-	Every      Period `toml:"every"`
-	MaxMembers int    `toml:"max_members"`
+	Every          Period `toml:"every"`
+	MaxMembers     int    `toml:"max_members"`
+	FeeBudgetSat   int64  `toml:"fee_budget_sat"`
+	DeadlineBlocks int    `toml:"deadline_blocks"`
 }
 
 // Period is a length of time with its unit, such as "90s". It is kept as text so that a bare
@@ -110,7 +113,8 @@ func Default(role Role) *Config {
 		API:        API{Listen: "127.0.0.1:9835"},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms"},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
-		Settlement: Settlement{Every: "1h", MaxMembers: maxMembers},
+		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
+		Settlement: Settlement{Every: "1h", MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 	}
 	if role == Hub {
 		c.Shards, c.Peer.Listen = 48, "127.0.0.1:9735"

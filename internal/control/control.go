@@ -33,6 +33,7 @@ type Config struct {
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
 	MaxMembers  int
+	Fees        settlement.Fees
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
 	// Birth is the height to scan from. Zero means the tip at the first start.
@@ -65,7 +66,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Resume(c.follower.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
-			Every: cfg.SettleEvery, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers),
+			Every: cfg.SettleEvery, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
 			Height: c.follower.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.abandonOldOpens()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/keys"
@@ -17,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/settlement"
 )
 
 // chainTimeout is how long the chain server has to answer at start.
@@ -98,6 +100,11 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 		Seed: s.seed, Params: c.Params(), Host: m.Host, Chain: m.chain, Shards: c.Shards,
 		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), Observer: observer, Log: log, HoldFor: c.Forwarding.Hold(),
 		Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
+		Fees: settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
+		Accept: channel.Acceptance{
+			NoOpens: !c.Accept.Opens, OpensFrom: c.Accept.Peers(), NoStandardSplices: !c.Accept.StandardSplices,
+			MinCapacity: ln.Sat(c.Accept.MinChannelSat), MaxCapacity: ln.Sat(c.Accept.MaxChannelSat),
+		},
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers

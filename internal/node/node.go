@@ -18,6 +18,7 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/control"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
@@ -26,6 +27,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/shard"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -49,6 +51,9 @@ type Config struct {
 	SettleEvery time.Duration
 	// MaxMembers is the most channels in one settlement. Zero means the default.
 	MaxMembers int
+	// Fees is what a hub spends on settlements, and Accept which of its peers' requests the node takes.
+	Fees   settlement.Fees
+	Accept channel.Acceptance
 	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
 	Policy ln.Policy
 	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
@@ -123,13 +128,13 @@ func Start(cfg Config) (*Node, error) {
 	})
 	cfg.Host.Add(n.groupID(group.Control), control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
-		SettleEvery: cfg.SettleEvery, MaxMembers: cfg.MaxMembers, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
+		SettleEvery: cfg.SettleEvery, MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
 		Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
-		NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
+		Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)

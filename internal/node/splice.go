@@ -126,7 +126,7 @@ func (n *Node) ListSplices(ctx context.Context, r *op.ListSplices) ([]op.Splice,
 // Settle begins settlements for every waiting request.
 func (n *Node) Settle(ctx context.Context, request *op.Settle) (*op.Settlements, error) {
 	r := *request
-	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, false)); err != nil {
+	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, false), checkAmount("fee_budget_sat", r.FeeBudget, 0)); err != nil {
 		return nil, err
 	}
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
@@ -141,7 +141,7 @@ func (n *Node) BumpSettlement(ctx context.Context, request *op.BumpSettlement) (
 	if r.ID == 0 {
 		return nil, op.BadField("settlement_id", "is required")
 	}
-	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, true)); err != nil {
+	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, true), checkAmount("fee_budget_sat", r.FeeBudget, 0)); err != nil {
 		return nil, err
 	}
 	return call[op.Settlement](ctx, n, group.Control, &r)

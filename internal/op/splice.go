@@ -116,6 +116,8 @@ type Settle struct {
 	Key string
 	// FeeRate is the market's if zero.
 	FeeRate ln.FeeRate
+	// FeeBudget is the most that each may cost the hub. Zero means the node's default.
+	FeeBudget ln.Sat `cbor:",omitempty"`
 }
 
 // BumpSettlement orders a higher fee and answers at once with the Settlement. Ordering a rate that
@@ -124,6 +126,8 @@ type BumpSettlement struct {
 	ID      uint64
 	FeeRate ln.FeeRate
 	Method  BumpMethod
+	// FeeBudget, if set, replaces the settlement's.
+	FeeBudget ln.Sat
 }
 
 // BumpMethod is how a settlement's fee is raised.
@@ -175,7 +179,9 @@ type Settlement struct {
 	Created time.Time
 	// FeeRate is the highest ordered.
 	FeeRate ln.FeeRate
-	Members []Member
+	// FeeBudget bounds what it costs the hub, unless it is zero.
+	FeeBudget ln.Sat
+	Members   []Member
 	// Released lists the complete transactions, oldest first.
 	Released []SettlementTx
 	// Confirmed is the one that is in a block, if any.
@@ -197,9 +203,10 @@ type SettlementTx struct {
 	TxID    chainhash.Hash
 	Members int
 	FeeRate ln.FeeRate
-	Fee     ln.Sat
-	Weight  ln.Weight
-	At      time.Time
+	// HubFee is the part of Fee that no splice pays for.
+	Fee, HubFee ln.Sat
+	Weight      ln.Weight
+	At          time.Time
 	// Child is the hub's latest transaction that pays for this one, if there is one.
 	Child    chainhash.Hash
 	ChildFee ln.Sat

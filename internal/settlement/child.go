@@ -73,8 +73,8 @@ func (s *settlement) payFor(parent *draft) {
 		s.ChildCoins = append(s.ChildCoins, more...)
 		tx, coins, fee, short = s.buildChild(parent)
 	}
-	if short > 0 {
-		s.c.Log.Warn("the hub's wallet cannot pay for a settlement's child", "settlement", s.ID, "short_sat", short)
+	if short > 0 || s.overBudget(parent.HubFee+fee) {
+		s.c.Log.Warn("the hub's wallet or fee budget cannot pay for a settlement's child", "settlement", s.ID, "short_sat", short, "budget_sat", s.Budget)
 		s.ChildRate = parent.Child.FeeRate
 		return
 	}
@@ -89,7 +89,7 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 	last := len(parent.tx.TxOut) - 1
 	coins = append(coins, s.c.Wallet.OwnCoin(wire.OutPoint{Hash: parent.TxID, Index: uint32(last)}, parent.tx.TxOut[last]))
 	coins = append(coins, s.ChildCoins...)
-	weight := commit.TxBaseWeight + ln.Weight(len(coins))*commit.KeyInputWeight + commit.OutputWeight(s.Change)
+	weight := s.childWeight(len(coins))
 	fee = max(s.highest().Fee(parent.Weight+weight)-parent.Fee, parent.Child.Fee+ln.MinFeeRate.Fee(weight))
 	change := wallet.Sum(coins) - fee
 	if change < splice.MinOutput {
@@ -98,4 +98,8 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 	tx = spend(coins)
 	tx.AddTxOut(wire.NewTxOut(int64(change), s.Change))
 	return tx, coins, fee, 0
+}
+
+func (s *settlement) childWeight(coins int) ln.Weight {
+	return commit.TxBaseWeight + ln.Weight(coins)*commit.KeyInputWeight + commit.OutputWeight(s.Change)
 }

@@ -27,6 +27,7 @@ type Config struct {
 	// Every is the time between settlements. Zero settles only on command.
 	Every      time.Duration
 	MaxMembers int
+	Fees       Fees
 	// Height returns the last block that the group has seen.
 	Height   func() int32
 	Feed     *feed.Feed
@@ -63,7 +64,7 @@ func Load(cfg Config) *Coordinator {
 	c.loadOpen()
 	c.refunds = group.All[refund](c.Env, []byte{'s', refundKind})
 	if c.head.Mustering {
-		c.startMuster("", 0)
+		c.startMuster(&op.Settle{})
 	}
 	return c
 }
@@ -146,8 +147,12 @@ func (c *Coordinator) bump(r *op.BumpSettlement) any {
 		}
 		return &op.Error{Code: op.NotFound, Field: "settlement_id", Message: "there is no such settlement"}
 	}
-	if err := s.bump(r.FeeRate, r.Method); err != nil {
+	if err := s.bump(r); err != nil {
 		return err
+	}
+	if r.FeeBudget != 0 {
+		s.Budget, s.dirty = r.FeeBudget, true
+		s.save()
 	}
 	return s.view()
 }
@@ -219,7 +224,7 @@ func (c *Coordinator) tickTimer() time.Time {
 	if !c.head.Due.Equal(next) {
 		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
 			c.head.Mustering = true
-			c.startMuster("", 0)
+			c.startMuster(&op.Settle{})
 		}
 		c.head.Due = next
 		c.saveHead()

@@ -66,6 +66,15 @@ func (s *settlement) draft() {
 		s.giveUp("the hub's wallet cannot pay the fee")
 		return
 	}
+	if s.overBudget(d.HubFee) && len(s.Released) == 0 && s.FeeRate > s.Quoted {
+		s.FeeRate = s.Quoted // a bump came before its cost could be known
+		s.draft()
+		return
+	}
+	if s.overBudget(d.HubFee) {
+		s.giveUp("it would cost the hub more than its fee budget")
+		return
+	}
 	var raw bytes.Buffer
 	_ = d.tx.SerializeNoWitness(&raw) // a Buffer takes every write
 	s.c.Env.Put(txKey(s.ID, d.TxID), raw.Bytes())
@@ -119,7 +128,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		tx.AddTxOut(wire.NewTxOut(int64(piece), s.Change))
 		change -= piece
 	}
-	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: s.FeeRate, Fee: fee, Weight: weight, tx: tx}, 0
+	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: s.FeeRate, Fee: fee, HubFee: fee - paid, Weight: weight, tx: tx}, 0
 }
 
 func (s *settlement) changePieces() int {

@@ -25,6 +25,7 @@ type muster struct {
 	id       uint64
 	key      string
 	rate     ln.FeeRate
+	budget   ln.Sat
 	calls    []*group.Call
 	deadline time.Time
 	asked    bool
@@ -40,15 +41,15 @@ func (c *Coordinator) settle(r *op.Settle, call *group.Call) {
 	i := slices.IndexFunc(c.musters, func(m *muster) bool { return m.key == r.Key })
 	if i < 0 {
 		i = len(c.musters)
-		c.startMuster(r.Key, r.FeeRate)
+		c.startMuster(r)
 	}
 	c.musters[i].calls = append(c.musters[i].calls, call)
 }
 
-func (c *Coordinator) startMuster(key string, rate ln.FeeRate) {
+func (c *Coordinator) startMuster(r *op.Settle) {
 	c.musters = append(c.musters, &muster{
-		id: c.Env.Rand().Uint64(), key: key, rate: max(cmp.Or(rate, c.Chain.FeeRate()), ln.MinFeeRate),
-		deadline: c.Env.Now().Add(musterGrace),
+		id: c.Env.Rand().Uint64(), key: r.Key, rate: max(cmp.Or(r.FeeRate, c.Chain.FeeRate()), ln.MinFeeRate),
+		budget: cmp.Or(r.FeeBudget, c.Fees.Budget), deadline: c.Env.Now().Add(musterGrace),
 	})
 }
 
@@ -95,7 +96,7 @@ func (c *Coordinator) finishMuster(m *muster) {
 		for i, w := range batch {
 			members[i] = &member{Waiter: w}
 		}
-		s := c.begin(members, m.rate)
+		s := c.begin(members, m.rate, m.budget)
 		s.advance()
 		ids = append(ids, s.ID)
 	}

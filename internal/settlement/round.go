@@ -161,7 +161,7 @@ func (s *settlement) split(moved []*member) {
 		s.c.Env.Delete(memberKey(s.ID, m.Channel))
 	}
 	s.members = s.where(func(m *member) bool { return s.byChannel[m.Channel] != nil })
-	half := s.c.begin(moved, s.Quoted)
+	half := s.c.begin(moved, s.Quoted, s.Budget)
 	half.Roll, half.FeeRate = s.Roll, s.FeeRate
 }
 
@@ -186,6 +186,9 @@ func (s *settlement) release() {
 	for _, m := range s.where(func(m *member) bool { return m.Failover }) {
 		m.Failover = false
 		s.saveMember(m)
+	}
+	if len(s.Released) == 0 {
+		s.ReleasedAt = s.c.Chain.Tip().Height
 	}
 	d.At, s.Regroups = s.c.Env.Now(), 0
 	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""

@@ -48,6 +48,9 @@ type record struct {
 	ChildRate  ln.FeeRate
 	ChildDue   bool
 	ChildCoins []wallet.Coin
+	// Budget is the most that the hub pays, unless it is zero. ReleasedAt is the tip at the first release.
+	Budget     ln.Sat
+	ReleasedAt int32
 	// FundingSince is the height at which the wait for a coin began.
 	FundingSince int32
 	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
@@ -68,8 +71,9 @@ type draft struct {
 	TxID    chainhash.Hash
 	Members int
 	FeeRate ln.FeeRate
-	Fee     ln.Sat
-	Weight  ln.Weight
+	// HubFee is the part of Fee that no splice pays for.
+	Fee, HubFee ln.Sat
+	Weight      ln.Weight
 	// At and Fate are set once it is released.
 	At    time.Time
 	Fate  chain.Fate
@@ -111,9 +115,9 @@ type settlement struct {
 // fundingBlocks is how long a settlement waits for the hub to have a free coin.
 const fundingBlocks = 12
 
-func (c *Coordinator) begin(members []*member, rate ln.FeeRate) *settlement {
+func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *settlement {
 	id := c.newID()
-	s := c.adopt(record{ID: id, Roll: id, Created: c.Env.Now(), Quoted: rate, FeeRate: rate, FundingSince: c.Height()}, members)
+	s := c.adopt(record{ID: id, Roll: id, Created: c.Env.Now(), Quoted: rate, FeeRate: rate, Budget: budget, FundingSince: c.Height()}, members)
 	for _, m := range members {
 		s.saveMember(m)
 	}
@@ -180,11 +184,13 @@ func (s *settlement) block(b *chain.Block) (changed bool) {
 	for _, d := range s.drafts() {
 		changed = d.Fate.Apply(b, d.TxID, d.tx) || changed
 	}
+	changed = s.chase(b) || changed
 	s.dirty = s.dirty || changed
 	return changed
 }
 
-func (s *settlement) bump(rate ln.FeeRate, method op.BumpMethod) *op.Error {
+func (s *settlement) bump(r *op.BumpSettlement) *op.Error {
+	rate, method := r.FeeRate, r.Method
 	if rate == s.FeeRate || rate == s.ChildRate && method == op.BumpChild {
 		return nil
 	}
@@ -193,6 +199,9 @@ func (s *settlement) bump(rate ln.FeeRate, method op.BumpMethod) *op.Error {
 	}
 	if least := splice.ReplacingFeeRate(s.highest()); rate < least {
 		return op.BadField("fee_rate_sat_per_vbyte", "a bump must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
+	}
+	if err := s.checkBudget(r); err != nil {
+		return err
 	}
 	if s.dirty = true; method == op.BumpChild {
 		s.ChildRate, s.ChildDue = rate, true

@@ -108,7 +108,7 @@ var statusOf = [...]op.SettlementStatus{
 }
 
 func (s *settlement) view() *op.Settlement {
-	v := &op.Settlement{ID: s.ID, Status: statusOf[s.Phase], Created: s.Created, FeeRate: s.highest(), Reason: s.Reason}
+	v := &op.Settlement{ID: s.ID, Status: statusOf[s.Phase], Created: s.Created, FeeRate: s.highest(), FeeBudget: s.Budget, Reason: s.Reason}
 	if s.Phase == finished && s.Reason != "" {
 		v.Status = op.SettlementAbandoned
 	}
@@ -117,7 +117,7 @@ func (s *settlement) view() *op.Settlement {
 	}
 	for _, d := range s.Released {
 		v.Released = append(v.Released, op.SettlementTx{
-			TxID: d.TxID, Members: d.Members, FeeRate: d.FeeRate, Fee: d.Fee, Weight: d.Weight, At: d.At,
+			TxID: d.TxID, Members: d.Members, FeeRate: d.FeeRate, Fee: d.Fee, HubFee: d.HubFee, Weight: d.Weight, At: d.At,
 			Child: d.Child.TxID, ChildFee: d.Child.Fee,
 		})
 	}

@@ -44,6 +44,7 @@ type Config struct {
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
 	Alone  bool
 	Policy ln.Policy
+	Accept channel.Acceptance
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.
 	HoldFor time.Duration
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
@@ -115,7 +116,7 @@ func Start(cfg Config) group.Start {
 		s.shared = channel.Env{
 			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
-			Pruner: channel.LoadPruner(env), Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
+			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
 		}
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)

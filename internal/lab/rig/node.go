@@ -12,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/control"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/group/grouptest"
@@ -19,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/shard"
 )
 
@@ -33,6 +35,8 @@ type Options struct {
 	SettleEvery time.Duration
 	MaxMembers  int
 	HoldFor     time.Duration
+	Fees        settlement.Fees
+	Accept      channel.Acceptance
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
@@ -85,12 +89,12 @@ func (w *World) Node(name string, o Options) *Node {
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
-		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Alone: o.Alone, Observer: n.observe, Log: log,
+		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery,
-			MaxMembers: o.MaxMembers, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Observer: n.observe, Log: log,
+			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for i := range o.Shards {

@@ -2616,8 +2616,10 @@ type RunSettlementRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	IdempotencyKey     string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The most that each settlement may cost the hub, with all its bumps. Zero means the setting.
+	FeeBudgetSat  int64 `protobuf:"varint,3,opt,name=fee_budget_sat,json=feeBudgetSat,proto3" json:"fee_budget_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunSettlementRequest) Reset() {
@@ -2660,6 +2662,13 @@ func (x *RunSettlementRequest) GetIdempotencyKey() string {
 func (x *RunSettlementRequest) GetFeeRateSatPerVbyte() float64 {
 	if x != nil {
 		return x.FeeRateSatPerVbyte
+	}
+	return 0
+}
+
+func (x *RunSettlementRequest) GetFeeBudgetSat() int64 {
+	if x != nil {
+		return x.FeeBudgetSat
 	}
 	return 0
 }
@@ -2723,7 +2732,9 @@ type BumpSettlementRequest struct {
 	SettlementId       uint64                 `protobuf:"varint,1,opt,name=settlement_id,json=settlementId,proto3" json:"settlement_id,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	// Spend the hub's change (CPFP) instead of replacing the transaction. No channel pauses.
-	Child         bool `protobuf:"varint,3,opt,name=child,proto3" json:"child,omitempty"`
+	Child bool `protobuf:"varint,3,opt,name=child,proto3" json:"child,omitempty"`
+	// Replaces the settlement's budget, if set.
+	FeeBudgetSat  int64 `protobuf:"varint,4,opt,name=fee_budget_sat,json=feeBudgetSat,proto3" json:"fee_budget_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2777,6 +2788,13 @@ func (x *BumpSettlementRequest) GetChild() bool {
 		return x.Child
 	}
 	return false
+}
+
+func (x *BumpSettlementRequest) GetFeeBudgetSat() int64 {
+	if x != nil {
+		return x.FeeBudgetSat
+	}
+	return 0
 }
 
 type BumpSettlementResponse struct {
@@ -3666,17 +3684,19 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListSplicesResponse\x12,\n" +
 	"\asplices\x18\x01 \x03(\v2\x12.spliced.v1.SpliceR\asplices\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"s\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x99\x01\n" +
 	"\x14RunSettlementRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
-	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"k\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12$\n" +
+	"\x0efee_budget_sat\x18\x03 \x01(\x03R\ffeeBudgetSat\"k\n" +
 	"\x15RunSettlementResponse\x128\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x16.spliced.v1.SettlementR\vsettlements\x12\x18\n" +
-	"\awaiting\x18\x02 \x01(\x05R\awaiting\"\x86\x01\n" +
+	"\awaiting\x18\x02 \x01(\x05R\awaiting\"\xac\x01\n" +
 	"\x15BumpSettlementRequest\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12\x14\n" +
-	"\x05child\x18\x03 \x01(\bR\x05child\"P\n" +
+	"\x05child\x18\x03 \x01(\bR\x05child\x12$\n" +
+	"\x0efee_budget_sat\x18\x04 \x01(\x03R\ffeeBudgetSat\"P\n" +
 	"\x16BumpSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +

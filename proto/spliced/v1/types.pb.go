@@ -1621,8 +1621,10 @@ type Settlement struct {
 	ConfirmedTxid string                   `protobuf:"bytes,7,opt,name=confirmed_txid,json=confirmedTxid,proto3" json:"confirmed_txid,omitempty"`
 	Confirmations int32                    `protobuf:"varint,8,opt,name=confirmations,proto3" json:"confirmations,omitempty"`
 	// Why it was abandoned, or is waiting.
-	Reason        string                 `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
-	CreatedAt     *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Reason    string                 `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// The most that hub_fee_sat and child_fee_sat of a transaction may come to.
+	FeeBudgetSat  int64 `protobuf:"varint,11,opt,name=fee_budget_sat,json=feeBudgetSat,proto3" json:"fee_budget_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1729,13 @@ func (x *Settlement) GetCreatedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Settlement) GetFeeBudgetSat() int64 {
+	if x != nil {
+		return x.FeeBudgetSat
+	}
+	return 0
+}
+
 // Member is a channel that was called to a settlement.
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1799,8 +1808,10 @@ type SettlementTransaction struct {
 	WeightWu           int64                  `protobuf:"varint,5,opt,name=weight_wu,json=weightWu,proto3" json:"weight_wu,omitempty"`
 	ReleasedAt         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	// The hub's latest transaction that pays for this one, or empty.
-	ChildTxid     string `protobuf:"bytes,7,opt,name=child_txid,json=childTxid,proto3" json:"child_txid,omitempty"`
-	ChildFeeSat   int64  `protobuf:"varint,8,opt,name=child_fee_sat,json=childFeeSat,proto3" json:"child_fee_sat,omitempty"`
+	ChildTxid   string `protobuf:"bytes,7,opt,name=child_txid,json=childTxid,proto3" json:"child_txid,omitempty"`
+	ChildFeeSat int64  `protobuf:"varint,8,opt,name=child_fee_sat,json=childFeeSat,proto3" json:"child_fee_sat,omitempty"`
+	// The part of fee_sat that no splice pays for.
+	HubFeeSat     int64 `protobuf:"varint,9,opt,name=hub_fee_sat,json=hubFeeSat,proto3" json:"hub_fee_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1887,6 +1898,13 @@ func (x *SettlementTransaction) GetChildTxid() string {
 func (x *SettlementTransaction) GetChildFeeSat() int64 {
 	if x != nil {
 		return x.ChildFeeSat
+	}
+	return 0
+}
+
+func (x *SettlementTransaction) GetHubFeeSat() int64 {
+	if x != nil {
+		return x.HubFeeSat
 	}
 	return 0
 }
@@ -2358,7 +2376,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04txid\x18\a \x01(\tR\x04txid\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x129\n" +
 	"\n" +
-	"created_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\xc8\x03\n" +
+	"created_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\xee\x03\n" +
 	"\n" +
 	"Settlement\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\x124\n" +
@@ -2372,11 +2390,12 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x06reason\x18\t \x01(\tR\x06reason\x129\n" +
 	"\n" +
 	"created_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"V\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12$\n" +
+	"\x0efee_budget_sat\x18\v \x01(\x03R\ffeeBudgetSat\"V\n" +
 	"\x06Member\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x19\n" +
-	"\bleft_out\x18\x03 \x01(\tR\aleftOut\"\xaf\x02\n" +
+	"\bleft_out\x18\x03 \x01(\tR\aleftOut\"\xcf\x02\n" +
 	"\x15SettlementTransaction\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\x05R\amembers\x122\n" +
@@ -2387,7 +2406,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"releasedAt\x12\x1d\n" +
 	"\n" +
 	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
-	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\"\x92\x03\n" +
+	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\x12\x1e\n" +
+	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\x92\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
 	"\achannel\x18\x02 \x01(\v2\x13.spliced.v1.ChannelH\x00R\achannel\x12,\n" +

@@ -1,0 +1,69 @@
+package settlement
+
+import (
+	"cmp"
+	"math"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// Fees says what the hub spends to get a settlement confirmed. The zero value sets no limit, and
+// bumps only on command.
+type Fees struct {
+	// Budget is the most that one settlement may cost the hub, besides its own splices.
+	Budget ln.Sat
+	// Deadline is the blocks within which a settlement should confirm, from its first broadcast.
+	Deadline int32
+}
+
+// maxOverMarket bounds automatic bumps. What does not confirm at that rate is not short of a fee.
+const maxOverMarket = 4
+
+func (s *settlement) overBudget(cost ln.Sat) bool { return s.Budget != 0 && cost > s.Budget }
+
+// affordable returns the highest rate to which a budget can bring the newest transaction.
+func (s *settlement) affordable(budget ln.Sat, method op.BumpMethod) ln.FeeRate {
+	if budget == 0 || len(s.Released) == 0 {
+		return math.MaxInt32
+	}
+	d := s.newest()
+	weight := d.Weight
+	if method == op.BumpChild {
+		weight += s.childWeight(len(s.ChildCoins) + 2) // the change may need one more coin
+	}
+	return ln.FeeRate(max(0, min((budget+d.Fee-d.HubFee)*1000/ln.Sat(weight), math.MaxInt32)))
+}
+
+// checkBudget refuses a bump that would cost more than the budget that it brings, or else the settlement's.
+func (s *settlement) checkBudget(r *op.BumpSettlement) *op.Error {
+	budget := cmp.Or(r.FeeBudget, s.Budget)
+	if most := s.affordable(budget, r.Method); r.FeeRate > most {
+		err := op.Errorf(op.InsufficientFunds, "a budget of %d sat reaches %.2f sat/vB; give a larger one", budget, math.Floor(most.SatPerVByte()*100)/100)
+		err.Field = "fee_budget_sat"
+		return err
+	}
+	return nil
+}
+
+// chase bumps a settlement that a new block has left out. It follows the market and, from half way
+// to the deadline, adds half with each block. It uses a child, which pauses no channel.
+func (s *settlement) chase(b *chain.Block) (changed bool) {
+	// A block that we have yet to read may hold it.
+	if s.c.Fees.Deadline == 0 || s.Phase != watching || b.Height < s.c.Chain.Tip().Height || b.Height <= s.ReleasedAt ||
+		s.confirmed() != nil || s.newest().Fate.ConflictAt != 0 {
+		return false
+	}
+	market := s.c.Chain.FeeRate()
+	least, rate := splice.ReplacingFeeRate(s.highest()), market
+	if 2*(b.Height-s.ReleasedAt) >= s.c.Fees.Deadline {
+		rate = max(rate, min(max(s.highest()*3/2, least), maxOverMarket*market))
+	}
+	if rate = min(rate, s.affordable(s.Budget, op.BumpChild)); rate < least {
+		return false
+	}
+	s.ChildRate, s.ChildDue = rate, true
+	return true
+}
