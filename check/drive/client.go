@@ -29,7 +29,7 @@ func (r *run) send(n *rig.Node, machine int, op string, request proto.Message, t
 		Start: r.now(), Node: n.Name, Machine: machine, Op: op, Request: request,
 		Method: strings.TrimSuffix(string(proto.MessageName(request).Name()), "Request"),
 	}
-	if err := r.post(n, c, timeout); err != nil {
+	if err := r.postAll(n, c, timeout); err != nil {
 		c.Result, c.Response = record.NoAnswer, nil
 		if failure := (*net.OpError)(nil); errors.As(err, &failure) && failure.Op == "dial" {
 			c.Result = record.NotSent
@@ -38,6 +38,28 @@ func (r *run) send(n *rig.Node, machine int, op string, request proto.Message, t
 	c.End = r.now()
 	r.note(func(rec *record.Record) { rec.Calls = append(rec.Calls, c) })
 	return c
+}
+
+// postAll is post, and follows a list to its end. The call is recorded as one, with every page in its answer.
+func (r *run) postAll(n *rig.Node, c *record.Call, timeout time.Duration) error {
+	err := r.post(n, c, timeout)
+	for err == nil {
+		list, ok := c.Response.(interface{ GetNextPageToken() string })
+		if !ok || list.GetNextPageToken() == "" {
+			break
+		}
+		page := record.Call{Machine: c.Machine, Method: c.Method, Request: proto.Clone(c.Request)}
+		asked, answered := page.Request.ProtoReflect(), c.Response.ProtoReflect()
+		token := answered.Descriptor().Fields().ByName("next_page_token")
+		asked.Set(asked.Descriptor().Fields().ByName("page_token"), answered.Get(token))
+		answered.Clear(token)
+		if err = r.post(n, &page, timeout); page.OK() {
+			proto.Merge(c.Response, page.Response)
+		} else {
+			c.Result, c.Message, c.Retryable, c.Response = page.Result, page.Message, page.Retryable, nil
+		}
+	}
+	return err
 }
 
 // post fills in the answer to a call. An error means that none came.

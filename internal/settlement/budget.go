@@ -27,14 +27,14 @@ func (s *settlement) overBudget(cost ln.Sat) bool { return s.Budget != 0 && cost
 // affordable returns the highest rate to which a budget can bring the newest transaction.
 func (s *settlement) affordable(budget ln.Sat, method op.BumpMethod) ln.FeeRate {
 	if budget == 0 || len(s.Released) == 0 {
-		return math.MaxInt32
+		return math.MaxInt64
 	}
 	d := s.newest()
 	weight := d.Weight
 	if method == op.BumpChild {
 		weight += s.childWeight(len(s.ChildCoins) + 2) // the change may need one more coin
 	}
-	return ln.FeeRate(max(0, min((budget+d.Fee-d.HubFee)*1000/ln.Sat(weight), math.MaxInt32)))
+	return ln.FeeRate((budget + d.Fee - d.HubFee) * 1000 / ln.Sat(weight))
 }
 
 // checkBudget refuses a bump that would cost more than the budget that it brings, or else the settlement's.
