@@ -221,7 +221,8 @@ func (r *Rig) configure(p *Process, machines []map[string]string) error {
 	}
 	err = set("chain", "url", "http://"+chain)
 	if machines != nil {
-		err = errors.Join(err, set("cluster", "machines", machines))
+		// The workload keeps settlements below the market on purpose, and bumps them itself.
+		err = errors.Join(err, set("cluster", "machines", machines), set("settlement", "deadline_blocks", 0))
 	}
 	if err != nil {
 		return err
