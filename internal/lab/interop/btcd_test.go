@@ -42,15 +42,18 @@ func (b btcdMiner) Mine(blocks int) error {
 }
 
 func (b btcdMiner) Fund(outputs ...*wire.TxOut) error {
-	tx := chaintest.Spend(b.faucet, b.left-100_000)
+	tx := chaintest.Spend(b.faucet, b.left)
 	for _, out := range outputs {
 		tx.AddTxOut(out)
 		tx.TxOut[0].Value -= out.Value
 	}
+	tx.TxOut[0].Value -= usualRate * vsize(tx)
 	b.faucet, b.left = chaintest.Out(tx, 0), tx.TxOut[0].Value
 	clitest.Ask[any](b.World, "sendrawtransaction", chain.Hex(chain.EncodeTx(tx)))
 	return nil
 }
+
+func vsize(tx *wire.MsgTx) int64 { return int64(3*tx.SerializeSizeStripped()+tx.SerializeSize()+3) / 4 }
 
 func onBtcd(t *testing.T, fees string, phones int) *btcd {
 	t.Parallel()
@@ -72,10 +75,14 @@ func onBtcd(t *testing.T, fees string, phones int) *btcd {
 		b.connect(p)
 	}
 	b.confirm()
+	require.InDelta(t, usualRate, 1e5*clitest.Ask[float64](b.World, "estimatefee", 6), 0.5, "the faucet has moved the market")
 	return b
 }
 
 const (
+	// usualRate, in sat/vB, is what a node assumes until btcd has an estimate. btcd makes its first from the
+	// faucet's transactions, so they pay the same. Otherwise every fee would depend on when a node had asked.
+	usualRate = 10
 	coinsEach = 5
 	// Each channel begins with half of this on either side.
 	capacity = 1_000_000
@@ -222,14 +229,26 @@ func (b *btcd) disconnect(phone *clitest.Machine, id string) {
 	b.Until("the phone is offline", func() bool { return !b.hub.Channel(id).Online })
 }
 
-// spends names the ways in which the chain's transactions have spent the outputs of BOLT 3.
-func (b *btcd) spends() []string {
+func (b *btcd) minedSince(height int32) (txs []*wire.MsgTx) {
+	for tip := b.Height(); height < tip; height++ {
+		txs = append(txs, b.block(height + 1).Transactions[1:]...)
+	}
+	return txs
+}
+
+func (b *btcd) unmined() (txs []*wire.MsgTx) {
+	for _, txid := range b.Mempool() {
+		txs = append(txs, b.Tx(txid))
+	}
+	return txs
+}
+
+// spends names the ways in which transactions spend the outputs of BOLT 3.
+func spends(txs []*wire.MsgTx) []string {
 	seen := map[string]bool{}
-	for height := range b.Height() + 1 {
-		for _, tx := range b.block(height).Transactions {
-			for _, in := range tx.TxIn {
-				seen[spendKind(in.Witness)] = true
-			}
+	for _, tx := range txs {
+		for _, in := range tx.TxIn {
+			seen[spendKind(in.Witness)] = true
 		}
 	}
 	delete(seen, "")
@@ -273,16 +292,11 @@ func TestBtcdForceClose(t *testing.T) {
 	b.Until("the commitment and its child are published", func() bool { return len(b.Mempool()) == 2 })
 	b.Mine(1, b.hub, phone)
 	b.Until("both preimages are published", func() bool {
-		kinds := map[string]bool{}
-		for _, txid := range b.Mempool() {
-			for _, in := range b.Tx(txid).TxIn {
-				kinds[spendKind(in.Witness)] = true
-			}
-		}
-		return kinds["HTLC-success"] && kinds["HTLC by preimage"]
+		kinds := spends(b.unmined())
+		return slices.Contains(kinds, "HTLC-success") && slices.Contains(kinds, "HTLC by preimage")
 	})
 	b.awaitClosed(id, phone, b.hub)
-	require.ElementsMatch(t, []string{"anchor", "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry"}, b.spends())
+	require.ElementsMatch(t, []string{"anchor", "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry"}, spends(b.minedSince(0)))
 	hubGot, phoneGot, fees := walletOf(b.hub)-hubHad, walletOf(phone)-phoneHad, b.feesSince(height)
 	require.Equal(t, capacity-int64(commit.AnchorAmount), hubGot+phoneGot+fees, "only the phone's anchor is left")
 	require.Less(t, fees, int64(50_000), "so a lost HTLC cannot pass for fees")
@@ -291,16 +305,23 @@ func TestBtcdForceClose(t *testing.T) {
 }
 
 func (b *btcd) feesSince(height int32) (fees int64) {
-	for tip := b.Height(); height < tip; height++ {
-		for _, tx := range b.block(height + 1).Transactions[1:] {
-			fees += b.Fee(tx)
-		}
+	for _, tx := range b.minedSince(height) {
+		fees += b.Fee(tx)
 	}
 	return fees
 }
 
 func TestBtcdPenalty(t *testing.T) {
-	b := onBtcd(t, "estimatefee", 1)
+	require.InDelta(t, capacity, punish(onBtcd(t, "estimatefee", 1), usualRate), chainCosts)
+}
+
+func TestBtcdPenaltyInADearMarket(t *testing.T) {
+	require.Less(t, punish(onBtcd(t, "200", 1), 200), int64(capacity-chainCosts))
+}
+
+// punish has the phone publish a revoked commitment, and returns what the hub gains. That must be all of the
+// channel but the anchors and the miners' fees, with each of the hub's claims at the market's rate.
+func punish(b *btcd, market float64) (gain int64) {
 	b.open(1)
 	phone := b.phones[0]
 	id := channelsOf(phone)[0].ChannelId
@@ -308,24 +329,39 @@ func TestBtcdPenalty(t *testing.T) {
 	b.disconnect(phone, id)
 	phone.Kill()
 	data, backup := filepath.Join(phone.Dir, "data"), filepath.Join(b.Root, "backup")
-	require.NoError(t, os.CopyFS(backup, os.DirFS(data)))
+	require.NoError(b, os.CopyFS(backup, os.DirFS(data)))
 	clitest.Start(phone)
 	b.connect(phone)
 	b.hub.Text("invoice", "settle", preimage)
 	b.rest()
 	phone.Kill()
-	had := walletOf(b.hub)
+	had, height := walletOf(b.hub), b.Height()
 
 	// With its old disk, the phone publishes once it has waited a day for the hub's word.
-	require.NoError(t, os.RemoveAll(data))
-	require.NoError(t, os.Rename(backup, data))
+	require.NoError(b, os.RemoveAll(data))
+	require.NoError(b, os.Rename(backup, data))
 	clitest.Start(phone)
 	phone.Text("close", id, "--force")
 	b.Mine(150, phone, b.hub)
 	b.Until("the revoked commitment is published", func() bool { return len(b.Mempool()) > 0 || b.hub.Channel(id).ClosingTxid != "" })
 	phone.Kill()
+	b.Mine(1, b.hub)
+	b.Until("the penalty is published", func() bool {
+		return slices.Contains(spends(append(b.unmined(), b.minedSince(height)...)), "penalty of to_local")
+	})
 	b.awaitClosed(id, b.hub)
-	require.Contains(t, b.hub.Channel(id).CloseReason, "revoked")
-	require.Subset(t, b.spends(), []string{"penalty of to_local", "to_remote"})
-	require.InDelta(t, capacity, walletOf(b.hub)-had, chainCosts)
+	closed, mined := b.hub.Channel(id), b.minedSince(height)
+	require.Contains(b, closed.CloseReason, "revoked")
+	require.Subset(b, spends(mined), []string{"penalty of to_local", "to_remote"})
+
+	gain = walletOf(b.hub) - had
+	left := capacity - 2*int64(commit.AnchorAmount) - b.Fee(b.Tx(closed.ClosingTxid))
+	for _, tx := range mined {
+		if kind := spendKind(tx.TxIn[0].Witness); kind == "to_remote" || strings.HasPrefix(kind, "penalty") {
+			require.InEpsilon(b, market, float64(b.Fee(tx))/float64(vsize(tx)), 0.05, kind)
+			left -= b.Fee(tx)
+		}
+	}
+	require.Equal(b, left, gain)
+	return gain
 }
