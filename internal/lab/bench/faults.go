@@ -28,6 +28,10 @@ func (f fault) cutsPower() bool {
 
 func (f fault) isBlackout() bool { return f.cutsPower() && f.machine == record.Every }
 
+// undoesAll reports whether every disk goes back, which takes them all to when they were formatted. Each
+// machine's own earliest image is from a moment of its own, and the hub may rightly stop at the difference.
+func (f fault) undoesAll() bool { return f.Kind == workload.Rollback && f.isBlackout() }
+
 func (f fault) hits(machine int) bool {
 	return f.Kind != workload.Drop && (f.machine == machine || f.machine == record.Every)
 }

@@ -48,6 +48,7 @@ func (l *lead) play(ctx context.Context) *audit.Result {
 		l.Record = &l.run
 	} else {
 		l.result = brokenOff(audit.NewResult(l.Plan, l.run.Rig), err)
+		l.result.Failures = append(l.result.Failures, l.lastSeen()...)
 	}
 	// A host that misses the verdict ends anyway, when it finds the board gone.
 	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), partingTime)
@@ -55,6 +56,20 @@ func (l *lead) play(ctx context.Context) *audit.Result {
 	_ = verdicts.Post(parting, l.board, only, verdict{l.result.Pass, l.result.Failures})
 	_, _ = farewells.Gather(parting, l.board, l.HubMachines+l.PeerHosts)
 	return l.result
+}
+
+// lastSeen says what was amiss after the drain, for a run whose hub then gave the audit no answer.
+func (l *lead) lastSeen() (amiss []string) {
+	if !l.isDrained || l.run.Unfinished == "" {
+		return nil
+	}
+	amiss = append(amiss, fmt.Sprintf("The drain did not end: %s.", l.run.Unfinished))
+	for n, m := range l.machines {
+		if m.Behind != "" {
+			amiss = append(amiss, fmt.Sprintf("Hub machine %d had not caught up: %s.", n, m.Behind))
+		}
+	}
+	return amiss
 }
 
 func (l *lead) conduct(ctx context.Context) error {

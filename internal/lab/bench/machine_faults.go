@@ -54,7 +54,7 @@ func (m *machine) playFault(ctx context.Context, f fault) error {
 	var did strike
 	var err error
 	if f.cutsPower() {
-		did.Unflushed, err = m.powerOff(ctx, f.Kind)
+		did.Unflushed, err = m.powerOff(ctx, f)
 	} else {
 		err = m.afflict(ctx, f, true)
 	}
@@ -104,7 +104,7 @@ func (m *machine) afflict(ctx context.Context, f fault, on bool) error {
 
 // powerOff ends the process, and leaves it the disk that the kind of fault calls for. It returns how
 // many bytes had been written and not flushed.
-func (m *machine) powerOff(ctx context.Context, kind workload.FaultKind) (unflushed int64, err error) {
+func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err error) {
 	m.turn.Lock()
 	defer m.turn.Unlock()
 	var child *proc.Child
@@ -114,7 +114,7 @@ func (m *machine) powerOff(ctx context.Context, kind workload.FaultKind) (unflus
 	// Only the process knows what it has flushed and what it has seen, so a frozen one wakes to say.
 	child.Freeze(false)
 	var left disk.Image
-	if kind != workload.Sigkill {
+	if f.Kind != workload.Sigkill {
 		if left, err = hub.Cut.Call(ctx, child, proc.None{}); err != nil {
 			return 0, err
 		}
@@ -130,12 +130,12 @@ func (m *machine) powerOff(ctx context.Context, kind workload.FaultKind) (unflus
 	m.kill(child)
 
 	next := left
-	switch kind {
-	case workload.Sigkill:
+	switch {
+	case f.Kind == workload.Sigkill:
 		return 0, nil
-	case workload.Wipe:
+	case f.Kind == workload.Wipe || f.undoesAll():
 		next = disk.Image{}
-	case workload.Rollback:
+	case f.Kind == workload.Rollback:
 		if err = m.forgetImages(); len(m.images) > 0 {
 			next = m.images[0].Image
 		}
@@ -147,7 +147,7 @@ func (m *machine) powerOff(ctx context.Context, kind workload.FaultKind) (unflus
 // if one is gone for good, the operator overrides that, as the manual says to after a mere power cut.
 func (m *machine) powerOn(ctx context.Context, f fault) error {
 	m.locked(func() { m.off-- })
-	if err := m.boot(ctx, false); err != nil || f.Kind != workload.Kill {
+	if err := m.boot(ctx, f.undoesAll()); err != nil || f.Kind != workload.Kill {
 		return err
 	}
 	m.turn.Lock()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -105,9 +106,27 @@ func TestAuditSeesAHubForgetWhatItSent(t *testing.T) {
 	b, err := newBench(t, small, Options{Shape: Shape{HubShards: 3}, Dir: t.TempDir()})
 	require.NoError(t, err)
 	b.Plan.Limits.Converge = 20 * time.Second
+	// The hub may forget a candidate that is final, so this one stays unmined however long the restart takes.
+	b.Plan.Splices[0].Mine = time.Hour
 	b.Plan.Faults = []workload.Fault{{At: 1500 * time.Millisecond, Step: workload.StepBroadcast, Kind: workload.Rollback, Target: workload.TargetAll, For: time.Second}}
 	failures := strings.Join(b.Run(t.Context()).Failures, "\n")
 	for _, want := range []string{"the hub was back at commitment", "the hub had no record of commitment", "the hub had lost candidate"} {
+		require.Contains(t, failures, want)
+	}
+}
+
+// A hub that sees that it has lost two disks waits for its operator, and answers nobody.
+func TestRunSaysWhyAHubGaveNoAnswer(t *testing.T) {
+	t.Parallel()
+	b, err := newBench(t, small, Options{Shape: Shape{HubShards: 3}, Dir: t.TempDir()})
+	require.NoError(t, err)
+	b.Plan.Limits.Converge = 20 * time.Second
+	b.Plan.Faults = []workload.Fault{{At: time.Second, Kind: workload.Wipe, Target: workload.TargetAll, For: time.Second}}
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	b.Progress = onLine{"reading every channel", giveUp}
+	failures := strings.Join(b.Run(ctx).Failures, "\n")
+	for _, want := range []string{"The run broke off", "The drain did not end", "Hub machine 2 had not caught up", "started with old or empty disks"} {
 		require.Contains(t, failures, want)
 	}
 }

@@ -19,7 +19,10 @@ func UnpackRaft(packet []byte) *raftpb.Message {
 
 // ChangesCrew reports whether a packet has a well-formed stamp of a later Crew than the first.
 func ChangesCrew(packet []byte) bool {
-	crew, err := decodeCrew(packet[max(0, len(packet)-crewBytes):])
+	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+crewBytes {
+		return false
+	}
+	crew, err := decodeCrew(packet[len(packet)-crewBytes:])
 	return err == nil && crew.Epoch > 0
 }
 
