@@ -1,0 +1,45 @@
+# Tests that failed only sometimes
+
+One failure of `TestBtcdPenalty` cost a whole round of work. Each failure here was first taken for a bug in the node, and was
+explained before anything was changed.
+
+## A penalty that gained 812,081 of 1,000,000 sat
+
+The guesses were a missed HTLC, a race with a second-stage transaction, a wallet read too soon, and a fee that doubled as blocks
+came quickly. The last looked best, since the loss was close to the budget of 200,000. All were wrong.
+
+We had the test list each mined transaction, and it failed in one run of four, with 812,085. Every output was claimed, at the
+first bid. The penalty paid 788 sat/vB and `to_remote` 792, which was the market's rate. The test's faucet paid 100,000 sat for
+126 virtual bytes, and btcd estimates from the cheapest transaction that it has seen confirm. A node asks once a second. If it
+asked between the faucet's block and the opening, it paid 790 for the opening too, and the estimate stayed there. Otherwise its
+opening paid the assumed 10, and that became the estimate.
+
+So the node was right. The faucet now pays 10 sat/vB, and every test on btcd requires that estimate before it begins. The penalty
+is counted to the satoshi, each claim must pay the market's rate within 5%, and a second test does the same at 200 sat/vB.
+
+It did show that a claim with no deadline pays whatever the market asks, up to half of its amount: here 87,151 of 496,100 sat.
+Waiting for a cheaper day would need a second, slower estimate. That is not built.
+
+## An audit that got no answer
+
+`TestAuditSeesAHubForgetWhatItSent` rolls back all three disks, and hung in 2 runs of 36 under the race detector. The guess was
+right: the logs said "machines [0 1] started with old or empty disks". Each machine took its earliest image up to half a second
+after its own start. When one image knew of an entry that the other two lacked, the hub rightly waited for its operator.
+
+Having the operator override that was rejected: a machine that misses a report for half a second goes on without it, and the one
+with the newest image then stops. Taking the images at a quiet moment only narrows the gap. A rollback of every disk, which no
+workload file can ask for, now returns them all to when they were formatted. The hub had come back with no channels in all 25
+runs that we counted, so the audit has the same to find. A run that breaks off after a failed drain now says what was unfinished
+and why each machine was waiting, and a test that wipes every disk requires that.
+
+With the host ten times oversubscribed the same test failed in 11 more runs, for a second reason. The settlement was final at
+8.7 s, the hub came back after that, and a hub may forget a final candidate. The test now keeps it unmined.
+
+## Two excuses that were too wide or untested
+
+The audit lets an end list a candidate without a commitment until it could confirm. There are three signs of that: the end's own
+flag, the member's input signatures on the wire, and a broadcast. The rule is right. Each sign now has a forgery of its own, at both
+ends, and each of seven deliberate breaks of the rule fails one. An end that does not list the candidate at all is caught by other checks.
+
+`FuzzPacketBody` skipped any packet that ended in a later set of machines. It now tries the three kinds that carry no such stamp,
+and passed 39,000 inputs.
