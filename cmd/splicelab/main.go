@@ -27,7 +27,7 @@ func run(args []string, stdout, stderr io.Writer) int {
 		Use: "splicelab", Short: "The lab for spliced: a simulated chain, a demo and a benchmark",
 		SilenceUsage: true, SilenceErrors: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(demoCommand(), benchCommand(), chainCommand(), simCommand(), &cobra.Command{
+	root.AddCommand(demoCommand(), devnetCommand(), benchCommand(), chainCommand(), simCommand(), &cobra.Command{
 		Use: proc.Command + " ROLE", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return bench.ServeChild(args[0]) },
 	})

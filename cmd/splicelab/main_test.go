@@ -35,6 +35,7 @@ func TestBadCallOrFileExitsWith2(t *testing.T) {
 		"json:":                     {"bench", "demo.toml", "--json", filepath.Join(bad, "result.json")},
 		"profile:":                  {"bench", "demo.toml", "--profile"},
 		"unknown command":           {"dance"},
+		"phones:":                   {"devnet", "x", "--phones", "0"},
 		"feerate:":                  {"chain", "--feerate", "0"},
 		"block-every:":              {"chain", "--block-every", "1ns"},
 		"address:":                  {"chain", "fund", "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4", "1000"},

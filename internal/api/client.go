@@ -17,11 +17,16 @@ type Client = splicedv1connect.NodeServiceClient
 // NewClient returns a client for the node at url. For https it trusts roots, or the system's if nil.
 // It uses no proxy and follows no redirect, so the token goes only where it was sent.
 func NewClient(url, token string, roots *x509.CertPool, options ...connect.ClientOption) Client {
+	return clientOver(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}, url, token, options...)
+}
+
+func clientOver(transport *http.Transport, url, token string, options ...connect.ClientOption) Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
+	transport.Protocols = protocols
 	client := &http.Client{
-		Transport:     &http.Transport{Protocols: protocols, TLSClientConfig: &tls.Config{RootCAs: roots}},
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	sign := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {

@@ -63,7 +63,7 @@ func Start(spec Spec) (*Child, error) {
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{theirs}
 	// In a build with the race detector, a race must end the child, or only its log would show it.
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", spec.Threads), fmt.Sprint(headroomVariable, "=", spec.Headroom), "GORACE=halt_on_error=1")
-	cmd.SysProcAttr = childAttributes()
+	cmd.SysProcAttr = ChildAttributes()
 	c := &Child{client: rpc.NewClient(ours), done: make(chan struct{})}
 	started := make(chan error)
 	go func() {

@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A process group of its own keeps Ctrl-C from a child, so that the parent ends things in order.
+// ChildAttributes gives a child a process group, which keeps Ctrl-C from it, so the parent ends things in order.
 // The death signal also reaches a child that is too busy, or too frozen, to see its socket close.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 

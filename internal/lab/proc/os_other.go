@@ -9,7 +9,8 @@ import (
 
 var errNotLinux = errors.New("the lab needs Linux, for CPU affinity and /proc")
 
-func childAttributes() *syscall.SysProcAttr { return nil }
+// ChildAttributes are the defaults here.
+func ChildAttributes() *syscall.SysProcAttr { return nil }
 
 // Cores lists the CPUs that this process may use.
 func Cores() ([]int, error) { return nil, errNotLinux }

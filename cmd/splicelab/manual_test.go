@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/proc"
+)
+
+// follow runs a page's shell blocks in dir, on ports of its own, and returns what they print.
+func follow(t *testing.T, bin, page, dir string) string {
+	text, err := os.ReadFile("../../docs/" + page)
+	require.NoError(t, err)
+	script := ""
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+		script += block[1]
+	}
+	moved := map[string]string{}
+	script = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(script, func(addr string) string {
+		if moved[addr] == "" {
+			port, err := proc.ReservePort()
+			require.NoError(t, err)
+			t.Cleanup(func() { port.Close() })
+			moved[addr] = port.Addr
+		}
+		return moved[addr]
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	defer cancel()
+	// The trap stops what a failing script leaves in the background.
+	shell := exec.CommandContext(ctx, "bash", "-e", "-o", "pipefail", "-c", "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n"+script)
+	shell.Dir, shell.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "TMPDIR="+t.TempDir())
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	t.Logf("%s", output)
+	return string(output)
+}
+
+func TestTheManualWorksAsWritten(t *testing.T) {
+	bin := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", bin, "../...").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	t.Run("walkthrough", func(t *testing.T) {
+		output := follow(t, bin, "walkthrough.md", t.TempDir())
+		replacement := regexp.MustCompile(`(?m)^([0-9a-f]{64}) .* 20 sat/vB`).FindStringSubmatch(output)
+		require.NotNil(t, replacement)
+		require.Regexp(t, "locked.*"+replacement[1], output)
+		require.Regexp(t, `splicing out +0 sat`, output[strings.LastIndex(output, "In channels"):])
+	})
+	t.Run("wallet example on a devnet", func(t *testing.T) {
+		require.Regexp(t, `(?s)The devnet is up.*Paid 2500000 msat\nLocked in [0-9a-f]{64}`, follow(t, bin, "wallets.md", "../.."))
+	})
+}

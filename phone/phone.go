@@ -1,0 +1,74 @@
+// Package phone runs a Lightning node inside a wallet's own process. It opens no port.
+//
+// A [Phone] has every method of the node's API, with the requests and answers of package
+// [harborlane.example/spliced/proto/spliced/v1], and adds waits for a channel to open and for a splice
+// to lock. The program in the folder example uses them in order.
+package phone
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+
+	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/machine"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
+)
+
+// Chain is the JSON-RPC server of a Bitcoin node on regtest.
+type Chain struct {
+	URL, User, Password string
+	// Fees is "estimatesmartfee" (bitcoind, and the default), "estimatefee" (btcd), or a rate in sat/vB.
+	Fees string
+}
+
+// Create makes a new node in dir, which must be empty or absent. It is the directory that
+// `spliced init` makes. Have the user keep a copy of the file "seed" in it.
+func Create(dir string, chain Chain) error {
+	c := config.Default(config.Phone)
+	c.Chain.URL, c.Chain.User, c.Chain.Password = chain.URL, chain.User, chain.Password
+	c.Chain.Fees = cmp.Or(chain.Fees, c.Chain.Fees)
+	c.Trim()
+	if err := c.Check(); err != nil {
+		return err
+	}
+	return config.Dir(dir).Create(c, config.NewSecrets())
+}
+
+// Phone is a running node. It is safe for concurrent use.
+type Phone struct {
+	splicedv1connect.NodeServiceClient
+	server  io.Closer
+	machine *machine.Machine
+}
+
+// Start runs the node in dir, and returns once it answers. It reconnects to its peers and goes on with
+// whatever was under way. ctx bounds only the start, and log may be nil.
+func Start(ctx context.Context, dir string, log *slog.Logger) (*Phone, error) {
+	log = cmp.Or(log, slog.New(slog.DiscardHandler))
+	setup, err := machine.Load(config.Dir(dir))
+	if err != nil {
+		return nil, err
+	}
+	m, err := setup.Start(ctx, log, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.Node.Ready(ctx); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	p := &Phone{machine: m}
+	p.NodeServiceClient, p.server = api.Local(m.Node, log)
+	return p, nil
+}
+
+// Close stops the node. Nothing that a call has reported is lost if the process ends without it.
+func (p *Phone) Close() error { return errors.Join(p.server.Close(), p.machine.Close()) }
+
+// Failure gives the code of an error from one of the API's methods, and says whether to retry. It
+// returns nil for any other error.
+func Failure(err error) *pb.Error { return api.Detail(err) }

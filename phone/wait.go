@@ -1,0 +1,79 @@
+package phone
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// poll is short beside a block, and each look stays in this process.
+const poll = 200 * time.Millisecond
+
+// WaitOpen waits until a channel can carry payments, which it cannot just after a start either. It
+// fails if the channel is closing or closed.
+func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, error) {
+	return await(ctx, func() (*pb.Channel, error) {
+		answer, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel})
+		switch c := answer.GetChannel(); {
+		case err != nil:
+			return nil, err
+		case c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Online && c.Hint != nil:
+			return c, nil
+		case c.Status != pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Status != pb.ChannelStatus_CHANNEL_STATUS_OPENING:
+			return nil, fmt.Errorf("channel %s will not open: %s", channel, c.CloseReason)
+		}
+		return nil, nil
+	})
+}
+
+// WaitLocked waits until a splice counts: it has 3 confirmations, and both ends have said so. It fails
+// if the splice fails or is cancelled. Of the splice it reads only Channel and IdempotencyKey.
+func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, error) {
+	return await(ctx, func() (*pb.Splice, error) {
+		s, err := p.findSplice(ctx, splice.GetChannel(), splice.GetIdempotencyKey())
+		switch s.GetStatus() {
+		case pb.SpliceStatus_SPLICE_STATUS_LOCKED:
+			return s, nil
+		case pb.SpliceStatus_SPLICE_STATUS_CANCELLED:
+			return nil, fmt.Errorf("splice %q was cancelled", s.IdempotencyKey)
+		case pb.SpliceStatus_SPLICE_STATUS_FAILED:
+			return nil, fmt.Errorf("splice %q failed: %s", s.IdempotencyKey, s.Reason)
+		}
+		return nil, err
+	})
+}
+
+func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice, error) {
+	request := &pb.ListSplicesRequest{Channel: channel}
+	for {
+		page, err := p.ListSplices(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range page.Splices {
+			if s.IdempotencyKey == key {
+				return s, nil
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return nil, fmt.Errorf("channel %s has no splice %q", channel, key)
+		}
+	}
+}
+
+// await looks until there is an answer or an error.
+func await[T any](ctx context.Context, look func() (*T, error)) (*T, error) {
+	for {
+		answer, err := look()
+		if answer != nil || (err != nil && ctx.Err() == nil) {
+			return answer, err
+		}
+		select {
+		case <-time.After(poll):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
