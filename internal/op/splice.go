@@ -147,6 +147,8 @@ type ListSettlements struct {
 	// Limit, if set, asks for a page of those whose ID is above After.
 	After uint64
 	Limit int
+	// Newest, if set, leaves out all but that many.
+	Newest uint64
 }
 
 // Settlements answers Settle and ListSettlements.

@@ -168,8 +168,11 @@ func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 		}
 		return list
 	}
-	members := 0
-	for id := r.After + 1; id <= c.head.LastID && id != 0; id++ {
+	members, after := 0, r.After
+	if r.Newest != 0 && r.Newest < c.head.LastID {
+		after = max(after, c.head.LastID-r.Newest)
+	}
+	for id := after + 1; id <= c.head.LastID && id != 0; id++ {
 		if r.OpenOnly && c.find(id) == nil {
 			continue
 		}

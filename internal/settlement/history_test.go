@@ -47,4 +47,6 @@ func TestSettlementsPage(t *testing.T) {
 	rest := rig.Ask[op.Settlements](h.hub, &op.ListSettlements{After: 2, Limit: 2})
 	h.Must(first.More && !rest.More, "only the first page has more", first, rest)
 	rig.Equal(h.World, "the pages", append(first.Settlements, rest.Settlements...), h.list().Settlements)
+	newest := rig.Ask[op.Settlements](h.hub, &op.ListSettlements{Newest: 2})
+	rig.Equal(h.World, "the newest", newest.Settlements, h.list().Settlements[1:])
 }

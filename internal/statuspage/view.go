@@ -41,19 +41,20 @@ func look(ctx context.Context, n *node.Node, chosen uint64) *view {
 	return v
 }
 
-func (v *view) ask(ctx context.Context, n *node.Node, chosen uint64) error {
-	all, err := n.ListSettlements(ctx, &op.ListSettlements{})
-	if err != nil {
+func (v *view) ask(ctx context.Context, n *node.Node, chosen uint64) (err error) {
+	if v.Settlements, err = n.ListSettlements(ctx, &op.ListSettlements{Newest: listedSettlements}); err != nil {
 		return err
 	}
-	newest := slices.Clone(all.Settlements[max(0, len(all.Settlements)-listedSettlements):])
-	slices.Reverse(newest)
-	v.Settlements = &op.Settlements{Settlements: newest, Waiting: all.Waiting}
-	if chosen == 0 && len(newest) > 0 {
-		chosen = newest[0].ID
+	slices.Reverse(v.Settlements.Settlements)
+	found := v.Settlements
+	if chosen != 0 {
+		if found, err = n.ListSettlements(ctx, &op.ListSettlements{ID: chosen}); err != nil {
+			return err
+		}
 	}
-	if i := slices.IndexFunc(all.Settlements, func(s op.Settlement) bool { return s.ID == chosen }); i >= 0 {
-		v.Chosen = &all.Settlements[i]
+	if len(found.Settlements) > 0 {
+		v.Chosen = &found.Settlements[0]
+		chosen = v.Chosen.ID
 	} else if chosen != 0 {
 		v.Problem = fmt.Sprintf("There is no settlement %d.", chosen)
 	}
