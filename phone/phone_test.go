@@ -7,10 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/cli"
 	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -20,10 +23,11 @@ func TestMain(m *testing.M) {
 }
 
 func TestASleepingPhoneIsWokenAndPaid(t *testing.T) {
-	ctx, w, door := t.Context(), clitest.NewWorld(t), clitest.FreeAddrs(1)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*clitest.Patience)
+	defer cancel()
+	w, door := clitest.NewWorld(t), clitest.FreeAddrs(1)
 	hub, payer := w.InitNode("hub", 1, "--hub", "--shards", "2", "--listen", door, "--settle-every", "never")[0], w.InitNode("payer", 1)[0]
 	hub.Edit("spliced.toml", `hold_for = "20s"`, `hold_for = "5m"`)
-	hub.Edit("spliced.toml", `log_level = "info"`, `log_level = "debug"`)
 	clitest.Start(hub, payer)
 	dir, chain := filepath.Join(w.Root, "phone"), phone.Chain{URL: w.Server.URL, User: w.Server.User, Password: w.Server.Password}
 	require.ErrorContains(t, phone.Create(dir, phone.Chain{}), "chain.url")
@@ -62,15 +66,41 @@ func TestASleepingPhoneIsWokenAndPaid(t *testing.T) {
 	require.Error(t, err)
 	w.Until("the hub sees the phone go", func() bool { return !hub.Channel(channel.ChannelId).Online })
 
+	cfg, err := config.Dir(hub.Dir).Config()
+	require.NoError(t, err)
+	events, err := api.NewClient("http://"+cfg.API.Listen, hub.Text("token", "read-only"), nil).SubscribeEvents(ctx, &pb.SubscribeEventsRequest{})
+	require.NoError(t, err)
+	require.True(t, events.Receive(), events.Err())
+
 	// As a QR code holds it, and as it is pasted.
 	paying := payer.Background("pay", " LIGHTNING:"+strings.ToUpper(made.Invoice.Text)+" ")
-	w.Until("the hub raises the event", func() bool { return strings.Contains(hub.Logged(), "msg=wake node_id="+info.NodeId) })
+	wake := next(t, events, (*pb.Event).GetWake)
+	require.Equal(t, info.NodeId, wake.NodeId)
+	require.Equal(t, made.Invoice.PaymentHash, wake.PaymentHash)
 	p, err = phone.Start(ctx, dir, nil)
 	require.NoError(t, err)
 	result := paying()
 	require.Zero(t, result.Status, result.Stderr)
-	paid, err := p.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: made.Invoice.PaymentHash})
+	own, err := p.SubscribeEvents(ctx, &pb.SubscribeEventsRequest{FromStart: true})
 	require.NoError(t, err)
-	require.Equal(t, pb.InvoiceStatus_INVOICE_STATUS_PAID, paid.Invoice.Status)
+	paid := next(t, own, func(e *pb.Event) *pb.Invoice {
+		if e.GetInvoice().GetStatus() != pb.InvoiceStatus_INVOICE_STATUS_PAID {
+			return nil
+		}
+		return e.GetInvoice()
+	})
+	require.EqualValues(t, 5000, paid.ReceivedMsat)
 	require.NoError(t, p.Close())
+}
+
+// next reads events until pick returns something.
+func next[T any](t *testing.T, events *connect.ServerStreamForClient[pb.SubscribeEventsResponse], pick func(*pb.Event) *T) *T {
+	for {
+		require.True(t, events.Receive(), events.Err())
+		for _, e := range events.Msg().Events {
+			if picked := pick(e); picked != nil {
+				return picked
+			}
+		}
+	}
 }

@@ -53,10 +53,10 @@ func TestTheManualWorksAsWritten(t *testing.T) {
 
 	t.Run("walkthrough", func(t *testing.T) {
 		output := follow(t, bin, "walkthrough.md", t.TempDir())
-		replacement := regexp.MustCompile(`(?m)^([0-9a-f]{64}) .* 20 sat/vB`).FindStringSubmatch(output)
-		require.NotNil(t, replacement)
-		require.Regexp(t, "locked.*"+replacement[1], output)
-		require.Regexp(t, `splicing out +0 sat`, output[strings.LastIndex(output, "In channels"):])
+		require.Regexp(t, `(?m)^[0-9a-f]{64} .* 20 sat/vB`, output)
+		require.Regexp(t, `locked +-100000sat +853sat +[0-9a-f]{64}`, output)
+		// That is her 400,000 sat, less the payment, the splice-out and the fee of each.
+		require.Regexp(t, `(?s)^In channels +296645750msat.*splicing out +0sat`, output[strings.LastIndex(output, "In channels"):])
 	})
 	t.Run("wallet example on a devnet", func(t *testing.T) {
 		require.Regexp(t, `(?s)The devnet is up.*Paid 2500000 msat\nLocked in [0-9a-f]{64}`, follow(t, bin, "wallets.md", "../.."))

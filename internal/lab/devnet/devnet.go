@@ -188,5 +188,10 @@ func (n *Network) describe(ctx context.Context) error {
 	for i, dir := range n.phones {
 		set(fmt.Sprint("PHONE", i), dir)
 	}
-	return os.WriteFile(filepath.Join(n.options.Dir, "env"), []byte(env.String()), 0o600)
+	// Scripts wait for the file, so it must appear whole.
+	path := filepath.Join(n.options.Dir, "env")
+	if err := os.WriteFile(path+".new", []byte(env.String()), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
