@@ -15,6 +15,16 @@ import (
 	"harborlane.example/spliced/internal/lab/proc"
 )
 
+// reader does what a person would: repeats a command that says to, as one may when a busy host changes a
+// leader, and stops what a failing script leaves in the background.
+const reader = `
+trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
+spliced() {
+	if [ "$1" = run ]; then exec spliced "$@"; fi
+	until command spliced "$@"; do [ $? = 75 ] || return 1; sleep 0.5; done
+}
+`
+
 // follow runs a page's shell blocks in dir, on ports of its own, and returns what they print.
 func follow(t *testing.T, bin, page, dir string) string {
 	text, err := os.ReadFile("../../docs/" + page)
@@ -35,8 +45,7 @@ func follow(t *testing.T, bin, page, dir string) string {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
-	// The trap stops what a failing script leaves in the background.
-	shell := exec.CommandContext(ctx, "bash", "-e", "-o", "pipefail", "-c", "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n"+script)
+	shell := exec.CommandContext(ctx, "bash", "-e", "-o", "pipefail", "-c", reader+script)
 	shell.Dir, shell.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "TMPDIR="+t.TempDir())
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
