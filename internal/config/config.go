@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/pelletier/go-toml/v2"
@@ -135,6 +137,7 @@ func Parse(data []byte) (*Config, error) {
 	if first.Network == "" {
 		return nil, errors.New("network: is required")
 	}
+	first.Trim()
 	c := Default(first.Role)
 	if err := decodeTOML(data, c); err != nil {
 		return nil, err
@@ -145,7 +148,10 @@ func Parse(data []byte) (*Config, error) {
 
 // Trim drops the spaces that come with a pasted value. A password may really have them.
 func (c *Config) Trim() {
-	values := []*string{&c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees}
+	values := []*string{
+		&c.Network, &c.LogLevel, &c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees,
+		(*string)(&c.Role), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
+	}
 	for i := range c.Cluster.Machines {
 		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer)
 	}
@@ -158,6 +164,19 @@ func (c *Config) Trim() {
 func plainText(data []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	return text, err
+}
+
+// goField is the part of the decoder's errors that means nothing to an operator.
+var goField = regexp.MustCompile(`struct field \S+ of type `)
+
+// runeAt returns the character at a position, or zero. The decoder itself names only its first byte.
+func runeAt(data []byte, line, column int) rune {
+	lines := bytes.Split(data, []byte("\n"))
+	if line > len(lines) || column > len(lines[line-1]) {
+		return 0
+	}
+	r, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return r
 }
 
 // decodeTOML is strict, and its errors name the line and the key but quote no value, since one is
@@ -174,8 +193,11 @@ func decodeTOML(data []byte, into any) error {
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		cause := strings.TrimPrefix(bad.Error(), "toml: ")
+		line, column := bad.Position()
+		cause := goField.ReplaceAllString(strings.TrimPrefix(bad.Error(), "toml: "), "")
+		if r := runeAt(data, line, column); r > utf8.RuneSelf {
+			cause = fmt.Sprintf("has %#U, which may have come with pasted text; retype it", r)
+		}
 		if key := bad.Key(); len(key) > 0 {
 			cause = strings.Join(key, ".") + ": " + cause
 		}

@@ -57,6 +57,10 @@ func TestPastedValuesLoseTheirSpaces(t *testing.T) {
 	c, err := Parse([]byte(network + `peer.listen = " a:1 "` + "\n" + `chain = { url = "http://h:1\u00a0", password = " p " }`))
 	require.NoError(t, err)
 	require.Equal(t, []string{"a:1", "http://h:1", " p "}, []string{c.Peer.Listen, c.Chain.URL, c.Chain.Password})
+	c, err = Parse([]byte(network + `role = " hub "` + "\n" + `settlement.every = "never "`))
+	require.NoError(t, err)
+	require.Equal(t, Default(Hub).Shards, c.Shards)
+	require.Equal(t, Never, c.Settlement.Every)
 }
 
 func TestMistakesAreNamed(t *testing.T) {
@@ -65,7 +69,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		"shard = 3":                              `line 2: unknown key "shard"`,
 		"\n[settlement]\nevry = \"1h\"":          `line 4: unknown key "settlement.evry"`,
 		"[apis]":                                 `unknown key "apis"`,
-		`shards = "many"`:                        "line 2: shards",
+		`shards = "many"`:                        "line 2: shards: cannot decode TOML string into int",
+		"shards =\u00a03":                        "line 2: has U+00A0",
+		"chain.password = “hunter2”":             "line 2: has U+201C",
 		"shards = 0":                             "shards: is 0",
 		`role = "Hub"`:                           "role: ",
 		`log_level = "loud"`:                     "log_level: ",

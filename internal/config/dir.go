@@ -139,6 +139,9 @@ func (d Dir) Config() (*Config, error) {
 	path := d.Path(configFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(d.Path("machine0"), configFile)); err == nil {
+			return nil, fmt.Errorf("%s holds a folder for each machine; name one, as in --dir %s", d, d.Path("machine0"))
+		}
 		return nil, fmt.Errorf("%s does not exist; name a node's directory with --dir, or make one with `spliced init`", path)
 	}
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxFileBytes is the largest file that Parse accepts.
@@ -30,12 +32,13 @@ func Parse(file []byte) (*Workload, error) {
 	if len(file) > MaxFileBytes {
 		return nil, fmt.Errorf("the file is larger than %d bytes", MaxFileBytes)
 	}
-	if bytes.HasPrefix(file, []byte("\xff\xfe")) || bytes.HasPrefix(file, []byte("\xfe\xff")) {
-		return nil, errors.New("the file is UTF-16; save it as UTF-8")
+	file, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
+	if err != nil {
+		return nil, err
 	}
 	var errs []error
 	t := &table{errs: &errs}
-	if err := toml.Unmarshal(bytes.TrimPrefix(file, []byte("\xef\xbb\xbf")), &t.values); err != nil {
+	if err := toml.Unmarshal(file, &t.values); err != nil {
 		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, column := syntax.Position()
 			// The line is shown in ASCII, since the cause may be a no-break space or a bare carriage return.

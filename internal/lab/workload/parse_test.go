@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 
 	"harborlane.example/spliced/internal/sharedtest"
 )
@@ -53,6 +54,9 @@ func TestDefaults(t *testing.T) {
 
 func TestFileReadsTheSameHoweverItIsSaved(t *testing.T) {
 	require.Equal(t, parse(t, smallest), parse(t, "\ufeff"+strings.ReplaceAll(smallest, "\n", "\r\n")))
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(smallest)
+	require.NoError(t, err)
+	require.Equal(t, parse(t, smallest), parse(t, wide))
 }
 
 func TestBadFilesAreRefusedByKey(t *testing.T) {
@@ -60,7 +64,6 @@ func TestBadFilesAreRefusedByKey(t *testing.T) {
 	for file, want := range map[string]string{
 		"":                                         "seed: is required",
 		"seed =\u00a01":                            `"seed =\u00a01"`,
-		"\xff\xfes\x00":                            "UTF-16",
 		"seed = \n":                                "line 1",
 		strings.Repeat(" ", MaxFileBytes+1):        "larger than",
 		"colour = 1\n" + smallest:                  "colour: is not a known key",
