@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cli/clitest"
+	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m, main) }
@@ -77,7 +78,12 @@ func TestCommandLineMistakesAreNamed(t *testing.T) {
 	refuses(m, `unknown command "inn"`, "splice", "inn")
 	refuses(m, "only a hub", "settlement", "run")
 	refuses(m, "(insufficient_funds)", "withdraw", m.Text("address"), "1btc")
+	padded := clitest.Answer[pb.CreateInvoiceResponse](m, "invoice", "create", " 5sat ", "--expiry", " 1h\r", "--description", " tea ")
+	require.Equal(t, " tea ", padded.Invoice.Description)
 	m.Stop(syscall.SIGINT)
+
+	m.InitNode("hub", 3, "--hub")
+	refuses(m.Machine(filepath.Join(m.Root, "hub"), ""), "holds a folder for each machine", "info")
 }
 
 func TestAPIOverTLS(t *testing.T) {

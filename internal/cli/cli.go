@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -47,13 +48,24 @@ type app struct {
 func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	a := &app{stdout: stdout, stderr: stderr}
 	root := a.root()
-	root.SetArgs(args)
+	root.SetArgs(unpadded(args))
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
 		return a.report(err)
 	}
 	return 0
+}
+
+// unpadded drops the spaces that come with a pasted value. A description is the user's own text.
+func unpadded(args []string) []string {
+	args = slices.Clone(args)
+	for i, arg := range args {
+		if !strings.HasPrefix(arg, "--description=") && (i == 0 || args[i-1] != "--description") {
+			args[i] = strings.TrimSpace(arg)
+		}
+	}
+	return args
 }
 
 func (a *app) root() *cobra.Command {
@@ -65,6 +77,9 @@ func (a *app) root() *cobra.Command {
 			"A CHANNEL is an alias or a channel id, as `spliced channels` shows them.",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+	}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		root.Version = build.Main.Version
 	}
 	flags := root.PersistentFlags()
 	flags.StringVarP(&a.dirFlag, "dir", "d", "", "the node's directory (default $SPLICED_DIR, or else ~/.spliced)")
