@@ -129,6 +129,11 @@ func TestMetricsAndPage(t *testing.T) {
 		require.Equal(t, want, metric(hub, series), series)
 	}
 	require.Positive(t, metric(hub, "spliced_pause_seconds_count"))
+	w.Mine(3, hub, alice)
+	w.Until("the settlement is counted", func() bool {
+		_, text := get(hub, "/metrics", readOnly)
+		return strings.Contains(text, `spliced_settlements_total{status="locked"} 1`)
+	})
 	for _, path := range []string{"/metrics", "/status"} {
 		for token, want := range map[string]int{"": 401, hub.Text("token", "invoice"): 403, readOnly: 200} {
 			status, _ := get(hub, path, token)

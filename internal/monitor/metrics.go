@@ -34,7 +34,7 @@ func NewMetrics() *Metrics {
 	}
 	return &Metrics{
 		splices:     byStatus("spliced_splices_total", "Times that one of this node's splice requests reached a status."),
-		settlements: byStatus("spliced_settlements_total", "Times that a settlement reached a status."),
+		settlements: byStatus("spliced_settlements_total", "Settlements that ended."),
 		payments:    byStatus("spliced_payments_total", "Times that one of this node's own payments reached a status."),
 		wakes:       prometheus.NewCounter(prometheus.CounterOpts{Name: "spliced_wakes_total", Help: "Payments held for a peer that was offline."}),
 		pauses: prometheus.NewHistogram(prometheus.HistogramOpts{
@@ -49,7 +49,10 @@ func (m *Metrics) Observe(event any) {
 	case *op.Splice:
 		m.splices.WithLabelValues(string(e.Status)).Inc()
 	case *op.Settlement:
-		m.settlements.WithLabelValues(string(e.Status)).Inc()
+		// Any change of an open settlement is reported, so its steps cannot be counted.
+		if e.Status == op.SettlementLocked || e.Status == op.SettlementAbandoned {
+			m.settlements.WithLabelValues(string(e.Status)).Inc()
+		}
 	case *op.Payment:
 		m.payments.WithLabelValues(string(e.Status)).Inc()
 	case *op.Wake:

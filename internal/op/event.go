@@ -10,7 +10,8 @@ import (
 // An event is one of:
 //
 //   - *Channel, when anything changes other than by a payment
-//   - *Splice, *Settlement, *Invoice or *Payment, when its status changes
+//   - *Settlement, when anything changes
+//   - *Splice, *Invoice or *Payment, when its status changes
 //   - *Resized, when a splice locks
 //   - *Pause, when one ends
 //   - *Wake, when a payment begins to wait for a peer that is offline
