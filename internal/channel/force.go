@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/router"
 )
 
 // ForceClose puts the channel on chain.
@@ -111,7 +112,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 	for _, h := range c.htlcs {
 		s.HTLCs = append(s.HTLCs, onchain.HTLC{
 			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin,
-			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil,
+			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !router.IsForward(h.Origin),
 		})
 	}
 	s.Ours, s.Theirs = c.frozenCommitment(c.Held), []onchain.Commitment{c.frozenCommitment(c.Acked)}

@@ -260,3 +260,27 @@ func TestHTLCTimesOutOnThePeersNewerCommitment(t *testing.T) {
 	w.balance(gains{})
 	require.NotNil(t, p.Failure())
 }
+
+// A forward of this size is given up, to spare its incoming channel. A payment of our own has none.
+func TestASmallPaymentIsNotReportedFailedWhileItsPayeeCanClaimIt(t *testing.T) {
+	t.Parallel()
+	for _, claims := range []bool{true, false} {
+		w := newTown(t)
+		hub := w.payee.Far
+		p := hub.Hold(w.payee, 20_000_000)
+		w.Run()
+		w.payee.Wire.Cut()
+		p.Settle()
+		w.Run()
+		w.payee.Mute, w.hub.Mute = true, true
+		w.Chain.SetFeeRate(20_000)
+		w.Mine(300)
+		require.Nil(t, p.Answer)
+		if claims {
+			w.Chain.SetFeeRate(ln.MinFeeRate)
+			w.payee.Mute = false
+		}
+		w.mineUntil(1008, func() bool { return p.Answer != nil })
+		require.Equal(t, claims, p.Failure() == nil)
+	}
+}

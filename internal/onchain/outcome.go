@@ -60,6 +60,9 @@ func (t *turn) failed(h *HTLC, o *output) bool {
 	// A small HTLC's budget may never buy the chain's answer. Waiting on would close the incoming
 	// channel as well, which costs about as much as losing the HTLC.
 	dust := t.snap.Us.Trims(h.Amount) && t.snap.Them.Trims(h.Amount)
+	if h.Own && !dust { // its payee can still claim it, and waiting costs nothing
+		overdue = overdue && t.Height >= h.deadline()+patience
+	}
 	return overdue && (dust || !t.worth(h.Amount.Sat(), closeWeight))
 }
 

@@ -79,6 +79,8 @@ type HTLC struct {
 	Expiry  uint32
 	// Origin comes back in the Outcome of an offered HTLC.
 	Origin []byte
+	// Own says that an offered HTLC is a payment of ours, so that no incoming one waits on it.
+	Own bool
 	// Preimage, on a received HTLC, is permission to claim it.
 	Preimage *ln.Preimage
 	// Reported says that an offered HTLC has had its outcome already.
