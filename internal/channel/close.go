@@ -119,7 +119,7 @@ func (c *Channel) closingFees() (ln.Sat, lnwire.FeeRange) {
 		most = min(c.Ours.Sat(), (3 * rate).Fee(weight))
 	}
 	// Peers that count shorter signatures come out a little under the minimum rate.
-	least := ln.Sat(weight-4) / 4
+	least := ln.Sat(weight+1) / 4 // a low S saves each signature a byte, and the size is rounded up
 	return min(rate.Fee(weight), most), lnwire.FeeRange{Min: min(max(least, (rate/5).Fee(weight)), most), Max: most}
 }
 

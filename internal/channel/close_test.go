@@ -139,3 +139,12 @@ func TestTheClosingFeeIsNegotiated(t *testing.T) {
 		closesWith(w, alice, rig.Half, rig.Half)
 	}
 }
+
+func TestTheLeastClosingFeeRelays(t *testing.T) {
+	w, alice, _ := standardPair(t)
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Run()
+	// Two P2WPKH outputs and two signatures of 72 bytes weigh 674.
+	rig.Equal(w, "the least fee", rig.Last[*lnwire.ClosingSigned](alice.Out).FeeRange.Min, 169)
+}
