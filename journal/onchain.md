@@ -161,8 +161,6 @@ expiries while catching up; it survives because the Closer publishes nothing unt
 - A preimage claim that passes through our mempool between two looks, or never reaches it, is not seen.
 - A seed recovery and a channel that lost a splice both sweep all that the peer's commitments pay us. If
   another channel with that peer closes meanwhile, two claims race, and its money shows twice for a block or two.
-- A commitment and its child are sent separately. One that pays less than the mempool's minimum does
-  not relay, and its child cannot help.
 - Timeouts with different expiries need a coin each at the same time. With too few, the most urgent
   goes first and the next waits for the wallet to confirm the change.
 - An anchor pays what an unconfirmed settlement lacks only if half of the HTLCs at stake covers it.
