@@ -90,8 +90,9 @@ func (c *Channel) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 		return fmt.Errorf("to_self_delay must be at most %d", maxSelfDelay)
 	case t.MaxAcceptedHTLCs == 0 || t.MaxAcceptedHTLCs > maxHTLCs:
 		return fmt.Errorf("max_accepted_htlcs must be from 1 to %d", maxHTLCs)
-	case k.PaymentBasepoint == c.Local.Payment: // to_remote is how the chain shows whose commitment it holds
-		return errors.New("payment_basepoint is our own")
+	case k.PaymentBasepoint == c.Local.Payment || k.DelayedBasepoint == c.Local.Delayed:
+		// The outputs of the two balances are how the chain shows whose commitment it holds.
+		return errors.New("a basepoint is our own")
 	}
 	for _, p := range []curve.Point{k.FundingKey, k.RevocationBasepoint, k.PaymentBasepoint, k.DelayedBasepoint, k.HTLCBasepoint, k.FirstPoint} {
 		if !curve.Valid(p) {

@@ -238,21 +238,30 @@ func TestAChannelThatItsOpenerGaveUpIsNotReestablished(t *testing.T) {
 	w.Must(len(w.Chain.Spenders(funding)) == 1, "bob has published his commitment")
 }
 
-// With our payment basepoint as its own, a peer's revoked commitment would read as one of ours, and go unpunished.
-func TestAPeerCannotUseOurPaymentBasepoint(t *testing.T) {
+// With our keys as its own, a peer's revoked commitment would read as one of ours, and go unpunished.
+func TestAPeerCannotUseOurKeys(t *testing.T) {
 	w, a, b := strangers(t)
 	x := w.Connect(a, b)
-	ours := curve.Public(b.Ring.Channel(a.ID, [32]byte{}).Payment)
-	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) { m.PaymentBasepoint = ours })
+	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) {
+		m.PaymentBasepoint = curve.Public(b.Ring.Channel(a.ID, [32]byte{}).Payment)
+	})
 	orderOpen(w, a, b, 0)
 	w.Run()
 	x.From(b).Said("error")
 
-	w, a, b = strangers(t)
-	x = w.Connect(a, b)
-	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) { ours = m.PaymentBasepoint })
-	rig.Edit(x.From(b), func(m *lnwire.AcceptChannel) { m.PaymentBasepoint = ours })
-	orderOpen(w, a, b, 0)
-	w.Run()
-	x.From(a).Said("open_channel error")
+	for _, mirror := range []func(theirs, ours *lnwire.ChannelKeys){
+		func(theirs, ours *lnwire.ChannelKeys) { theirs.PaymentBasepoint = ours.PaymentBasepoint },
+		func(theirs, ours *lnwire.ChannelKeys) {
+			theirs.RevocationBasepoint, theirs.DelayedBasepoint, theirs.FirstPoint = ours.RevocationBasepoint, ours.DelayedBasepoint, ours.FirstPoint
+		},
+	} {
+		w, a, b = strangers(t)
+		x = w.Connect(a, b)
+		var ours lnwire.ChannelKeys
+		rig.Edit(x.From(a), func(m *lnwire.OpenChannel) { ours = m.ChannelKeys })
+		rig.Edit(x.From(b), func(m *lnwire.AcceptChannel) { mirror(&m.ChannelKeys, &ours) })
+		orderOpen(w, a, b, 0)
+		w.Run()
+		x.From(a).Said("open_channel error")
+	}
 }
