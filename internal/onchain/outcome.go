@@ -20,8 +20,12 @@ type Outcome struct {
 	Uncertain bool
 }
 
-// closeWeight is roughly a commitment with one HTLC, and its anchor's transaction.
-const closeWeight ln.Weight = 2000
+const (
+	// closeWeight is roughly a commitment with one HTLC, and its anchor's transaction.
+	closeWeight ln.Weight = 2000
+	// calmRate, 10 sat/vB, is what fees can be expected to come back to.
+	calmRate ln.FeeRate = 2500
+)
 
 // report gives each offered HTLC its outcome as soon as that cannot change.
 func (t *turn) report() {
@@ -60,7 +64,8 @@ func (t *turn) failed(h *HTLC, o *output) bool {
 	// A small HTLC's budget may never buy the chain's answer. Waiting on would close the incoming
 	// channel as well, which costs about as much as losing the HTLC.
 	dust := t.snap.Us.Trims(h.Amount) && t.snap.Them.Trims(h.Amount)
-	if h.Own && !dust { // its payee can still claim it, and waiting costs nothing
+	// A payment of ours has no such channel, and its payee could claim it once fees have fallen.
+	if h.Own && calmRate.Fee(closeWeight) <= budget(h.Amount.Sat()) {
 		overdue = overdue && t.Height >= h.deadline()+patience
 	}
 	return overdue && (dust || !t.worth(h.Amount.Sat(), closeWeight))
