@@ -39,7 +39,7 @@ func (t *turn) claim() {
 	var purses []purse
 	batches := map[purse][]spend{}
 	for _, s := range presigned {
-		p := t.purseFor(s.Terms)
+		p := t.purseFor(s)
 		if batches[p] == nil {
 			purses = append(purses, p)
 		}
@@ -80,9 +80,12 @@ func (t *turn) sweep(s spend) {
 
 // purseFor sorts our HTLC transactions into as few batches as is safe, since each batch takes a coin.
 // Timeouts can share only with the same lock time. Successes all share, until they expire and the
-// peer can contest them.
-func (t *turn) purseFor(h *commit.HTLC) purse {
-	switch {
+// peer can contest them. A timeout whose preimage we have seen shares with none that lacks one, since
+// the peer's claim may lie in the mempool, and cost too much to replace.
+func (t *turn) purseFor(s spend) purse {
+	switch h := s.Terms; {
+	case h.Offered && s.deadline == noDeadline:
+		return purse{Use: forPaidTimeouts, Expiry: h.Expiry}
 	case h.Offered:
 		return purse{Use: forTimeouts, Expiry: h.Expiry}
 	case t.Height >= int32(h.Expiry):

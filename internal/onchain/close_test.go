@@ -362,3 +362,21 @@ func TestStoredStateIsDeterministic(t *testing.T) {
 	require.Equal(t, states[0], states[1])
 	require.Equal(t, sent[0], sent[1])
 }
+
+// The peer's claim of one HTLC can be large, cheap and never mined, and then costs much to replace.
+func TestAPinnedHTLCHoldsUpNoOtherTimeout(t *testing.T) {
+	w := newWorld(t)
+	pinned, other := w.alice.offer(50_000, 10), w.alice.offer(60_000, 10)
+	w.alice.close()
+	w.mine(1)
+	for _, o := range w.alice.closer.state.Outputs {
+		if o.Amount == pinned.amount {
+			w.chain.Hold(o.OutPoint)
+		}
+	}
+	w.mineTo(int32(other.expiry) + 1)
+	w.alice.closer.Learn(pinned.preimage)
+	w.mine(1 + chain.FinalDepth)
+	w.alice.expectPaid(pinned)
+	w.alice.expectFailed(other)
+}

@@ -26,6 +26,7 @@ const (
 	forAnchor     // all the anchor transactions, of which only one can confirm
 	forTimeouts
 	forSuccesses
+	forPaidTimeouts
 )
 
 // purse names the coins of one transaction. They stay with it through its replacements, so that our

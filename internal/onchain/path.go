@@ -52,7 +52,8 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		return p
 	}
 	h := &c.snap.HTLCs[o.HTLC]
-	switch preimage := c.state.HTLCs[o.HTLC].Preimage; {
+	preimage := c.state.HTLCs[o.HTLC].Preimage
+	switch {
 	case h.Offered:
 		p.witness, p.lockTime = [][]byte{nil, script}, h.Expiry
 	case preimage != nil:
@@ -61,7 +62,10 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		return nil
 	}
 	p.secret = commit.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.presigned, p.deadline = closed.Kind == Ours, h.deadline()
+	p.presigned = closed.Kind == Ours
+	if !h.Offered || preimage == nil { // once we have its preimage, no incoming HTLC waits for a timeout
+		p.deadline = h.deadline()
+	}
 	return p
 }
 
