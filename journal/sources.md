@@ -12,40 +12,42 @@ hurt us, and no chain in any test had a full mempool. That is where the faults w
 | BOLT 5 | `onchain`, and the closing half of `channel` | Each requirement |
 | BOLT 4, without blinding, attribution and onion messages, which are not offered | `onion`, `router` | Each requirement |
 | BOLTs 1, 8, 9 and 11 | `lnwire`, `peer`, `noise`, `invoice` | Each requirement |
-| BOLT 3 | `commit` | The code only. Its scripts, weights and order rest on the BOLT's vectors, which the tests already run |
+| BOLT 3 | `commit`, `keys` | Each requirement. The scripts' bytes rest on its vectors, which the tests already run |
 | Bitcoin Core's documentation of `submitpackage` (26, 30, 31), and Optech's guide to version 28 | `chain`, `onchain` | Excerpts |
-| Replacement, dust, standardness, and limits on weight, ancestors and descendants | `onchain`, `wallet`, `settlement`, `splice` | From memory, and against the simulated mempool. The BIPs were not opened |
-| etcd raft: asynchronous writes, changes of configuration, snapshots, `Storage` | `replica/core` | The code, against the contract from memory |
-| pebble 2.1.7: iterators, batches, flush, close | `store`, `wal`, `replica` | The same. Its source was opened for which errors reach `BackgroundError` |
-| libsecp256k1: contexts, return values, low S | `curve`, its C glue | The code, against the contract from memory |
+| Replacement, dust, standardness, and limits on weight, ancestors and descendants | `onchain`, `wallet`, `settlement`, `splice` | Excerpts of Bitcoin Core's policy on replacement, and BOLT 3 for dust. The rest from memory, and against the simulated mempool |
+| etcd raft 3.7.0: asynchronous writes, changes of configuration, snapshots, `Storage` | `replica/core` | Its package documentation, and the comments on those calls |
+| pebble 2.1.7: iterators, batches, flush, close | `store`, `wal`, `replica` | The contract from memory. Its source was opened for which errors reach `BackgroundError` |
+| libsecp256k1: contexts, return values, low S | `curve`, its C glue | The contract from memory |
 
-Not read: `curve/lanes` and `curve/modular`, `mail`, `control`, `follow`, `mesh`, `socket`, `keys`, `codec`, and BOLT 7 beyond
-`channel_update`. Bitcoin Core's source could not be had, and the node has never run against it. So fixes 3 and 4 were tested only
+`control`, `mail`, `follow` and `codec` were read too, though they have no source. Not read: `curve/lanes`, `curve/modular`, `mesh`,
+`socket`, `node`, `api`, the roster and balancing in `replica`, and BOLT 7. Bitcoin Core's source could not be had, and the node has never run against it. So fixes 3 and 4 were tested only
 against a stand-in that gives its documented answers.
 
 ## Mismatches, worst first
 
-Each test failed before its fix, except those of 3 and 4, which were written with it.
+Each test fails without its fix.
 
 | | Source | What was wrong | Fix | Test |
 | --- | --- | --- | --- | --- |
-| 1 | BOLT 5: punish a revoked commitment | A peer could give our `payment_basepoint` as its own. Its commitments then seemed to pay its `to_remote`, so they read as ours from a lost state | Refuse the channel | `TestAPeerCannotUseOurPaymentBasepoint` |
+| 1 | BOLT 5: punish a revoked commitment | A peer could give our `payment_basepoint` as its own. Its commitments then seemed to pay its `to_remote`, so they read as ours from a lost state | Refuse the channel | `TestAPeerCannotUseOurKeys` |
 | 2 | Relay: 1 sat/vB, even in a package | What the opener cannot afford comes off the fee, and we revoked for any commitment that was signed | Refuse that commitment | `TestNoCommitmentIsRevokedForOneThatCannotRelay` |
 | 3 | Relay: a full mempool's minimum | A commitment pays at most 10 sat/vB, and went alone. In a full mempool it was refused, and its child had no parent | `submitpackage` | `TestAChildCarriesItsParentIntoAFullMempool` |
 | 4 | `sendrawtransaction`: `maxfeerate` | The default refuses 10,000 sat/vB. A child of 110 vB passes that when it adds 22 sat/vB to a settlement of 50,000 vB | Send 0 | `TestNoBroadcastIsRefusedForPayingTooMuch` |
 | 5 | BOLT 2 lets one transaction splice two channels | Two splice-outs of one amount to one address could share an output, and the peer keep the other's money | Add no output beside a peer's P2WSH input | `TestWeAddNoOutputBesideWhatMayBeAnotherChannel` |
-| 6 | BOLT 5: fail an HTLC once its timeout is deep | The early failure of a small forward also applied to our own payment, which the payee could still claim | Ours waits 1,008 blocks more | `TestASmallPaymentIsNotReportedFailedWhileItsPayeeCanClaimIt` |
-| 7 | BOLT 2: fail on a witness that is not standard | The script engine lacks the mempool's limits on stacks, scripts and the annex | Check them | `TestThePeersWitnessesMustRelay` |
-| 8 | Relay: 1 sat/vB | The least closing fee was 168 sat for a transaction of 169 vB | 169 | `TestTheLeastClosingFeeRelays` |
+| 6 | BIP 125: a replacement pays for all that it evicts | Timeouts of one expiry shared a transaction. A large, cheap claim of one HTLC kept all out, and hid the others' preimages until their incoming HTLCs had expired | A timeout whose preimage we have seen leaves the batch | `TestAPinnedHTLCHoldsUpNoOtherTimeout` |
+| 7 | BOLT 5: fail an HTLC once its timeout is deep | The early failure of a small forward also applied to our own payment, which the payee could still claim | Ours waits 1,008 blocks more, from 10,000 sat up | `TestASmallPaymentIsNotReportedFailedWhileItsPayeeCanClaimIt` |
+| 8 | BOLT 2: fail on a witness that is not standard | The script engine lacks the mempool's limits on stacks, scripts and the annex | Check them | `TestThePeersWitnessesMustRelay` |
+| 9 | Relay: 1 sat/vB | The least closing fee was 168 sat for a transaction of 169 vB | 169 | `TestTheLeastClosingFeeRelays` |
 
-Nothing was found against raft, pebble or libsecp256k1. The differences from the BOLTs that stay are in
+Nothing was found against pebble or libsecp256k1, and no fault against raft. The differences from the BOLTs that stay are in
 [compatibility](../docs/compatibility.md#where-the-node-differs-from-the-bolts).
 
 **1** was a theft. With the two basepoints equal, the on-chain tests' cheat ended as "unknown commitment", finished, with 0 sat
 swept from a channel of 10 million. The accepter sees our basepoint before it sends its own, and an opener knows it from any
 earlier channel, since it is the same for all of a peer's. The price to the cheat is that our commitments would pay its balance to
 us, and a revoked one in which it owns nearly everything makes that no price. We could have told the commitments apart by the
-anchors, but a refusal is one line and no honest peer meets it.
+anchors, but a refusal is one line and no honest peer meets it. The first fix missed a second way to the same reading: a peer that
+copies our other basepoints, our points and our delay makes its `to_local` look like ours. It gains nothing, but our balance goes unswept.
 
 **2** needs no crossing when we are the opener. The peer forwards one large payment through a channel that we have drained, then
 adds hundreds that are dust in its commitment and not in ours. Ours cannot relay, its own can, and it waits for the expiry. Checking
@@ -62,6 +64,22 @@ comes a step later, once the wallet has given a coin, and a settlement's child c
 know that an input is our own funding we would have to ask every shard, since the other channel may be an accomplice's. Every
 funding is P2WSH, so we refuse those. An honest peer meets that only if it spends a script in a splice where we have an output.
 
+**7** first made every payment of ours with an output wait. Five of the simulator's 200 seeds then failed: payments of about 400 sat
+went unanswered, since nobody will pay to claim those at any rate. The fault was that a spike in fees raised the threshold without
+bound, to 200,000 sat at 200 sat/vB. For our own payments it now stays where it is at 10 sat/vB.
+
+## Where the use of raft departs from its documentation
+
+Each of these is deliberate, and we found no way for it to lose a record.
+
+| It says | We do | Why that holds |
+| --- | --- | --- |
+| Answer a storage message once the write is durable | Tell Raft at once that the entries are stored | Votes and acknowledgements, the leader's own too, still wait for the flush |
+| Store the vote | Store only the term | A replica that starts counts that term's vote as spent |
+| Use an id once | A machine keeps its id through an empty disk, and when it returns to a group | The restart rule. A late acknowledgement from its last stay covers only committed entries |
+| Apply a change of configuration with its entry | Also take it from the stamp on a packet | Only committed ones are stamped |
+| Report a snapshot when it has arrived | Report it at once, and let the follower pull | The report moves only the next probe, not what counts as matched |
+
 ## Weaknesses that stay
 
 - A node with no confirmed coin cannot pay for an HTLC transaction on its own commitment. A phone keeps no reserve by default, and
@@ -69,4 +87,5 @@ funding is P2WSH, so we refuse those. An honest peer meets that only if it spend
 - Any member can fill an unconfirmed settlement's limit on descendants. A commitment on that settlement then waits until it is mined,
   and nothing bumps a settlement unasked. The peer of a standard splice can do the same, and can also bring unconfirmed inputs.
 - An HTLC is claimed on chain with 10 blocks left, where BOLT 2 suggests 18.
-- A payment of ours that is too small to take back is reported as failed after 1,020 blocks, though its output is unspent.
+- A payment of ours that is not worth taking back is reported as failed while its output is unspent: under 10,000 sat after 12
+  blocks, and otherwise after 1,020.
