@@ -40,6 +40,8 @@ type life struct {
 	turn int
 	// cursor is from before the first channel.
 	cursor string
+	// earned is the hub's fees for its forwards, in millisatoshis.
+	forwards, earned int64
 }
 
 func TestChannelsFromOpenToClose(t *testing.T) {
@@ -61,6 +63,7 @@ func TestChannelsFromOpenToClose(t *testing.T) {
 		{"close", l.close},
 		{"withdraw", l.withdraw},
 		{"history", l.history},
+		{"export", l.export},
 	} {
 		began := time.Now()
 		step.run()
@@ -177,6 +180,7 @@ func (l *life) paid(from, to *phone, amount int64, payment *pb.Payment) {
 	require.Equal(l, pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED, payment.Status)
 	require.Equal(l, []int64{amount, fee}, []int64{payment.AmountMsat, payment.FeeMsat})
 	require.Equal(l, payment.PaymentHash, hashOf(payment.Preimage))
+	l.forwards, l.earned = l.forwards+1, l.earned+fee
 	from.local -= amount + fee
 	to.local += amount
 }

@@ -112,6 +112,8 @@ func (c *Channel) checkExpiries() {
 		// would close this channel to get it.
 		if h.Incoming && h.Removal == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
+			c.Risks = append(c.Risks, c.loss(h))
+			c.changed()
 		}
 	}
 }

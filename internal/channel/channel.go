@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
 )
 
 // stage is where a channel is in its life.
@@ -68,6 +69,8 @@ type book struct {
 	Purse   purse
 	Part    *part
 	Closing closing
+	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
+	Risks []*op.Loss `cbor:",omitempty"`
 }
 
 // session is what a channel forgets when its connection ends.

@@ -3,6 +3,7 @@ package channel
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -35,6 +36,8 @@ type closing struct {
 	TxID chainhash.Hash
 	// Progress is the Closer's last word.
 	Progress onchain.Status
+	// SettledAt is zero unless that is Settled.
+	SettledAt time.Time
 	// Rescan is the last block that a channel from Recover has read. Others have none.
 	Rescan *chain.Cursor
 }

@@ -61,7 +61,8 @@ func (c *Conn) Urgent() bool {
 }
 
 // The events that a channel raises. Besides these it raises *router.Incoming when an HTLC is
-// irrevocably ours, *settlement.Report for the coordinator, and *op.Splice and *op.Pause for observers.
+// irrevocably ours, *settlement.Report for the coordinator, and *op.Splice, *op.Resized, *op.Pause and
+// *op.Loss for observers and the books.
 type (
 	// Ended says what became of an HTLC that we offered, once.
 	Ended struct {

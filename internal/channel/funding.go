@@ -250,6 +250,7 @@ func (c *Channel) adopt(k *candidate) {
 	c.dropLosers(k)
 	k.ConfirmedAt = c.env.Ledger.Fate(k.OutPoint.Hash).ConfirmedAt
 
+	c.raise(c.resized(k))
 	moved := k.Stake
 	c.Retired = append(c.Retired, &retired{funding: *c.Funding, Height: c.env.Height})
 	for _, old := range c.Retired {
@@ -260,10 +261,6 @@ func (c *Channel) adopt(k *candidate) {
 	c.Theirs += moved.RemoteDelta.Msat()
 	k.Stake.LocalDelta, k.Stake.RemoteDelta = 0, 0
 	c.Funding, c.Candidates = &k.funding, nil
-	c.raise(&op.Resized{
-		Channel: c.Alias, Peer: c.Peer, TxID: k.OutPoint.Hash, Capacity: k.Capacity,
-		LocalDelta: moved.LocalDelta, RemoteDelta: moved.RemoteDelta, Fee: k.Fee, At: c.env.Now,
-	})
 	c.LockSent, c.LockGot = chainhash.Hash{}, chainhash.Hash{}
 	c.unsaved.round, c.unsaved.sigs = true, true
 	c.changed()

@@ -199,8 +199,12 @@ func (c *Channel) fold() {
 			return false
 		}
 		h.pay(&c.Ours, &c.Theirs)
-		if !h.Incoming && h.Removal.Outcome.Preimage == nil && h.Preimage == nil {
+		switch {
+		case h.Incoming || h.Removal.Outcome.Preimage != nil:
+		case h.Preimage == nil:
 			c.raise(&Ended{Origin: h.Origin, Outcome: h.Removal.Outcome})
+		default:
+			c.raise(c.loss(h))
 		}
 		c.retire(h)
 		return true

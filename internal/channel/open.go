@@ -23,6 +23,7 @@ type opening struct {
 	// Ticket is the opener's name for the request that made it.
 	Ticket Ticket
 	TempID ln.ChannelID
+	Start  op.Start
 	// Since is the height at which it began, and Height that at which its funding was mined.
 	Since, Height       int32
 	Depth               uint32
@@ -229,13 +230,13 @@ func (c *Channel) Fund(at wire.OutPoint) {
 	if c.Stage != accepted {
 		return
 	}
-	c.Funding.OutPoint = at
+	c.fundAt(at)
 	c.send(&lnwire.FundingCreated{On: c.on(), TxID: at.Hash, Index: uint16(at.Index), Signature: c.signRemote(c.Acked, c.Funding)[0].Commit})
 	c.ID, c.Stage = ln.NewChannelID(at), created
 }
 
 func (c *Channel) receiveFundingCreated(m *lnwire.FundingCreated) error {
-	c.Funding.OutPoint = wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)}
+	c.fundAt(wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)})
 	if err := c.begin(m.Signature); err != nil {
 		return err
 	}

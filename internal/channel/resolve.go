@@ -48,6 +48,10 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 		}
 	}
 	for _, o := range r.Outcomes {
+		if h := c.find(false, o.ID); h != nil && o.Preimage != nil {
+			h.Preimage = o.Preimage
+			c.touch(h)
+		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: c.outcome(o)})
 	}
 	if r.Release {
@@ -108,6 +112,11 @@ func (c *Channel) noteProgress(s onchain.Status) {
 	before := cl.Progress
 	if cl.Progress = s; s != before {
 		c.changed()
+	}
+	if !s.Settled {
+		cl.SettledAt = time.Time{}
+	} else if !before.Settled {
+		cl.SettledAt = c.env.Now
 	}
 	if s.Height != 0 && s.TxID != before.TxID {
 		if reason := spentReasons[s.Kind]; reason != "" && (!cl.Forced || s.Kind == onchain.Revoked || s.Kind == onchain.Lost) {

@@ -78,6 +78,7 @@ func (c *Channel) removalMessage(h *htlc) lnwire.Message {
 // Resolve settles or fails an incoming HTLC. It is stored at once, and sent when the channel can.
 func (c *Channel) Resolve(id uint64, o Outcome) {
 	h := c.find(true, id)
+	c.settleRisk(id, o.Preimage != nil && (h == nil || h.Removal != nil && h.Removal.Logged))
 	if h == nil || !h.addedBy(c.Acked.Cut) || o.Preimage != nil && o.Preimage.Hash() != h.Hash {
 		return
 	}

@@ -62,7 +62,7 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.follower = follow.Open(env, cfg.Chain, cfg.Birth)
-		c.wallet.Log, c.wallet.AnchorReserve = cfg.Log, cfg.AnchorReserve
+		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Resume(c.follower.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,

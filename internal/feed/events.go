@@ -1,6 +1,6 @@
 // Package feed keeps a group's history for callers of the API: a numbered log of recent events, and
 // tables in order of time. Both are written in the record of the change that they report, so they
-// survive whatever it does. A forwarded payment writes to neither.
+// survive whatever it does. Forwarded payments are only added up, by the hour.
 package feed
 
 import (
@@ -36,6 +36,9 @@ type Feed struct {
 	env     group.Env
 	next    uint64
 	waiting []*group.Call
+	// forwards is the last row that was counted in, and unflushed says that it is not written yet.
+	forwards  op.Forwards
+	unflushed bool
 }
 
 // Open resumes a group's Feed.

@@ -27,21 +27,51 @@ func Place(value any) (op.Table, []byte) {
 		return op.SpliceTable, slices.Concat(oldestFirst(v.Created), number(uint64(v.Channel)), []byte(v.Key))
 	case *op.Resized:
 		return op.ResizeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), v.TxID[:])
-	case *op.CoinHistory:
-		return op.CoinTable, binary.BigEndian.AppendUint32(slices.Clone(v.OutPoint.Hash[:]), v.OutPoint.Index)
+	case *op.Forwards:
+		return op.ForwardTable, oldestFirst(v.Hour)
+	case *op.Loss:
+		return op.LossTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC), number(uint64(v.Amount)))
+	case *op.ChannelBooks:
+		return op.ClosedTable, number(uint64(v.Channel))
+	case *op.WalletTx:
+		return op.WalletTable, number(uint64(v.Height)<<32 | uint64(v.Index))
 	}
 	return 0, nil
 }
 
 func prefixOf(table op.Table) []byte { return append([]byte(tablePrefix), byte(table)) }
 
+// rowKey returns nil for a value that is in no table.
+func rowKey(value any) []byte {
+	if table, key := Place(value); key != nil {
+		return append(prefixOf(table), key...)
+	}
+	return nil
+}
+
 // File adds or replaces a row, and logs no event.
 func (f *Feed) File(value any) {
 	if f == nil {
 		return
 	}
-	if table, key := Place(value); key != nil {
-		f.env.Put(append(prefixOf(table), key...), codec.Marshal(value))
+	if key := rowKey(value); key != nil {
+		f.env.Put(key, codec.Marshal(value))
+	}
+}
+
+// Truncate deletes the rows of a table from where value would stand.
+func (f *Feed) Truncate(value any) {
+	if f == nil {
+		return
+	}
+	var keys [][]byte
+	table, _ := Place(value)
+	f.env.Scan(prefixOf(table), rowKey(value), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		f.env.Delete(key)
 	}
 }
 

@@ -24,20 +24,26 @@ type caller interface {
 // maxFanOut bounds the goroutines of one request to every shard.
 const maxFanOut = 64
 
-// call asks one group, which answers with an A or an error.
-func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+// ask asks one group. A refusal comes back as an error.
+func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error) {
 	answer, err := n.host.Call(ctx, n.groupID(to), request)
 	if hasCode(err, op.Unavailable) {
 		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
 		return nil, fmt.Errorf("%s: %w", err.Error(), context.Canceled)
 	}
+	if refusal, ok := answer.(*op.Error); ok {
+		return nil, refusal
+	}
+	return answer, err
+}
+
+// call asks one group, which answers with an A or an error.
+func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+	answer, err := n.ask(ctx, to, request)
 	if err != nil {
 		return nil, err
 	}
-	switch answer := answer.(type) {
-	case *op.Error:
-		return nil, answer
-	case *A:
+	if answer, ok := answer.(*A); ok {
 		return answer, nil
 	}
 	return nil, op.Errorf(op.Unsupported, "group %d answered %T with %T", to, request, answer)
@@ -50,12 +56,16 @@ func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) 
 
 // callGroups asks every group from first on.
 func callGroups[A any](ctx context.Context, n *Node, first group.Index, request any) ([]*A, error) {
-	answers := make([]*A, group.Shard(n.cfg.Shards)-first)
+	return fanOut(ctx, n, first, func(ctx context.Context, to group.Index) (*A, error) { return call[A](ctx, n, to, request) })
+}
+
+func fanOut[A any](ctx context.Context, n *Node, first group.Index, ask func(context.Context, group.Index) (A, error)) ([]A, error) {
+	answers := make([]A, group.Shard(n.cfg.Shards)-first)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxFanOut)
 	for i := range answers {
 		calls.Go(func() (err error) {
-			answers[i], err = call[A](ctx, n, first+group.Index(i), request)
+			answers[i], err = ask(ctx, first+group.Index(i))
 			return err
 		})
 	}

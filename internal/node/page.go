@@ -7,7 +7,6 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -62,13 +61,6 @@ func (n *Node) Splices(ctx context.Context, channel ln.ShortID, p Page) (*Listin
 func listTable[T any](ctx context.Context, n *Node, table op.Table, p Page) (*Listing[T], error) {
 	if p.Size < 1 {
 		return nil, op.BadField("page_size", "must be at least 1")
-	}
-	if table == op.CoinTable {
-		rows, err := call[op.Rows](ctx, n, group.Control, &op.ListRows{Table: table, After: p.After, Limit: p.Size})
-		if err != nil {
-			return nil, err
-		}
-		return merge[T]([]*op.Rows{rows}, p.Size), nil
 	}
 	answers, err := callShards[op.Rows](ctx, n, &op.ListRows{Table: table, After: p.After, Limit: min(p.Size, 2*p.Size/n.cfg.Shards+16)})
 	if err != nil {

@@ -4,20 +4,79 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Books is what an export needs of a channel. It counts a payment from when its preimage is known.
-type Books struct {
-	// OpenedBy is the first funding transaction, and Opening our share of it.
-	OpenedBy chainhash.Hash
-	Opening  ln.Msat
-	// Earned adds up the fees of the payments that were forwarded out over the channel.
-	Earned ln.Msat
-	// Balance is our share now or, for a closed channel, at the end.
+// GetBooks asks a shard for its ShardBooks, or the control group for its WalletBooks.
+type GetBooks struct{}
+
+// WalletBooks is what the wallet's coins are worth in the blocks up to Height.
+type WalletBooks struct {
+	Height int32
+	Held   ln.Sat
+}
+
+// WalletTx is a mined transaction that spends or makes coins of the wallet.
+type WalletTx struct {
+	TxID            chainhash.Hash
+	Height          int32
+	Index           int
+	At              time.Time
+	Spent, Received ln.Sat
+	// Parent made the first input that is not the wallet's. If there is none, Fee is known.
+	Parent chainhash.Hash
+	Fee    ln.Sat
+	// Script is that of one of the wallet's outputs.
+	Script []byte
+}
+
+// ShardBooks is one moment of a shard. Forwards are those of the present hour.
+type ShardBooks struct {
+	Channels []ChannelBooks
+	Forwards Forwards
+}
+
+// Forwards adds up the payments that one shard sent on, with success, in one hour.
+type Forwards struct {
+	_            struct{} `cbor:",toarray"`
+	Hour         time.Time
+	Count        int64
+	Amount, Fees ln.Msat
+}
+
+// ChannelBooks is what an export needs of a channel.
+type ChannelBooks struct {
+	Channel        ln.ShortID
+	Opener, Funded bool
+	Start          Start
+	// Balance is our share on the locked funding. A payment counts from when its preimage is known.
 	Balance ln.Msat
+	// Candidates would change it.
+	Candidates []Resized
+	// ClosingTx and the transactions after it pay us at Script. ClosedAt is zero until they all have.
+	ClosingTx chainhash.Hash
+	Script    []byte
+	ClosedAt  time.Time
+}
+
+// Start is a channel's first funding, and our share of it.
+type Start struct {
+	_        struct{} `cbor:",toarray"`
+	TxID     chainhash.Hash
+	Capacity ln.Sat
+	Share    ln.Msat
+	At       time.Time
+}
+
+// Loss is an incoming payment that we gave back, and whose next hop was paid after all. Its Amount is
+// negative for an outgoing one that the peer gave back, although it had shown the preimage.
+type Loss struct {
+	Channel ln.ShortID
+	HTLC    uint64
+	Hash    ln.Hash
+	Amount  ln.Msat
+	At      time.Time
 }
 
 // Resized says that a splice has locked, whichever end asked for it.
@@ -28,15 +87,7 @@ type Resized struct {
 	Capacity ln.Sat
 	// Fee is what our own part of the splice paid.
 	LocalDelta, RemoteDelta, Fee ln.Sat
-	At                           time.Time
-}
-
-// CoinHistory is the life of one of the wallet's coins. A height is zero if no block holds that event.
-type CoinHistory struct {
-	OutPoint        wire.OutPoint
-	Amount          ln.Sat
-	Height, SpentAt int32
-	SpentBy         chainhash.Hash
-	// SpendFee is the fee of SpentBy, if all its inputs were the wallet's.
-	SpendFee ln.Sat
+	// Sent is what it paid to an address that our request gave.
+	Sent ln.Sat
+	At   time.Time
 }

@@ -38,7 +38,10 @@ const (
 	InvoiceTable Table = 'i' // Invoice, newest first
 	SpliceTable  Table = 's' // Splice, oldest first
 	ResizeTable  Table = 'r' // Resized, oldest first
-	CoinTable    Table = 'c' // CoinHistory, by outpoint
+	ForwardTable Table = 'f' // Forwards, oldest first
+	LossTable    Table = 'l' // Loss, oldest first
+	ClosedTable  Table = 'c' // ChannelBooks of the archived channels, by alias
+	WalletTable  Table = 'w' // WalletTx, in the chain's order; the control group's alone
 )
 
 // ListRows asks one group for up to Limit Rows whose keys are above After.
@@ -62,5 +65,5 @@ type Row struct {
 
 func init() {
 	codec.Register(220, &ReadEvents{}, &Events{}, &GetEventSpan{}, &EventSpan{}, &ListRows{}, &Rows{}, &Wake{}, &Resized{},
-		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{})
+		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{}, &GetBooks{}, &WalletBooks{}, &ShardBooks{})
 }

@@ -115,7 +115,9 @@ type Invoice struct {
 	Status           InvoiceStatus
 	Keysend          bool
 	Created, Expires time.Time
-	Text             string
+	// Paid is zero until it is.
+	Paid time.Time
+	Text string
 }
 
 func init() {

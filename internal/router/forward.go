@@ -60,7 +60,7 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
 	}
 	refusal := r.offer(&Offer{
-		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Origin: from.origin(),
+		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Origin: from.origin(p.Amount, in.Amount-p.Amount),
 	})
 	if refusal != nil {
 		return new(failureFor(refusal))

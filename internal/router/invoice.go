@@ -29,13 +29,14 @@ type invoice struct {
 	Keysend          bool
 	// Expires is zero for never.
 	Created, Expires  time.Time
+	Paid              time.Time
 	Description, Text string
 }
 
 func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
 		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Description: inv.Description,
-		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Text: inv.Text,
+		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
 	}
 }
 

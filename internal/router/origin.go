@@ -10,7 +10,7 @@ import (
 
 // An origin is all that is remembered about why an HTLC was offered. Its first byte is its kind.
 const (
-	originForward = 'f' // channel, id, shared secret
+	originForward = 'f' // channel, id, shared secret, amount, fee
 	originPayment = 'p' // hash, round, route
 )
 
@@ -43,10 +43,11 @@ type attemptID struct {
 	Round, Route uint32
 }
 
-func (u upstream) origin() []byte {
-	origin := append(make([]byte, 0, 49), originForward)
+func (u upstream) origin(amount, fee ln.Msat) []byte {
+	origin := append(make([]byte, 0, 64), originForward)
 	origin = binary.BigEndian.AppendUint64(origin, uint64(u.HTLC.Channel))
-	return append(binary.BigEndian.AppendUint64(origin, u.HTLC.ID), u.Secret[:]...)
+	origin = append(binary.BigEndian.AppendUint64(origin, u.HTLC.ID), u.Secret[:]...)
+	return binary.AppendUvarint(binary.AppendUvarint(origin, uint64(amount)), uint64(fee))
 }
 
 func (a attemptID) origin() []byte {
@@ -60,6 +61,11 @@ func (r *Router) Resolved(origin []byte, o Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
 	case originForward:
 		r.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, o)
+		if o.Preimage != nil {
+			amount, size := binary.Uvarint(data[48:])
+			fee, _ := binary.Uvarint(data[48+size:])
+			r.cfg.Feed.Forwarded(ln.Msat(amount), ln.Msat(fee))
+		}
 	case originPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		r.deliver(r.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})

@@ -153,6 +153,7 @@ func (r *Router) claim(inv *invoice, s *set) {
 	}
 	r.forget(s)
 	_, inv.Received = s.sum()
+	inv.Paid = r.env.Now()
 	r.setStatus(inv, op.InvoicePaid)
 }
 

@@ -82,6 +82,7 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	w.Flags(&inv.Keysend)
 	w.Time(&inv.Created)
 	w.Time(&inv.Expires)
+	w.Time(&inv.Paid)
 	codec.Bytes(w, &inv.Description)
 	codec.Bytes(w, &inv.Text)
 }

@@ -53,6 +53,8 @@ func (s *shard) act(e *entry, event any) {
 		s.observe(ev)
 	case *op.Splice, *op.Resized:
 		s.report(ev)
+	case *op.Loss:
+		s.feed.File(ev)
 	case *settlement.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
 		s.box.Send(group.Control, ev)

@@ -21,6 +21,9 @@ func (s *shard) viewChanged(e *entry) {
 		e.logged = view.Status
 		s.feed.Add(view)
 	}
+	if e.Gone() {
+		s.feed.File(e.Books())
+	}
 	// A bump changes a request's fee and txid, but not its status.
 	if e.Request != nil {
 		s.feed.File(e.Splice())
@@ -40,6 +43,11 @@ func (s *shard) list(call *group.Call) bool {
 		}
 		call.Reply(totals)
 		return true
+	case *op.GetBooks:
+		if s.feed != nil {
+			call.Reply(s.books())
+			return true
+		}
 	case *op.ListRows:
 		if r.Table == op.PeerTable {
 			call.Reply(s.peerRows(r))
@@ -47,6 +55,16 @@ func (s *shard) list(call *group.Call) bool {
 		}
 	}
 	return s.feed.Call(call)
+}
+
+func (s *shard) books() *op.ShardBooks {
+	books := &op.ShardBooks{Forwards: s.feed.Forwards()}
+	for _, e := range s.channels {
+		if e.Listed() {
+			books.Channels = append(books.Channels, *e.Books())
+		}
+	}
+	return books
 }
 
 func (s *shard) peerRows(r *op.ListRows) *op.Rows {

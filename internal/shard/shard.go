@@ -190,6 +190,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.advance()
 	}
 	s.save()
+	s.feed.Flush()
 	if s.Coordinator {
 		wake = mail.Sooner(wake, s.shedLoad())
 	}

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -23,6 +24,9 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	w.state.Height = b.Height
 	received := w.receive(b)
 	spent := w.spend(b)
+	if received || spent {
+		w.file(b)
+	}
 	ripened := w.ripen()
 	decided := w.follow(b)
 	if changed = undone || received || spent || ripened || decided; changed {
@@ -49,6 +53,7 @@ func (w *Wallet) undo(from int32) bool {
 		}
 		w.saveCoin(c)
 	}
+	w.Feed.Truncate(&op.WalletTx{Height: from})
 	return len(coins) > 0
 }
 

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -87,6 +88,8 @@ type Wallet struct {
 	Log *slog.Logger
 	// AnchorReserve is how much to keep for the fees of closes. It may be set after Load.
 	AnchorReserve ln.Sat
+	// Feed keeps its mined transactions. It may be set after Load.
+	Feed *feed.Feed
 
 	env    group.Env
 	ring   *keys.Ring
@@ -208,13 +211,15 @@ func (w *Wallet) View() *op.Wallet {
 	return view
 }
 
-// Call answers NewAddress, GetWallet and Withdraw. It returns false for any other request.
+// Call answers NewAddress, GetWallet, GetBooks and Withdraw. It returns false for any other request.
 func (w *Wallet) Call(call *group.Call) bool {
 	switch request := call.Request.(type) {
 	case *op.NewAddress:
 		call.Reply(&op.Address{Script: w.NewScript(false)})
 	case *op.GetWallet:
 		call.Reply(w.View())
+	case *op.GetBooks:
+		call.Reply(w.books())
 	case *op.Withdraw:
 		if done, err := w.withdraw(request); err != nil {
 			call.Reply(err)

@@ -63,6 +63,7 @@ func (w *world) end() {
 		}
 	}
 	w.countMoney()
+	w.checkExports()
 	w.sleep(0)
 }
 

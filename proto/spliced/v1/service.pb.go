@@ -3524,7 +3524,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\x8f\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -3746,7 +3746,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xe1\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xb3\x17\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -3757,7 +3757,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12K\n" +
 	"\n" +
 	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12\\\n" +
-	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12N\n" +
+	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12P\n" +
+	"\vExportBooks\x12\x1e.spliced.v1.ExportBooksRequest\x1a\x1f.spliced.v1.ExportBooksResponse0\x01\x12N\n" +
 	"\vConnectPeer\x12\x1e.spliced.v1.ConnectPeerRequest\x1a\x1f.spliced.v1.ConnectPeerResponse\x12W\n" +
 	"\x0eDisconnectPeer\x12!.spliced.v1.DisconnectPeerRequest\x1a\".spliced.v1.DisconnectPeerResponse\x12H\n" +
 	"\tListPeers\x12\x1c.spliced.v1.ListPeersRequest\x1a\x1d.spliced.v1.ListPeersResponse\x12K\n" +
@@ -3890,10 +3891,12 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*AddMachineRequest)(nil),       // 79: spliced.v1.AddMachineRequest
 	(*DrainMachineRequest)(nil),     // 80: spliced.v1.DrainMachineRequest
 	(*OverrideRestartRequest)(nil),  // 81: spliced.v1.OverrideRestartRequest
-	(*GetClusterResponse)(nil),      // 82: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),      // 83: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),    // 84: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil), // 85: spliced.v1.OverrideRestartResponse
+	(*ExportBooksRequest)(nil),      // 82: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),      // 83: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),      // 84: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),    // 85: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil), // 86: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),     // 87: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	65, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -3937,73 +3940,75 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	81, // 38: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
 	2,  // 39: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
 	63, // 40: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	4,  // 41: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,  // 42: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,  // 43: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10, // 44: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12, // 45: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14, // 46: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16, // 47: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	19, // 48: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	21, // 49: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	23, // 50: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	25, // 51: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	27, // 52: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	29, // 53: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	31, // 54: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	57, // 55: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	33, // 56: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	35, // 57: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	37, // 58: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	59, // 59: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	61, // 60: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	39, // 61: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	41, // 62: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	43, // 63: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	45, // 64: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	47, // 65: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	49, // 66: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	51, // 67: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	53, // 68: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	55, // 69: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	1,  // 70: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	82, // 71: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	83, // 72: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	84, // 73: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	85, // 74: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,  // 75: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	64, // 76: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	5,  // 77: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,  // 78: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,  // 79: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11, // 80: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13, // 81: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15, // 82: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	18, // 83: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	20, // 84: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	22, // 85: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	24, // 86: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	26, // 87: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	28, // 88: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	30, // 89: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	32, // 90: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	58, // 91: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	34, // 92: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	36, // 93: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	38, // 94: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	60, // 95: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	62, // 96: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	40, // 97: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	42, // 98: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	44, // 99: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	46, // 100: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	48, // 101: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	50, // 102: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	52, // 103: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	54, // 104: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	56, // 105: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	70, // [70:106] is the sub-list for method output_type
-	34, // [34:70] is the sub-list for method input_type
+	82, // 41: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,  // 42: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,  // 43: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,  // 44: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10, // 45: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12, // 46: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14, // 47: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16, // 48: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	19, // 49: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	21, // 50: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	23, // 51: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	25, // 52: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	27, // 53: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	29, // 54: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	31, // 55: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	57, // 56: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	33, // 57: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	35, // 58: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	37, // 59: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	59, // 60: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	61, // 61: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	39, // 62: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	41, // 63: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	43, // 64: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	45, // 65: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	47, // 66: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	49, // 67: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	51, // 68: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	53, // 69: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	55, // 70: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	1,  // 71: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	83, // 72: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	84, // 73: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	85, // 74: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	86, // 75: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,  // 76: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	64, // 77: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	87, // 78: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,  // 79: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,  // 80: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,  // 81: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11, // 82: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13, // 83: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15, // 84: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	18, // 85: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	20, // 86: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	22, // 87: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	24, // 88: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	26, // 89: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	28, // 90: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	30, // 91: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	32, // 92: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	58, // 93: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	34, // 94: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	36, // 95: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	38, // 96: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	60, // 97: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	62, // 98: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	40, // 99: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	42, // 100: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	44, // 101: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	46, // 102: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	48, // 103: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	50, // 104: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	52, // 105: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	54, // 106: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	56, // 107: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	71, // [71:108] is the sub-list for method output_type
+	34, // [34:71] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name
@@ -4014,6 +4019,7 @@ func file_spliced_v1_service_proto_init() {
 	if File_spliced_v1_service_proto != nil {
 		return
 	}
+	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
 	file_spliced_v1_service_proto_msgTypes[61].OneofWrappers = []any{

@@ -50,6 +50,8 @@ const (
 	// NodeServiceSubscribeEventsProcedure is the fully-qualified name of the NodeService's
 	// SubscribeEvents RPC.
 	NodeServiceSubscribeEventsProcedure = "/spliced.v1.NodeService/SubscribeEvents"
+	// NodeServiceExportBooksProcedure is the fully-qualified name of the NodeService's ExportBooks RPC.
+	NodeServiceExportBooksProcedure = "/spliced.v1.NodeService/ExportBooks"
 	// NodeServiceConnectPeerProcedure is the fully-qualified name of the NodeService's ConnectPeer RPC.
 	NodeServiceConnectPeerProcedure = "/spliced.v1.NodeService/ConnectPeer"
 	// NodeServiceDisconnectPeerProcedure is the fully-qualified name of the NodeService's
@@ -142,6 +144,9 @@ type NodeServiceClient interface {
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
+	// ExportBooks streams every movement of the node's money, in no order, and then sets their sums
+	// against its balances.
+	ExportBooks(context.Context, *v1.ExportBooksRequest) (*connect.ServerStreamForClient[v1.ExportBooksResponse], error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
@@ -246,6 +251,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceSubscribeEventsProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("SubscribeEvents")),
+			connect.WithClientOptions(opts...),
+		),
+		exportBooks: connect.NewClient[v1.ExportBooksRequest, v1.ExportBooksResponse](
+			httpClient,
+			baseURL+NodeServiceExportBooksProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ExportBooks")),
 			connect.WithClientOptions(opts...),
 		),
 		connectPeer: connect.NewClient[v1.ConnectPeerRequest, v1.ConnectPeerResponse](
@@ -434,6 +445,7 @@ type nodeServiceClient struct {
 	overrideRestart *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	getBalance      *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	subscribeEvents *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
+	exportBooks     *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
 	connectPeer     *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
 	disconnectPeer  *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
 	listPeers       *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
@@ -522,6 +534,11 @@ func (c *nodeServiceClient) GetBalance(ctx context.Context, req *v1.GetBalanceRe
 // SubscribeEvents calls spliced.v1.NodeService.SubscribeEvents.
 func (c *nodeServiceClient) SubscribeEvents(ctx context.Context, req *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error) {
 	return c.subscribeEvents.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ExportBooks calls spliced.v1.NodeService.ExportBooks.
+func (c *nodeServiceClient) ExportBooks(ctx context.Context, req *v1.ExportBooksRequest) (*connect.ServerStreamForClient[v1.ExportBooksResponse], error) {
+	return c.exportBooks.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // ConnectPeer calls spliced.v1.NodeService.ConnectPeer.
@@ -803,6 +820,9 @@ type NodeServiceHandler interface {
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
+	// ExportBooks streams every movement of the node's money, in no order, and then sets their sums
+	// against its balances.
+	ExportBooks(context.Context, *v1.ExportBooksRequest, *connect.ServerStream[v1.ExportBooksResponse]) error
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
@@ -903,6 +923,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceSubscribeEventsProcedure,
 		svc.SubscribeEvents,
 		connect.WithSchema(nodeServiceMethods.ByName("SubscribeEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceExportBooksHandler := connect.NewServerStreamHandlerSimple(
+		NodeServiceExportBooksProcedure,
+		svc.ExportBooks,
+		connect.WithSchema(nodeServiceMethods.ByName("ExportBooks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceConnectPeerHandler := connect.NewUnaryHandlerSimple(
@@ -1095,6 +1121,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
 		case NodeServiceSubscribeEventsProcedure:
 			nodeServiceSubscribeEventsHandler.ServeHTTP(w, r)
+		case NodeServiceExportBooksProcedure:
+			nodeServiceExportBooksHandler.ServeHTTP(w, r)
 		case NodeServiceConnectPeerProcedure:
 			nodeServiceConnectPeerHandler.ServeHTTP(w, r)
 		case NodeServiceDisconnectPeerProcedure:
@@ -1188,6 +1216,10 @@ func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanc
 
 func (UnimplementedNodeServiceHandler) SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SubscribeEvents is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ExportBooks(context.Context, *v1.ExportBooksRequest, *connect.ServerStream[v1.ExportBooksResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ExportBooks is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error) {

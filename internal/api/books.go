@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"harborlane.example/spliced/internal/books"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (s *service) ExportBooks(ctx context.Context, _ *pb.ExportBooksRequest, stream *connect.ServerStream[pb.ExportBooksResponse]) error {
+	batch := &pb.ExportBooksResponse{}
+	summary, err := s.node.ExportBooks(ctx, func(e *books.Entry) error {
+		if batch.Entries = append(batch.Entries, entryView(e)); len(batch.Entries) < MaxPageSize {
+			return nil
+		}
+		full := batch
+		batch = &pb.ExportBooksResponse{}
+		return stream.Send(full)
+	})
+	if err != nil {
+		return err
+	}
+	batch.Reconciliation = &pb.Reconciliation{
+		BlockHeight: summary.Height, WalletMsat: int64(summary.Wallet), ChannelsMsat: int64(summary.Channels),
+		WalletDifferenceMsat:   int64(summary.Wallet - summary.Entries.Wallet),
+		ChannelsDifferenceMsat: int64(summary.Channels - summary.Entries.Channels),
+	}
+	return stream.Send(batch)
+}
+
+func entryView(e *books.Entry) *pb.Entry {
+	view := &pb.Entry{
+		At: timestamp(e.At), Kind: status[pb.EntryKind](e.Kind), Reference: e.Reference,
+		WalletMsat: int64(e.Wallet), ChannelsMsat: int64(e.Channels), AmountMsat: int64(e.Amount), FeeMsat: int64(e.Fee),
+		PeerChangeSat: int64(e.PeerChange), Forwards: e.Forwards, ForwardedMsat: int64(e.Forwarded),
+	}
+	if e.Channel != 0 {
+		view.Channel = e.Channel.String()
+	}
+	return view
+}

@@ -1,0 +1,179 @@
+package books
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// mined is one of the wallet's transactions.
+type mined struct {
+	*op.WalletTx
+	// left is the part of its change to the wallet that no entry has explained yet.
+	left ln.Msat
+	// funds says that it opened or spliced a channel.
+	funds bool
+}
+
+// account is a channel, with its Balance brought up to date as entries are made.
+type account = op.ChannelBooks
+
+// onChain matches the wallet's transactions with what the channels and settlements say that they did.
+type onChain struct {
+	*export
+	txs      []*mined
+	byID     map[chainhash.Hash]*mined
+	accounts []*account
+	byAlias  map[ln.ShortID]*account
+}
+
+func (x *export) chain() {
+	c := &onChain{export: x, byID: map[chainhash.Hash]*mined{}, byAlias: map[ln.ShortID]*account{}}
+	eachRow(x, group.Control, op.WalletTable, func(tx *op.WalletTx) {
+		if tx.Height <= x.summary.Height {
+			m := &mined{WalletTx: tx, left: (tx.Received - tx.Spent).Msat()}
+			c.txs, c.byID[tx.TxID] = append(c.txs, m), m
+		}
+	})
+	for i, shard := range x.shards {
+		for _, b := range shard.Channels {
+			c.open(&b)
+		}
+		eachRow(x, group.Shard(i), op.ClosedTable, c.open)
+		eachRow(x, group.Shard(i), op.ResizeTable, c.locked)
+	}
+	for _, a := range c.accounts {
+		c.pending(a)
+	}
+	c.settlements()
+	c.sweeps()
+	for _, a := range c.accounts {
+		c.finish(a)
+	}
+	for _, tx := range c.txs {
+		c.remainder(tx)
+	}
+}
+
+// fund enters a channel's part in a transaction.
+func (c *onChain) fund(id chainhash.Hash, e Entry) {
+	if tx := c.byID[id]; tx != nil {
+		tx.left, tx.funds, e.At = tx.left-e.Wallet, true, tx.At
+	}
+	e.Reference = id.String()
+	c.enter(e)
+}
+
+func (c *onChain) open(b *op.ChannelBooks) {
+	if c.byAlias[b.Channel] != nil {
+		return // it was archived while we read
+	}
+	a := new(*b)
+	c.accounts, c.byAlias[b.Channel] = append(c.accounts, a), a
+	if !b.Funded && c.byID[b.Start.TxID] == nil {
+		a.Balance = 0
+		return
+	}
+	sums := Sums{Channels: b.Start.Share}
+	if b.Opener {
+		sums.Wallet = -b.Start.Capacity.Msat()
+	}
+	sums.Amount = sums.Wallet + sums.Channels
+	c.fund(b.Start.TxID, Entry{At: b.Start.At, Kind: Open, Channel: b.Channel, Sums: sums})
+}
+
+func (c *onChain) splice(r *op.Resized) {
+	sums := Sums{Wallet: -(r.LocalDelta + r.Fee + r.Sent).Msat(), Channels: r.LocalDelta.Msat(), Amount: -r.Sent.Msat(), Fee: r.Fee.Msat()}
+	c.fund(r.TxID, Entry{At: r.At, Kind: Splice, Channel: r.Channel, Sums: sums, PeerChange: r.RemoteDelta})
+}
+
+// locked enters a splice, unless it locked after its channel was read.
+func (c *onChain) locked(r *op.Resized) {
+	if a := c.byAlias[r.Channel]; a != nil && !slices.ContainsFunc(a.Candidates, func(k op.Resized) bool { return k.TxID == r.TxID }) {
+		c.splice(r)
+	}
+}
+
+// pending enters a splice before its lock if the wallet has paid for it, or been paid, already.
+func (c *onChain) pending(a *account) {
+	for _, k := range a.Candidates {
+		if c.byID[k.TxID] != nil {
+			a.Balance += k.LocalDelta.Msat()
+			c.splice(&k)
+		}
+	}
+}
+
+func (c *onChain) settlements() {
+	for after, more := uint64(0), true; more; {
+		page := ask[op.Settlements](c.export, group.Control, &op.ListSettlements{After: after, Limit: pageRows})
+		for _, s := range page.Settlements {
+			for _, tx := range s.Released {
+				if c.byID[tx.TxID] != nil {
+					c.fund(tx.TxID, Entry{Kind: SettlementFee, Sums: Sums{Wallet: -tx.HubFee.Msat(), Fee: tx.HubFee.Msat()}})
+				}
+			}
+			after = s.ID
+		}
+		more = page.More
+	}
+}
+
+// sweeps finds the transactions of each close: those that pay its address, and those in which the
+// wallet's coins pay the fee for an output of its commitment.
+func (c *onChain) sweeps() {
+	paying, closedBy := map[string]*account{}, map[chainhash.Hash]*account{}
+	for _, a := range c.accounts {
+		if len(a.Script) > 0 {
+			paying[string(a.Script)] = a
+		}
+		if a.ClosingTx != (chainhash.Hash{}) {
+			closedBy[a.ClosingTx] = a
+		}
+	}
+	for _, tx := range c.txs {
+		a := paying[string(tx.Script)]
+		if tx.Spent > 0 {
+			a = cmp.Or(closedBy[tx.Parent], a)
+		}
+		if a == nil || tx.funds {
+			continue
+		}
+		sums := Sums{Wallet: tx.left, Channels: -tx.left}
+		a.Balance, tx.left = a.Balance-tx.left, 0
+		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
+	}
+}
+
+// finish writes off what a closed channel never brought to the wallet, or else counts its balance.
+func (c *onChain) finish(a *account) {
+	if a.ClosedAt.IsZero() {
+		c.summary.Channels += a.Balance
+		return
+	}
+	sums := Sums{Channels: -a.Balance, Amount: max(0, -a.Balance), Fee: max(0, a.Balance)}
+	c.enter(Entry{At: a.ClosedAt, Kind: Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
+}
+
+// remainder enters what a transaction did besides its work for channels.
+func (c *onChain) remainder(tx *mined) {
+	e := Entry{At: tx.At, Reference: tx.TxID.String(), Sums: Sums{Wallet: tx.left, Amount: tx.left + tx.Fee.Msat(), Fee: tx.Fee.Msat()}}
+	switch {
+	case e.Sums == Sums{}:
+		return
+	case e.Amount > 0:
+		e.Kind = Deposit
+	case e.Amount == 0:
+		e.Kind = ChainFee
+	case tx.Parent == chainhash.Hash{}:
+		e.Kind = Withdrawal
+	default:
+		e.Kind = Unknown
+	}
+	c.enter(e)
+}

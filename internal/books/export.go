@@ -1,0 +1,127 @@
+package books
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Source reaches a node's groups. An answer is never an *op.Error.
+type Source interface {
+	Ask(to group.Index, request any) (any, error)
+	// AskShards asks every shard, as nearly at once as it can, and returns the answers in order.
+	AskShards(request any) ([]any, error)
+}
+
+// pageRows bounds the work of one read, and so the wait of the payments behind it.
+const pageRows = 500
+
+// export is one run of Export. After its first error it reads and writes no more.
+type export struct {
+	source  Source
+	write   func(*Entry) error
+	shards  []*op.ShardBooks
+	summary Summary
+	err     error
+}
+
+// Export passes every entry since the node began to write, grouped by their kind of record.
+func Export(source Source, write func(*Entry) error) (*Summary, error) {
+	x := &export{source: source, write: write}
+	// The wallet goes first: a channel knows of a transaction before any block does.
+	wallet := ask[op.WalletBooks](x, group.Control, &op.GetBooks{})
+	x.summary.Height, x.summary.Wallet = wallet.Height, wallet.Held.Msat()
+	answers, err := source.AskShards(&op.GetBooks{})
+	if err != nil {
+		return nil, err
+	}
+	for _, answer := range answers {
+		x.shards = append(x.shards, answer.(*op.ShardBooks))
+	}
+	x.payments()
+	x.forwards()
+	x.chain()
+	return &x.summary, x.err
+}
+
+func (x *export) enter(e Entry) {
+	if x.err == nil {
+		x.summary.Entries.Add(e.Sums)
+		x.err = x.write(&e)
+	}
+}
+
+// ask returns an empty answer after an error.
+func ask[A any](x *export, to group.Index, request any) *A {
+	if x.err == nil {
+		var answer any
+		if answer, x.err = x.source.Ask(to, request); x.err == nil {
+			return answer.(*A)
+		}
+	}
+	return new(A)
+}
+
+func eachRow[T any](x *export, from group.Index, table op.Table, visit func(*T)) {
+	for after, more := []byte(nil), true; more; {
+		page := ask[op.Rows](x, from, &op.ListRows{Table: table, After: after, Limit: pageRows})
+		for _, row := range page.Rows {
+			visit(codec.Stored[T](row.Value))
+			after = row.Key
+		}
+		more = page.More
+	}
+}
+
+func (x *export) payments() {
+	for i := range x.shards {
+		eachRow(x, group.Shard(i), op.PaymentTable, func(p *op.Payment) {
+			if p.Status == op.PaymentSucceeded {
+				sums := Sums{Channels: -p.Amount - p.Fee, Amount: -p.Amount, Fee: p.Fee}
+				x.enter(Entry{At: p.Created, Kind: Payment, Reference: p.Hash.String(), Sums: sums})
+			}
+		})
+		eachRow(x, group.Shard(i), op.LossTable, func(l *op.Loss) {
+			e := Entry{At: l.At, Kind: Loss, Channel: l.Channel, Reference: l.Hash.String(), Sums: Sums{Channels: -l.Amount, Amount: -l.Amount}}
+			if l.Amount < 0 {
+				e.Kind = Gain
+			}
+			x.enter(e)
+		})
+		eachRow(x, group.Shard(i), op.InvoiceTable, func(inv *op.Invoice) {
+			if inv.Status == op.InvoicePaid {
+				x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: Sums{Channels: inv.Received, Amount: inv.Received}})
+			}
+		})
+	}
+}
+
+// forwards joins the shards' rows into one entry an hour.
+func (x *export) forwards() {
+	hours := map[int64]Entry{}
+	add := func(f *op.Forwards) {
+		e := hours[f.Hour.Unix()]
+		e.Add(Sums{Channels: f.Fees, Amount: f.Fees})
+		e.Forwards, e.Forwarded = e.Forwards+f.Count, e.Forwarded+f.Amount
+		hours[f.Hour.Unix()] = e
+	}
+	for i, shard := range x.shards {
+		// The present hour's row has grown since the balances were read.
+		add(&shard.Forwards)
+		eachRow(x, group.Shard(i), op.ForwardTable, func(f *op.Forwards) {
+			if !f.Hour.Equal(shard.Forwards.Hour) {
+				add(f)
+			}
+		})
+	}
+	for _, hour := range slices.Sorted(maps.Keys(hours)) {
+		if e := hours[hour]; e.Forwards > 0 {
+			e.At, e.Kind = time.Unix(hour, 0), Forwarding
+			x.enter(e)
+		}
+	}
+}

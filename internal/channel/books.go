@@ -1,0 +1,71 @@
+package channel
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+// loss describes an HTLC that ended on this channel otherwise than the router was told.
+func (c *Channel) loss(h *htlc) *op.Loss {
+	l := &op.Loss{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.Amount, At: c.env.Now}
+	if !h.Incoming {
+		l.Amount = -l.Amount
+	}
+	return l
+}
+
+// settleRisk takes the router's word on an incoming HTLC. lost says that it brought a preimage too late.
+func (c *Channel) settleRisk(id uint64, lost bool) {
+	i := slices.IndexFunc(c.Risks, func(l *op.Loss) bool { return l.HTLC == id })
+	if i < 0 {
+		return
+	}
+	if lost {
+		c.Risks[i].At = c.env.Now
+		c.raise(c.Risks[i])
+	}
+	c.Risks = slices.Delete(c.Risks, i, i+1)
+	c.changed()
+}
+
+// fundAt names the first funding output.
+func (c *Channel) fundAt(at wire.OutPoint) {
+	c.Funding.OutPoint = at
+	c.Opening.Start = op.Start{TxID: at.Hash, Capacity: c.Funding.Capacity, Share: c.Ours, At: c.env.Now}
+}
+
+// resized says what a candidate does when it locks.
+func (c *Channel) resized(k *candidate) *op.Resized {
+	change := &op.Resized{
+		Channel: c.Alias, Peer: c.Peer, TxID: k.OutPoint.Hash, Capacity: k.Capacity,
+		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: c.env.Now,
+	}
+	if r := c.Request; r != nil && r.ID == k.Request && len(r.Script) > 0 {
+		change.Sent = -r.Amount
+	}
+	return change
+}
+
+// Books describes the channel for an export.
+func (c *Channel) Books() *op.ChannelBooks {
+	b := &op.ChannelBooks{
+		Channel: c.Alias, Opener: c.Opener, Funded: !c.Unfunded(), Start: c.Opening.Start, Balance: c.Ours,
+		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
+	}
+	for _, h := range c.htlcs {
+		switch {
+		case h.Preimage == nil:
+		case h.Incoming:
+			b.Balance += h.Amount
+		default:
+			b.Balance -= h.Amount
+		}
+	}
+	for _, k := range c.Candidates {
+		b.Candidates = append(b.Candidates, *c.resized(k))
+	}
+	return b
+}

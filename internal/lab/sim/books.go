@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Ask implements books.Source.
+func (n *node) Ask(to group.Index, request any) (any, error) {
+	answer := n.try(to, request)
+	if refusal, ok := answer.(*op.Error); ok {
+		return nil, refusal
+	}
+	return answer, nil
+}
+
+// AskShards implements books.Source.
+func (n *node) AskShards(request any) (answers []any, err error) {
+	answers = make([]any, n.shards)
+	for i := 0; i < n.shards && err == nil; i++ {
+		answers[i], err = n.Ask(group.Shard(i), request)
+	}
+	return answers, err
+}
+
+// checkExports holds each sound node's export to its balances, and to what it was given.
+func (w *world) checkExports() {
+	for _, n := range where(w.nodes, (*node).sound) {
+		var deposits books.Sums
+		summary, err := books.Export(n, func(e *books.Entry) error {
+			switch e.Kind {
+			case books.Unknown:
+				w.fail("%v exports %+v", n, *e)
+			case books.Deposit:
+				deposits.Add(e.Sums)
+			case books.Loss:
+				w.count("forwards lost")
+			}
+			return nil
+		})
+		n.must(err)
+		if !summary.Reconciled() || deposits.Amount != n.deposited.Msat() {
+			w.fail("%v was given %d sat, and exports deposits of %d msat and %+v", n, n.deposited, deposits.Amount, *summary)
+		}
+	}
+}

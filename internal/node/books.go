@@ -1,0 +1,26 @@
+package node
+
+import (
+	"context"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/group"
+)
+
+// ExportBooks passes write each entry of the node's accounts, and then sets them against its balances.
+func (n *Node) ExportBooks(ctx context.Context, write func(*books.Entry) error) (*books.Summary, error) {
+	return books.Export(booksSource{ctx, n}, write)
+}
+
+type booksSource struct {
+	ctx  context.Context
+	node *Node
+}
+
+func (s booksSource) Ask(to group.Index, request any) (any, error) {
+	return s.node.ask(s.ctx, to, request)
+}
+
+func (s booksSource) AskShards(request any) ([]any, error) {
+	return fanOut(s.ctx, s.node, group.Shard(0), func(ctx context.Context, to group.Index) (any, error) { return s.node.ask(ctx, to, request) })
+}
