@@ -95,6 +95,8 @@ type cluster struct {
 	// A machine listens on a new port in each life, and is dialled by a name that does not change.
 	ports sync.Map
 	cut   atomic.Pointer[string]
+	// apart are two machines that reach all but each other.
+	apart atomic.Pointer[[2]string]
 }
 
 func newCluster(t testing.TB, machines, groups int, adjust func(*replica.Config)) *cluster {
@@ -145,6 +147,9 @@ type severable struct {
 
 func (s *severable) Write(b []byte) (int, error) {
 	if cut := s.c.cut.Load(); cut != nil && (*cut == s.from || *cut == s.to) {
+		return len(b), nil
+	}
+	if apart := s.c.apart.Load(); apart != nil && (*apart == [2]string{s.from, s.to} || *apart == [2]string{s.to, s.from}) {
 		return len(b), nil
 	}
 	return s.Conn.Write(b)

@@ -239,6 +239,9 @@ func (h *Host) Err() error {
 
 // Add starts a group, creating it if it is new. Every machine must add every group.
 func (h *Host) Add(id GroupID, start group.Start) {
+	if id == registryGroup && h.cfg.clustered() {
+		start = withRegistry(start)
+	}
 	h.worker(id).Resume(core.Do(func(c *core.Core) { c.Add(id, start) }))
 }
 

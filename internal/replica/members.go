@@ -60,35 +60,24 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 	if !h.cfg.clustered() {
 		return 0, errAlone()
 	}
-	var entry listing
-	groups := h.Status()
-	err = h.amend(func(r roster) (roster, error) {
-		all := h.members(r)
-		for machine = range all {
-			if all[machine].Mesh == mesh && all[machine].Needed(Seats(groups, machine)) {
-				entry = r[machine]
-				return nil, nil
-			}
-		}
-		switch {
-		case len(all) == MaxMachines:
-			return nil, op.Errorf(op.Unsupported, "the node has used all its %d machine numbers", MaxMachines)
-		case !h.majority(all, h.Linked):
-			return nil, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
-		}
-		machine, entry = len(all), listing{Mesh: mesh, Peer: peer}
-		return roster{machine: entry}, nil
-	})
-	if err != nil || entry.Confirmed || entry.Mesh == "" {
-		return machine, err
-	}
-	// The second round keeps an addition that a cut-off machine began from taking the number later.
-	for _, entry.Confirmed = range []bool{false, true} {
-		if err := h.publish(ctx, machine, entry); err != nil {
-			return 0, err
+	all, groups := h.Members(), h.Status()
+	for machine, m := range all {
+		if m.Mesh == mesh && m.Needed(Seats(groups, machine)) {
+			return machine, nil
 		}
 	}
-	return machine, nil
+	if !h.majority(all, h.Linked) {
+		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
+	}
+	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(all)})
+	if err != nil {
+		return 0, err
+	}
+	// All the listings, since an earlier caller may have died before it passed its own on.
+	if err := h.amend(func(roster) (roster, error) { return given, nil }); err != nil {
+		return 0, err
+	}
+	return machine, h.spread(ctx, given)
 }
 
 // DrainMember has all of a machine's seats moved to others, for good. The machine may be dead.
@@ -96,7 +85,7 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 	if !h.cfg.clustered() {
 		return errAlone()
 	}
-	drained := listing{Drained: true}
+	drained := roster{machine: {Drained: true}}
 	err := h.amend(func(r roster) (roster, error) {
 		all := h.members(r)
 		if machine < 0 || machine >= len(all) {
@@ -106,46 +95,24 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 		if left := len(slices.DeleteFunc(all, func(m Member) bool { return m.Drained })); left < core.Replicas {
 			return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, core.Replicas)
 		}
-		return roster{machine: drained}, nil
+		return drained, nil
 	})
 	if err != nil {
 		return err
 	}
-	return h.publish(ctx, machine, drained)
+	return h.spread(ctx, drained)
 }
 
-// publish waits until all the machines that can be reached have stored a listing. One that gives out
-// a number also needs them to be a majority, and fails if another has taken that number.
-func (h *Host) publish(ctx context.Context, machine int, l listing) error {
-	change, adds := roster{machine: l}, l.Mesh != ""
-	outbid := func(r roster) bool { return adds && r[machine].Mesh != l.Mesh }
-	errOutbid := op.Errorf(op.Busy, "another machine was added at the same moment; try again")
-	err := h.amend(func(r roster) (roster, error) {
-		if outbid(r) {
-			return nil, errOutbid
-		}
-		return change, nil
-	})
-	if err != nil {
-		return err
-	}
-	stored := func(other int) bool {
-		r := h.heard(other).roster
-		return other == h.cfg.Self || r.knows(change) && !outbid(r)
-	}
-	err = h.await(ctx, func() bool {
-		all := h.Members()
-		for other := range all {
-			if h.Linked(other) && !stored(other) {
-				return outbid(h.roster())
+// spread waits until all the machines that can be reached have stored some listings.
+func (h *Host) spread(ctx context.Context, change roster) error {
+	return h.await(ctx, func() bool {
+		for other := range h.Members() {
+			if other != h.cfg.Self && h.Linked(other) && !h.heard(other).roster.knows(change) {
+				return false
 			}
 		}
-		return !adds || h.majority(all, stored) || outbid(h.roster())
+		return true
 	})
-	if err == nil && outbid(h.roster()) {
-		return errOutbid
-	}
-	return err
 }
 
 // majority counts the machines that are not drained, and leaves out added ones that it has never heard.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/op"
@@ -175,6 +178,62 @@ func TestAdditionsAtOnceGetDifferentNumbers(t *testing.T) {
 	defer cancel()
 	_, err := c.hosts[2].AddMember(ctx, "one more", "")
 	require.ErrorContains(t, err, "most of the others")
+}
+
+// Each of the two has a majority with the third, which is all that they share.
+func TestMachinesThatCannotReachEachOtherGiveDifferentNumbers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	c.allSettled()
+	leader := c.settled(0)[0].Leader
+	ends := []int{(leader + 1) % 3, (leader + 2) % 3}
+	c.apart.Store(&[2]string{c.configs[0].Machines[ends[0]], c.configs[0].Machines[ends[1]]})
+	eventually(t, "they are apart", func() bool { return !c.hosts[ends[0]].Linked(ends[1]) && !c.hosts[ends[1]].Linked(ends[0]) })
+
+	var adders sync.WaitGroup
+	var given sync.Map
+	for _, m := range ends {
+		adders.Go(func() {
+			for i := range 30 {
+				name := fmt.Sprint("new ", m, " ", i)
+				number, err := c.hosts[m].AddMember(t.Context(), name, "")
+				if refusal, ok := errors.AsType[*op.Error](err); ok && refusal.Code == op.Busy {
+					return
+				}
+				assert.NoError(t, err)
+				other, twice := given.LoadOrStore(number, name)
+				assert.False(t, twice, "%q and %q are both machine %d", name, other, number)
+			}
+		})
+	}
+	adders.Wait()
+	listed := 0
+	for number, name := range given.Range {
+		listed++
+		require.Equal(t, name, c.hosts[leader].Members()[number.(int)].Mesh)
+	}
+	require.Positive(t, listed)
+}
+
+func TestANumberIsNotGivenAgainWhenEveryListOfMachinesIsLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	c.even(0)
+	first, err := c.hosts[0].AddMember(t.Context(), "first", "")
+	require.NoError(t, err)
+	for m := range 3 {
+		c.stop(m)
+		require.NoError(t, os.RemoveAll(filepath.Join(c.configs[m].Dir, "MACHINES")))
+	}
+	for m := range 3 {
+		c.start(m)
+	}
+	c.even(1)
+	require.Len(t, c.hosts[1].Members(), 3)
+	second, err := c.hosts[1].AddMember(t.Context(), "second", "")
+	require.NoError(t, err)
+	require.Equal(t, first+1, second)
+	require.Equal(t, "first", c.hosts[1].Members()[first].Mesh)
 }
 
 func TestTwentyFourMachines(t *testing.T) {

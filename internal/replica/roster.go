@@ -8,18 +8,16 @@ import (
 // listing is what the operator has said about a machine since the node began.
 type listing struct {
 	// Mesh and Peer are empty for a founder, whose addresses are in every machine's settings.
-	Mesh string `json:"mesh,omitempty"`
-	Peer string `json:"peer,omitempty"`
-	// Confirmed says that a majority of machines have given this number to these addresses.
-	Confirmed bool `json:"confirmed,omitempty"`
-	Drained   bool `json:"drained,omitempty"`
+	Mesh    string `json:"mesh,omitempty"`
+	Peer    string `json:"peer,omitempty"`
+	Drained bool   `json:"drained,omitempty"`
 }
 
-// merge settles two additions that took one number at once. Draining is for good.
+// merge has no addresses to choose between, since the registry gives a number once. It still prefers the
+// greater, so that no order of merging can matter. Draining is for good.
 func (l listing) merge(other listing) listing {
 	drained := l.Drained || other.Drained
-	if other.Confirmed && !l.Confirmed ||
-		other.Confirmed == l.Confirmed && cmp.Or(cmp.Compare(other.Mesh, l.Mesh), cmp.Compare(other.Peer, l.Peer)) > 0 {
+	if cmp.Or(cmp.Compare(other.Mesh, l.Mesh), cmp.Compare(other.Peer, l.Peer)) > 0 {
 		l = other
 	}
 	l.Drained = drained
