@@ -50,6 +50,9 @@ func TestPaymentsFlowWhileTheMachinesChange(t *testing.T) {
 	c.loseTwo()
 	c.whilePaying(func() {})
 	c.checkBooks()
+	c.loseTheLastFounder()
+	c.whilePaying(func() {})
+	c.checkBooks()
 	for _, m := range append(c.hub, c.alice.Machine, c.bob.Machine) {
 		m.Stop(syscall.SIGTERM)
 	}
@@ -151,13 +154,6 @@ func (c *changing) add(addrs ...string) *clitest.Machine {
 	return m
 }
 
-func (c *changing) tellPhones() {
-	addrs := strings.Join(clitest.Answer[pb.GetInfoResponse](c.anyHub(), "info").Addresses, ",")
-	for _, p := range c.phones() {
-		p.Text("connect", c.hub[0].ID+"@"+addrs)
-	}
-}
-
 func (c *changing) refusals() {
 	hub, dir := c.hub[0], filepath.Join(c.Root, "unused")
 	second := clitest.Answer[pb.GetClusterResponse](hub, "cluster", "status", "--wait").Machines[1]
@@ -180,7 +176,6 @@ func (c *changing) grow() {
 	m.Launch()
 	require.ElementsMatch(c, []int32{4, 4, 5, 5}, c.settled(m))
 	c.use(0, 1, 2, 3)
-	c.tellPhones()
 }
 
 func (c *changing) drain() {
@@ -199,7 +194,6 @@ func (c *changing) replace() {
 	c.anyHub().Text("cluster", "drain", "1")
 	require.Equal(c, []int32{0, 0, 6, 6, 6}, c.settled(c.machines[4]))
 	c.use(2, 3, 4)
-	c.tellPhones()
 
 	clitest.Start(dead)
 	require.Equal(c, []int32{0, 0, 6, 6, 6}, c.settled(dead))
@@ -213,6 +207,20 @@ func (c *changing) restartEach() {
 		require.Contains(c, m.Logged()[before:], "handing over")
 		m.Launch()
 		require.Equal(c, []int32{0, 0, 6, 6, 6}, c.settled(m))
+	}
+}
+
+// loseTheLastFounder leaves the phones, which were only ever given the founders' addresses, with what they
+// have stored.
+func (c *changing) loseTheLastFounder() {
+	c.add().Launch()
+	c.anyHub().Text("cluster", "drain", "2")
+	require.Equal(c, []int32{0, 0, 0, 6, 6, 6}, c.settled(c.machines[5]))
+	c.machines[2].Stop(syscall.SIGTERM)
+	c.use(3, 4, 5)
+	for _, p := range c.phones() {
+		p.Kill()
+		clitest.Start(p.Machine)
 	}
 }
 

@@ -11,14 +11,22 @@ import (
 // extensionRecord is the odd TLV type that our extension adds to standard messages.
 const extensionRecord = 41001
 
-// Redirect comes in place of Init, and names the machine that leads the receiver's shard. Later it is a
-// connection's last message, and says only that this machine no longer does.
+// Redirect comes in place of Init, and names the machine that leads the receiver's shard. It is also a
+// link's last message once that is another machine, and is then empty if the sender does not know which.
 type Redirect struct {
 	Addr string
 	Extension
 }
 
 func (m *Redirect) layout(c *Coder) { c.Text(&m.Addr) }
+
+// Addresses lists where a hub's machines are now.
+type Addresses struct {
+	Addrs []string
+	Extension
+}
+
+func (m *Addresses) layout(c *Coder) { List(c, &m.Addrs, 2, (*Coder).Text) }
 
 // Relay comes in place of Init from another machine of the same node. What follows is Peer's.
 type Relay struct {

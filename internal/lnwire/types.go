@@ -60,6 +60,7 @@ const (
 	TypeCandidateDead           Type = 41031
 	TypeUpdateAddShort          Type = 41032
 	TypeThrottle                Type = 41033
+	TypeAddresses               Type = 41035
 )
 
 var kinds = map[Type]struct {
@@ -119,6 +120,7 @@ var kinds = map[Type]struct {
 	TypeCandidateDead:           {"candidate_dead", func() Message { return new(CandidateDead) }},
 	TypeUpdateAddShort:          {"update_add_short", func() Message { return new(UpdateAddShort) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
+	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
 }
 
 // String returns the name that the specification uses.
@@ -187,3 +189,4 @@ func (*CandidateSent) Type() Type           { return TypeCandidateSent }
 func (*CandidateDead) Type() Type           { return TypeCandidateDead }
 func (*UpdateAddShort) Type() Type          { return TypeUpdateAddShort }
 func (*Throttle) Type() Type                { return TypeThrottle }
+func (*Addresses) Type() Type               { return TypeAddresses }

@@ -55,6 +55,13 @@ func (n *Node) peerAddrs() (addrs []string) {
 	return addrs
 }
 
+// door is the replica.Door of a node that has several machines.
+type door struct{ *Node }
+
+func (d door) Relist() { d.peers.Advertise(d.peerAddrs()) }
+
+func (d door) Connections() (open, most int) { return d.peers.Sockets() }
+
 // Cluster asks no group, so it answers when there is no majority, which is when it is needed.
 func (n *Node) Cluster() Cluster {
 	host := n.cfg.Host

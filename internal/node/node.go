@@ -132,12 +132,15 @@ func Start(cfg Config) (*Node, error) {
 		Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
-		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer,
+		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)
+	}
+	if cfg.Host.Machines() > 1 {
+		cfg.Host.Attach(door{n})
 	}
 	if cfg.Listener != nil {
 		go n.serve()

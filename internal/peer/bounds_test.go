@@ -113,3 +113,14 @@ func TestSocketsAreBounded(t *testing.T) {
 	c.say(&lnwire.Ping{})
 	hear[*lnwire.Pong](c)
 }
+
+func TestARelayCountsAgainstTheBoundOnSockets(t *testing.T) {
+	t.Parallel()
+	front, leader := cluster(t, limited(Limits{Sockets: 3}))
+	front.visit(phoneKey)
+	next[Up](leader)
+	c := front.shake(otherKey)
+	c.say(standardInit())
+	c.hungUp()
+	require.Empty(t, leader.events)
+}

@@ -94,7 +94,11 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 		return nil, err
 	}
 	c.socket = socket.Adopt(dialled)
-	if !m.track(c.socket, math.MaxInt) {
+	most := math.MaxInt
+	if peer == m.identity.Public() {
+		most = m.cfg.Limits.Sockets // a relay is a caller's second socket
+	}
+	if !m.track(c.socket, most) {
 		return nil, net.ErrClosed
 	}
 	defer c.closeWith(ctx)()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -23,7 +22,6 @@ const (
 	// Limits.Handshake, so that a slow path or a busy hub still gets through.
 	firstDialTimeout = 3 * time.Second
 	maxRedirects     = 3
-	maxAddrLength    = 255 + len(":65535")
 	// handOverAfter is how long a peer's shard must lead elsewhere before we stop keeping the peer.
 	// A new leader here calls Keep again.
 	handOverAfter = 30 * time.Second
@@ -40,6 +38,7 @@ type keeper struct {
 
 	// Guarded by m.mu.
 	addrs  []string
+	told   []string  // by the peer itself
 	wanted time.Time // when Keep was last called, or the shard last led here
 	last   string    // where the last link was made
 
@@ -102,12 +101,16 @@ func (k *keeper) run(ctx context.Context) {
 			if s = k.attend(ctx, s); s == nil {
 				return
 			}
-			if s.dialled && (s.sentAway || errors.Is(s.reason, errSilent)) {
+			if s.dialled && (s.sentAway != nil || errors.Is(s.reason, errSilent)) {
 				k.shunned = s.conn.addr
+			}
+			if s.dialled && s.sentAway != nil && isAddr(s.sentAway.Addr) {
+				k.shunned = ""
+				k.remember(s.sentAway.Addr)
 			}
 			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
 			if time.Since(linked) > lastRetry {
-				if failures = 0; s.sentAway {
+				if failures = 0; s.sentAway != nil {
 					failures-- // the next pass is the first
 					continue
 				}
@@ -136,7 +139,7 @@ func retryPause(failures int) time.Duration {
 	return pause/2 + rand.N(pause*3/4)
 }
 
-// connect tries where the last link was made, then each configured address.
+// connect tries each known address.
 func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 	addrs, err := k.addresses(ctx)
 	if err != nil {
@@ -200,7 +203,7 @@ func (k *keeper) remember(addr string) {
 
 // addresses lists where to dial, if the peer's shard leads here.
 func (k *keeper) addresses(ctx context.Context) ([]string, error) {
-	leader, err := k.m.awaitLeader(ctx, k.peer)
+	leader, err := k.m.awaitLeader(ctx, k.peer, k.m.cfg.Limits.LeaderWait)
 	if err != nil {
 		return nil, err
 	}
@@ -213,14 +216,18 @@ func (k *keeper) addresses(ctx context.Context) ([]string, error) {
 		return nil, errElsewhere
 	}
 	k.wanted = time.Now()
-	return k.rotated(), nil
+	return k.known(), nil
 }
 
-// rotated begins with where the last link was made. A random start among the rest spreads a crowd of
-// peers over a hub's machines. It needs m.mu.
-func (k *keeper) rotated() []string {
-	first := rand.N(max(len(k.addrs), 1))
-	return slices.Concat([]string{k.last}, k.addrs[first:], k.addrs[:first])
+// known lists where the last link was made, what the peer told us, and what we were given. It needs m.mu.
+func (k *keeper) known() []string {
+	return slices.Concat([]string{k.last}, rotate(k.told), rotate(k.addrs))
+}
+
+// rotate picks a random start, which spreads a crowd of peers over a hub's machines.
+func rotate(addrs []string) []string {
+	first := rand.N(max(len(addrs), 1))
+	return slices.Concat(addrs[first:], addrs[:first])
 }
 
 // dial makes one connection, and returns a running link or the address that it was redirected to.
@@ -248,7 +255,7 @@ func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next strin
 		return nil, "", err
 	}
 	if redirect, ok := first.(*lnwire.Redirect); ok {
-		if _, _, err := net.SplitHostPort(redirect.Addr); err != nil || len(redirect.Addr) > maxAddrLength {
+		if !isAddr(redirect.Addr) {
 			return nil, "", c.refuse(errors.New("redirect: address is not host:port"))
 		}
 		return nil, redirect.Addr, nil

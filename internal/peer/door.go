@@ -47,7 +47,7 @@ func (m *Manager) Serve(listener net.Listener) error {
 func (m *Manager) admit(socket net.Conn) {
 	if !m.track(socket, m.cfg.Limits.Sockets) {
 		m.crowded.Do(func() {
-			m.cfg.Log.Warn("refusing peers: too many connections; raise the limit on open files", "limit", m.cfg.Limits.Sockets)
+			m.cfg.Log.Warn("refusing peers: too many connections; add a machine, or raise the limit on open files", "limit", m.cfg.Limits.Sockets)
 		})
 		return
 	}
@@ -129,7 +129,7 @@ func (m *Manager) greet(v *visitor) error {
 // returns when the connection is over.
 func (m *Manager) route(v *visitor) (*session, error) {
 	if !v.greeted {
-		addr, err := m.awaitLeader(m.ctx, v.peer)
+		addr, err := m.awaitLeader(m.ctx, v.peer, m.cfg.Limits.LeaderWait)
 		switch {
 		case err != nil:
 		case addr == "":

@@ -114,7 +114,7 @@ func (k *keeper) resolve(ctx, doubt context.Context, s *session) *session {
 // askOthers returns a link to another machine than the doubted one, if that no longer serves us.
 func (k *keeper) askOthers(ctx context.Context, doubted string) *session {
 	k.m.mu.Lock()
-	addrs := k.rotated()
+	addrs := k.known()
 	k.m.mu.Unlock()
 	s, _ := k.pass(ctx, round{addrs: addrs, timeout: firstDialTimeout, doubted: doubted}) // the doubted one may yet answer
 	return s

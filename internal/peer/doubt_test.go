@@ -152,6 +152,18 @@ func TestADeposedMachineSendsItsPeersAway(t *testing.T) {
 	standard.hungUp()
 }
 
+func TestAHandOverSendsPeersStraightToTheNewLeader(t *testing.T) {
+	t.Parallel()
+	heir, old := cluster(t)
+	phone := start(t, phoneKey)
+	_, far := connect(phone, old, old.addr)
+	heir.leader.Store(heir)
+	old.leader.Store(heir)
+	far.Close()
+	next[Up](heir)
+	require.Equal(t, []string{old.addr, heir.addr}, phone.takeDials())
+}
+
 func TestAFirstDialThatHangsDoesNotHoldUpTheNext(t *testing.T) {
 	t.Parallel()
 	hub := start(t, hubKey)

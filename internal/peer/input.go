@@ -138,6 +138,9 @@ func (s *session) take(in *input, data []byte) error {
 		}
 		return err
 	}
+	if list, ok := message.(*lnwire.Addresses); ok && !fitToDial(list.Addrs) {
+		return errBadAddresses
+	}
 	switch m := message.(type) {
 	case *lnwire.Init:
 		return errSecondInit
@@ -147,7 +150,7 @@ func (s *session) take(in *input, data []byte) error {
 			s.pong(int(m.PongBytes))
 		}
 	case *lnwire.Redirect:
-		s.sentAway = true
+		s.sentAway = m
 	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Relay:
 	default:
 		if in.messages == nil {

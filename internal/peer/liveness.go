@@ -77,7 +77,6 @@ func (s *session) check() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !here {
-		s.sendAway()
 		s.endLocked(errElsewhere, linger)
 	}
 	if s.reason != nil {

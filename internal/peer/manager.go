@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/noise"
 )
 
@@ -21,6 +23,8 @@ const (
 	// The wait for a leader looks ever less often, since thousands may be waiting.
 	firstLeaderPoll = 20 * time.Millisecond
 	lastLeaderPoll  = 160 * time.Millisecond
+	// handOverWait is how long a link that lost its shard waits to hear where that went.
+	handOverWait = 100 * time.Millisecond
 )
 
 var (
@@ -36,6 +40,7 @@ type Manager struct {
 	handshakes *handshakes
 	admission  *admission
 	expected   expectations
+	addresses  atomic.Pointer[lnwire.Addresses]
 	crowded    rate.Sometimes
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -85,6 +90,13 @@ func (m *Manager) Close() {
 	}
 	m.mu.Unlock()
 	m.running.Wait()
+}
+
+// Sockets returns how many are open, and from how many on callers are refused.
+func (m *Manager) Sockets() (open, most int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.sockets), m.cfg.Limits.Sockets
 }
 
 // track takes charge of a socket, or closes it if the Manager is closed or has most already.
@@ -154,8 +166,8 @@ func (m *Manager) linkTo(peer ln.NodeID) *session {
 }
 
 // awaitLeader is Locate with a short wait for an election to finish. It returns "" for here.
-func (m *Manager) awaitLeader(ctx context.Context, peer ln.NodeID) (addr string, err error) {
-	deadline := time.Now().Add(m.cfg.Limits.LeaderWait)
+func (m *Manager) awaitLeader(ctx context.Context, peer ln.NodeID, patience time.Duration) (addr string, err error) {
+	deadline := time.Now().Add(patience)
 	for poll := firstLeaderPoll; ; poll = min(2*poll, lastLeaderPoll) {
 		here, addr := m.cfg.Locate(peer)
 		switch {

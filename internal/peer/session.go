@@ -31,8 +31,8 @@ type session struct {
 	reader  func()        // read, bound once
 	writer  sync.WaitGroup
 	cutOnce sync.Once
-	// sentAway says that the other end no longer serves us. It is the reader's until gone is closed.
-	sentAway bool
+	// sentAway is set if the other end no longer serves us. It is the reader's until gone is closed.
+	sentAway *lnwire.Redirect
 
 	mu        sync.Mutex
 	reason    error // why it ends; nil until then
@@ -40,6 +40,7 @@ type session struct {
 	unread    int       // cost of the input that the shard has not finished with
 	allowedAt time.Time // when the input so far is within Limits.Rate
 	ticket    *ticket
+	told      *lnwire.Addresses // the last that it was sent
 	out       outbox
 	life      liveness
 }
@@ -80,6 +81,7 @@ func (s *session) start() {
 		s.dismantle()
 		return
 	}
+	s.advertise()
 	s.m.cfg.Deliver(s.peer, &Up{Link: s, ticket: ticket})
 	s.read()
 }
@@ -119,7 +121,9 @@ func (s *session) dismantle() {
 	close(s.gone)
 	s.m.cfg.Log.Debug("link ended", "peer", s.peer, "reason", s.reason)
 
-	s.writer.Wait()
+	if s.writer.Wait(); errors.Is(s.reason, errElsewhere) && s.follows() {
+		s.sendAway()
+	}
 	s.conn.drain()
 	s.cutTimer.Stop()
 	s.cut()
@@ -134,22 +138,22 @@ func (s *session) Peer() ln.NodeID { return s.peer }
 func (s *session) Init() *lnwire.Init { return s.init }
 
 func (s *session) Close() {
-	here, _ := s.m.cfg.Locate(s.peer)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !here {
-		s.sendAway()
+	reason := errElsewhere
+	if here, _ := s.m.cfg.Locate(s.peer); here {
+		reason = errClosedHere
 	}
-	s.endLocked(errClosedHere, linger)
+	s.end(reason, linger)
 }
 
-// sendAway tells a caller not to try this machine first, since it may be cut off from the one that leads
-// now. The caller holds mu.
+// sendAway tells a caller where its shard went. A handover is known in a moment. If nothing is, this
+// machine may be cut off, and the caller does better to try the others first.
 func (s *session) sendAway() {
-	if !s.dialled && s.init.Has(lnwire.Settlements) {
-		s.send(&lnwire.Redirect{})
-	}
+	addr, _ := s.m.awaitLeader(s.m.ctx, s.peer, handOverWait)
+	_ = s.stream.Write([][]byte{lnwire.Encode(nil, &lnwire.Redirect{Addr: addr})}) // the link ends either way
 }
+
+// follows reports whether the other end is a caller that takes our word on where to dial.
+func (s *session) follows() bool { return !s.dialled && s.init.Has(lnwire.Settlements) }
 
 // end stops reading and queueing at once, and gives what is queued until grace has passed.
 func (s *session) end(reason error, grace time.Duration) {

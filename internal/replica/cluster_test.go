@@ -150,7 +150,7 @@ func (s *severable) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	if apart := s.c.apart.Load(); apart != nil && (*apart == [2]string{s.from, s.to} || *apart == [2]string{s.to, s.from}) {
-		return len(b), nil
+		return 0, errors.New("no route")
 	}
 	return s.Conn.Write(b)
 }

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/replica/balance"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
@@ -24,6 +26,7 @@ const (
 // gossip is what a machine knows of the others.
 type gossip struct {
 	news signal
+	door atomic.Pointer[Door]
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
 
@@ -32,10 +35,51 @@ type gossip struct {
 	heard  map[int]hearsay
 }
 
-// hearsay is the roster that another machine last said it had stored.
+// report is what a machine tells the others in each round.
+type report struct {
+	// Roster is as it is on the disk.
+	Roster roster
+	Crowd  balance.Crowd
+}
+
+// hearsay is another machine's last report.
 type hearsay struct {
-	roster roster
-	at     time.Time
+	report
+	at time.Time
+}
+
+// Door is where a cluster machine's peers come in. Its methods must be quick.
+type Door interface {
+	// Connections returns how many are open, and the most that can be.
+	Connections() (open, most int)
+	// Relist says that Members may have changed.
+	Relist()
+}
+
+// Attach keeps a Door informed, and leads from going to a machine that has no room for their peers.
+func (h *Host) Attach(d Door) {
+	h.gossip.door.Store(&d)
+	h.gossip.news.raise()
+}
+
+// crowds returns each machine's connections. Nothing is known of one that cannot be reached.
+func (h *Host) crowds(machines int) []balance.Crowd {
+	all := make([]balance.Crowd, machines)
+	for machine := range all {
+		if machine == h.cfg.Self {
+			all[machine] = h.crowd()
+		} else if h.Linked(machine) {
+			all[machine] = h.heard(machine).Crowd
+		}
+	}
+	return all
+}
+
+func (h *Host) crowd() (c balance.Crowd) {
+	if d := h.gossip.door.Load(); d != nil {
+		c.Open, c.Most = (*d).Connections()
+	}
+	return c
 }
 
 func (h *Host) loadRoster() error {
@@ -59,9 +103,9 @@ func (h *Host) heard(machine int) hearsay {
 }
 
 func (h *Host) receiveRoster(from int, body []byte) {
-	var theirs roster
+	var theirs report
 	err := codec.Unmarshal(body, &theirs)
-	for machine := range theirs {
+	for machine := range theirs.Roster {
 		if machine < 0 || machine >= MaxMachines {
 			err = fmt.Errorf("it lists machine %d", machine)
 		}
@@ -72,7 +116,7 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	}
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
-	if h.gossip.heard[from] = (hearsay{theirs, time.Now()}); !h.gossip.roster.knows(theirs) {
+	if h.gossip.heard[from] = (hearsay{theirs, time.Now()}); !h.gossip.roster.knows(theirs.Roster) {
 		h.gossip.news.raise()
 	}
 }
@@ -107,14 +151,14 @@ func (h *Host) spreadRoster() error {
 		h.gossip.mu.Lock()
 		defer h.gossip.mu.Unlock()
 		for _, theirs := range h.gossip.heard {
-			r = r.merge(theirs.roster)
+			r = r.merge(theirs.Roster)
 		}
 		return r, nil
 	})
 	if err != nil {
 		return err
 	}
-	packet := [][]byte{append([]byte{rosterPacket}, codec.Marshal(h.roster())...)}
+	packet := [][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd()})...)}
 	for machine := range h.Members() {
 		if machine != h.cfg.Self {
 			h.mesh.Send(machine, packet)
@@ -123,7 +167,7 @@ func (h *Host) spreadRoster() error {
 	return nil
 }
 
-// relist tells the mesh and the Cores which machines there are.
+// relist tells the mesh, the Door and the Cores which machines there are.
 func (h *Host) relist(members []Member, groups []GroupStatus) {
 	addrs := make([]string, len(members))
 	for machine, m := range members {
@@ -132,6 +176,9 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 		}
 	}
 	h.mesh.Relist(addrs)
+	if d := h.gossip.door.Load(); d != nil {
+		(*d).Relist()
+	}
 	for _, w := range h.workers {
 		w.Resume(core.Do(func(c *core.Core) { c.Grow(len(members)) }))
 	}

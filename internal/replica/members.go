@@ -107,7 +107,7 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 func (h *Host) spread(ctx context.Context, change roster) error {
 	return h.await(ctx, func() bool {
 		for other := range h.Members() {
-			if other != h.cfg.Self && h.Linked(other) && !h.heard(other).roster.knows(change) {
+			if other != h.cfg.Self && h.Linked(other) && !h.heard(other).Roster.knows(change) {
 				return false
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -234,6 +235,25 @@ func TestANumberIsNotGivenAgainWhenEveryListOfMachinesIsLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first+1, second)
 	require.Equal(t, "first", c.hosts[1].Members()[first].Mesh)
+}
+
+// crowded is a Door with room for 100.
+type crowded struct{ open atomic.Int32 }
+
+func (d *crowded) Connections() (open, most int) { return int(d.open.Load()), 100 }
+
+func (*crowded) Relist() {}
+
+func TestAFullMachineIsReportedByTheOthers(t *testing.T) {
+	t.Parallel()
+	c, door := newCluster(t, 3, 1, nil), new(crowded)
+	c.hosts[2].Attach(door)
+	door.open.Store(100)
+	eventually(t, "it says why", func() bool {
+		return strings.HasPrefix(c.hosts[0].Unsettled(nil), "machine 2 is full and refuses peers, with 100 of 100 connections")
+	})
+	door.open.Store(90)
+	c.even(0)
 }
 
 func TestTwentyFourMachines(t *testing.T) {

@@ -66,7 +66,7 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen map[int]presen
 	if planner != h.cfg.Self {
 		return
 	}
-	for _, wish := range balance.Plan(standings, groups) {
+	for _, wish := range balance.Plan(standings, groups, h.crowds(len(members))...) {
 		h.worker(wish.Group).Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
 	}
 }
@@ -75,7 +75,11 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen map[int]presen
 // nothing, any one machine can be stopped, and so can all that are drained.
 func (h *Host) Unsettled(groups []GroupStatus) string {
 	members := h.Members()
-	standings := make([]balance.Standing, len(members))
+	standings, crowds := make([]balance.Standing, len(members)), h.crowds(len(members))
+	if machine := slices.IndexFunc(crowds, balance.Crowd.Full); machine >= 0 {
+		return fmt.Sprintf("machine %d is full and refuses peers, with %d of %d connections; add a machine, or raise the limit on open files",
+			machine, crowds[machine].Open, crowds[machine].Most)
+	}
 	for machine, m := range members {
 		standings[machine] = balance.Ready
 		if seats := Seats(groups, machine); m.Drained && seats > 0 {
@@ -94,7 +98,7 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 		return "some groups are moving"
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
 		return "some replicas are behind"
-	case len(balance.Plan(standings, groups)) > 0:
+	case len(balance.Plan(standings, groups, crowds...)) > 0:
 		return "the groups are not spread evenly yet"
 	}
 	return ""

@@ -76,6 +76,7 @@ func (s *shard) loadPeers() {
 func (s *shard) dial(c *op.Connect) {
 	s.remote(c.Peer).addrs = c.Addrs
 	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
+	s.recallAddresses(s.peers[c.Peer])
 }
 
 func (s *shard) connect(c *op.Connect, call *group.Call) {
@@ -109,7 +110,9 @@ func (s *shard) disconnect(id ln.NodeID) {
 	s.env.Delete(peerKey(id))
 	s.env.After(func() { s.Dialer.Forget(id) })
 	r := s.remote(id)
-	r.addrs = nil
+	if r.addrs = nil; len(r.channels) == 0 {
+		s.forgetAddresses(r)
+	}
 	s.hangUp(r)
 }
 

@@ -77,6 +77,9 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 			e.ReceivePolicy(m)
 		}
 		return nil
+	case *lnwire.Addresses:
+		s.learnAddresses(r, m.Addrs)
+		return nil
 	case *lnwire.Throttle:
 		r.allowed = advice{float64(m.Share) / lnwire.WholeShare, s.shared.Now}
 		return nil

@@ -39,6 +39,8 @@ type Config struct {
 	Dialer peer.Dialer
 	// Prefer, if set, is told which peers are in the middle of a splice.
 	Prefer func(ln.NodeID, bool)
+	// Learn, if set, is told where a hub that the Dialer keeps says that it is.
+	Learn func(ln.NodeID, []string)
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
 	// Alone says that the node has one machine, so that nothing would notice an old disk.

@@ -38,6 +38,8 @@ func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          cacheBytes,
 		MemTableSize:       uint64(cacheBytes / 4),
+		// Peers may take all but 1,024 of the process's descriptors.
+		MaxOpenFiles: 512,
 		// Every compaction costs flushes that the log would have to queue behind.
 		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 64,

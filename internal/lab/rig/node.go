@@ -67,6 +67,8 @@ type Node struct {
 	Mute      bool
 	// Preferred holds the peers that its shards say are mid-splice.
 	Preferred map[ln.NodeID]bool
+	// Learned holds where its shards last said that each hub is.
+	Learned map[ln.NodeID][]string
 	// Lookups, if set, is given the chain's answer to each look-up, to pass on late or changed.
 	Lookups func(outputs []chain.Output, done func([]chain.Output))
 
@@ -84,12 +86,13 @@ func (w *World) Node(name string, o Options) *Node {
 	}
 	ring := keys.NewRing(sha256.Sum256([]byte(name)))
 	n := &Node{Options: o, Name: name, ID: ring.NodeID(), Ring: ring, Mail: w.Sim.NewNode(), world: w, wires: map[ln.NodeID]*Wire{}}
-	n.Preferred = map[ln.NodeID]bool{}
+	n.Preferred, n.Learned = map[ln.NodeID]bool{}, map[ln.NodeID][]string{}
 	n.view = &view{Source: w.Chain.Source(), node: n}
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
+		Learn: func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs },
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
@@ -254,7 +257,7 @@ func (n *Node) Channels() (channels []op.Channel) {
 // onDisk asks a copy of a shard that has only its committed records, and sees no chain.
 func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
 	cfg := n.shard
-	cfg.Prefer = nil
+	cfg.Prefer, cfg.Learn = nil, nil
 	cfg.Observer, cfg.Log, cfg.Chain = nil, nil, &view{Source: n.view.Source, node: &Node{Mute: true}, blindAt: &chain.Cursor{}}
 	return grouptest.New(0).NewNode().Add(g.Env().Self(), func(env group.Env) group.App {
 		for _, key := range g.Keys("") {

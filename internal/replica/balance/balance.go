@@ -33,11 +33,19 @@ const (
 	hotRatio = 2
 )
 
+// Crowd is a machine's connections, and the most that it can have. The zero Crowd has no limit.
+type Crowd struct{ Open, Most int }
+
+// Full allows for the few places that peers have just left.
+func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
+
 type machine struct {
 	Standing
+	Crowd
 	// seats counts moves under way as done.
 	seats, arrivals int
 	leads, load     int
+	shards          int // among its leads
 }
 
 type planner struct {
@@ -45,11 +53,13 @@ type planner struct {
 	// groups has those that can still take a wish in this round.
 	groups []core.Status
 	wishes []core.Wish
+	// perShard is the connections that go with a shard's lead. A hash spreads peers evenly.
+	perShard int
 }
 
 // Plan returns the next moves, which are none once the cluster is even. The groups are as one
-// machine sees them, and standings has the machines by number.
-func Plan(standings []Standing, groups []core.Status) []core.Wish {
+// machine sees them, and standings and any crowds have the machines by number.
+func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wish {
 	p := &planner{machines: make([]machine, len(standings))}
 	for i, standing := range standings {
 		p.machines[i].Standing = standing
@@ -60,6 +70,7 @@ func Plan(standings []Standing, groups []core.Status) []core.Wish {
 		}
 		p.count(g)
 	}
+	p.countPeers(crowds)
 	for _, g := range slices.Clone(p.groups) {
 		p.evacuate(g)
 	}
@@ -83,12 +94,30 @@ func (p *planner) count(g core.Status) {
 	}
 	p.machines[g.Leader].leads++
 	p.machines[g.Leader].load += g.Load
+	if !pinned(g) {
+		p.machines[g.Leader].shards++
+	}
 	if !g.Crew.Moving() {
 		p.groups = append(p.groups, g)
 	} else if !g.Crew.Joint && p.machines[g.Crew.In].Standing != Ready {
 		p.wish(g, core.CancelMove, g.Crew.Out, g.Crew.In)
 	}
 }
+
+// countPeers counts those who have yet to follow their shard as if they had.
+func (p *planner) countPeers(crowds []Crowd) {
+	var open, shards int
+	for i, c := range crowds {
+		open, shards = open+c.Open, shards+p.machines[i].shards
+	}
+	p.perShard = open / max(shards, 1)
+	for i, c := range crowds {
+		p.machines[i].Crowd = Crowd{max(c.Open, p.machines[i].shards*p.perShard), c.Most}
+	}
+}
+
+// hasRoom reports whether a machine can lead another shard and not be full.
+func (p *planner) hasRoom(m machine) bool { return !Crowd{m.Open + p.perShard, m.Most}.Full() }
 
 func (p *planner) wish(g core.Status, kind core.WishKind, from, to int) {
 	p.wishes = append(p.wishes, core.Wish{Group: g.ID, Epoch: g.Crew.Epoch, Kind: kind, From: from, To: to})
@@ -166,7 +195,7 @@ func (p *planner) shedLead(from int) {
 			continue
 		}
 		for _, to := range g.Crew.Seats {
-			if p.machines[to].Standing != Ready || slices.Contains(g.Behind, to) {
+			if p.machines[to].Standing != Ready || slices.Contains(g.Behind, to) || !p.hasRoom(p.machines[to]) {
 				continue
 			}
 			if gain := leadGain(p.machines[from], p.machines[to], g.Load); slices.Compare(gain[:], bestGain[:]) > 0 {
@@ -182,20 +211,24 @@ func (p *planner) shedLead(from int) {
 	p.machines[from].load -= best.Load
 	p.machines[bestTo].leads++
 	p.machines[bestTo].load += best.Load
+	p.machines[bestTo].Open += p.perShard
 }
 
-// gain ranks handovers: relief of a hot machine first, then evening out the count, then the lightest.
-type gain [3]int
+// gain ranks handovers: relief of a full machine first, then of a hot one, then evening out the count,
+// then the lightest.
+type gain [4]int
 
 // leadGain is zero for a handover that is not worth making. Neither kind undoes the other: relief
 // narrows a gap in load, and evening out never widens one that could matter.
 func leadGain(from, to machine, load int) gain {
 	gap := from.load - to.load
 	switch {
+	case from.Full():
+		return gain{1, 0, from.leads - to.leads, -load}
 	case from.load >= hotLoad && from.load >= hotRatio*to.load && load > from.load/1000 && load <= gap*3/4:
-		return gain{min(load, gap-load)}
+		return gain{0, min(load, gap-load)}
 	case from.leads-to.leads > 1 && (load <= gap || to.load+load < hotLoad/2):
-		return gain{0, from.leads - to.leads, -load}
+		return gain{0, 0, from.leads - to.leads, -load}
 	}
 	return gain{}
 }

@@ -18,6 +18,21 @@ type cluster struct {
 	standings []balance.Standing
 	groups    []core.Status
 	granted   map[core.WishKind]int
+	// perShard peers follow each shard's lead, as far as its machine has room for them.
+	perShard, room int
+}
+
+func (c *cluster) crowds() []balance.Crowd {
+	crowds := make([]balance.Crowd, len(c.standings))
+	for _, g := range c.groups[1:] {
+		crowds[g.Leader].Open = min(crowds[g.Leader].Open+c.perShard, c.room)
+	}
+	for i, standing := range c.standings {
+		if standing == balance.Ready {
+			crowds[i].Most = c.room
+		}
+	}
+	return crowds
 }
 
 func newCluster(t *testing.T, machines, groups int) *cluster {
@@ -33,7 +48,7 @@ func newCluster(t *testing.T, machines, groups int) *cluster {
 func (c *cluster) settle() {
 	c.granted = map[core.WishKind]int{}
 	for round := 0; ; round++ {
-		wishes := balance.Plan(c.standings, c.groups)
+		wishes := balance.Plan(c.standings, c.groups, c.crowds()...)
 		if len(wishes) == 0 {
 			return
 		}
@@ -131,6 +146,41 @@ func TestABusyShardGetsItsMachineToItself(t *testing.T) {
 	c.settle()
 	require.Equal(t, 1, busy.Leader)
 	require.Equal(t, 1, len(slices.DeleteFunc(slices.Clone(c.groups), func(g core.Status) bool { return g.Leader != 1 || g.Load == 0 })))
+}
+
+func TestReliefOfAHotMachineFillsNoOther(t *testing.T) {
+	c := newCluster(t, 3, 49)
+	c.perShard, c.room = 1000, 18_976
+	for i := range c.groups {
+		c.groups[i].Load = 200 << 10
+	}
+	c.groups[4].Load = 20 << 20
+	c.settle()
+	require.Equal(t, 12_000, c.crowds()[1].Open)
+	require.False(t, slices.ContainsFunc(c.crowds(), balance.Crowd.Full), "%v", c.crowds())
+}
+
+func TestAFullMachineIsRelievedOnlyByOneWithRoom(t *testing.T) {
+	c := newCluster(t, 3, 49)
+	c.perShard, c.room = 1000, 18_976
+	for i := range c.groups {
+		c.groups[i].Leader, c.groups[i].Load = 1+i%2, 2<<20*oneIf(i < 2)
+	}
+	c.standings[0] = balance.Absent
+	c.settle()
+	require.Empty(t, c.granted, "both that are left are full")
+
+	c.standings[0] = balance.Ready
+	c.settle()
+	require.False(t, slices.ContainsFunc(c.crowds(), balance.Crowd.Full), "%v", c.crowds())
+}
+
+func TestAMachineWithALowerLimitLeadsLess(t *testing.T) {
+	c := newCluster(t, 3, 10)
+	wishes := balance.Plan(c.standings, c.groups, balance.Crowd{Open: 768, Most: 768}, balance.Crowd{Open: 900, Most: 9000}, balance.Crowd{Open: 900, Most: 9000})
+	require.Len(t, wishes, 1)
+	require.Equal(t, core.MoveLead, wishes[0].Kind)
+	require.Zero(t, wishes[0].From)
 }
 
 func TestBusyShardsAreKeptApart(t *testing.T) {

@@ -1,0 +1,60 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+func TestCallersAreToldTheAddressesAndEachChange(t *testing.T) {
+	t.Parallel()
+	hub, phone := start(t, hubKey), start(t, phoneKey)
+	told := func() []string { return phone.collect(1)[0].(*lnwire.Addresses).Addrs }
+	hub.Advertise([]string{"a.example:1", "b.example:1"})
+	standard := hub.visit(otherKey)
+	link := next[Up](hub).Link
+	connect(phone, hub, hub.addr)
+	require.Equal(t, []string{"a.example:1", "b.example:1"}, told())
+
+	hub.Advertise([]string{"a.example:1", "b.example:1"})
+	phone.quiet(moment)
+	var many []string
+	for i := range maxAddresses + 2 {
+		many = append(many, fmt.Sprint("c.example:", i))
+	}
+	hub.Advertise(append(many, "no port"))
+	require.Equal(t, many[2:], told())
+
+	link.Send(&lnwire.Stfu{})
+	hear[*lnwire.Stfu](standard)
+}
+
+func TestLearnedAddressesAreTriedBeforeGivenOnes(t *testing.T) {
+	t.Parallel()
+	first, added := start(t, hubKey), start(t, hubKey)
+	phone := start(t, phoneKey)
+	connect(phone, first, first.addr)
+	phone.Learn(id(hubKey), []string{added.addr})
+	first.Close()
+	next[Up](added)
+
+	k := &keeper{last: "last", told: []string{"told"}, addrs: []string{"given"}}
+	require.Equal(t, []string{"last", "told", "given"}, k.known())
+}
+
+func TestBadAddressesEndTheLink(t *testing.T) {
+	t.Parallel()
+	m := start(t, phoneKey)
+	for _, addrs := range [][]string{{"no port"}, {strings.Repeat("a", 300) + ":1"}, slices.Repeat([]string{"a.example:1"}, maxAddresses+1)} {
+		c := m.visit(hubKey)
+		next[Up](m)
+		c.say(&lnwire.Addresses{Addrs: addrs})
+		c.warned("addresses")
+		next[Down](m)
+	}
+}

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// addressesPrefix is followed by a hub's node id, and holds its whereabouts.
+const addressesPrefix = 'A'
+
+// whereabouts is where a hub last said its machines were. It outlasts a disconnection, so that a phone
+// finds a hub whose first machines are all gone. Given is what we dialled the hub with at that time.
+type whereabouts struct{ Given, Told []string }
+
+func addressesKey(id ln.NodeID) []byte { return append([]byte{addressesPrefix}, id[:]...) }
+
+func (s *shard) whereabouts(r *remote) *whereabouts {
+	if stored := s.env.Get(addressesKey(r.id)); stored != nil {
+		return codec.Stored[whereabouts](stored)
+	}
+	return nil
+}
+
+// learnAddresses listens only to a peer that we dial.
+func (s *shard) learnAddresses(r *remote, told []string) {
+	if w := s.whereabouts(r); len(r.addrs) > 0 && (w == nil || !slices.Equal(w.Told, told)) {
+		s.env.Put(addressesKey(r.id), codec.Marshal(whereabouts{r.addrs, told}))
+		s.passOnAddresses(r, told)
+	}
+}
+
+// recallAddresses lets new addresses from our user overrule what the hub once said.
+func (s *shard) recallAddresses(r *remote) {
+	switch w := s.whereabouts(r); {
+	case w == nil:
+	case slices.Equal(w.Given, r.addrs):
+		s.passOnAddresses(r, w.Told)
+	default:
+		s.forgetAddresses(r)
+	}
+}
+
+func (s *shard) forgetAddresses(r *remote) {
+	if s.whereabouts(r) != nil {
+		s.env.Delete(addressesKey(r.id))
+		s.passOnAddresses(r, nil)
+	}
+}
+
+func (s *shard) passOnAddresses(r *remote, told []string) {
+	if s.Learn != nil {
+		s.env.After(func() { s.Learn(r.id, told) })
+	}
+}
