@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,13 +156,21 @@ func TestCrossingDialsSettleOnOneLink(t *testing.T) {
 }
 
 func crossDials(t *testing.T) {
-	// Neither connects until both have decided to.
+	// Neither connects until both have decided to. A second dial hangs: the loser's may come before a busy
+	// host has shown it the winner's link, and the two must settle without one.
 	var decided sync.WaitGroup
+	var again sync.Map
 	decided.Add(2)
 	together := func(c *Config) {
-		dial, arrive := c.Dial, sync.OnceFunc(decided.Done)
+		var dialled atomic.Bool
+		dial := c.Dial
 		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			arrive()
+			if dialled.Swap(true) {
+				again.Store(c.Key, true)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			decided.Done()
 			decided.Wait()
 			return dial(ctx, addr)
 		}
@@ -184,7 +193,8 @@ func crossDials(t *testing.T) {
 	a.quiet(moment)
 	near.Send(&lnwire.Stfu{})
 	b.collect(1)
-	require.Len(t, a.takeDials(), 1)
+	_, twice := again.Load(secret(hubKey))
+	require.False(t, twice, "the winner dialled again")
 }
 
 func TestKeepRetriesUntilForgottenAndOnlyWhereItLeads(t *testing.T) {
