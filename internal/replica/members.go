@@ -32,8 +32,7 @@ func (h *Host) members(r roster) []Member {
 	}
 	all := make([]Member, count)
 	for machine := range all {
-		l := r[machine]
-		if all[machine] = (Member{l.Mesh, l.Peer, l.Drained}); machine < len(h.cfg.Machines) {
+		if all[machine] = Member(r[machine]); machine < len(h.cfg.Machines) {
 			all[machine].Mesh = h.cfg.Machines[machine]
 		}
 	}
