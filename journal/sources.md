@@ -84,8 +84,9 @@ Each of these is deliberate, and we found no way for it to lose a record.
 
 - A node with no confirmed coin cannot pay for an HTLC transaction on its own commitment. A phone keeps no reserve by default, and
   often has no coin to keep. If its hub goes silent with an HTLC open, it cannot claim that HTLC.
-- Any member can fill an unconfirmed settlement's limit on descendants. A commitment on that settlement then waits until it is mined,
-  and nothing bumps a settlement unasked. The peer of a standard splice can do the same, and can also bring unconfirmed inputs.
+- Any member can fill an unconfirmed settlement's limit on descendants. A commitment on that settlement then waits until it is mined.
+  The hub's own child still gets in, on servers that have the carve-out. The peer of a standard splice can do the same, can also bring
+  unconfirmed inputs, and nothing bumps that splice unasked.
 - An HTLC is claimed on chain with 10 blocks left, where BOLT 2 suggests 18.
 - A payment of ours that is not worth taking back is reported as failed while its output is unspent: under 10,000 sat after 12
   blocks, and otherwise after 1,020.
