@@ -135,8 +135,9 @@ type Channel struct {
 	// resumed is when the last pause ended.
 	resumed time.Time
 	unsaved unsaved
-	// savedPoints is what the store has of round.points.
-	savedPoints [2]points
+	// These are what the store has of the peer's points, and of the txids in sigs.
+	savedPoints points
+	savedSigned txidList
 	events      []any
 }
 
@@ -151,6 +152,15 @@ func (c *Channel) secrets() *commit.Secrets {
 
 // secret returns the per-commitment secret of one of our commitments.
 func (c *Channel) secret(number uint64) curve.Scalar { return c.chain.Secret(c.secrets().Seed, number) }
+
+// derivePoints fills in our own two per-commitment points, which a channel that was just loaded lacks.
+func (c *Channel) derivePoints() {
+	if c.Held.Point == (curve.Point{}) {
+		c.env.Curve.Public(c.secret(c.Held.Number), &c.Held.Point)
+		c.env.Curve.Public(c.secret(c.Held.Number+1), &c.NextLocalPoint)
+		c.env.Curve.Wait()
+	}
+}
 
 func (c *Channel) serial() uint64 {
 	c.Serial++

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
@@ -40,7 +41,8 @@ type Env struct {
 	Height, Tip int32
 	FeeRate     ln.FeeRate
 
-	key [32]byte
+	key    [32]byte
+	record codec.Walker
 }
 
 // Conn is one connection to a peer, shared by all its channels.

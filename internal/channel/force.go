@@ -115,6 +115,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !router.IsForward(h.Origin),
 		})
 	}
+	c.derivePoints()
 	s.Ours, s.Theirs = c.frozenCommitment(c.Held), []onchain.Commitment{c.frozenCommitment(c.Acked)}
 	if c.Signed != nil {
 		s.Theirs = append(s.Theirs, c.frozenCommitment(*c.Signed))

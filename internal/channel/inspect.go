@@ -16,6 +16,7 @@ func (c *Channel) Commitments() *op.Commitments {
 func (c *Channel) commitments() *op.Commitments {
 	list := &op.Commitments{Channel: *c.View()}
 	fundings := c.fundings(func(k *candidate) bool { return c.sigsOn(&k.funding) != nil })
+	c.derivePoints()
 	t, on := c.template(true, c.Held, fundings)
 	for i, f := range fundings {
 		tx, toLocal := t.Signed(c.env.Curve, on[i], c.fundingKey(f), c.sigsOn(f).Commit)

@@ -49,8 +49,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.Funding = new(c.newFunding())
 	c.Funding.Capacity = capacity
-	env.Curve.Public(c.secret(0), &c.Held.Point)
-	env.Curve.Public(c.secret(1), &c.NextLocalPoint)
+	c.derivePoints()
 	c.Local = side{
 		Party:       commit.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
 		MaxInFlight: math.MaxUint64, MaxHTLCs: maxHTLCs, MinHTLC: 1,

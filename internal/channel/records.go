@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
@@ -23,7 +25,7 @@ func (f *feeUpdate) Walk(w *codec.Walker) {
 	codec.Number(w, &f.Rate)
 }
 
-// Walk leaves out the points, which change less often and are stored apart.
+// Walk leaves out the points, which change less often. The peer's are stored apart, and ours are derived.
 func (r *round) Walk(w *codec.Walker) {
 	codec.Number(w, &r.Ours)
 	codec.Number(w, &r.Theirs)
@@ -39,7 +41,7 @@ func (r *round) Walk(w *codec.Walker) {
 	w.Flags(&r.RevokedLast)
 }
 
-// points are those of one side's oldest unrevoked commitment, and of the next.
+// points are those of the peer's oldest unrevoked commitment, and of the next.
 type points struct{ current, next curve.Point }
 
 func (p *points) Walk(w *codec.Walker) {
@@ -47,13 +49,10 @@ func (p *points) Walk(w *codec.Walker) {
 	w.Array(p.next[:])
 }
 
-// points returns ours and then the peer's.
-func (r *round) points() [2]points {
-	return [2]points{{r.Held.Point, r.NextLocalPoint}, {r.Acked.Point, r.NextRemotePoint}}
-}
+func (r *round) peerPoints() points { return points{r.Acked.Point, r.NextRemotePoint} }
 
-func (r *round) setPoints(p [2]points) {
-	r.Held.Point, r.NextLocalPoint, r.Acked.Point, r.NextRemotePoint = p[0].current, p[0].next, p[1].current, p[1].next
+func (r *round) setPeerPoints(p points) {
+	r.Acked.Point, r.NextRemotePoint = p.current, p.next
 	if r.Signed != nil {
 		r.Signed.Point = r.NextRemotePoint
 	}
@@ -62,12 +61,18 @@ func (r *round) setPoints(p [2]points) {
 // sigList holds the peer's signatures on each funding.
 type sigList []fundingSigs
 
+// Walk leaves out the txids, which seldom change and are stored apart.
 func (l *sigList) Walk(w *codec.Walker) {
 	codec.List(w, l, func(s *fundingSigs, w *codec.Walker) {
-		w.Array(s.TxID[:])
 		w.Array(s.Sigs.Commit[:])
 		codec.List(w, &s.Sigs.HTLCs, func(sig *curve.Signature, w *codec.Walker) { w.Array(sig[:]) })
 	})
+}
+
+type txidList []chainhash.Hash
+
+func (l *txidList) Walk(w *codec.Walker) {
+	codec.List(w, l, func(id *chainhash.Hash, w *codec.Walker) { w.Array(id[:]) })
 }
 
 type slotRecord commit.Slot

@@ -53,6 +53,7 @@ func (c *Channel) Connect(conn *Conn) {
 
 // numbers returns the part of channel_reestablish that compares histories.
 func (c *Channel) numbers() *lnwire.ChannelReestablish {
+	c.derivePoints()
 	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.Held.Number + 1, NextRevocation: c.Acked.Number, MyCurrentPoint: c.Held.Point}
 	if c.Acked.Number > 0 {
 		m.YourLastSecret, _ = c.revocations.Secret(c.Acked.Number - 1)

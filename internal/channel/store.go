@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
@@ -28,7 +30,8 @@ const (
 const (
 	bookKind   = 'b'
 	htlcKind   = 'h' // then direction and id
-	pointsKind = 'p' // then the side
+	signedKind = 'o' // the fundings that the signatures are on
+	pointsKind = 'p' // the peer's
 	roundKind  = 'r'
 	sigsKind   = 's'
 	slotKind   = 'v' // then the slot
@@ -105,7 +108,7 @@ func (c *Channel) Save() (viewChanged bool) {
 		store.Put(c.key(bookKind), codec.Marshal(&c.book))
 	}
 	if u.sigs {
-		store.Put(c.key(sigsKind), codec.Marshal(&c.sigs))
+		c.saveSigs()
 	}
 	if u.frozen {
 		store.Put(c.key(frozenKind), codec.Marshal(c.frozen))
@@ -114,19 +117,32 @@ func (c *Channel) Save() (viewChanged bool) {
 		store.Put(c.key(closerKind), u.closer)
 	}
 	for _, slot := range u.slots {
-		store.Put(append(c.key(slotKind), byte(slot)), codec.Marshal((*slotRecord)(&c.revocations.Slots[slot])))
+		c.put(append(c.key(slotKind), byte(slot)), (*slotRecord)(&c.revocations.Slots[slot]))
 	}
-	for side, p := range c.points() {
-		if saved := &c.savedPoints[side]; p != *saved {
-			*saved = p
-			store.Put(append(c.key(pointsKind), byte(side)), codec.Marshal(saved))
-		}
+	if p := c.peerPoints(); p != c.savedPoints {
+		c.savedPoints = p
+		c.put(c.key(pointsKind), &c.savedPoints)
 	}
 	if u.round {
-		store.Put(c.key(roundKind), codec.Marshal(&c.round))
+		c.put(c.key(roundKind), &c.round)
 		c.saveHTLCs(u)
 	}
 	return u.view
+}
+
+func (c *Channel) put(key []byte, record codec.Flat) {
+	c.env.Store.Put(key, c.env.record.Flatten(record))
+}
+
+func (c *Channel) saveSigs() {
+	if !slices.EqualFunc(c.sigs, c.savedSigned, func(s fundingSigs, id chainhash.Hash) bool { return s.TxID == id }) {
+		c.savedSigned = make(txidList, len(c.sigs))
+		for i := range c.sigs {
+			c.savedSigned[i] = c.sigs[i].TxID
+		}
+		c.put(c.key(signedKind), &c.savedSigned)
+	}
+	c.put(c.key(sigsKind), &c.sigs)
 }
 
 func (c *Channel) saveHTLCs(u unsaved) {
@@ -139,13 +155,13 @@ func (c *Channel) saveHTLCs(u unsaved) {
 	}
 	for _, h := range u.retired {
 		key := h.key(historyKey(c.Alias, c.Acked.Number))
-		store.Put(key, codec.Marshal(&pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since}))
+		c.put(key, &pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since})
 	}
 	for _, h := range c.htlcs {
 		if !h.stored {
-			store.Create(h.key(c.key(htlcKind)), codec.Marshal(h))
+			store.Create(h.key(c.key(htlcKind)), c.env.record.Flatten(h))
 		} else if h.dirty {
-			store.Put(h.key(c.key(htlcKind)), codec.Marshal(h))
+			c.put(h.key(c.key(htlcKind)), h)
 		}
 		h.dirty, h.stored = false, true
 	}
@@ -182,7 +198,7 @@ func Load(env *Env) []*Channel {
 func load(env *Env, prefix []byte) (channels []*Channel) {
 	var c *Channel
 	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
-		switch kind, rest := key[9], key[10:]; kind {
+		switch kind := key[9]; kind {
 		case bookKind: // sorts first
 			c = &Channel{book: *codec.Stored[book](value), env: env}
 			channels = append(channels, c)
@@ -193,13 +209,18 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)
 		case pointsKind: // sorts before the round
-			c.savedPoints[rest[0]] = *codec.Stored[points](value)
+			c.savedPoints = *codec.Stored[points](value)
 		case roundKind:
 			c.round = *codec.Stored[round](value)
-			c.setPoints(c.savedPoints)
+			c.setPeerPoints(c.savedPoints)
 			c.dropOnions()
+		case signedKind: // sorts before the signatures
+			c.savedSigned = *codec.Stored[txidList](value)
 		case sigsKind:
 			c.sigs = *codec.Stored[sigList](value)
+			for i := range c.sigs {
+				c.sigs[i].TxID = c.savedSigned[i]
+			}
 		case slotKind: // slots fill from the lowest
 			c.revocations.Slots = append(c.revocations.Slots, commit.Slot(*codec.Stored[slotRecord](value)))
 		}

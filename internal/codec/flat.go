@@ -41,6 +41,13 @@ func flatten(head []byte, v Flat) []byte {
 	return out
 }
 
+// Flatten encodes v in w's own memory, which the next call overwrites.
+func (w *Walker) Flatten(v Flat) []byte {
+	w.data = w.data[:0]
+	v.Walk(w)
+	return w.data
+}
+
 func unflatten(data []byte, v Flat) error {
 	w := &Walker{data: data, reading: true}
 	if v.Walk(w); w.broken || len(w.data) > 0 {

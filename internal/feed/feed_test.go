@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ type memory struct {
 
 func (memory) Now() time.Time             { return time.Unix(1, 0) }
 func (m memory) Get(key []byte) []byte    { return m.records[string(key)] }
-func (m memory) Put(key, value []byte)    { m.records[string(key)] = value }
+func (m memory) Put(key, value []byte)    { m.records[string(key)] = bytes.Clone(value) }
 func (m memory) Create(key, value []byte) { m.Put(key, value) }
 func (m memory) Delete(key []byte)        { delete(m.records, string(key)) }
 

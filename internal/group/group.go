@@ -33,7 +33,7 @@ type Store interface {
 	// Scan visits the keys that begin with prefix and are not below from, in order, until visit
 	// returns false. visit must not write, and must copy what it keeps.
 	Scan(prefix, from []byte, visit func(key, value []byte) bool)
-	// Put may keep value, which must not be empty or be changed afterwards. It copies key.
+	// Put copies key and value, which must not be empty.
 	Put(key, value []byte)
 	// Create is Put for a key that is known to be absent. Deleting it soon then costs next to nothing.
 	Create(key, value []byte)

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion covers the layout of the directory and every record in it.
-const formatVersion = 2
+const formatVersion = 3
 
 const (
 	labelName = "FORMAT"

@@ -55,7 +55,9 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 
 // Apply carries out a record that a Draft made.
 func (g *Group) Apply(record []byte) error {
-	return eachWrite(record, g.dirty.set)
+	v := volley{table: &g.dirty}
+	defer v.land()
+	return eachWrite(record, v.add)
 }
 
 // Get returns nil if there is no such key.

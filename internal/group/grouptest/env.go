@@ -1,6 +1,7 @@
 package grouptest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -46,7 +47,7 @@ func (e *env) Put(key, value []byte) {
 	if len(value) == 0 {
 		panic("grouptest: Put of an empty value")
 	}
-	e.write(key, value)
+	e.write(key, bytes.Clone(value))
 }
 
 func (e *env) Create(key, value []byte) {
