@@ -48,6 +48,7 @@ its own. The walk-through takes 8 s as a script. This was in the way:
 | Arguments could have spaces around them, but `--sat-per-vbyte " 20 "` and `--expiry " 1h "` could not | Every argument but a description is trimmed in one place |
 | Nothing said which build an archive held | `--version`. The archive is built from a clone, since Go stamps no commit into a build of `git archive` |
 | `spliced_settlements_total` showed 5 broadcasts after 3 | The observer hears every change of a settlement, not only of its status. Only the ends are counted now |
+| A JSON log gave a peer's id as a list of 33 numbers | The handler spells out whatever has a `String` method |
 | The walk-through made Bob's invoice as soon as his channel was open, which can be before he has the route hint (seen by reading, not in a run) | It waits for the hint |
 | The demo passed from the archive and from a clone at a load average near 90 on 32 cores. Held to 2 shared cores at a load near 200, it passed its audit and failed its latency limit: p99 of 1,380 ms against 1,000, with the hub waiting 94 s for a core | The limit stays. The README says so, and CI installs both ways without running the demo |
 

@@ -61,13 +61,21 @@ func (a *app) loadDaemon() (d daemon, err error) {
 	if d.token, err = dir.ScopedToken(config.Admin); err != nil {
 		return d, err
 	}
-	options := &slog.HandlerOptions{Level: d.Config.Level()}
+	options := &slog.HandlerOptions{Level: d.Config.Level(), ReplaceAttr: spellOut}
 	d.log = slog.New(slog.NewTextHandler(a.stderr, options))
 	if a.json {
 		d.log = slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
 	d.tls, err = dir.TLS(d.Config.API)
 	return d, err
+}
+
+// spellOut logs an id as people read it. As JSON it would be a list of bytes.
+func spellOut(_ []string, attr slog.Attr) slog.Attr {
+	if id, ok := attr.Value.Any().(fmt.Stringer); ok && attr.Value.Kind() == slog.KindAny {
+		return slog.String(attr.Key, fmt.Sprint(id))
+	}
+	return attr
 }
 
 // run returns nil only after a stop that was asked for.
