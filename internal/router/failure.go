@@ -1,13 +1,14 @@
 package router
 
 import (
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
 // failureFor tells a payer why the next channel refused. A lack of funds is given no cause, so that
 // it does not reveal a balance.
-func failureFor(refusal *op.Error) onion.Failure {
+func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 	f := onion.Failure{Code: onion.TemporaryChannelFailure}
 	switch refusal.Code {
 	case op.NotFound:
@@ -15,7 +16,7 @@ func failureFor(refusal *op.Error) onion.Failure {
 	case op.Rejected, op.Unsupported:
 		f.Code = onion.PermanentChannelFailure
 	case op.Invalid:
-		f.Code = onion.AmountBelowMinimum
+		f.Code, f.Amount = onion.AmountBelowMinimum, uint64(amount)
 	case op.Paused:
 		f.Cause = onion.CausePaused
 	case op.PeerOffline:

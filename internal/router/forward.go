@@ -63,7 +63,7 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Origin: from.origin(p.Amount, in.Amount-p.Amount),
 	})
 	if refusal != nil {
-		return new(failureFor(refusal))
+		return new(failureFor(refusal, p.Amount))
 	}
 	return nil
 }
@@ -107,14 +107,14 @@ func (r *Router) offerHere(o *Offer) *op.Error {
 	return refusal
 }
 
-func (r *Router) forwardEnded(from upstream, o Outcome) {
+func (r *Router) forwardEnded(from upstream, amount ln.Msat, o Outcome) {
 	r.cfg.Meter.Forwarded(o.Preimage != nil, r.offeredAt[from.HTLC], r.env.Now())
 	delete(r.offeredAt, from.HTLC)
 	switch {
 	case o.Preimage != nil:
 		r.answer(from, Outcome{Preimage: o.Preimage})
 	case o.Local != nil:
-		r.fail(from, failureFor(o.Local))
+		r.fail(from, failureFor(o.Local, amount))
 	case onion.Code(o.Malformed).Malformed():
 		r.fail(from, onion.Failure{Code: onion.Code(o.Malformed), OnionHash: o.OnionHash})
 	case len(o.Reason) > 0:

@@ -244,3 +244,11 @@ func audit(t *testing.T, n *network, hub *node, orders []*order) {
 		}
 	}
 }
+
+func TestAmountBelowMinimumNamesTheAmount(t *testing.T) {
+	_, _, a, b := twoPhones(t)
+	b.far.refusal = op.Invalid
+	h := forward(a, b, unchanged)
+	_, f, _ := onion.Unwrap(h.secrets, h.to.outcome(h.id).Reason)
+	expect(t, []any{f.Code, f.Amount}, "[amount_below_minimum 1000000]")
+}

@@ -60,9 +60,9 @@ func (a attemptID) origin() []byte {
 func (r *Router) Resolved(origin []byte, o Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
 	case originForward:
-		r.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, o)
+		amount, size := binary.Uvarint(data[48:])
+		r.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, ln.Msat(amount), o)
 		if o.Preimage != nil {
-			amount, size := binary.Uvarint(data[48:])
 			fee, _ := binary.Uvarint(data[48+size:])
 			r.cfg.Feed.Forwarded(ln.Msat(amount), ln.Msat(fee))
 		}
