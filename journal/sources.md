@@ -38,6 +38,7 @@ Each test fails without its fix.
 | 7 | BOLT 5: fail an HTLC once its timeout is deep | The early failure of a small forward also applied to our own payment, which the payee could still claim | Ours waits 1,008 blocks more, from 10,000 sat up | `TestASmallPaymentIsNotReportedFailedWhileItsPayeeCanClaimIt` |
 | 8 | BOLT 2: fail on a witness that is not standard | The script engine lacks the mempool's limits on stacks, scripts and the annex | Check them | `TestThePeersWitnessesMustRelay` |
 | 9 | Relay: 1 sat/vB | The least closing fee was 168 sat for a transaction of 169 vB | 169 | `TestTheLeastClosingFeeRelays` |
+| 10 | BOLT 4: `amount_below_minimum` gives the amount | It gave 0 | Give it | `TestAmountBelowMinimumNamesTheAmount` |
 
 Nothing was found against pebble or libsecp256k1, and no fault against raft. The differences from the BOLTs that stay are in
 [compatibility](../docs/compatibility.md#where-the-node-differs-from-the-bolts).
@@ -80,6 +81,11 @@ Each of these is deliberate, and we found no way for it to lose a record.
 | Apply a change of configuration with its entry | Also take it from the stamp on a packet | Only committed ones are stamped |
 | Report a snapshot when it has arrived | Report it at once, and let the follower pull | The report moves only the next probe, not what counts as matched |
 
+## Warnings in the docs
+
+The API's page said to always send an idempotency key, since a repeat without one could withdraw, open, splice or keysend twice. Those
+calls now refuse a request without one. The command line always made its own. Fixes 3 and 7 were also stated limits. The rest are below.
+
 ## Weaknesses that stay
 
 - A node with no confirmed coin cannot pay for an HTLC transaction on its own commitment. A phone keeps no reserve by default, and
@@ -90,3 +96,8 @@ Each of these is deliberate, and we found no way for it to lose a record.
 - An HTLC is claimed on chain with 10 blocks left, where BOLT 2 suggests 18.
 - A payment of ours that is not worth taking back is reported as failed while its output is unspent: under 10,000 sat after 12
   blocks, and otherwise after 1,020.
+- An invoice stays paid if its payee releases the preimage and then sleeps until the HTLC has expired.
+- A phone on an old disk reports a payment that was in flight as failed, with a message that it may have been made. The API has no
+  status for "unknown".
+- A forward that the chain has not decided is failed just before the incoming HTLC expires, and the next hop may still be paid.
+- A short onion tells the hub that the route ends at its next peer.

@@ -50,7 +50,7 @@ func TestASleepingPhoneIsWokenAndPaid(t *testing.T) {
 	require.NoError(t, err)
 	w.Until("the payer's channel is open", func() bool { return clitest.AtRest(payer.Channel(hub.Channel(opened.Channels[1]).ChannelId)) })
 
-	asked, err := p.SpliceOut(ctx, &pb.SpliceOutRequest{Channel: channel.Alias, AmountSat: 50_000})
+	asked, err := p.SpliceOut(ctx, &pb.SpliceOutRequest{IdempotencyKey: "out", Channel: channel.Alias, AmountSat: 50_000})
 	require.NoError(t, err)
 	_, err = p.CancelSplice(ctx, &pb.CancelSpliceRequest{Channel: channel.Alias})
 	require.NoError(t, err)

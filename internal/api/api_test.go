@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -81,7 +82,7 @@ func TestEveryProtocolAnswersAndCarriesErrors(t *testing.T) {
 		require.NoError(t, err, name)
 		require.True(t, proto.Equal(made.Invoice, found.Invoice), name)
 
-		_, err = client.Withdraw(t.Context(), &pb.WithdrawRequest{Address: newAddress(t, client), AmountSat: 10_000, FeeRateSatPerVbyte: math.NaN()})
+		_, err = client.Withdraw(t.Context(), &pb.WithdrawRequest{IdempotencyKey: name, Address: newAddress(t, client), AmountSat: 10_000, FeeRateSatPerVbyte: math.NaN()})
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), name)
 		require.Equal(t, "fee_rate_sat_per_vbyte", Detail(err).Field, name)
 	}
@@ -123,25 +124,30 @@ func TestBadFieldsAreNamed(t *testing.T) {
 	url, n := serve(t)
 	fill := strings.NewReplacer("$PEER", stranger, "$SELF", n.ID().String(), "$ADDRESS", newAddress(t, NewClient(url, token, nil)),
 		"$ALIAS", ln.NewAlias(1, 7).String(), "$HASH", strings.Repeat("ab", 32), "$LONG", strings.Repeat("x", 700))
-	for _, c := range []struct{ method, body, code, field string }{
-		{"Withdraw", `{"address":"$ADDRESS","amount":5000}`, "invalid", "amount"},
-		{"Withdraw", `{"address":"$ADDRESS","amountSat":"lots"}`, "invalid", "amount_sat"},
-		{"Withdraw", `{"address":"$ADDRESS","amount_sat":1.5}`, "invalid", "amount_sat"},
-		{"Withdraw", `{"address":"$ADDRESS","amount_sat":100}`, "invalid", "amount_sat"},
-		{"Withdraw", `{"address":"$ADDRESS","amount_sat":"9223372036854775807"}`, "invalid", "amount_sat"},
-		{"Withdraw", `{"address":"$ADDRESS","amount_sat":5000,"fee_rate_sat_per_vbyte":0.001}`, "invalid", "fee_rate_sat_per_vbyte"},
+	for i, c := range []struct{ method, body, code, field string }{
+		{"Withdraw", `{"address":"$ADDRESS","amount_sat":5000}`, "invalid", "idempotency_key"},
+		{"OpenChannels", `{"channels":[{"node_id":"$PEER","capacity_sat":50000}]}`, "invalid", "idempotency_key"},
+		{"Keysend", `{"node_id":"$PEER","amount_msat":1}`, "invalid", "idempotency_key"},
+		{"SpliceIn", `{"channel":"$ALIAS","amount_sat":5000}`, "invalid", "idempotency_key"},
+		{"SpliceOut", `{"channel":"$ALIAS","amount_sat":5000}`, "invalid", "idempotency_key"},
+		{"Withdraw", `{$KEY,"address":"$ADDRESS","amount":5000}`, "invalid", "amount"},
+		{"Withdraw", `{$KEY,"address":"$ADDRESS","amountSat":"lots"}`, "invalid", "amount_sat"},
+		{"Withdraw", `{$KEY,"address":"$ADDRESS","amount_sat":1.5}`, "invalid", "amount_sat"},
+		{"Withdraw", `{$KEY,"address":"$ADDRESS","amount_sat":100}`, "invalid", "amount_sat"},
+		{"Withdraw", `{$KEY,"address":"$ADDRESS","amount_sat":"9223372036854775807"}`, "invalid", "amount_sat"},
+		{"Withdraw", `{$KEY,"address":"$ADDRESS","amount_sat":5000,"fee_rate_sat_per_vbyte":0.001}`, "invalid", "fee_rate_sat_per_vbyte"},
 		{"Withdraw", `{"address":"$ADDRESS","amount_sat":5000,"idempotency_key":"$LONG"}`, "invalid", "idempotency_key"},
-		{"Withdraw", `{"address":"bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4","amount_sat":5000}`, "invalid", "address"},
-		{"Withdraw", `{"address":"$PEER","amount_sat":5000}`, "invalid", "address"},
+		{"Withdraw", `{$KEY,"address":"bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4","amount_sat":5000}`, "invalid", "address"},
+		{"Withdraw", `{$KEY,"address":"$PEER","amount_sat":5000}`, "invalid", "address"},
 		{"Withdraw", `[1]`, "invalid", ""},
 		{"DisconnectPeer", `{"node_id":"02ab"}`, "invalid", "node_id"},
 		{"DisconnectPeer", `{"node_id":"$SELF"}`, "invalid", "node_id"},
 		{"DisconnectPeer", `{"node_id":"05$HASH"}`, "invalid", "node_id"},
 		{"ConnectPeer", `{"node_id":"$PEER"}`, "invalid", "addresses"},
-		{"OpenChannels", `{}`, "invalid", "channels"},
-		{"OpenChannels", `{"channels":[{"node_id":"$PEER","capacity_sat":50000},{"node_id":"$PEER"}]}`, "invalid", "channels[1].capacity_sat"},
-		{"OpenChannels", `{"channels":[{"node_id":"$PEER","capacity_sat":50000,"push_msat":50000001}]}`, "invalid", "channels[0].push_msat"},
-		{"OpenChannels", `{"channels":[{"node":"$PEER"}]}`, "invalid", "channels"},
+		{"OpenChannels", `{$KEY}`, "invalid", "channels"},
+		{"OpenChannels", `{$KEY,"channels":[{"node_id":"$PEER","capacity_sat":50000},{"node_id":"$PEER"}]}`, "invalid", "channels[1].capacity_sat"},
+		{"OpenChannels", `{$KEY,"channels":[{"node_id":"$PEER","capacity_sat":50000,"push_msat":50000001}]}`, "invalid", "channels[0].push_msat"},
+		{"OpenChannels", `{$KEY,"channels":[{"node":"$PEER"}]}`, "invalid", "channels"},
 		{"ListChannels", `{"page_size":1001}`, "invalid", "page_size"},
 		{"ListChannels", `{"page_token":"next"}`, "invalid", "page_token"},
 		{"ListPayments", `{"page_size":-1}`, "invalid", "page_size"},
@@ -158,18 +164,19 @@ func TestBadFieldsAreNamed(t *testing.T) {
 		{"CreateInvoice", `{"expiry_seconds":4000000000}`, "invalid", "expiry_seconds"},
 		{"SettleInvoice", `{"preimage":"zz"}`, "invalid", "preimage"},
 		{"PayInvoice", `{"invoice":"lnbcrt1nonsense"}`, "invalid", "invoice"},
-		{"Keysend", `{"node_id":"$PEER"}`, "invalid", "amount_msat"},
-		{"Keysend", `{"node_id":"$PEER","amount_msat":1,"hints":[{"node_id":"$PEER"}]}`, "invalid", "hints[0].alias"},
+		{"Keysend", `{$KEY,"node_id":"$PEER"}`, "invalid", "amount_msat"},
+		{"Keysend", `{$KEY,"node_id":"$PEER","amount_msat":1,"hints":[{"node_id":"$PEER"}]}`, "invalid", "hints[0].alias"},
 		{"GetPayment", `{}`, "invalid", "payment_hash"},
-		{"SpliceIn", `{"channel":"$ALIAS","amount_sat":-5000}`, "invalid", "amount_sat"},
-		{"SpliceOut", `{"channel":"$ALIAS","amount_sat":-5000}`, "invalid", "amount_sat"},
-		{"SpliceOut", `{"channel":"$ALIAS","amount_sat":5000,"mode":7}`, "invalid", "mode"},
-		{"SpliceOut", `{"channel":"$ALIAS","amount_sat":5000,"address":"mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn"}`, "invalid", "address"},
+		{"SpliceIn", `{$KEY,"channel":"$ALIAS","amount_sat":-5000}`, "invalid", "amount_sat"},
+		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":-5000}`, "invalid", "amount_sat"},
+		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":5000,"mode":7}`, "invalid", "mode"},
+		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":5000,"address":"mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn"}`, "invalid", "address"},
 		{"BumpSplice", `{"channel":"$ALIAS"}`, "invalid", "fee_rate_sat_per_vbyte"},
 		{"BumpSettlement", `{"fee_rate_sat_per_vbyte":5}`, "invalid", "settlement_id"},
 		{"GetSettlement", `{"settlement_id":12}`, "not_found", "settlement_id"},
 	} {
-		_, header, answer := post(t, url, "Bearer "+token, c.method, fill.Replace(c.body))
+		body := strings.Replace(fill.Replace(c.body), "$KEY", fmt.Sprintf(`"idempotency_key":"%d"`, i), 1)
+		_, header, answer := post(t, url, "Bearer "+token, c.method, body)
 		require.Equal(t, []string{c.code, "false"}, []string{header.Get("Spliced-Code"), header.Get("Spliced-Retryable")}, "%v: %v", c, answer)
 		detail := answer["details"].([]any)[0].(map[string]any)["debug"].(map[string]any)
 		field, _ := detail["field"].(string)

@@ -36,7 +36,7 @@ func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.Li
 
 func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
 	p := s.parser()
-	request := &op.Open{Key: r.IdempotencyKey, FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
 	for i, c := range r.Channels {
 		request.Channels = append(request.Channels, op.NewChannel{
 			Peer:     p.nodeID(fmt.Sprintf("channels[%d].node_id", i), c.NodeId),

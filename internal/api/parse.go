@@ -31,6 +31,14 @@ func (p *parser) fail(field, format string, args ...any) {
 	}
 }
 
+// key is for the calls that would move money again if they were repeated without one.
+func (p *parser) key(value string) string {
+	if value == "" {
+		p.fail("idempotency_key", "is required, so that repeating this call cannot do it twice; any new text will do")
+	}
+	return value
+}
+
 // clip shortens a caller's text for quoting in an error.
 func clip(s string) string {
 	const most = 200

@@ -54,7 +54,7 @@ func (s *service) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (*pb.
 func (s *service) Keysend(ctx context.Context, r *pb.KeysendRequest) (*pb.KeysendResponse, error) {
 	p := s.parser()
 	payment, err := ask(ctx, p, mustSucceed(s.node.Keysend), &node.Keysend{
-		Key: r.IdempotencyKey, Payee: p.nodeID("node_id", r.NodeId), Amount: ln.Msat(r.AmountMsat), Hints: p.hints(r.Hints),
+		Key: p.key(r.IdempotencyKey), Payee: p.nodeID("node_id", r.NodeId), Amount: ln.Msat(r.AmountMsat), Hints: p.hints(r.Hints),
 		FeeLimit: ln.Msat(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
 	}, paymentView)
 	return &pb.KeysendResponse{Payment: payment}, err

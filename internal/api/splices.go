@@ -44,6 +44,7 @@ func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice 
 
 func (s *service) SpliceIn(ctx context.Context, r *pb.SpliceInRequest) (*pb.SpliceInResponse, error) {
 	p := s.parser()
+	p.key(r.IdempotencyKey)
 	splice, err := ask(ctx, p, s.node.RequestSplice, p.splice(ctx, r), spliceView)
 	return &pb.SpliceInResponse{Splice: splice}, err
 }
@@ -59,6 +60,7 @@ func (p *parser) spliceOut(ctx context.Context, r *pb.SpliceOutRequest) *op.Requ
 
 func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.SpliceOutResponse, error) {
 	p := s.parser()
+	p.key(r.IdempotencyKey)
 	splice, err := ask(ctx, p, s.node.RequestSplice, p.spliceOut(ctx, r), spliceView)
 	return &pb.SpliceOutResponse{Splice: splice}, err
 }
