@@ -16,8 +16,8 @@ hurt us, and no chain in any test had a full mempool. That is where the faults w
 | Bitcoin Core's documentation of `submitpackage` (26, 30, 31), and Optech's guide to version 28 | `chain`, `onchain` | Excerpts |
 | Replacement, dust, standardness, and limits on weight, ancestors and descendants | `onchain`, `wallet`, `settlement`, `splice` | Excerpts of Bitcoin Core's policy on replacement, and BOLT 3 for dust. The rest from memory, and against the simulated mempool |
 | etcd raft 3.7.0: asynchronous writes, changes of configuration, snapshots, `Storage` | `replica/core` | Its package documentation, and the comments on those calls |
-| pebble 2.1.7: iterators, batches, flush, close | `store`, `wal`, `replica` | The contract from memory. Its source was opened for which errors reach `BackgroundError` |
-| libsecp256k1: contexts, return values, low S | `curve`, its C glue | The contract from memory |
+| pebble 2.1.7: iterators, batches, flush, close | `store`, `wal`, `replica` | The comments on those calls, and which errors reach `BackgroundError` |
+| libsecp256k1: contexts, return values, low S | `curve`, its C glue | Its header, for contexts, parsing, tweaks and verifying, and the source of the added multiplication |
 
 `control`, `mail`, `follow` and `codec` were read too, though they have no source. Not read: `curve/lanes`, `curve/modular`, `mesh`,
 `socket`, `node`, `api`, the roster and balancing in `replica`, and BOLT 7. Bitcoin Core's source could not be had, and the node has never run against it. So fixes 3 and 4 were tested only
@@ -40,7 +40,9 @@ Each test fails without its fix.
 | 9 | Relay: 1 sat/vB | The least closing fee was 168 sat for a transaction of 169 vB | 169 | `TestTheLeastClosingFeeRelays` |
 | 10 | BOLT 4: `amount_below_minimum` gives the amount | It gave 0 | Give it | `TestAmountBelowMinimumNamesTheAmount` |
 
-Nothing was found against pebble or libsecp256k1, and no fault against raft. The differences from the BOLTs that stay are in
+No fault was found against raft, pebble or libsecp256k1. We run pebble without its log, an option that it marks as untested; ours covers
+that, and the power-cut tests hold the pair to it. A copy for another machine holds an iterator where pebble advises a snapshot, which
+costs memory until the copy ends or has been idle for 3 s. The differences from the BOLTs that stay are in
 [compatibility](../docs/compatibility.md#where-the-node-differs-from-the-bolts).
 
 **1** was a theft. With the two basepoints equal, the on-chain tests' cheat ended as "unknown commitment", finished, with 0 sat
