@@ -209,8 +209,10 @@ func (c *Coordinator) Tick() (wake time.Time) {
 	wake = mail.Sooner(c.tickTimer(), c.tickMusters())
 	// By index, because a settlement that splits adds another.
 	for i := 0; i < len(c.open); i++ {
-		s := c.open[i]
-		s.advance()
+		c.open[i].advance()
+	}
+	c.admit()
+	for _, s := range c.open {
 		s.save()
 		wake = mail.Sooner(wake, s.deadline)
 	}

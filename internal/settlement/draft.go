@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -51,8 +52,10 @@ func (s *settlement) draft() {
 		return
 	}
 	if s.Change == nil {
-		s.Change = s.c.Wallet.NewScript(true)
-		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(s.c.Wallet.View().Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
+		// Only once, because a view of the wallet reads every input of every open settlement.
+		view := s.c.Wallet.View()
+		s.Change, s.PoolShort = s.c.Wallet.NewScript(true), s.poolShort(view.Coins)
+		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(view.Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
 	}
 	d, short := s.build(present)
 	if short > 0 && len(s.Coins) < 3*MaxCoins && s.reserve(short+short/4, MaxCoins) == nil {
@@ -107,7 +110,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		paid += m.Part.Member.Fee + m.Part.Hub.Fee
 	}
 
-	pieces := s.changePieces()
+	pieces := max(1, min(s.PoolShort, int(wallet.Sum(s.Coins)/(4*poolCoin))))
 	for range s.Anchors {
 		tx.AddTxOut(wire.NewTxOut(int64(s.AnchorCoin), s.Change))
 	}
@@ -131,14 +134,14 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: s.FeeRate, Fee: fee, HubFee: fee - paid, Weight: weight, tx: tx}, 0
 }
 
-func (s *settlement) changePieces() int {
+func (s *settlement) poolShort(coins []op.Coin) int {
 	missing := poolSize
-	for _, coin := range s.c.Wallet.View().Coins {
+	for _, coin := range coins {
 		if coin.Amount >= poolCoin && coin.ReservedBy != s.owner() {
 			missing--
 		}
 	}
-	return max(1, min(missing, int(wallet.Sum(s.Coins)/(4*poolCoin))))
+	return missing
 }
 
 // spend starts a transaction with coins of the hub's.

@@ -20,6 +20,7 @@ type phase uint8
 
 const (
 	funding    phase = iota // a hub coin
+	queued                  // its turn for a round
 	regrouping              // members that a failover cut off
 	calling                 // Parts
 	checking                // our own look at the inputs
@@ -40,6 +41,8 @@ type record struct {
 	// Coins are the hub's. Every round spends them all, so every round conflicts with every other.
 	Coins  []wallet.Coin
 	Change []byte
+	// PoolShort is how many coins the wallet lacked of poolSize at the first draft.
+	PoolShort int
 	// Each round cuts Anchors coins of AnchorCoin from the change, for the wallet's anchor reserve.
 	Anchors    int
 	AnchorCoin ln.Sat
@@ -225,6 +228,7 @@ func (s *settlement) advance() {
 			s.enter(watching)
 		case s.Phase == funding:
 			s.fund()
+		case s.Phase == queued:
 		case s.Phase == regrouping:
 			s.regroup()
 		case s.Phase == checking:
@@ -257,12 +261,9 @@ func (s *settlement) fund() {
 		err = s.reserve(minCoin, MaxCoins)
 	}
 	switch {
-	case err == nil && s.members[0].Part != nil: // split from another, so the roll has been called
-		s.Reason = ""
-		s.enter(checking)
 	case err == nil:
 		s.Reason = ""
-		s.enter(calling)
+		s.enter(queued)
 	case s.c.Height() >= s.FundingSince+fundingBlocks:
 		s.finish("the hub's wallet has no free, confirmed coin")
 	case s.Reason == "":
@@ -304,7 +305,7 @@ func (s *settlement) replace() {
 			s.saveMember(m)
 		}
 	}
-	s.enter(checking)
+	s.enter(queued)
 }
 
 // giveUp ends a round that cannot be completed. Whatever was released before it stands.

@@ -101,7 +101,7 @@ func (c *Coordinator) view(id uint64) *op.Settlement {
 }
 
 var statusOf = [...]op.SettlementStatus{
-	funding: op.SettlementRollCall, regrouping: op.SettlementRollCall, calling: op.SettlementRollCall,
+	funding: op.SettlementRollCall, queued: op.SettlementRollCall, regrouping: op.SettlementRollCall, calling: op.SettlementRollCall,
 	checking: op.SettlementDrafting, drafting: op.SettlementDrafting,
 	committing: op.SettlementCommitting, asking: op.SettlementSigning,
 	watching: op.SettlementBroadcast, finished: op.SettlementLocked,
@@ -111,6 +111,8 @@ func (s *settlement) view() *op.Settlement {
 	v := &op.Settlement{ID: s.ID, Status: statusOf[s.Phase], Created: s.Created, FeeRate: s.highest(), FeeBudget: s.Budget, Reason: s.Reason}
 	if s.Phase == finished && s.Reason != "" {
 		v.Status = op.SettlementAbandoned
+	} else if s.Phase == queued && s.called() {
+		v.Status = op.SettlementDrafting
 	}
 	for _, m := range s.members {
 		v.Members = append(v.Members, op.Member{Channel: m.Channel, Peer: m.Peer, LeftOut: m.LeftOut})

@@ -37,7 +37,7 @@ func (w *Wallet) loadPublished() {
 			panic(fmt.Errorf("stored transaction is unreadable: %w", err))
 		}
 		p.tx, p.id = tx, tx.TxHash()
-		w.published = append(w.published, p)
+		w.add(p)
 		return true
 	})
 	slices.SortFunc(w.published, func(a, b *published) int { return cmp.Compare(a.Order, b.Order) })
@@ -63,9 +63,9 @@ func (w *Wallet) Publish(tx *wire.MsgTx, signed ...wire.OutPoint) {
 	}
 	if i := slices.IndexFunc(w.published, func(old *published) bool { return old.id == p.id }); i >= 0 {
 		p.Fate = w.published[i].Fate
-		w.published = slices.Delete(w.published, i, i+1)
+		w.drop(p.id)
 	}
-	w.published = append(w.published, p)
+	w.add(p)
 	w.savePublished(p)
 	if p.Fate == (chain.Fate{}) {
 		w.broadcast(p)
@@ -76,20 +76,34 @@ func (w *Wallet) Publish(tx *wire.MsgTx, signed ...wire.OutPoint) {
 // one that can never confirm although none of its inputs is spent: the child of a transaction that
 // has lost. If that parent was published here too, the wallet does this by itself.
 func (w *Wallet) Forget(id chainhash.Hash) {
-	var children []chainhash.Hash
 	w.drop(id)
-	for _, p := range w.published {
-		if slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint.Hash == id }) {
-			children = append(children, p.id)
-		}
+	// Every member of a settlement says this of each candidate that lost, so the usual answer must be quick.
+	for w.spends[id] > 0 {
+		w.Forget(w.published[slices.IndexFunc(w.published, func(p *published) bool {
+			return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint.Hash == id })
+		})].id)
 	}
-	for _, child := range children {
-		w.Forget(child)
+}
+
+func (w *Wallet) add(p *published) {
+	w.published = append(w.published, p)
+	for _, in := range p.tx.TxIn {
+		w.spends[in.PreviousOutPoint.Hash]++
 	}
 }
 
 func (w *Wallet) drop(id chainhash.Hash) {
-	w.published = slices.DeleteFunc(w.published, func(p *published) bool { return p.id == id })
+	i := slices.IndexFunc(w.published, func(p *published) bool { return p.id == id })
+	if i < 0 {
+		return
+	}
+	for _, in := range w.published[i].tx.TxIn {
+		parent := in.PreviousOutPoint.Hash
+		if w.spends[parent]--; w.spends[parent] == 0 {
+			delete(w.spends, parent)
+		}
+	}
+	w.published = slices.Delete(w.published, i, i+1)
 	w.env.Delete(txKey(publishedPrefix, id))
 }
 

@@ -100,15 +100,16 @@ type Wallet struct {
 	// young holds the coins that are not yet final.
 	young   []*coin
 	scripts map[string]*address
-	// published is in order of publication.
+	// published is in order of publication, and spends counts their inputs by the transaction that each comes from.
 	published []*published
+	spends    map[chainhash.Hash]int
 }
 
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
 func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
 		Log: slog.New(slog.DiscardHandler), env: env, ring: ring, source: source,
-		coins: map[wire.OutPoint]*coin{}, scripts: map[string]*address{},
+		coins: map[wire.OutPoint]*coin{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
 	}
 	if data := env.Get([]byte(stateKey)); data != nil {
 		w.state = *codec.Stored[state](data)

@@ -1,0 +1,56 @@
+package settlement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxRounds is how many settlements may be in a round at once. Channels pause for a bounded time and
+// stragglers are dropped, so with no bound a large order overloads the hub into losing honest members.
+const maxRounds = 16
+
+// admit starts rounds for queued settlements while there is room. Those with the fewest transactions out
+// go first, so that bumps starve nobody. Among them it takes one whose shard has the fewest rounds.
+func (c *Coordinator) admit() {
+	for {
+		var waiting []*settlement
+		rounds := 0
+		for _, s := range c.open {
+			if s.Phase == queued {
+				waiting = append(waiting, s)
+			} else if s.inRound() {
+				rounds++
+			}
+		}
+		if len(waiting) == 0 || rounds >= maxRounds {
+			return
+		}
+		load := make([]int, c.Shards)
+		for _, s := range c.open {
+			if s.inRound() {
+				load[s.home()]++
+			}
+		}
+		s := slices.MinFunc(waiting, func(a, b *settlement) int {
+			return cmp.Or(len(a.Released)-len(b.Released), load[a.home()]-load[b.home()])
+		})
+		if s.called() {
+			s.enter(checking)
+		} else {
+			s.enter(calling)
+		}
+		s.advance()
+	}
+}
+
+func (s *settlement) inRound() bool { return s.Phase > queued && s.Phase < watching }
+
+// called reports whether the roll has been called, here or in the settlement that this was split from.
+func (s *settlement) called() bool { return len(s.Released) > 0 || s.members[0].Part != nil }
+
+// home is the shard of the first member. Members are taken in the order of their shards, so when there
+// are many settlements it has most of them.
+func (s *settlement) home() int {
+	shard, _ := s.members[0].Channel.Shard()
+	return shard
+}
