@@ -42,6 +42,8 @@ type Coordinator struct {
 	open    []*settlement
 	musters []*muster
 	refunds []*refund
+	// nextRound is the soonest that another may start.
+	nextRound time.Time
 }
 
 // head is the coordinator's own record.
@@ -211,7 +213,7 @@ func (c *Coordinator) Tick() (wake time.Time) {
 	for i := 0; i < len(c.open); i++ {
 		c.open[i].advance()
 	}
-	c.admit()
+	wake = mail.Sooner(wake, c.admit())
 	for _, s := range c.open {
 		s.save()
 		wake = mail.Sooner(wake, s.deadline)

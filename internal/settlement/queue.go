@@ -3,15 +3,21 @@ package settlement
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
-// maxRounds is how many settlements may be in a round at once. Channels pause for a bounded time and
-// stragglers are dropped, so with no bound a large order overloads the hub into losing honest members.
-const maxRounds = 16
+const (
+	// maxRounds is how many settlements may be in a round at once. Channels pause for a bounded time and
+	// stragglers are dropped, so with no bound a large order overloads the hub into losing honest members.
+	maxRounds = 16
+	// After a round starts, the next waits this long for each of its members. Rounds that start together
+	// take each step together, and payments wait behind every such burst.
+	gapPerMember = 500 * time.Microsecond
+)
 
 // admit starts rounds for queued settlements while there is room. Those with the fewest transactions out
 // go first, so that bumps starve nobody. Among them it takes one whose shard has the fewest rounds.
-func (c *Coordinator) admit() {
+func (c *Coordinator) admit() (wake time.Time) {
 	for {
 		var waiting []*settlement
 		rounds := 0
@@ -23,7 +29,11 @@ func (c *Coordinator) admit() {
 			}
 		}
 		if len(waiting) == 0 || rounds >= maxRounds {
-			return
+			return time.Time{}
+		}
+		now := c.Env.Now()
+		if now.Before(c.nextRound) {
+			return c.nextRound
 		}
 		load := make([]int, c.Shards)
 		for _, s := range c.open {
@@ -34,6 +44,7 @@ func (c *Coordinator) admit() {
 		s := slices.MinFunc(waiting, func(a, b *settlement) int {
 			return cmp.Or(len(a.Released)-len(b.Released), load[a.home()]-load[b.home()])
 		})
+		c.nextRound = now.Add(time.Duration(len(s.members)) * gapPerMember)
 		if s.called() {
 			s.enter(checking)
 		} else {
