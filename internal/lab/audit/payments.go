@@ -177,6 +177,9 @@ func (a *auditor) classify(pay *workload.Payment, attempts []record.Call) (Class
 	return class, start
 }
 
+// maxReasons is how many different last answers the result counts.
+const maxReasons = 20
+
 func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answered bool) {
 	end := sent.Attempts[len(sent.Attempts)-1].End
 	succeeded := answered && end <= pay.Deadline()
@@ -187,6 +190,9 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		if attempt.Code != "" {
 			a.result.Refusals[attempt.Code]++
 		}
+	}
+	if !answered && (len(a.result.GaveUp) < maxReasons || a.result.GaveUp[sent.Reason] > 0) {
+		a.result.GaveUp[sent.Reason]++
 	}
 	t.lags.add(sent.Attempts[0].Start - pay.At)
 	if pay.Amount < workload.DustLimitSat {

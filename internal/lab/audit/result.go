@@ -42,6 +42,7 @@ type Result struct {
 	DustShare        float64          `json:"dust_share"`
 	Retries          int              `json:"retries"`
 	Refusals         map[op.Code]int  `json:"refusals"`
+	GaveUp           map[string]int   `json:"gave_up"`
 	ClassPayments    map[Class]int    `json:"class_payments"`
 	P50              map[Class]Millis `json:"p50_ms"`
 	P99              map[Class]Millis `json:"p99_ms"`
@@ -163,7 +164,8 @@ func NewResult(plan *workload.Schedule, rig record.Rig) *Result {
 		HubMachines: rig.HubMachines, HubCores: rig.HubCores, HubShards: rig.HubShards, HubWorkers: rig.HubWorkers, PeerProcesses: rig.PeerProcesses,
 		Replicas: rig.Replicas, FileSystem: rig.FileSystem, OnionBytes: rig.OnionBytes, Curve: rig.Curve,
 		ClassPayments: map[Class]int{}, P50: map[Class]Millis{}, P99: map[Class]Millis{}, Timeline: []Second{},
-		Refusals: map[op.Code]int{}, Broadcasts: []Broadcast{}, Outages: []Outage{}, Hosts: rig.Hosts, LonePeers: rig.LonePeers,
+		Refusals: map[op.Code]int{}, GaveUp: map[string]int{},
+		Broadcasts: []Broadcast{}, Outages: []Outage{}, Hosts: rig.Hosts, LonePeers: rig.LonePeers,
 	}
 }
 
