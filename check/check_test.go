@@ -46,7 +46,7 @@ func TestSmallRun(t *testing.T) {
 
 	verdict := judge.Judge(r)
 	require.NoError(t, report(t.Output(), r, verdict))
-	for _, what := range []string{"payments: succeeded", "payments: failed", "splices: locked", "settlements: locked", "fault: hub blackout"} {
+	for _, what := range []string{"payments: succeeded", "payments: failed", "splices: locked", "settlements: locked", "fault: hub blackout", "events", "calls outside a token's scope"} {
 		require.Positive(t, verdict.Seen[what], what)
 	}
 

@@ -324,6 +324,48 @@ var forgeries = []struct {
 			return true
 		})
 	}},
+	{"a stream skips a payment", judge.Events, func(f *forger) {
+		editOne(f, func(_ *record.Call, a *pb.SubscribeEventsResponse) bool {
+			before := len(a.Events)
+			a.Events = slices.DeleteFunc(a.Events, func(e *pb.Event) bool { return e.GetPayment().GetPreimage() != "" })
+			return len(a.Events) < before
+		})
+	}},
+	{"a stream skips a resize", judge.Events, func(f *forger) {
+		editOne(f, func(_ *record.Call, a *pb.SubscribeEventsResponse) bool {
+			before := len(a.Events)
+			a.Events = slices.DeleteFunc(a.Events, func(e *pb.Event) bool { return e.GetResized() != nil })
+			return len(a.Events) < before
+		})
+	}},
+	{"a cursor resumes too early", judge.Events, func(f *forger) {
+		repeat(f, func(_ *record.Call, a *pb.SubscribeEventsResponse) bool { return len(a.Events) > 0 })
+	}},
+	{"an event says that a cancelled invoice is paid", judge.Events, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.SubscribeEventsResponse) bool {
+			i := slices.IndexFunc(a.Events, func(e *pb.Event) bool { return e.GetInvoice().GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_CANCELLED })
+			if i >= 0 {
+				a.Events[i].GetInvoice().Status = pb.InvoiceStatus_INVOICE_STATUS_PAID
+			}
+			return i >= 0
+		})
+	}},
+	{"a cursor is forgotten", judge.Events, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.SubscribeEventsResponse) bool { return refuse(c, "not_found", false) })
+	}},
+	{"a read-only token opens channels", judge.Access, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.OpenChannelsResponse) bool { c.Token = "read-only"; return true })
+	}},
+	{"the hub understates its fee", judge.Books, func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListSettlementsResponse) bool {
+			for _, s := range a.Settlements {
+				for _, tx := range s.Transactions {
+					tx.HubFeeSat--
+				}
+			}
+			return f.final(c)
+		})
+	}},
 	{"a process crashes", judge.KeepsRunning, func(f *forger) {
 		f.Exits = []record.Exit{{Process: "hub0", Status: "exit status 2"}}
 	}},

@@ -3,17 +3,21 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,7 +27,10 @@ import (
 	"harborlane.example/spliced/check/rig"
 )
 
-const recordFile = "record.jsonl"
+const (
+	recordFile = "record.jsonl"
+	planFile   = "plan.json"
+)
 
 var errBroken = errors.New("a promise was broken")
 
@@ -37,27 +44,48 @@ func main() {
 	flag.StringVar(&config.Bin, "bin", "", "a `folder` with spliced and splicelab (default: build them)")
 	flag.StringVar(&config.Dir, "dir", "", "a `folder` that keeps every run's record, logs and data (default: a temporary one, kept if a run fails)")
 	runs := flag.Int("runs", 1, "how many runs")
-	saved := flag.String("judge", "", "judge this saved `record`, and run nothing")
+	saved := flag.String("judge", "", "judge this saved `record`, with any hosts' logs that follow the flags, and run nothing")
+	flag.Func("hosts", fmt.Sprintf("lay a run out in -dir for these %d IP `addresses`, and run nothing", rig.HostCount), func(list string) error {
+		config.Hosts = strings.Split(list, ",")
+		if len(config.Hosts) != rig.HostCount || slices.ContainsFunc(config.Hosts, func(h string) bool { return net.ParseIP(h) == nil }) {
+			return fmt.Errorf("needs %d IP addresses, with commas between them", rig.HostCount)
+		}
+		return nil
+	})
+	flag.IntVar(&config.Here, "here", -1, "play the run in -dir as the host at this `place` in its list, from 0")
+	start := flag.Int64("start", 0, "with -here, the Unix `time` at which every host begins")
 	flag.Parse()
-	if flag.NArg() > 0 || config.Phones < 2 || config.Phones > 200 || !(config.Rate >= 1 && config.Rate <= 10000) ||
-		config.Rounds < 1 || config.Round <= 0 || *runs < 1 {
-		fmt.Fprintln(os.Stderr, "check takes only these flags, and each number must be positive and in its range:")
+	if flag.NArg() > 0 && *saved == "" || config.Phones < 2 || config.Phones > 200 || !(config.Rate >= 1 && config.Rate <= 10000) ||
+		config.Rounds < 1 || config.Round <= 0 || *runs < 1 || config.Here >= rig.HostCount || (config.Here >= 0) != (*start > 0) ||
+		(config.Hosts != nil || config.Here >= 0) && (config.Dir == "" || config.Bin == "") {
+		fmt.Fprintln(os.Stderr, "check takes only these flags. Each number must be in its range, and -hosts and -here need -dir and -bin:")
 		flag.PrintDefaults()
 		os.Exit(2)
 	}
-	var err error
-	if *saved != "" {
-		err = judgeSaved(*saved)
-	} else {
-		err = runAll(config, *runs)
+	if config.Seed == 0 {
+		config.Seed = 1 + rand.Uint64N(1e9)
 	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var err error
+	switch {
+	case *saved != "":
+		err = judgeSaved(*saved, flag.Args())
+	case config.Hosts != nil:
+		err = lay(config)
+	case config.Here >= 0:
+		config.Start = time.Unix(*start, 0)
+		err = playHere(ctx, config)
+	default:
+		err = runAll(ctx, config, *runs)
+	}
+	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "check:", err)
 		os.Exit(1)
 	}
 }
 
-func judgeSaved(path string) error {
+func judgeSaved(path string, logs []string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -67,12 +95,50 @@ func judgeSaved(path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	var deeds []byte
+	for _, log := range logs {
+		text, err := os.ReadFile(log)
+		if err != nil {
+			return err
+		}
+		deeds = append(deeds, text...)
+	}
+	if err := r.Merge(bytes.NewReader(deeds)); err != nil {
+		return err
+	}
 	return report(os.Stdout, r, judge.Judge(r))
 }
 
-func runAll(config drive.Config, runs int) (err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+// lay makes the folder of which each host gets a copy.
+func lay(config drive.Config) error {
+	if err := drive.Lay(config); err != nil {
+		return err
+	}
+	plan, err := json.Marshal(config)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("seed %d, in %s\n", config.Seed, config.Dir)
+	return os.WriteFile(filepath.Join(config.Dir, planFile), plan, 0o600)
+}
+
+// playHere plays one host's part. The verdict needs the logs of all.
+func playHere(ctx context.Context, config drive.Config) error {
+	plan, err := os.ReadFile(filepath.Join(config.Dir, planFile))
+	if err == nil {
+		err = json.Unmarshal(plan, &config)
+	}
+	if err != nil {
+		return fmt.Errorf("-dir is not what -hosts laid out: %w", err)
+	}
+	if config.Here != rig.Clients {
+		return drive.Host(ctx, config)
+	}
+	_, err = play(ctx, config)
+	return err
+}
+
+func runAll(ctx context.Context, config drive.Config, runs int) (err error) {
 	root := config.Dir
 	if root == "" {
 		if root, err = os.MkdirTemp("", "spliced-check-"); err != nil {
@@ -89,9 +155,6 @@ func runAll(config drive.Config, runs int) (err error) {
 		if err := rig.Build(config.Bin); err != nil {
 			return err
 		}
-	}
-	if config.Seed == 0 {
-		config.Seed = 1 + rand.Uint64N(1e9)
 	}
 	for ; runs > 0 && ctx.Err() == nil; runs-- {
 		config.Dir = filepath.Join(root, fmt.Sprint("seed-", config.Seed))

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,19 +26,24 @@ const patience = 12 * time.Second
 
 // send makes one call at one machine, and records it.
 func (r *run) send(n *rig.Node, machine int, op string, request proto.Message, timeout time.Duration) *record.Call {
-	c := &record.Call{
-		Start: r.now(), Node: n.Name, Machine: machine, Op: op, Request: request,
-		Method: strings.TrimSuffix(string(proto.MessageName(request).Name()), "Request"),
-	}
+	return r.call(n, &record.Call{Machine: machine, Op: op, Request: request}, timeout)
+}
+
+func (r *run) call(n *rig.Node, c *record.Call, timeout time.Duration) *record.Call {
+	c.Start, c.Node, c.Method = r.now(), n.Name, strings.TrimSuffix(string(proto.MessageName(c.Request).Name()), "Request")
 	if err := r.postAll(n, c, timeout); err != nil {
 		c.Result, c.Response = record.NoAnswer, nil
 		if failure := (*net.OpError)(nil); errors.As(err, &failure) && failure.Op == "dial" {
 			c.Result = record.NotSent
 		}
 	}
+	r.finish(c)
+	return c
+}
+
+func (r *run) finish(c *record.Call) {
 	c.End = r.now()
 	r.note(func(rec *record.Record) { rec.Calls = append(rec.Calls, c) })
-	return c
 }
 
 // postAll is post, and follows a list to its end. The call is recorded as one, with every page in its answer.
@@ -71,12 +77,12 @@ func (r *run) post(n *rig.Node, c *record.Call, timeout time.Duration) error {
 	// The grace lets the node's own word on a passed deadline arrive.
 	ctx, cancel := context.WithTimeout(r.ctx, timeout+200*time.Millisecond)
 	defer cancel()
-	url := "http://" + n.Machines[c.Machine].API + "/spliced.v1.NodeService/" + c.Method
+	url := n.Machines[c.Machine].URL + "/spliced.v1.NodeService/" + c.Method
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+n.Token)
+	request.Header.Set("Authorization", "Bearer "+n.Tokens[cmp.Or(c.Token, rig.Admin)])
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(timeout.Milliseconds(), 10))
 	response, err := r.http.Do(request)
@@ -125,7 +131,7 @@ func (c client) once(n *rig.Node, request proto.Message) *record.Call {
 	if c.chance(0.15) {
 		timeout = c.between(time.Millisecond, 40*time.Millisecond)
 	}
-	return c.send(n, c.IntN(len(n.Machines)), c.op, request, timeout)
+	return c.send(n, pick(c, c.serving(n)), c.op, request, timeout)
 }
 
 // until repeats a call until its outcome is enough, or the run is over.

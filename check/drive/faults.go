@@ -25,7 +25,8 @@ func (v victim) process() *rig.Process { return v.node.Machines[v.machine] }
 
 // next returns the hub's machine after this one.
 func (v victim) next() victim {
-	return victim{v.fork(""), v.node, (v.machine + 1) % len(v.node.Machines)}
+	serving := v.serving(v.node)
+	return victim{v.fork(v.op), v.node, serving[(slices.Index(serving, v.machine)+1)%len(serving)]}
 }
 
 // outage lasts from less than an election to longer than the pause of a splice.
@@ -36,7 +37,9 @@ func (v victim) during(kind string, f func()) {
 	fault := record.Fault{Start: v.now(), Kind: kind, Node: v.node.Name, Machine: v.machine}
 	f()
 	fault.End = v.now()
-	v.note(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
+	if !v.process().Elsewhere || kind == record.Isolate { // which takes the cuts of every host
+		v.did(record.Deed{Fault: &fault, Turn: v.op})
+	}
 }
 
 func (v victim) down(kind string, signal syscall.Signal, meanwhile func()) {
@@ -85,17 +88,31 @@ func together(faults ...func()) {
 	running.Wait()
 }
 
-func (v victim) killHub()   { together(v.next().kill, v.next().next().kill, v.kill) }
+func (v victim) killHub() {
+	var kills []func()
+	for range v.serving(v.node) {
+		v = v.next()
+		kills = append(kills, v.kill)
+	}
+	together(kills...)
+}
+
 func (v victim) freezeTwo() { together(v.next().freeze, v.freeze) }
 
-// backup copies the machine's disk. An old backup is one from before any payment.
+// oldest names the backup from before a machine held any payment.
+const oldest = "old"
+
+// backup copies the machine's disk, and returns the name.
 func (v victim) backup(name string) string {
-	path, err := v.process().Backup(name)
-	v.must(err)
-	return path
+	v.must(v.process().Backup(name))
+	return name
 }
 
 func (v victim) replaceDisk(kind, backup string) {
+	if v.keepDisk.Load() && v.node == v.rig.Hub {
+		v.bounce()
+		return
+	}
 	v.down(kind, syscall.SIGKILL, func() { v.must(v.process().ReplaceDisk(backup)) })
 }
 
@@ -120,13 +137,15 @@ func (v victim) badDisk(kind, backup string, hardest bool) {
 			pick(v.client, []func(){v.bounce, v.next().bounce, v.killHub})()
 		}
 	}
-	v.await("a machine with a bad disk to catch up", time.Minute, func() bool { return v.whole(v.machine) })
+	if v.config.Hosts == nil { // a timetable cannot wait
+		v.await("a machine with a bad disk to catch up", time.Minute, func() bool { return v.whole(v.machine, patience) })
+	}
 }
 
 func (v victim) wipe(hardest bool) { v.badDisk("wipe", "", hardest) }
 
 func (v victim) rollBack(hardest bool) {
-	backup := v.old[v.machine]
+	backup := oldest
 	if v.chance(0.7) {
 		backup = v.backup("recent")
 		sleep(v.ctx, v.between(100*time.Millisecond, 1500*time.Millisecond))
@@ -134,42 +153,55 @@ func (v victim) rollBack(hardest bool) {
 	v.badDisk("roll back", backup, hardest)
 }
 
-// whole reports whether a hub machine says that it takes part in every group.
-func (c client) whole(machine int) bool {
-	groups := answer[*pb.GetClusterResponse](c.send(c.rig.Hub, machine, "", &pb.GetClusterRequest{}, patience)).GetGroups()
-	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *pb.Group) bool { return g.Leader == nil || g.Waiting != "" })
+func (r *run) cluster(machine int, timeout time.Duration) *pb.GetClusterResponse {
+	return answer[*pb.GetClusterResponse](r.send(r.rig.Hub, machine, "", &pb.GetClusterRequest{}, timeout))
 }
 
-// hubFaults returns a shuffled deck of faults. The hardest come first, so that a short run has them.
-func (c client) hubFaults() []func(victim) {
-	hard := []func(victim){
-		victim.isolate, victim.freeze, victim.killHub,
-		func(v victim) { v.wipe(true) }, func(v victim) { v.rollBack(true) },
+// whole reports whether a hub machine says that it takes part in every group. Once machines have been
+// added, it may not know which groups are its own, so the cluster has to be settled too.
+func (r *run) whole(machine int, timeout time.Duration) bool {
+	cluster := r.cluster(machine, timeout)
+	return len(cluster.GetGroups()) > 0 && (r.added.Load() == 0 || cluster.Unsettled == "") &&
+		!slices.ContainsFunc(cluster.Groups, func(g *pb.Group) bool { return g.Leader == nil || g.Waiting != "" })
+}
+
+// card is a fault of the hub's deck.
+type card struct {
+	play func(victim)
+	disk bool // it spoils a disk
+}
+
+// draw returns the hub's next fault, from a shuffled deck. The hardest come first, so that a short run has them.
+func (c client) draw() card {
+	if len(c.deck) == 0 {
+		cards := func(hardest bool, faults ...func(victim)) (part []card) {
+			for _, fault := range faults {
+				part = append(part, card{play: fault})
+			}
+			part = append(part, card{func(v victim) { v.wipe(hardest) }, true}, card{func(v victim) { v.rollBack(hardest) }, true})
+			c.Shuffle(len(part), func(i, j int) { part[i], part[j] = part[j], part[i] })
+			return part
+		}
+		c.deck = append(cards(true, victim.isolate, victim.freeze, victim.killHub), cards(false,
+			victim.kill, victim.kill, victim.bounce, victim.restart, victim.freeze, victim.freezeTwo, victim.isolate,
+			victim.deafen, victim.cutLink, victim.cutPeers, victim.cutChain)...)
 	}
-	rest := []func(victim){
-		victim.kill, victim.kill, victim.bounce, victim.restart, victim.freeze, victim.freezeTwo, victim.isolate,
-		victim.deafen, victim.cutLink, victim.cutPeers, victim.cutChain,
-		func(v victim) { v.wipe(false) }, func(v victim) { v.rollBack(false) },
-	}
-	for _, part := range [][]func(victim){hard, rest} {
-		c.Shuffle(len(part), func(i, j int) { part[i], part[j] = part[j], part[i] })
-	}
-	return append(hard, rest...)
+	top := c.deck[0]
+	c.deck = c.deck[1:]
+	return top
 }
 
 // harmHub does one fault after another to the hub, mostly to the machine that leads a group drawn at random.
 func (c client) harmHub(round context.Context) {
 	for sleep(round, c.between(time.Second, 4*time.Second)) {
-		if len(c.deck) == 0 {
-			c.deck = c.hubFaults()
-		}
-		fault, v := c.deck[0], victim{c.fork(""), c.rig.Hub, c.IntN(len(c.rig.Hub.Machines))}
-		c.deck = c.deck[1:]
-		groups := answer[*pb.GetClusterResponse](v.send(v.node, v.machine, "", &pb.GetClusterRequest{}, patience)).GetGroups()
+		fault, v := c.draw(), victim{c.fork(""), c.rig.Hub, pick(c, c.serving(c.rig.Hub))}
+		groups := c.cluster(v.machine, patience).GetGroups()
 		if len(groups) > 0 && v.chance(0.7) {
-			v.machine = int(pick(v.client, groups).GetLeader())
+			if leader := int(pick(v.client, groups).GetLeader()); slices.Contains(c.serving(v.node), leader) {
+				v.machine = leader
+			}
 		}
-		fault(v)
+		fault.play(v)
 	}
 }
 
@@ -184,6 +216,22 @@ func (c client) harmPhones(round context.Context, phones []*rig.Node) {
 	}
 }
 
+func (r *run) phonesHere() []*rig.Node {
+	return slices.DeleteFunc(slices.Clone(r.rig.Phones), func(n *rig.Node) bool { return n.Machines[0].Elsewhere })
+}
+
+// harm does faults to the hub and to this host's phones, until a round's time is up.
+func (c client) harm(phones context.Context, hub func(client)) {
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	one := c.fork("")
+	faults.Go(func() { hub(one) })
+	for some := range slices.Chunk(c.phonesHere(), 6) {
+		one := c.fork("")
+		faults.Go(func() { one.harmPhones(phones, some) })
+	}
+}
+
 // blackout kills the hub and every phone at once, and starts them again.
 func (c client) blackout() {
 	if c.ctx.Err() != nil { // leave the disks of a stopped run as they were
@@ -191,7 +239,7 @@ func (c client) blackout() {
 	}
 	var kills []func()
 	for _, n := range c.rig.Nodes() {
-		for i := range n.Machines {
+		for _, i := range c.serving(n) {
 			v := victim{c.fork(""), n, i}
 			kills = append(kills, func() { v.down("blackout", syscall.SIGKILL, func() { sleep(v.ctx, 500*time.Millisecond) }) })
 		}

@@ -140,11 +140,16 @@ func (c client) payHeld(p payment, amount int64) {
 	<-paying.Done()
 }
 
+// track has the final reads look a payment up.
+func (r *run) track(p payment) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.payments = append(r.payments, p)
+}
+
 // transfer sends a payment, sometimes repeats it after the answer, and looks it up at once.
 func (c client) transfer(p payment, request proto.Message) *record.Call {
-	c.mu.Lock()
-	c.payments = append(c.payments, p)
-	c.mu.Unlock()
+	c.track(p)
 	call := c.attempt(p.payer, request)
 	if (call.OK() || call.Refused()) && c.chance(0.15) {
 		c.insist(p.payer, request)

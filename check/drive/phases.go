@@ -58,9 +58,7 @@ func (c client) setUp() {
 	defer c.deadline("the nodes to be set up", limit)()
 	c.must(c.rig.Chain.Start())
 	c.await("the chain", limit, func() bool { _, err := c.sampleTip(); return err == nil })
-	for _, p := range c.rig.Machines() {
-		c.must(p.Start())
-	}
+	c.startAll()
 	for _, n := range c.rig.Nodes() {
 		c.ids[n.Name] = answer[*pb.GetInfoResponse](c.need(n, &pb.GetInfoRequest{})).GetNodeId()
 	}
@@ -70,10 +68,10 @@ func (c client) setUp() {
 	open := &pb.OpenChannelsRequest{IdempotencyKey: c.name("open")}
 	for i, phone := range c.rig.Phones {
 		caller, callee := phone, c.rig.Hub
-		if i%4 == 3 { // as a merchant with an address of its own
+		if merchant(i) {
 			caller, callee = callee, caller
 		}
-		c.need(caller, &pb.ConnectPeerRequest{NodeId: c.ids[callee.Name], Addresses: callee.Addresses, Wait: true})
+		c.connect(caller, callee, true)
 		open.Channels = append(open.Channels, &pb.NewChannel{NodeId: c.ids[phone.Name], CapacitySat: 10_000_000, PushMsat: 5_000_000_000})
 	}
 	c.await("the hub's coins", limit, func() bool { w := c.wallet(c.rig.Hub); return w.GetSpendableSat() > 0 && w.GetPendingSat() == 0 })
@@ -90,10 +88,28 @@ func (c client) setUp() {
 		})
 	}
 	c.await("the channels to be ready", limit, c.agreed)
-	for i := range c.rig.Hub.Machines {
-		c.await("the hub's machines", limit, func() bool { return c.whole(i) })
-		c.old = append(c.old, victim{c, c.rig.Hub, i}.backup("old"))
+	for i := range rig.Founders {
+		c.await("the hub's machines", limit, func() bool { return c.whole(i, patience) })
 	}
+}
+
+// merchant reports whether a phone has an address of its own, which the hub dials.
+func merchant(phone int) bool { return phone%4 == 3 }
+
+func (r *run) startAll() {
+	for _, n := range r.rig.Nodes() {
+		for _, i := range r.serving(n) {
+			r.must(n.Machines[i].Start())
+		}
+	}
+}
+
+func (c client) connect(caller, callee *rig.Node, wait bool) {
+	request := &pb.ConnectPeerRequest{NodeId: c.ids[callee.Name], Wait: wait}
+	for _, i := range c.serving(callee) {
+		request.Addresses = append(request.Addresses, callee.Addresses[i])
+	}
+	c.need(caller, request)
 }
 
 func (c client) fund(n *rig.Node) {
@@ -117,7 +133,8 @@ func (c client) watch(ctx context.Context) {
 	for turn := 0; sleep(ctx, 125*time.Millisecond); turn++ {
 		one := c.fork("")
 		reading.Go(one.lookBack)
-		reading.Go(func() { c.send(c.rig.Hub, turn%len(c.rig.Hub.Machines), "", &pb.ListChannelsRequest{}, patience) })
+		machines := c.serving(c.rig.Hub)
+		reading.Go(func() { c.send(c.rig.Hub, machines[turn%len(machines)], "", &pb.ListChannelsRequest{}, patience) })
 		for i, phone := range c.rig.Phones {
 			if (i+turn)%2 == 0 {
 				reading.Go(func() { c.watchPhone(phone) })
@@ -238,6 +255,7 @@ func (c client) audit() {
 	defer c.deadline("the final reads", 5*time.Minute)()
 	c.note(func(r *record.Record) { r.Audit = c.now() })
 	c.need(c.rig.Hub, &pb.ListSettlementsRequest{})
+	c.need(c.rig.Hub, &pb.GetClusterRequest{})
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) {
 		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}} {
 			c.need(n, request)

@@ -17,12 +17,14 @@ func (c client) reclaim() {
 	if c.ctx.Err() != nil {
 		return
 	}
+	c.at(c.config.lastBlackout() - spliceTime)
 	c.note(func(r *record.Record) { r.Recovery = c.now() })
 	_, err := c.sampleTip()
 	c.must(err)
 	defer c.deadline("every channel to be force-closed and swept", 5*time.Minute)()
-	two := c.Perm(len(c.rig.Phones))
-	old, lost := victim{c, c.rig.Phones[two[0]], 0}, victim{c, c.rig.Phones[two[1]], 0}
+	here := c.phonesHere()
+	two := c.Perm(len(here))
+	old, lost := victim{c, here[two[0]], 0}, victim{c, here[two[1]], 0}
 	backup := old.backup("unspliced")
 	c.leaveMidSplice()
 	if c.chance(0.5) {
@@ -34,7 +36,7 @@ func (c client) reclaim() {
 		})
 	})
 	c.await("the payments to be settled", time.Minute, c.agreed)
-	c.blackout()
+	c.blackoutAt(c.config.lastBlackout())
 	c.await("the channels to converge", time.Minute, c.agreed)
 
 	// Nobody orders these two to close: they must get the hub to do it. The exception is a second
@@ -46,7 +48,7 @@ func (c client) reclaim() {
 	}
 	old.replaceDisk("roll back", backup)
 	lost.during("restore from seed", func() { c.must(c.rig.Restore(lost.node)) })
-	c.need(lost.node, &pb.ConnectPeerRequest{NodeId: c.ids[record.Hub], Addresses: c.rig.Hub.Addresses})
+	c.connect(lost.node, c.rig.Hub, false)
 
 	// The members of the settlement share one fate, so they are closed together.
 	settlementFirst := c.chance(0.3)

@@ -4,13 +4,16 @@ package drive
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/check/record"
@@ -20,13 +23,18 @@ import (
 
 // Config describes a run.
 type Config struct {
-	Bin, Dir string
-	Seed     uint64
-	Phones   int
-	Rate     float64 // payments a second
-	Rounds   int
-	Round    time.Duration // of load and faults, after which the nodes must converge
-	Progress io.Writer
+	Seed   uint64
+	Phones int
+	Rate   float64 // payments a second
+	Rounds int
+	Round  time.Duration // of load and faults, after which the nodes must converge
+	Hosts  []string      // as in rig.Config
+
+	// The rest differs from host to host, or is not known when a run is laid out.
+	Bin, Dir string    `json:"-"`
+	Here     int       `json:"-"`
+	Start    time.Time `json:"-"` // of the timetable
+	Progress io.Writer `json:"-"`
 }
 
 type run struct {
@@ -40,10 +48,12 @@ type run struct {
 	// Fixed once the nodes are set up.
 	ids   map[string]string
 	first map[*rig.Node]*pb.Channel // each phone's first channel, which is never closed under load
-	old   []string                  // each hub machine's oldest backup
 
-	deck    []func(victim) // the hub's faults to come
-	joining sync.Map       // the keys of splices that wait for the peer's
+	deck           []card        // the hub's faults to come
+	joining        sync.Map      // the keys of splices that wait for the peer's
+	added, retired atomic.Int32  // how many of the hub's machines
+	keepDisk       atomic.Bool   // another disk may not have caught up
+	joined         time.Duration // when this host began to follow the timetable
 
 	mu       sync.Mutex
 	record   record.Record
@@ -52,22 +62,41 @@ type run struct {
 	open     map[*rig.Node][]string // each phone's open channels, as last seen
 }
 
-// Run plays one run and returns its record. An error means that there is nothing to judge.
-func Run(ctx context.Context, config Config) (*record.Record, error) {
-	r := &run{
-		config: config, began: time.Now(), http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
+func newRun(ctx context.Context, config Config) (r *run, err error) {
+	r = &run{
+		config: config, began: time.Now(),
 		ids: map[string]string{}, first: map[*rig.Node]*pb.Channel{}, names: map[string]int{}, open: map[*rig.Node][]string{},
 	}
-	r.record = record.Record{Seed: config.Seed, Cores: runtime.NumCPU(), Nodes: r.ids}
-	r.ctx, r.stop = context.WithCancelCause(ctx)
-	defer r.stop(nil)
-	defer r.http.CloseIdleConnections()
-	var err error
-	if r.rig, err = rig.New(rig.Config{Bin: config.Bin, Dir: config.Dir, Phones: config.Phones, Exited: r.exited}); err != nil {
+	if config.Hosts != nil {
+		r.began = r.began.Add(time.Until(config.Start))
+	}
+	r.record = record.Record{Seed: config.Seed, Began: r.began, Cores: runtime.NumCPU(), Nodes: r.ids}
+	r.rig, err = rig.New(rig.Config{
+		Bin: config.Bin, Dir: config.Dir, Phones: config.Phones, Spares: config.Rounds / 2, Hosts: config.Hosts, Here: config.Here, Exited: r.exited,
+		AutoBump: config.Seed%2 == 0, // in the others, cheap settlements wait for the clients' bumps
+	})
+	if err != nil {
 		return nil, err
 	}
-	defer r.rig.Close()
+	r.http = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, TLSClientConfig: &tls.Config{RootCAs: r.rig.Trusted}}}
+	r.ctx, r.stop = context.WithCancelCause(ctx)
+	return r, nil
+}
 
+func (r *run) close() {
+	r.stop(nil)
+	r.rig.Close()
+	r.http.CloseIdleConnections()
+}
+
+// Run plays one run, or the clients' part of it, and returns its record. An error means that there is nothing to judge.
+func Run(ctx context.Context, config Config) (*record.Record, error) {
+	r, err := newRun(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	r.at(0)
 	c := client{r, rand.New(rand.NewPCG(config.Seed, 0)), ""}
 	if c.setUp(); r.ctx.Err() != nil {
 		return nil, fmt.Errorf("setting up: %w", context.Cause(r.ctx))
@@ -83,8 +112,17 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	if err == nil {
 		r.record.Txs, err = r.rig.Chain.Transactions(height)
 	}
-	slices.SortFunc(r.record.Calls, func(a, b *record.Call) int { return cmp.Compare(a.Start, b.Start) })
-	return &r.record, err
+	return r.soFar(), err
+}
+
+// soFar returns a copy of the record.
+func (r *run) soFar() (copied *record.Record) {
+	r.note(func(rec *record.Record) {
+		copied = new(*rec)
+		copied.Calls = slices.Clone(rec.Calls)
+	})
+	slices.SortStableFunc(copied.Calls, func(a, b *record.Call) int { return cmp.Compare(a.Start, b.Start) })
+	return copied
 }
 
 func (c client) play() {
@@ -95,50 +133,80 @@ func (c client) play() {
 	watcher := c.fork("")
 	watchers.Go(func() { watcher.watch(watching) })
 	watchers.Go(func() { c.watchHost(watching) })
+	for _, n := range c.rig.Nodes() {
+		follower := c.fork("")
+		watchers.Go(func() { follower.follow(watching, n) })
+	}
 
 	for i := 0; i < c.config.Rounds && c.ctx.Err() == nil; i++ {
 		c.say("round %d of %d", i+1, c.config.Rounds)
-		c.fork("").round(i%3 == 0)
+		c.fork("").round(i)
 	}
+	c.begin(c.config.Rounds)
 	c.say("letting splices and closes finish")
 	c.drain()
+	if c.config.Rounds > 1 { // the shortest run leaves out what takes longest
+		c.say("paying phones that are asleep")
+		c.paySleepers()
+	}
 	c.say("killing everything, and reading back what was stored")
-	c.blackout()
+	c.blackoutAt(c.config.auditAt())
 	c.converge(func() {})
 	c.audit()
+	c.awaitEvents()
 }
 
 // round runs load and faults, repairs everything, and waits for the nodes to converge.
-func (c client) round(blackout bool) {
+func (c client) round(number int) {
+	c.begin(number)
 	load, stopLoad := context.WithCancel(c.ctx)
 	defer stopLoad()
-	harm, stopHarm := context.WithTimeout(c.ctx, c.config.Round)
-	defer stopHarm()
-	var clients, faults sync.WaitGroup
-	start := func(ctx context.Context, group *sync.WaitGroup, work func(client, context.Context)) {
+	var clients sync.WaitGroup
+	start := func(work func(client, context.Context)) {
 		worker := c.fork("")
-		group.Go(func() { work(worker, ctx) })
+		clients.Go(func() { work(worker, load) })
 	}
-	for _, work := range []func(client, context.Context){client.pay, client.settle, client.withdraw, client.market} {
-		start(load, &clients, work)
+	for _, work := range []func(client, context.Context){client.pay, client.settle, client.withdraw, client.market, client.trespass} {
+		start(work)
 	}
 	for i, phone := range c.rig.Phones {
-		start(load, &clients, func(c client, ctx context.Context) { c.splice(ctx, phone) })
+		start(func(c client, ctx context.Context) { c.splice(ctx, phone) })
 		if i%3 == 0 { // the others close nothing, so their books must be right to the millisatoshi
-			start(load, &clients, func(c client, ctx context.Context) { c.churn(ctx, phone) })
+			start(func(c client, ctx context.Context) { c.churn(ctx, phone) })
 		}
 	}
-	start(harm, &faults, client.harmHub)
-	for phones := range slices.Chunk(c.rig.Phones, 6) {
-		start(harm, &faults, func(c client, ctx context.Context) { c.harmPhones(ctx, phones) })
+	if moves(number) && !c.config.loses(number) {
+		start(client.drainSoon)
 	}
-	faults.Wait()
-	if blackout {
-		sleep(c.ctx, c.between(2*time.Second, 4*time.Second))
-		c.blackout()
+	if c.config.Hosts != nil {
+		c.harmOnTime(number)
+	} else {
+		c.harmFreely(number)
 	}
 	stopLoad()
 	c.converge(clients.Wait)
+	if moves(number) {
+		c.handOver()
+	}
+}
+
+// blacksOut reports whether a round ends with every process killed at once.
+func blacksOut(round int) bool { return round%3 == 0 }
+
+// harmFreely does a round's faults on one host, where each begins when the last is over.
+func (c client) harmFreely(round int) {
+	ctx, stop := context.WithTimeout(c.ctx, c.config.Round)
+	defer stop()
+	c.harm(ctx, func(c client) {
+		if c.config.loses(round) {
+			c.loseHost()
+		}
+		c.harmHub(ctx)
+	})
+	if blacksOut(round) {
+		sleep(c.ctx, c.between(2*time.Second, 4*time.Second))
+		c.blackout()
+	}
 }
 
 func (r *run) now() float64 { return time.Since(r.began).Seconds() }
@@ -147,6 +215,15 @@ func (r *run) note(change func(*record.Record)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(&r.record)
+}
+
+// did notes a fault or an exit. On several hosts, each keeps a log of its own for the judge.
+func (r *run) did(deed record.Deed) {
+	if r.config.Hosts == nil {
+		r.note(func(rec *record.Record) { rec.Add(deed) })
+	} else {
+		r.must(deed.Append(filepath.Join(r.config.Dir, "logs", fmt.Sprintf("host%d.jsonl", r.config.Here))))
+	}
 }
 
 // name returns a new name for an operation, which is also its idempotency key.
@@ -183,8 +260,6 @@ func (r *run) deadline(what string, limit time.Duration) (met func() bool) {
 }
 
 func (r *run) exited(p *rig.Process, status string) {
-	r.note(func(rec *record.Record) {
-		rec.Exits = append(rec.Exits, record.Exit{At: r.now(), Process: p.Name, Status: status})
-	})
+	r.did(record.Deed{Exit: &record.Exit{At: r.now(), Process: p.Name, Status: status}})
 	r.stop(fmt.Errorf("%s: %s", p.Name, status))
 }

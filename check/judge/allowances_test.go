@@ -72,6 +72,7 @@ func TestAShareOfThePeersSpliceNeedsABump(t *testing.T) {
 		{"forged: the bump was of an earlier splice", 0, []*record.Call{bump(50, hubsEnd("older:0", third)), before, after}},
 		{"forged: the bump was unanswered a round ago", 0, []*record.Call{bump(9, nil), before, after}},
 		{"forged: nothing is replaced", 0, []*record.Call{bump(61, nil), viewed(62, hubsEnd("funding:0", second))}},
+		{"forged: it is the one that is replaced", 0, []*record.Call{bump(61, nil), viewed(62, hubsEnd("funding:0", second, third))}},
 		{"forged: the share is above the rate", 0, []*record.Call{before, bump(61, hubsEnd("funding:0", first, greedy))}},
 		{"forged: one bump for two splices", 600, []*record.Call{before, bump(61, nil), after, viewed(80, hubsEnd("second:0", third, fourth))}},
 	} {

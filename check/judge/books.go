@@ -171,13 +171,12 @@ func (j *judge) lockedSplices(node string) map[string]bool {
 // standard reports whether a candidate is a signed splice outside any settlement.
 func standard(c *pb.Candidate) bool { return c.GetSigned() && c.SettlementId == 0 }
 
-// replacesAnother reports whether another standard candidate was signed on the same funding as c.
+// replacesAnother reports whether another standard candidate was signed on the same funding before c.
 // The last of the views is the first to show c signed.
 func replacesAnother(c *pb.Candidate, views []view) bool {
 	return slices.ContainsFunc(views, func(v view) bool {
-		return v.FundingOutpoint == views[len(views)-1].FundingOutpoint && slices.ContainsFunc(v.Candidates, func(other *pb.Candidate) bool {
-			return standard(other) && other.FundingOutpoint != c.FundingOutpoint
-		})
+		oldest := slices.IndexFunc(v.Candidates, standard)
+		return v.FundingOutpoint == views[len(views)-1].FundingOutpoint && oldest >= 0 && v.Candidates[oldest].FundingOutpoint != c.FundingOutpoint
 	})
 }
 
@@ -203,12 +202,11 @@ func (j *judge) mayHaveMade(bump *record.Call, c *pb.Candidate, views []view) bo
 // enterFees accounts for every transaction on the chain. The hub pays what the members of a
 // settlement do not, and for the spend of its own coin with which it abandons one.
 func (j *judge) enterFees(faucet map[string]bool) {
-	settled, abandoned := map[string]bool{}, 0
+	settled, abandoned := map[string]*pb.SettlementTransaction{}, 0
 	for _, s := range final[*pb.ListSettlementsResponse](j, record.Hub).GetSettlements() {
 		j.Seen["settlement replacements"] += max(0, len(s.Transactions)-1)
 		if s.Status == pb.SettlementStatus_SETTLEMENT_STATUS_LOCKED {
 			j.Seen["settlements: locked"]++
-			settled[s.ConfirmedTxid] = true
 		} else {
 			j.Seen["settlements: abandoned"]++
 			abandoned++
@@ -217,6 +215,12 @@ func (j *judge) enterFees(faucet map[string]bool) {
 			if (j.chain.txs[tx.Txid] != nil) != (tx.Txid == s.ConfirmedTxid) {
 				j.breach(SplicedOnce, "the chain disagrees about %s in settlement {%v}", tx.Txid, s)
 			}
+			if tx.HubFeeSat+tx.ChildFeeSat > s.FeeBudgetSat {
+				j.breach(Books, "settlement {%v} is over its budget", s)
+			}
+			if tx.Txid == s.ConfirmedTxid {
+				settled[tx.Txid] = tx
+			}
 		}
 	}
 	for id, tx := range sorted(j.chain.txs) {
@@ -224,7 +228,12 @@ func (j *judge) enterFees(faucet map[string]bool) {
 		rest := j.chain.fee(tx) - paid
 		switch {
 		case faucet[id] || j.isFaucets(tx):
-		case settled[id]:
+		case settled[id] != nil:
+			if j.ledger[record.Hub].wallet -= rest; rest != settled[id].HubFeeSat {
+				j.breach(Books, "the members leave the hub %d sat of the fee of {%v}", rest, settled[id])
+			}
+		case !known && j.isChild(tx, settled[txid(tx.Inputs[0])]):
+			j.Seen["settlement children"]++
 			j.ledger[record.Hub].wallet -= rest
 		case !known && abandoned > 0 && len(tx.Outputs) == 1:
 			abandoned--
@@ -235,6 +244,15 @@ func (j *judge) enterFees(faucet map[string]bool) {
 			j.breach(Books, "transaction %s pays a fee of %d sat, and the nodes report %d", id, paid+rest, paid)
 		}
 	}
+}
+
+// isChild reports whether a transaction is the child that the hub names for a settlement, or a cheaper
+// one that was mined before that could replace it.
+func (j *judge) isChild(tx *record.Tx, parent *pb.SettlementTransaction) bool {
+	if tx.ID == parent.GetChildTxid() {
+		return j.chain.fee(tx) == parent.ChildFeeSat
+	}
+	return j.chain.txs[parent.GetChildTxid()] == nil && j.chain.fee(tx) < parent.GetChildFeeSat()
 }
 
 // isFaucets reports whether a transaction spends a coinbase, as only the faucet can.

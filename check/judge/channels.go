@@ -157,12 +157,12 @@ func (j *judge) mayBeDead(c *pb.Candidate, signed, by *record.Call) bool {
 		j.depth(s.GetConfirmedTxid(), by) >= finalDepth
 }
 
-// coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then made
-// a withdrawal, now final, of a coin that can have paid for it: one that was large enough, and spendable
-// when the candidate was seen signed. Wallets are not read under load, so the coin itself is not known.
+// coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then spent,
+// in a transaction that is now final, a coin that can have paid for it: one that was large enough, and
+// spendable when the candidate was seen signed. Wallets are not read under load, so the coin itself is not known.
 func (j *judge) coinsRespent(id string, signed, by *record.Call) bool {
 	in, freed := map[string]*pb.Splice{}, map[string]bool{} // by phone
-	earlier := map[string]bool{}                            // withdrawals from before the cancel, whose answers may be repeated
+	earlier := map[string]bool{}                            // spends from before the cancel, whose answers may be repeated
 	for _, c := range j.Calls {
 		if c.Start > by.End {
 			break
@@ -175,15 +175,15 @@ func (j *judge) coinsRespent(id string, signed, by *record.Call) bool {
 				freed[c.Node] = true
 			}
 		}
-		w, ok := c.Response.(*pb.WithdrawResponse)
+		spend, ok := c.Response.(interface{ GetTxid() string }) // a withdrawal or an open
 		if !ok {
 			continue
 		}
-		s := in[c.Node]
+		s, tx := in[c.Node], spend.GetTxid()
 		if !freed[c.Node] {
-			earlier[w.Txid] = true
+			earlier[tx] = true
 		}
-		if freed[c.Node] && !earlier[w.Txid] && j.depth(w.Txid, by) >= finalDepth && slices.ContainsFunc(j.chain.txs[w.Txid].Inputs, func(coin string) bool {
+		if freed[c.Node] && !earlier[tx] && j.depth(tx, by) >= finalDepth && slices.ContainsFunc(j.chain.txs[tx].Inputs, func(coin string) bool {
 			return j.depth(txid(coin), signed) >= finalDepth && j.chain.outputs[coin].Sat >= s.AmountSat+s.FeeSat
 		}) {
 			return true

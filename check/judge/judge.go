@@ -37,6 +37,10 @@ const (
 	CoinsComeBack Promise = "coins-come-back"
 	Recoverable   Promise = "recoverable"
 	KeepsRunning  Promise = "keeps-running"
+	Machines      Promise = "machines"
+	Events        Promise = "events"
+	Held          Promise = "held"
+	Access        Promise = "access"
 )
 
 const (
@@ -91,6 +95,7 @@ type view struct {
 
 // Judge checks a record.
 func Judge(whole *record.Record) Verdict {
+	whole, trespasses := withoutTrespasses(whole)
 	r := beforeRecovery(whole)
 	j := newJudge(r)
 	for _, f := range r.Faults {
@@ -98,13 +103,17 @@ func Judge(whole *record.Record) Verdict {
 	}
 	j.checkRunning()
 	j.checkErrors()
+	j.checkAccess(trespasses)
 	j.checkMajority()
+	j.checkMachines()
 	j.checkNeverBack()
 	j.checkChannels()
 	j.checkConvergence()
 	if r.Recovery > 0 { // the rest needs the final reads
 		j.checkOperations()
 		j.checkBooks()
+		j.checkEvents()
+		j.checkSleepers()
 		j.checkRecovery(whole)
 	}
 	return j.Verdict
@@ -182,7 +191,7 @@ func (j *judge) checkMajority() {
 		}
 		for _, c := range j.Calls {
 			if c.Node == f.Node && c.Machine == f.Machine && c.Start > f.Start && c.End < f.End &&
-				c.OK() && c.Method != "GetInfo" && c.Method != "GetCluster" {
+				c.OK() && c.Method != "GetInfo" && c.Method != "GetCluster" && c.Method != record.Subscribe {
 				j.breach(Majority, "%v was answered by a machine that was alone from %.3f to %.3f", c, f.Start, f.End)
 			}
 		}

@@ -5,12 +5,22 @@ package record
 import (
 	"fmt"
 	"sort"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
 
 // Hub is the name of the hub. Every other node is a phone.
 const Hub = "hub"
+
+const (
+	// Subscribe is the method of the calls that stand for the messages of an event stream, one each.
+	Subscribe = "SubscribeEvents"
+	// Asleep begins the name of a payment to a phone that is off.
+	Asleep = "pay-asleep"
+	// WrongToken is the scope of a token that the node never gave.
+	WrongToken = "wrong"
+)
 
 // Results of a call, besides the API's own error codes.
 const (
@@ -23,6 +33,7 @@ const (
 // Record is one run.
 type Record struct {
 	Seed   uint64
+	Began  time.Time
 	Cores  int
 	Load   []float64         // the host's one-minute load average, sampled through the run
 	Nodes  map[string]string // node id by name
@@ -48,6 +59,7 @@ type Call struct {
 	Machine    int
 	Op         string `json:",omitempty"` // shared by the calls about one payment, splice, open or withdrawal
 	Method     string
+	Token      string `json:",omitempty"` // its scope, unless it was the admin's
 	Result     string
 	Retryable  bool          `json:",omitempty"`
 	Message    string        `json:",omitempty"`

@@ -26,7 +26,7 @@ var rpcClient = &http.Client{Timeout: time.Minute, Transport: &http.Transport{}}
 
 // Command runs one of splicelab's commands on the chain: fund, mine or feerate.
 func (c *Chain) Command(words ...any) error {
-	args := []string{"chain", "--listen", c.API}
+	args := []string{"chain", "--listen", c.listen}
 	for _, word := range words {
 		args = append(args, fmt.Sprint(word))
 	}
@@ -38,7 +38,7 @@ func (c *Chain) rpc(result any, method string, params ...any) error {
 	if err != nil {
 		return err
 	}
-	response, err := rpcClient.Post("http://"+c.API, "application/json", bytes.NewReader(body))
+	response, err := rpcClient.Post(c.URL, "application/json", bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

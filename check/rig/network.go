@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -28,8 +27,6 @@ type Cut struct {
 
 // Network is a set of TCP proxies that can be cut.
 type Network struct {
-	host string
-
 	mu        sync.Mutex
 	changed   *sync.Cond
 	cuts      []*Cut
@@ -41,22 +38,19 @@ type Network struct {
 type link struct {
 	route          Route
 	caller, callee *Process // either is nil while unknown
+	socket         string   // the caller's, by which it can be found
 	in, out        net.Conn
 	ended          bool
 }
 
-func newNetwork(host string) *Network {
-	n := &Network{host: host, links: map[*link]bool{}}
+func newNetwork() *Network {
+	n := &Network{links: map[*link]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
 
-// proxy returns an address that leads to target. The caller is nil if many share the address.
-func (n *Network) proxy(route Route, caller, callee *Process, target string) (string, error) {
-	listener, err := net.Listen("tcp", n.host+":0")
-	if err != nil {
-		return "", err
-	}
+// proxy passes a listener's connections on to target.
+func (n *Network) proxy(listener net.Listener, route Route, caller, callee *Process, target string) {
 	n.listeners = append(n.listeners, listener)
 	go func() {
 		for {
@@ -67,12 +61,17 @@ func (n *Network) proxy(route Route, caller, callee *Process, target string) (st
 			go n.serve(&link{route: route, caller: caller, callee: callee, in: in}, target)
 		}
 	}()
-	return listener.Addr().String(), nil
 }
 
 func (n *Network) serve(l *link, target string) {
 	var err error
-	if l.out, err = net.Dial("tcp", target); err != nil {
+	if l.caller == nil {
+		l.socket, err = callersSocket(l.in)
+	}
+	if err == nil {
+		l.out, err = net.Dial("tcp", target)
+	}
+	if err != nil {
 		l.in.Close()
 		return
 	}
@@ -90,13 +89,14 @@ func (n *Network) serve(l *link, target string) {
 }
 
 // identify finds which links to shared addresses come from p. The hub redirects every phone to the
-// same addresses, so only the owner of the socket tells them apart.
+// same addresses, so only the owner of the socket tells them apart. A hub machine elsewhere has its
+// host to itself.
 func (n *Network) identify(p *Process) {
-	ports := p.ports()
+	files := p.files()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for l := range n.links {
-		if l.caller == nil && ports[fmt.Sprintf("%04X", l.in.RemoteAddr().(*net.TCPAddr).Port)] {
+		if l.caller == nil && (files[l.socket] || p.Elsewhere && l.in.RemoteAddr().(*net.TCPAddr).IP.String() == p.ip) {
 			l.caller = p
 		}
 	}

@@ -15,7 +15,16 @@ import (
 type Process struct {
 	Name string // also names its log, and its end of a link
 	Dir  string
-	API  string // HOST:PORT
+	URL  string // of its API
+	// Elsewhere says that it is another host's to run, so that nothing done to it here has an effect.
+	Elsewhere bool
+
+	host               int
+	ip                 string              // of its host, if the run has several
+	listen, peer, mesh string              // where it listens for calls, peers and the hub's other machines
+	chain              string              // its proxy to the chain
+	door               string              // the proxy to mesh, for machines that learn its address from the hub
+	machines           []map[string]string // the hub's machines up to itself, as it reaches them
 
 	command []string
 	log     string
@@ -26,11 +35,13 @@ type Process struct {
 	done    chan struct{}
 }
 
+func (p *Process) hasTLS() bool { return p.ip != "" && p.host != Clients }
+
 // Start starts the program, unless it is running.
 func (p *Process) Start() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.running != nil {
+	if p.running != nil || p.Elsewhere {
 		return nil
 	}
 	log, err := os.OpenFile(p.log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -121,47 +132,4 @@ func (p *Process) stirring() bool {
 		}
 	}
 	return false
-}
-
-// ports returns the local ports of the program's TCP sockets, as /proc writes them.
-func (p *Process) ports() map[string]bool {
-	sockets := map[string]bool{}
-	files, _ := filepath.Glob(p.proc() + "/fd/*")
-	for _, file := range files {
-		if target, err := os.Readlink(file); err == nil {
-			sockets[target] = true
-		}
-	}
-	ports := map[string]bool{}
-	table, _ := os.ReadFile(p.proc() + "/net/tcp") // a program that has ended has no ports
-	for row := range strings.Lines(string(table)) {
-		if f := strings.Fields(row); len(f) > 9 && sockets["socket:["+f[9]+"]"] {
-			_, port, _ := strings.Cut(f[1], ":")
-			ports[port] = true
-		}
-	}
-	return ports
-}
-
-// Backup copies the data directory as a crash at this moment would leave it, and returns the copy's path.
-func (p *Process) Backup(name string) (string, error) {
-	to := filepath.Join(p.Dir, "backup-"+name)
-	if err := os.RemoveAll(to); err != nil {
-		return "", err
-	}
-	p.Freeze()
-	defer p.Thaw()
-	return to, os.CopyFS(to, os.DirFS(filepath.Join(p.Dir, "data")))
-}
-
-// ReplaceDisk gives a stopped program a backup as its data directory, or with "" an empty one.
-func (p *Process) ReplaceDisk(backup string) error {
-	data := filepath.Join(p.Dir, "data")
-	if err := os.RemoveAll(data); err != nil {
-		return err
-	}
-	if err := os.Mkdir(data, 0o700); err != nil || backup == "" {
-		return err
-	}
-	return os.CopyFS(data, os.DirFS(backup))
 }

@@ -1,8 +1,9 @@
-// Package rig sets up a chain, a hub of three machines and some phones as processes on one Linux
-// host, the way the manual says to, with a proxy on every link between them.
+// Package rig sets up a chain, a hub of three machines and some phones as processes on Linux, the
+// way the manual says to, with a proxy on every link between them.
 package rig
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -12,38 +13,57 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"harborlane.example/spliced/check/record"
 )
 
-const hubMachines = 3
+// Founders is how many machines the hub begins with.
+const Founders = 3
+
+// The hosts of a run that has several, by their place in Config.Hosts. The hub's machines take the
+// last four in turn, so that a newcomer has a host to itself.
+const (
+	Clients    = 0 // with the chain, and the two phones that lose their disks
+	phonesHost = 1
+	hubHost    = 2
+	HostCount  = hubHost + Founders + 1
+)
+
+// firstPort is where the ports begin on several hosts, which must agree on them without talking.
+const firstPort = 11000
 
 // Config describes a rig.
 type Config struct {
-	Bin    string // holds spliced and splicelab
-	Dir    string // gets the data and the logs
-	Phones int
-	Exited func(p *Process, status string) // told of a process that ends by itself
+	Bin      string // holds spliced and splicelab
+	Dir      string // gets the data and the logs
+	Phones   int
+	AutoBump bool                            // leaves the hub its default of bumping settlements by itself
+	Spares   int                             // hub machines that may be added
+	Hosts    []string                        // IP addresses; with none, all runs on this host
+	Here     int                             // this host's place among them, or -1
+	Exited   func(p *Process, status string) // told of a process that ends by itself
 }
 
 // Node is a hub or a phone.
 type Node struct {
-	Name, Token string
-	Machines    []*Process
-	Addresses   []string // where peers reach it
-	listen      string   // a phone's own port for peers
+	Name      string
+	Tokens    map[string]string // by scope
+	Machines  []*Process        // by number, with those that are yet to be added
+	Addresses []string          // where peers reach each
 }
 
-// Rig is the processes of one run.
+// Rig is the processes of one run. Those of other hosts are there too, and nothing can be done to them.
 type Rig struct {
 	Chain   *Chain
 	Hub     *Node
 	Phones  []*Node
 	Network *Network
+	Trusted *x509.CertPool // the certificates of the nodes' APIs
 
 	config   Config
-	reserved []net.Listener
+	loopback string
+	port     int
+	reserved map[string]net.Listener
+	failure  error // of a port or a proxy, while they are laid out
 }
 
 // Build compiles spliced and splicelab into dir. The working directory must be in their module.
@@ -59,15 +79,26 @@ func run(program string, args ...string) error {
 	return nil
 }
 
-// New makes the nodes' directories and the proxies. It starts no process.
+// New makes this host's proxies, and the nodes' directories unless another host has. It starts no process.
 func New(config Config) (*Rig, error) {
 	// A loopback address of its own keeps other programs off a killed process's ports.
 	pid := os.Getpid()
-	host := fmt.Sprintf("127.%d.%d.%d", 64+pid>>16, pid>>8&255, pid&255)
-	r := &Rig{config: config, Network: newNetwork(host)}
-	err := r.lay()
+	r := &Rig{
+		config: config, Network: newNetwork(), Trusted: x509.NewCertPool(), port: firstPort, reserved: map[string]net.Listener{},
+		loopback: fmt.Sprintf("127.%d.%d.%d", 64+pid>>16, pid>>8&255, pid&255),
+	}
+	r.lay()
 	for _, listener := range r.reserved {
 		listener.Close()
+	}
+	err := errors.Join(r.failure, os.MkdirAll(filepath.Join(config.Dir, "logs"), 0o700))
+	if err == nil && (config.Hosts == nil || config.Here < 0) {
+		err = r.initAll()
+	}
+	for _, n := range r.Nodes() {
+		if err == nil {
+			err = r.readCredentials(n)
+		}
 	}
 	if err != nil {
 		r.Network.close()
@@ -76,178 +107,115 @@ func New(config Config) (*Rig, error) {
 	return r, nil
 }
 
-func (r *Rig) lay() error {
-	if err := os.MkdirAll(filepath.Join(r.config.Dir, "logs"), 0o700); err != nil {
-		return err
-	}
-	ports, err := r.reserve(1 + 3*hubMachines + 2*r.config.Phones)
-	if err != nil {
-		return err
-	}
-	take := func(n int) []string {
-		taken := ports[:n]
-		ports = ports[n:]
-		return taken
-	}
-	listen := take(1)[0]
-	r.Chain = &Chain{r.process("chain", "", listen, "splicelab", "chain", "--listen", listen, "--block-every", BlockEvery.String())}
-	if err := r.layHub(take(hubMachines), take(hubMachines), take(hubMachines)); err != nil {
-		return err
-	}
-	for i := range r.config.Phones {
-		if err := r.layPhone(fmt.Sprint("phone", i), take(1)[0], take(1)[0]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// reserve holds free ports until the proxies have taken theirs.
-func (r *Rig) reserve(n int) (addresses []string, err error) {
-	for range n {
-		listener, err := net.Listen("tcp", r.Network.host+":0")
-		if err != nil {
-			return nil, err
-		}
-		r.reserved = append(r.reserved, listener)
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
-}
-
-func (r *Rig) process(name, dir, api, program string, args ...string) *Process {
-	return &Process{
-		Name: name, Dir: dir, API: api, exited: r.config.Exited,
-		command: append([]string{filepath.Join(r.config.Bin, program)}, args...),
-		log:     filepath.Join(r.config.Dir, "logs", name+".log"),
-	}
-}
-
-// addMachine adds an initialised directory to a node, with a proxy before its port for peers.
-func (r *Rig) addMachine(n *Node, name, dir, api, peer string) error {
-	p := r.process(name, dir, api, "spliced", "run", "--dir", dir)
-	token, err := os.ReadFile(filepath.Join(dir, "token"))
-	if err != nil {
-		return err
-	}
-	address, err := r.Network.proxy(Peers, nil, p, peer)
-	n.Token, n.Machines, n.Addresses = strings.TrimSpace(string(token)), append(n.Machines, p), append(n.Addresses, address)
-	return err
-}
-
-func (r *Rig) layHub(api, peer, mesh []string) error {
-	dir := filepath.Join(r.config.Dir, record.Hub)
-	err := run(filepath.Join(r.config.Bin, "spliced"), "init", "--dir", dir, "--hub", "--shards", "6", "--settle-every", "20s",
-		"--machines", strconv.Itoa(hubMachines), "--api", strings.Join(api, ","),
-		"--listen", strings.Join(peer, ","), "--mesh", strings.Join(mesh, ","))
-	if err != nil {
-		return err
+// lay gives every process its addresses and proxies. A proxy is on its caller's host, where a cut can
+// tell who is calling.
+func (r *Rig) lay() {
+	r.Chain = &Chain{r.process("chain", "", Clients)}
+	r.Chain.command = []string{filepath.Join(r.config.Bin, "splicelab"), "chain", "--listen", r.Chain.listen, "--block-every", BlockEvery.String()}
+	if r.config.Hosts != nil { // by a proxy that is never cut
+		r.Chain.URL = "http://" + r.proxy(Clients, 0, r.Chain.Process, r.Chain.Process, r.Chain.listen)
 	}
 	r.Hub = &Node{Name: record.Hub}
-	for i := range hubMachines {
-		if err := r.addMachine(r.Hub, fmt.Sprint("hub", i), filepath.Join(dir, fmt.Sprint("machine", i)), api[i], peer[i]); err != nil {
-			return err
-		}
+	for i := range Founders + r.config.Spares {
+		p := r.addMachine(r.Hub, fmt.Sprint("hub", i), filepath.Join(record.Hub, fmt.Sprint("machine", i)), hubHost+i%(Founders+1))
+		p.mesh = r.address(p.host)
+		p.door = r.proxy(p.host, Mesh, nil, p, p.mesh)
 	}
-	for _, self := range r.Hub.Machines {
-		var machines []map[string]string
-		for j, other := range r.Hub.Machines {
-			address := mesh[j]
+	for i, self := range r.Hub.Machines {
+		for j, other := range r.Hub.Machines[:max(Founders, i+1)] {
+			address := other.mesh
 			if other != self {
-				if address, err = r.Network.proxy(Mesh, self, other, address); err != nil {
-					return err
-				}
+				address = r.proxy(self.host, Mesh, self, other, address)
 			}
-			machines = append(machines, map[string]string{"mesh": address, "peer": r.Hub.Addresses[j]})
-		}
-		if err := r.configure(self, machines); err != nil {
-			return err
+			self.machines = append(self.machines, map[string]string{"mesh": address, "peer": r.Hub.Addresses[j]})
 		}
 	}
-	return nil
-}
-
-func (r *Rig) layPhone(name, api, peer string) error {
-	phone := &Node{Name: name, listen: peer}
-	r.Phones = append(r.Phones, phone)
-	return r.initPhone(phone, filepath.Join(r.config.Dir, name), api)
-}
-
-func (r *Rig) initPhone(phone *Node, dir, api string, flags ...string) error {
-	args := append([]string{"init", "--dir", dir, "--api", api, "--listen", phone.listen}, flags...)
-	if err := run(filepath.Join(r.config.Bin, "spliced"), args...); err != nil {
-		return err
-	}
-	if err := r.addMachine(phone, phone.Name, dir, api, phone.listen); err != nil {
-		return err
-	}
-	return r.configure(phone.Machines[0], nil)
-}
-
-// Restore kills a phone, and starts in its place a new one that has only its seed.
-func (r *Rig) Restore(phone *Node) error {
-	lost := phone.Machines[0]
-	lost.Kill()
-	phone.Machines, phone.Addresses = nil, nil
-	if err := r.initPhone(phone, lost.Dir+"-restored", lost.API, "--restore", filepath.Join(lost.Dir, "seed")); err != nil {
-		phone.Machines = []*Process{lost}
-		return err
-	}
-	return phone.Machines[0].Start()
-}
-
-// configure points a machine's settings at its proxies.
-func (r *Rig) configure(p *Process, machines []map[string]string) error {
-	chain, err := r.Network.proxy(Blocks, p, r.Chain.Process, r.Chain.API)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(p.Dir, "spliced.toml")
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var settings map[string]any
-	if err := toml.Unmarshal(text, &settings); err != nil {
-		return err
-	}
-	set := func(table, key string, value any) error {
-		t, ok := settings[table].(map[string]any)
-		if !ok {
-			return fmt.Errorf("%s has no [%s]", path, table)
+	for i := range r.config.Phones {
+		phone, host := &Node{Name: fmt.Sprint("phone", i)}, phonesHost
+		if i < 2 {
+			host = Clients
 		}
-		t[key] = value
-		return nil
+		r.Phones = append(r.Phones, phone)
+		r.addMachine(phone, phone.Name, phone.Name, host)
 	}
-	err = set("chain", "url", "http://"+chain)
-	if machines != nil {
-		// The workload keeps settlements below the market on purpose, and bumps them itself.
-		err = errors.Join(err, set("cluster", "machines", machines), set("settlement", "deadline_blocks", 0))
-	}
-	if err != nil {
-		return err
-	}
-	if text, err = toml.Marshal(settings); err != nil {
-		return err
-	}
-	return os.WriteFile(path, text, 0o600)
 }
+
+func (r *Rig) here(host int) bool { return r.config.Hosts == nil || host == r.config.Here }
+
+// address returns an unused address on a host. On one host it is held until all have been chosen.
+func (r *Rig) address(host int) string {
+	if r.config.Hosts != nil {
+		r.port++
+		return net.JoinHostPort(r.config.Hosts[host], strconv.Itoa(r.port))
+	}
+	listener, err := net.Listen("tcp", r.loopback+":0")
+	if err != nil {
+		r.failure = err
+		return ""
+	}
+	r.reserved[listener.Addr().String()] = listener
+	return listener.Addr().String()
+}
+
+// proxy returns an address on a host that leads to target. The caller is nil if many share the address.
+func (r *Rig) proxy(host int, route Route, caller, callee *Process, target string) string {
+	address := r.address(host)
+	if !r.here(host) {
+		return address
+	}
+	listener, held := r.reserved[address]
+	if delete(r.reserved, address); !held {
+		var err error
+		if listener, err = net.Listen("tcp", address); err != nil {
+			r.failure = err
+			return address
+		}
+	}
+	r.Network.proxy(listener, route, caller, callee, target)
+	return address
+}
+
+// process lays out a program. On the clients' host it serves calls on loopback, and on any other with TLS.
+func (r *Rig) process(name, dir string, host int) *Process {
+	p := &Process{
+		Name: name, Dir: filepath.Join(r.config.Dir, dir), Elsewhere: !r.here(host),
+		host: host, listen: r.address(host), exited: r.config.Exited, log: filepath.Join(r.config.Dir, "logs", name+".log"),
+	}
+	if r.config.Hosts != nil {
+		if p.ip = r.config.Hosts[host]; host == Clients {
+			p.listen = net.JoinHostPort("127.0.0.1", strconv.Itoa(r.port))
+		}
+	}
+	if p.URL = "http://" + p.listen; p.hasTLS() {
+		p.URL = "https://" + p.listen
+	}
+	return p
+}
+
+func (r *Rig) addMachine(n *Node, name, dir string, host int) *Process {
+	p := r.process(name, dir, host)
+	p.command = []string{r.spliced(), "run", "--dir", p.Dir}
+	p.peer, p.chain = r.address(host), r.proxy(host, Blocks, p, r.Chain.Process, strings.TrimPrefix(r.Chain.URL, "http://"))
+	door := host
+	if n == r.Hub {
+		door = phonesHost
+	}
+	n.Machines, n.Addresses = append(n.Machines, p), append(n.Addresses, r.proxy(door, Peers, nil, p, p.peer))
+	return p
+}
+
+func (r *Rig) spliced() string { return filepath.Join(r.config.Bin, "spliced") }
 
 // Nodes returns the hub and then the phones.
 func (r *Rig) Nodes() []*Node { return append([]*Node{r.Hub}, r.Phones...) }
 
-// Machines returns the processes of every node.
-func (r *Rig) Machines() (all []*Process) {
-	for _, n := range r.Nodes() {
-		all = append(all, n.Machines...)
-	}
-	return all
-}
-
 // Close kills every process and closes the proxies.
 func (r *Rig) Close() {
-	for _, p := range append(r.Machines(), r.Chain.Process) {
-		p.Kill()
+	for _, n := range r.Nodes() {
+		for _, p := range n.Machines {
+			p.Kill()
+		}
 	}
+	r.Chain.Kill()
 	r.Network.close()
 }

@@ -1,0 +1,58 @@
+package drive
+
+import (
+	"syscall"
+	"time"
+
+	"harborlane.example/spliced/check/record"
+	"harborlane.example/spliced/check/rig"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// paySleepers pays two phones that are off, and restarts a hub machine while the payments wait. One
+// phone is back in time, and the other only once its payment has ended.
+func (c client) paySleepers() {
+	here := c.phonesHere()
+	if c.ctx.Err() != nil || len(c.rig.Phones) < 3 {
+		return
+	}
+	defer c.deadline("the payments to sleeping phones", 3*time.Minute)()
+	payer := c.rig.Phones[len(c.rig.Phones)-1]
+	late, early := victim{c.fork(""), here[0], 0}, victim{c.fork(""), here[1], 0}
+	hub := victim{c.fork(""), c.rig.Hub, pick(c, c.serving(c.rig.Hub))}
+	together(late.process().Kill, early.process().Kill)
+	c.await("the hub to miss two phones", time.Minute, func() bool {
+		missed := 0
+		for _, ch := range c.channels(c.rig.Hub) {
+			if !ch.Online && (ch.ChannelId == c.first[late.node].ChannelId || ch.ChannelId == c.first[early.node].ChannelId) {
+				missed++
+			}
+		}
+		return missed == 2
+	})
+	one := early.fork("")
+	together(
+		func() { late.down("sleep", syscall.SIGKILL, func() { late.payAsleep(payer, late.node) }) },
+		func() { one.payAsleep(payer, early.node) },
+		func() {
+			early.down("sleep", syscall.SIGKILL, func() { sleep(c.ctx, early.between(5*time.Second, 10*time.Second)) })
+		},
+		func() { sleep(c.ctx, 2*time.Second); hub.bounce() },
+	)
+	c.await("the sleepers' channels", time.Minute, c.agreed)
+}
+
+// payAsleep makes each payment with one call, so that the answer is that of one attempt. It makes
+// another if one is refused at once, as it may be for a cause that the payer's own link gives.
+func (c client) payAsleep(payer, payee *rig.Node) {
+	for range 10 {
+		p := payment{op: c.name(record.Asleep), payer: payer, payee: payee}
+		c.track(p)
+		call := c.send(payer, 0, p.op, &pb.KeysendRequest{
+			IdempotencyKey: p.op, NodeId: c.ids[payee.Name], AmountMsat: 1_000_000, Hints: []*pb.Hint{c.first[payee].GetHint()},
+		}, time.Minute)
+		if call.OK() || call.End-call.Start > 1 || !sleep(c.ctx, time.Second) {
+			return
+		}
+	}
+}
