@@ -80,7 +80,7 @@ func (n *Node) hints(ctx context.Context) ([][]ln.Hop, error) {
 	if n.cfg.Coordinator {
 		return nil, nil
 	}
-	channels, err := n.ListChannels(ctx, &op.ListChannels{})
+	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,8 @@ type ListChannels struct {
 	Peer  ln.NodeID
 	After ln.ShortID
 	Limit int
+	// Live leaves out the archive of closed channels, whose scan walks every recent write of the shard.
+	Live bool
 }
 
 // Channels answers ListChannels.

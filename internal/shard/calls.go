@@ -87,7 +87,7 @@ func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
 			list = append(list, *e.View())
 		}
 	}
-	if r.Alias == 0 || len(list) == 0 {
+	if !r.Live && (r.Alias == 0 || len(list) == 0) {
 		for _, v := range channel.Closed(s.env) {
 			if match(v.Alias, v.ID, v.Peer) {
 				list = append(list, *v)

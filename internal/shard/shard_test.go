@@ -223,6 +223,8 @@ func TestChannelsAreListedInPages(t *testing.T) {
 	}
 	rig.Equal(w, "channels", len(paged), 7)
 	rig.Equal(w, "pages", paged, hub.Channels())
+	open := slices.DeleteFunc(paged, func(c op.Channel) bool { return c.Alias == phones[2].Far.Alias })
+	rig.Equal(w, "live channels", rig.Ask[op.Channels](hub, &op.ListChannels{Live: true}).Channels, open)
 }
 
 // A connection that nobody reads or closes would keep the peer from finding the new leader.
