@@ -45,7 +45,7 @@ func coreLightning(t *testing.T, flags ...string) implementation {
 		require.NoError(w, os.Symlink(self, standIn))
 		server, err := url.Parse(w.Server.URL)
 		require.NoError(w, err)
-		dir := launch(w, path, func(dir string) []string {
+		dir, _ := launch(w, path, func(dir string) []string {
 			return append([]string{
 				"--network=regtest", "--lightning-dir=" + dir, "--log-level=debug", "--rescan=1",
 				"--bind-addr=" + c.addr, "--disable-dns", "--autoconnect-seeker-peers=0", "--announce-addr-discovered=false",

@@ -77,14 +77,14 @@ func program(t *testing.T, variable string) string {
 
 // launch runs a program in a folder of its own until the test ends, and shows the end of its output
 // if the test failed. The folder's path is short, because it may hold a Unix socket.
-func launch(w *clitest.World, path string, args func(dir string) []string) (dir string) {
+func launch(w *clitest.World, path string, args func(dir string) []string, env ...string) (dir string, pid int) {
 	dir, err := os.MkdirTemp("", filepath.Base(path))
 	require.NoError(w, err)
 	log, err := os.Create(filepath.Join(dir, "output"))
 	require.NoError(w, err)
 	defer log.Close()
 	c := exec.CommandContext(w.Context(), path, args(dir)...)
-	c.Env, c.Stdout, c.Stderr = []string{"HOME=" + dir, "GORACE=atexit_sleep_ms=0"}, log, log
+	c.Env, c.Stdout, c.Stderr = append(env, "HOME="+dir, "GORACE=atexit_sleep_ms=0"), log, log
 	// Its children go with it.
 	c.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	c.Cancel = func() error { return syscall.Kill(-c.Process.Pid, syscall.SIGKILL) }
@@ -97,5 +97,5 @@ func launch(w *clitest.World, path string, args func(dir string) []string) (dir 
 		}
 		require.NoError(w, os.RemoveAll(dir))
 	})
-	return dir
+	return dir, c.Process.Pid
 }

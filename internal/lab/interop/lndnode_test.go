@@ -32,13 +32,18 @@ type lnd struct {
 	*clitest.World
 	key        curve.Scalar
 	addr, rest string
+	pid        int
 }
 
 func lightningDaemon(t *testing.T, flags ...string) implementation {
+	return lightningDaemonIn(t, nil, flags...)
+}
+
+func lightningDaemonIn(t *testing.T, env []string, flags ...string) implementation {
 	path := program(t, "SPLICED_LND")
 	return func(w *clitest.World) foreign {
 		l := &lnd{World: w, addr: clitest.FreeAddrs(1), rest: clitest.FreeAddrs(1)}
-		launch(w, path, func(dir string) []string {
+		_, l.pid = launch(w, path, func(dir string) []string {
 			return append([]string{
 				"--bitcoin.regtest", "--lnddir=" + dir, "--nobootstrap", "--listen=" + l.addr, "--rpclisten=" + clitest.FreeAddrs(1),
 				"--restlisten=" + l.rest, "--no-rest-tls", "--no-macaroons", "--tlsdisableautofill",
@@ -47,7 +52,7 @@ func lightningDaemon(t *testing.T, flags ...string) implementation {
 				"--bitcoind.rpcpolling", "--bitcoind.blockpollinginterval=100ms", "--bitcoind.txpollinginterval=100ms",
 				"--accept-keysend", "--maxpendingchannels=3", "--trickledelay=50", "--debuglevel=info,PEER=debug",
 			}, flags...)
-		})
+		}, env...)
 		// A wallet made from a known root has a known node key.
 		root, err := hdkeychain.NewMaster([]byte(rand.Text()), &chaincfg.RegressionNetParams)
 		require.NoError(w, err)

@@ -143,13 +143,17 @@ type Usage struct {
 	Wait time.Duration
 	// DiskBytes counts bytes sent, or due to be sent, to storage.
 	DiskBytes, RSS, PeakRSS int64
+	// Written counts the bytes handed to write calls, on sockets too.
+	Written int64
 	// Private is the part of RSS that is not mapped from a file, such as the program, and so is not shared.
 	Private int64
 }
 
 // CPU is the child's user and system time. It is cheaper than Usage.
-func (c *Child) CPU() (time.Duration, error) {
-	p, err := procfs.NewProc(c.PID())
+func (c *Child) CPU() (time.Duration, error) { return cpuOf(c.PID()) }
+
+func cpuOf(pid int) (time.Duration, error) {
+	p, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0, err
 	}
@@ -158,15 +162,18 @@ func (c *Child) CPU() (time.Duration, error) {
 }
 
 // Usage reads the child's figures from /proc.
-func (c *Child) Usage() (Usage, error) {
-	p, err := procfs.NewProc(c.PID())
+func (c *Child) Usage() (Usage, error) { return UsageOf(c.PID()) }
+
+// UsageOf reads any process's figures.
+func UsageOf(pid int) (Usage, error) {
+	p, err := procfs.NewProc(pid)
 	if err != nil {
 		return Usage{}, err
 	}
-	cpu, statErr := c.CPU()
+	cpu, statErr := cpuOf(pid)
 	io, ioErr := p.IO()
 	status, statusErr := p.NewStatus()
-	threads, threadsErr := procfs.AllThreads(c.PID())
+	threads, threadsErr := procfs.AllThreads(pid)
 	var wait time.Duration
 	for _, thread := range threads {
 		scheduled, _ := thread.Schedstat() // zero for a thread that has just ended
@@ -175,6 +182,7 @@ func (c *Child) Usage() (Usage, error) {
 	return Usage{
 		Wait:      wait,
 		CPU:       cpu,
+		Written:   int64(io.WChar),
 		DiskBytes: int64(io.WriteBytes), RSS: int64(status.VmRSS), Private: int64(status.RssAnon), PeakRSS: int64(status.VmHWM),
 	}, errors.Join(statErr, ioErr, statusErr, threadsErr)
 }
