@@ -113,6 +113,19 @@ func afterLastCalm(change func(*pb.Channel)) func(*forger) {
 	}
 }
 
+// editExport changes one row of that kind, in one node's export in the final reads.
+func editExport(kind pb.EntryKind, change func(*pb.Entry)) func(*forger) {
+	return func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.ExportBooksResponse) bool {
+			i := slices.IndexFunc(a.Entries, func(e *pb.Entry) bool { return e.Kind == kind })
+			if i >= 0 {
+				change(a.Entries[i])
+			}
+			return i >= 0 && f.final(c)
+		})
+	}
+}
+
 var forgeries = []struct {
 	name   string
 	breaks judge.Promise
@@ -364,6 +377,22 @@ var forgeries = []struct {
 				}
 			}
 			return f.final(c)
+		})
+	}},
+	{"the export names the wrong payment", judge.Export, editExport(pb.EntryKind_ENTRY_KIND_PAYMENT, func(e *pb.Entry) {
+		e.Reference = "another"
+	})},
+	{"the export has a forward too many", judge.Export, editExport(pb.EntryKind_ENTRY_KIND_FORWARDING, func(e *pb.Entry) { e.Forwards++ })},
+	{"the export passes a splice's fee off as an amount", judge.Export, editExport(pb.EntryKind_ENTRY_KIND_SPLICE, func(e *pb.Entry) {
+		e.AmountMsat, e.FeeMsat = e.AmountMsat-1000, e.FeeMsat-1000
+	})},
+	{"the export has money in the wrong column", judge.Export, editExport(pb.EntryKind_ENTRY_KIND_OPEN, func(e *pb.Entry) {
+		e.WalletMsat, e.ChannelsMsat = e.WalletMsat+1, e.ChannelsMsat-1
+	})},
+	{"the export lacks the force closes", judge.Export, func(f *forger) {
+		editOne(f, func(c *record.Call, a *pb.ExportBooksResponse) bool {
+			a.Entries = slices.DeleteFunc(a.Entries, func(e *pb.Entry) bool { return e.Kind == pb.EntryKind_ENTRY_KIND_SWEEP })
+			return c.Start > f.Recovery && c.Node == record.Hub
 		})
 	}},
 	{"a process crashes", judge.KeepsRunning, func(f *forger) {

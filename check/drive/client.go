@@ -19,6 +19,7 @@ import (
 
 	"harborlane.example/spliced/check/record"
 	"harborlane.example/spliced/check/rig"
+	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 // patience outlasts a freeze, so that what a thawed machine says to an old question is heard.
@@ -70,19 +71,22 @@ func (r *run) postAll(n *rig.Node, c *record.Call, timeout time.Duration) error 
 
 // post fills in the answer to a call. An error means that none came.
 func (r *run) post(n *rig.Node, c *record.Call, timeout time.Duration) error {
+	// The grace lets the node's own word on a passed deadline arrive.
+	ctx, cancel := context.WithTimeout(r.ctx, timeout+200*time.Millisecond)
+	defer cancel()
+	if request, ok := c.Request.(*pb.ExportBooksRequest); ok {
+		return r.export(ctx, n, c, request)
+	}
 	body, err := protojson.Marshal(c.Request)
 	if err != nil {
 		return err
 	}
-	// The grace lets the node's own word on a passed deadline arrive.
-	ctx, cancel := context.WithTimeout(r.ctx, timeout+200*time.Millisecond)
-	defer cancel()
 	url := n.Machines[c.Machine].URL + "/spliced.v1.NodeService/" + c.Method
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+n.Tokens[cmp.Or(c.Token, rig.Admin)])
+	authorize(request.Header, n, c)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(timeout.Milliseconds(), 10))
 	response, err := r.http.Do(request)
@@ -103,6 +107,10 @@ func (r *run) post(n *rig.Node, c *record.Call, timeout time.Duration) error {
 		c.Result, c.Message, c.Retryable = code, failure.Message, response.Header.Get("Spliced-Retryable") == "true"
 	}
 	return nil
+}
+
+func authorize(header http.Header, n *rig.Node, c *record.Call) {
+	header.Set("Authorization", "Bearer "+n.Tokens[cmp.Or(c.Token, rig.Admin)])
 }
 
 // client makes the calls of one operation, each at a machine drawn at random.

@@ -104,13 +104,3 @@ func (c client) awaitDrained() {
 		})
 	}
 }
-
-// handOver does what the manual asks before a drained machine goes.
-func (c client) handOver() {
-	c.awaitDrained()
-	for i, phone := range c.rig.Phones {
-		if !merchant(i) && c.ctx.Err() == nil {
-			c.connect(phone, c.rig.Hub, false)
-		}
-	}
-}

@@ -68,7 +68,7 @@ func (c client) setUp() {
 	open := &pb.OpenChannelsRequest{IdempotencyKey: c.name("open")}
 	for i, phone := range c.rig.Phones {
 		caller, callee := phone, c.rig.Hub
-		if merchant(i) {
+		if i%4 == 3 { // as a merchant with an address of its own
 			caller, callee = callee, caller
 		}
 		c.connect(caller, callee, true)
@@ -92,9 +92,6 @@ func (c client) setUp() {
 		c.await("the hub's machines", limit, func() bool { return c.whole(i, patience) })
 	}
 }
-
-// merchant reports whether a phone has an address of its own, which the hub dials.
-func merchant(phone int) bool { return phone%4 == 3 }
 
 func (r *run) startAll() {
 	for _, n := range r.rig.Nodes() {
@@ -257,7 +254,7 @@ func (c client) audit() {
 	c.need(c.rig.Hub, &pb.ListSettlementsRequest{})
 	c.need(c.rig.Hub, &pb.GetClusterRequest{})
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) {
-		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}} {
+		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}, &pb.ExportBooksRequest{}} {
 			c.need(n, request)
 		}
 		var reading sync.WaitGroup

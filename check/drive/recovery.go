@@ -80,6 +80,7 @@ func (c client) reclaim() {
 			swept = !c.unfinished(n) && swept // every node is read, for the record
 		}
 	}
+	c.each(c.rig.Nodes(), func(c client, n *rig.Node) { c.need(n, &pb.ExportBooksRequest{}) })
 }
 
 // leaveMidSplice puts every other phone in a settlement and the rest in a standard splice, below

@@ -186,7 +186,7 @@ func (c client) round(number int) {
 	stopLoad()
 	c.converge(clients.Wait)
 	if moves(number) {
-		c.handOver()
+		c.awaitDrained()
 	}
 }
 

@@ -224,10 +224,13 @@ func (j *judge) enterFees(faucet map[string]bool) {
 		}
 	}
 	for id, tx := range sorted(j.chain.txs) {
+		if faucet[id] || j.isFaucets(tx) {
+			continue
+		}
+		j.minersFees += j.chain.fee(tx)
 		paid, known := j.paid[id]
 		rest := j.chain.fee(tx) - paid
 		switch {
-		case faucet[id] || j.isFaucets(tx):
 		case settled[id] != nil:
 			if j.ledger[record.Hub].wallet -= rest; rest != settled[id].HubFeeSat {
 				j.breach(Books, "the members leave the hub %d sat of the fee of {%v}", rest, settled[id])

@@ -41,6 +41,7 @@ const (
 	Events        Promise = "events"
 	Held          Promise = "held"
 	Access        Promise = "access"
+	Export        Promise = "export"
 )
 
 const (
@@ -82,6 +83,9 @@ type judge struct {
 	replaces map[string]map[string]bool
 	// paid is the fees in each transaction that a node has been charged for.
 	paid map[string]int64
+	// minersFees is the fees of all the nodes' transactions, in sat.
+	minersFees int64
+	rows       map[place]row
 }
 
 // end is one node's end of a channel.
@@ -112,6 +116,7 @@ func Judge(whole *record.Record) Verdict {
 	if r.Recovery > 0 { // the rest needs the final reads
 		j.checkOperations()
 		j.checkBooks()
+		j.checkExports()
 		j.checkEvents()
 		j.checkSleepers()
 		j.checkRecovery(whole)
@@ -125,6 +130,7 @@ func newJudge(r *record.Record) *judge {
 		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
 		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
 		closing: map[string][]*record.Call{}, settlements: map[uint64]*pb.Settlement{}, replaces: map[string]map[string]bool{},
+		rows: map[place]row{},
 	}
 	for name, id := range r.Nodes {
 		j.names[id], j.ledger[name] = name, &account{}

@@ -109,6 +109,7 @@ func (j *judge) checkWithdrawal(op string, calls []*record.Call) {
 		answer = told.Response.(*pb.WithdrawResponse)
 		j.paid[answer.Txid] += answer.FeeSat
 		j.ledger[told.Node].wallet -= request.AmountSat + answer.FeeSat
+		j.expectRow(told.Node, pb.EntryKind_ENTRY_KIND_WITHDRAWAL, answer.Txid, -1000*request.AmountSat, 1000*answer.FeeSat)
 	}
 	j.checkPaidOutside(PaidOnce, op, request.Address, answer.Txid, request.AmountSat)
 }

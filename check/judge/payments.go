@@ -95,6 +95,7 @@ func (j *judge) checkOutcome(p *payment) {
 		return
 	}
 	j.Seen["payments: succeeded"]++
+	j.expectRows(p)
 	j.ledger[p.payer].channels -= p.amount + p.fee()
 	j.ledger[p.payee].channels += p.amount
 	j.ledger[record.Hub].channels += p.fee()

@@ -69,6 +69,7 @@ func (j *judge) checkRecovery(whole *record.Record) {
 				j.breach(Recoverable, "%s ends with channel %s %v, and %d msat in it", node, ch.ChannelId, ch.Status, ch.LocalMsat)
 			}
 		}
+		after.checkReconciled(node)
 		if got := after.walletOf(node); got < sat-channels[node]*closeCost || got > sat+channels[node]*anchors {
 			j.breach(Recoverable, "%s had %d sat in its wallet and %d channels, and ends with %d in its wallet", node, sat, channels[node], got)
 		}

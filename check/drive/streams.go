@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/check/judge"
 	"harborlane.example/spliced/check/record"
@@ -13,6 +14,42 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
 )
+
+// streamer returns the generated client for a call, since a stream is not plain JSON.
+func (r *run) streamer(ctx context.Context, n *rig.Node, c *record.Call) (context.Context, splicedv1connect.NodeServiceClient) {
+	ctx, info := connect.NewClientContext(ctx)
+	authorize(info.RequestHeader(), n, c)
+	return ctx, splicedv1connect.NewNodeServiceClient(r.http, n.Machines[c.Machine].URL)
+}
+
+// refused reports whether the node ended a stream with an error of its own, and enters that in the call.
+func refused(c *record.Call, err error) bool {
+	failure, ok := errors.AsType[*connect.Error](err)
+	if !ok || len(failure.Details()) != 1 {
+		return false
+	}
+	detail, _ := failure.Details()[0].Value() // one that cannot be read has no code
+	refusal, _ := detail.(*pb.Error)
+	c.Result, c.Message, c.Retryable, c.Response = refusal.GetCode(), refusal.GetMessage(), refusal.GetRetryable(), nil
+	return true
+}
+
+// export is post for the export, whose messages make one answer.
+func (r *run) export(ctx context.Context, n *rig.Node, c *record.Call, request *pb.ExportBooksRequest) error {
+	ctx, service := r.streamer(ctx, n, c)
+	stream, err := service.ExportBooks(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for c.Result, c.Response = record.OK, new(pb.ExportBooksResponse); stream.Receive(); {
+		proto.Merge(c.Response, stream.Msg())
+	}
+	if refused(c, stream.Err()) {
+		return nil
+	}
+	return stream.Err()
+}
 
 // follow reads a node's events from the first, and takes its cursor to another machine every few seconds.
 func (c client) follow(ctx context.Context, n *rig.Node) {
@@ -33,9 +70,8 @@ func (c client) listen(ctx context.Context, n *rig.Node, request *pb.SubscribeEv
 		return &record.Call{Start: c.now(), Node: n.Name, Machine: machine, Method: record.Subscribe, Request: request}
 	}
 	call := next()
-	ctx, info := connect.NewClientContext(ctx)
-	info.RequestHeader().Set("Authorization", "Bearer "+n.Tokens[rig.Admin])
-	stream, err := splicedv1connect.NewNodeServiceClient(c.http, n.Machines[machine].URL).SubscribeEvents(ctx, request)
+	ctx, service := c.streamer(ctx, n, call)
+	stream, err := service.SubscribeEvents(ctx, request)
 	if err != nil {
 		return request
 	}
@@ -45,10 +81,7 @@ func (c client) listen(ctx context.Context, n *rig.Node, request *pb.SubscribeEv
 		c.finish(call)
 		call = next()
 	}
-	if failure := (*connect.Error)(nil); errors.As(stream.Err(), &failure) && len(failure.Details()) == 1 {
-		detail, _ := failure.Details()[0].Value() // one that cannot be read has no code
-		refusal, _ := detail.(*pb.Error)
-		call.Result, call.Message, call.Retryable = refusal.GetCode(), refusal.GetMessage(), refusal.GetRetryable()
+	if refused(call, stream.Err()) {
 		c.finish(call)
 	}
 	return request
