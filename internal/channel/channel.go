@@ -32,6 +32,7 @@ const (
 
 // side is what one end fixed when the channel opened. The limits apply to HTLCs offered to it.
 type side struct {
+	_ struct{} `cbor:",toarray"`
 	commit.Party
 	MaxInFlight uint64
 	MaxHTLCs    uint16
@@ -58,17 +59,17 @@ type book struct {
 	Splices, Settles bool
 
 	Funding    *funding
-	Candidates []*candidate
-	Retired    []*retired
+	Candidates []*candidate `cbor:",omitzero"`
+	Retired    []*retired   `cbor:",omitzero"`
 	// LockSent and LockGot name a candidate that one side has announced and the other has not.
-	LockSent, LockGot chainhash.Hash
+	LockSent, LockGot chainhash.Hash `cbor:",omitzero"`
 	// Serial numbers funding keys, requests and wallet tickets.
 	Serial uint64
 
-	Request *request
-	Purse   purse
-	Part    *part
-	Closing closing
+	Request *request `cbor:",omitzero"`
+	Purse   purse    `cbor:",omitzero"`
+	Part    *part    `cbor:",omitzero"`
+	Closing closing  `cbor:",omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
 	Risks []*op.Loss `cbor:",omitempty"`
 }

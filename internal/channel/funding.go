@@ -17,6 +17,7 @@ import (
 
 // stake is how a funding differs from the current one in who owns what.
 type stake struct {
+	_                       struct{} `cbor:",toarray"`
 	LocalDelta, RemoteDelta ln.Sat
 	// What each side must keep.
 	LocalReserve, RemoteReserve ln.Sat
@@ -30,13 +31,13 @@ type funding struct {
 	KeyIndex            uint64
 	LocalKey, RemoteKey curve.Point
 	// ShortID is where a splice was last mined, if payments may name the channel so.
-	ShortID ln.ShortID
+	ShortID ln.ShortID `cbor:",omitzero"`
 	// Since is the first of the peer's commitments that we may have signed on it.
-	Since uint64
+	Since uint64 `cbor:",omitzero"`
 	// ConfirmedAt is kept from the lock on. Until then the Ledger knows.
-	ConfirmedAt int32
+	ConfirmedAt int32 `cbor:",omitzero"`
 	// Signatures are ours for the standard splice that made it, in case the peer asks again.
-	Signatures *lnwire.TxSignatures
+	Signatures *lnwire.TxSignatures `cbor:",omitzero"`
 
 	secret *curve.Scalar
 }
@@ -50,14 +51,14 @@ type candidate struct {
 	// a lock or death removes the candidate.
 	Signed bool
 	// Request is the one of ours that it carries out, at a cost to us of Fee.
-	Request uint64
-	Fee     ln.Sat
+	Request uint64 `cbor:",omitzero"`
+	Fee     ln.Sat `cbor:",omitzero"`
 
 	// Standard is nil for a candidate of a settlement, which uses the rest.
-	Standard          *standard
+	Standard          *standard `cbor:",omitzero"`
 	Roll              uint64
 	Asked             bool
-	DeadSent, DeadGot bool
+	DeadSent, DeadGot bool `cbor:",omitzero"`
 	// attempt is the one that made it, if that was on this connection.
 	attempt uint32
 	made    time.Time
