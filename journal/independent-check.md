@@ -135,3 +135,36 @@ Both failures were the judge's. Neither seed was run again; the same records pas
 The node changed after that commit, so four more fresh seeds ran on 3b31024, at a load of 29 to 105: 128786 and 159991 with 12 phones,
 and 119623 and 590334 with 30 at 100 payments/s. Every promise held, under the judge as it was and as corrected. `go test ./check` passed on
 7260a28, on 2 cores and with `-race` on 4.
+
+## On separate hosts
+
+The check had one process that reached every other by signal and by `/proc`. On several hosts it could not, and no host may take
+commands over the network.
+
+| Option | Why, or why not |
+| --- | --- |
+| Plain `spliced run` on each host, and every fault from outside | The least code, but the project would hold no way to repeat it, and a wipe would not know whether the last one had caught up |
+| Every proxy on the clients' host | Cuts stay exact, but the mesh would pass through that host, and a real partition between two machines would cut nothing |
+| **One timetable, from the seed** | Chosen. Each host runs the same fault functions, which do nothing to another host's process. Proxies are on the caller's host |
+
+Three things followed. A machine is cut off only while every host's proxies agree, so each logs its part and the judge takes the
+overlap, less 0.1 s at each end. A host that comes back from a power cut starts its processes at the next turn, or it could be
+outside a cut that the others logged. And a host spoils its disk only if every machine has just said that it is whole; otherwise it
+only restarts.
+
+I first relayed the APIs in plain text. `cluster add` refuses that off loopback, as it should, so they now use the node's own TLS.
+
+### A cut that lasted 50 s
+
+The first run with an added machine (seed 561514749) failed: nobody could link to the newcomer for 78 s, and three channels were
+force-closed over expired HTLCs. I suspected a lost wake-up in the node's poller. It was the rig. To find who owns a connection it read
+`/proc/net/tcp`, and at a host load of 290 to 400 the gaps in its own log of faults show that taking 35 to 50 s. The cut was in force meanwhile, and
+every new connection to a shared address waited for a read of its own. The small run in CI had the same weakness. It now asks the kernel
+for the one socket.
+
+### What was added to the judge
+
+Events, the export, held payments, machines and tokens. The first two compare a second account of the same money with the final reads, which
+`books` has already held to the chain. Held payments get a step of their own after the load, since under load `peer_offline` may as well mean the
+payer's link. The small run leaves out that step and the change of machines: each would add time and a deadline that a busy host could miss, so
+their forgeries are built by hand.

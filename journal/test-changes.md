@@ -153,3 +153,42 @@ Nothing in `check/` or `workloads/` changed, and no other fault test's limits, t
 Both faults were then mended as the review proposed, without a further review. The test runs one process of peers. The audit's excuse
 also ends once the member's input signatures have passed on the wire; it has no forgery of its own yet. The review also found that the
 stored format had changed under its old version number, which is now 2.
+
+## The lab's fault player
+
+02d2df0 rewrote it for many hosts. It was read here against its parent and the workload format, by someone who wrote neither. No run was made for this.
+
+| Part | Verdict |
+| --- | --- |
+| Kills, wipes, rollbacks, freezes, partitions and slow disks | **As strict.** The cut, the image and the conditions are the same code, now on the machine's own host. The drain cannot end while a machine has a fault to play |
+| The choice of a machine, and the wait for a step | **As strict.** The same draw, quorum and 20 s |
+| `target = "settler"` | **Slightly weaker.** The machines were asked at that moment; now their last pulse is used. A machine pulses when that changes, so only a change of leader within the board's delay misses. No result says whether the settler was hit |
+| A fault's time | **As strict for convergence, slightly weaker as a fault.** It counts from the cue, so the board's delay comes off its length. Nothing fails a run in which one struck late |
+| The recount after a blackout | **As strict.** The doors stay shut until the hub and every host of peers have been read. One that is never finished is left out of the audit, but holds up the drain, which fails the run |
+| `drop` | **As strict.** The share is now rounded for each host |
+| `--outside`, which is new | **Can excuse too much.** Any silence of over 1 s, of a host or between hosts, opens a window in which latency and pauses are not judged. A host that its own hub starves would excuse itself. Nothing compares these with the faults that were really done, so whoever quotes such a run must compare its `outages`. A blackout from outside gets no recount |
+
+## The last round
+
+Every change to an existing test since 9f75ae4, by reading. Those not listed only add cases or follow a renamed type.
+
+| Change | Verdict |
+| --- | --- |
+| btcd's faucet pays 10 sat/vB, and the penalty is counted exactly (c9980ca) | **Stricter.** The old bound is kept. The gain must now match to the satoshi, each claim must pay the market's rate, and the dear market that made it fail has a test of its own |
+| A rollback of every disk goes back to the format (efb0fd8) | **Justified, and narrower.** No workload file can ask for it, and the three findings required are the same. The test now shows the audit only a hub that has forgotten everything, which is all that it was seen to show before |
+| That test's settlement is never mined | **Justified.** A final candidate may be forgotten, so the finding that it requires was not always due |
+| `FuzzPacketBody` tries the three kinds without a stamp; the audit's excuse has forgeries | **Stricter.** These close two gaps above |
+| In `TestCrossingDialsSettleOnOneLink` a second dial hangs (45d7cdd) | **As strict in what it requires, and narrower.** The winner must still dial once, and both must settle on its link. A loser's retry that meets that link is no longer played here, even by chance |
+| `TestEveryMethodNeedsTheToken` skips streams | **Slightly weaker.** `TestStreamsAreGuarded` tries one wrong token on one of the two, where this tried six headers on every method. The outside check now tries a wrong and an invoice token on the export |
+| `TestBadFieldsAreNamed` sends keys | **Justified, and stricter.** Keys became required, and each method has a case without one |
+| The phones are not told of new machines in `TestPaymentsFlowWhileTheMachinesChange` | **Stricter.** They must learn the addresses, store them, and outlive the last founder |
+| A workload in UTF-16 is read, not refused | **Justified.** It must read the same as the plain file |
+| The outside check sets `settlement.deadline_blocks = 0` (60a60ac) | **Justified, but it left the default unchecked; restored.** Its workload needs cheap settlements to wait. Even seeds now keep the default, and `books` accounts for children |
+| The outside check reads a list to its last page | **As strict.** The call spans all its pages, and fails if one does |
+
+The outside check's own judge changed in two places that nobody else has read.
+
+| Change | Why |
+| --- | --- |
+| `replacesAnother` needs the other candidate to be the older | Stricter. It closes slack that is noted above, and has a forgery |
+| `coinsRespent` takes an open, as it took a withdrawal | Looser, under the same conditions on the coin. A phone can spend a freed coin either way, and the other would have failed a sound run. No run has shown it |
