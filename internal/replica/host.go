@@ -95,10 +95,11 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.db = db
+	beat := time.Now()
 	for range cfg.Workers {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: newSignal()}}
 		c := core.Config{
-			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder,
+			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log,
 		}
 		rand.Read(c.Seed[:])

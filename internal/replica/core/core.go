@@ -72,6 +72,9 @@ type Config struct {
 	Founder bool
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
+	// Beat, if set, is a time on which the ticks fall. Cores that share one wake together, and their
+	// heartbeats leave in few packets.
+	Beat time.Time
 	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind.
 	RetainBytes int
 	DB          *store.DB
@@ -182,7 +185,7 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 	c.now = now
 	// After a stall there is one tick, not all that were missed: our silence is not the leader's.
 	if len(c.ticking) > 0 && (!now.Before(c.nextTick) || c.nextTick.Sub(now) > tickEvery) {
-		c.nextTick = now.Add(tickEvery)
+		c.nextTick = c.tickAfter(now)
 		for _, r := range c.ticking {
 			r.tick()
 		}
@@ -202,6 +205,13 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 		wake = sooner(wake, c.alarms[0].wake)
 	}
 	return wake
+}
+
+func (c *Core) tickAfter(now time.Time) time.Time {
+	if c.Beat.IsZero() {
+		return now.Add(tickEvery)
+	}
+	return now.Add(tickEvery - now.Sub(c.Beat)%tickEvery)
 }
 
 // sooner returns the earlier time. Only a may be zero, which means never.
