@@ -139,6 +139,20 @@ func TestLatePaymentHasInfiniteLatency(t *testing.T) {
 	require.Contains(t, string(text), `"p50_ms":{"clear":29000},"p99_ms":{"clear":null}`)
 }
 
+func TestResultSaysWhenPaymentsWereLateAndWhyTheyGaveUp(t *testing.T) {
+	s := newScene()
+	s.pay(1, 2)
+	s.pay(2, 3.001)
+	for n, reason := range []string{"channel 16x1x2 went offline", "channel 16x3x4 went offline"} {
+		s.pay(2.5, 3)
+		sent := &s.run.Sent[2+n]
+		sent.Attempts[0].Code, sent.Reason, sent.Stored = op.PeerOffline, reason, op.PaymentFailed
+	}
+	r, _ := s.judge()
+	require.Equal(t, map[string]int{"channel N went offline": 2}, r.GaveUp)
+	require.Equal(t, []int{0, 3, 0}, []int{r.Timeline[1].Late, r.Timeline[2].Late, r.Timeline[3].Late})
+}
+
 func TestPausesJoinAndOnlyTheirOwnPeerExcusesThem(t *testing.T) {
 	s := newScene()
 	s.pause(0, true, 10, 11.5)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"regexp"
 	"slices"
 	"time"
 
@@ -177,8 +178,8 @@ func (a *auditor) classify(pay *workload.Payment, attempts []record.Call) (Class
 	return class, start
 }
 
-// maxReasons is how many different last answers the result counts.
-const maxReasons = 20
+// names matches what differs between two refusals for one reason: ids and amounts.
+var names = regexp.MustCompile(`\w*\d\w*`)
 
 func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answered bool) {
 	end := sent.Attempts[len(sent.Attempts)-1].End
@@ -191,8 +192,8 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 			a.result.Refusals[attempt.Code]++
 		}
 	}
-	if !answered && (len(a.result.GaveUp) < maxReasons || a.result.GaveUp[sent.Reason] > 0) {
-		a.result.GaveUp[sent.Reason]++
+	if !answered {
+		a.result.GaveUp[names.ReplaceAllString(sent.Reason, "N")]++
 	}
 	t.lags.add(sent.Attempts[0].Start - pay.At)
 	if pay.Amount < workload.DustLimitSat {
@@ -217,6 +218,9 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		a.result.Payments++
 	}
 	t.latencies[class].add(latency)
+	if s := a.second(pay.At); s != nil && (class == Clear || class == Splicing) && latency > a.plan.Limits.P99 {
+		s.Late++
+	}
 	a.countBystander(pay, latency)
 	for i, b := range a.plan.Backlogs {
 		if class == Clear && b.At <= pay.At && pay.At < b.At+besideBacklog {

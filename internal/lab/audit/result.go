@@ -130,6 +130,7 @@ type Broadcast struct {
 type Second struct {
 	T            int   `json:"t_s"`
 	Payments     int   `json:"payments"`
+	Late         int   `json:"late"`
 	HubCPU       int64 `json:"hub_cpu_us"`
 	HubWait      int64 `json:"hub_cpu_wait_us"`
 	HubDiskBytes int64 `json:"hub_disk_bytes"`
