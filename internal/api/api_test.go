@@ -235,10 +235,10 @@ func TestEveryStatusHasItsEnumValue(t *testing.T) {
 	for _, s := range []op.ChannelStatus{op.ChannelOpening, op.ChannelOpen, op.ChannelClosing, op.ChannelForceClosing, op.ChannelClosed} {
 		require.EqualValues(t, s, StatusName(status[pb.ChannelStatus](s)))
 	}
-	for _, s := range []op.InvoiceStatus{op.InvoiceOpen, op.InvoiceHeld, op.InvoicePaid, op.InvoiceCancelled, op.InvoiceExpired} {
+	for _, s := range []op.InvoiceStatus{op.InvoiceOpen, op.InvoiceHeld, op.InvoicePaid, op.InvoiceCancelled, op.InvoiceExpired, op.InvoiceReversed} {
 		require.EqualValues(t, s, StatusName(status[pb.InvoiceStatus](s)))
 	}
-	for _, s := range []op.PaymentStatus{op.PaymentPending, op.PaymentSucceeded, op.PaymentFailed} {
+	for _, s := range []op.PaymentStatus{op.PaymentPending, op.PaymentSucceeded, op.PaymentFailed, op.PaymentUnknown} {
 		require.EqualValues(t, s, StatusName(status[pb.PaymentStatus](s)))
 	}
 	for _, s := range []op.SpliceStatus{op.SpliceQueued, op.SpliceNegotiating, op.SplicePending, op.SpliceLocked, op.SpliceCancelled, op.SpliceFailed} {

@@ -31,6 +31,7 @@ var statusOf = map[op.Code]connect.Code{
 	op.InsufficientFunds: connect.CodeFailedPrecondition,
 	op.NoRoute:           connect.CodeFailedPrecondition,
 	op.Rejected:          connect.CodeFailedPrecondition,
+	op.OutcomeUnknown:    connect.CodeUnknown,
 	op.Paused:            connect.CodeUnavailable,
 	op.PeerOffline:       connect.CodeUnavailable,
 	op.Unavailable:       connect.CodeUnavailable,

@@ -118,7 +118,7 @@ func candidateView(c *op.Candidate) *pb.Candidate {
 func invoiceView(i *op.Invoice) *pb.Invoice {
 	return &pb.Invoice{
 		Text: i.Text, PaymentHash: i.Hash.String(), Status: status[pb.InvoiceStatus](i.Status),
-		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), Description: text(i.Description),
+		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), ReversedMsat: int64(i.Reversed), Description: text(i.Description),
 		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires),
 	}
 }

@@ -93,7 +93,7 @@ func (x *export) payments() {
 			x.enter(e)
 		})
 		eachRow(x, group.Shard(i), op.InvoiceTable, func(inv *op.Invoice) {
-			if inv.Status == op.InvoicePaid {
+			if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed { // what went back is a Loss
 				x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: Sums{Channels: inv.Received, Amount: inv.Received}})
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/router"
 )
 
 // loss describes an HTLC that ended on this channel otherwise than the router was told.
@@ -29,6 +30,19 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 	c.changed()
+}
+
+// lapse takes back what the books and the router were told of an incoming HTLC that timed out on chain.
+func (c *Channel) lapse(h *htlc) {
+	if h.Preimage == nil { // we had failed it before its preimage came
+		return
+	}
+	h.Preimage = nil
+	c.touch(h)
+	c.raise(c.loss(h))
+	if h.Removal.Outcome.Invoiced {
+		c.raise(&router.Reversal{Hash: h.Hash, Amount: h.Amount})
+	}
 }
 
 // fundAt names the first funding output.

@@ -63,10 +63,10 @@ func (c *Conn) Urgent() bool {
 }
 
 // The events that a channel raises. Besides these it raises *router.Incoming when an HTLC is
-// irrevocably ours, *settlement.Report for the coordinator, and *op.Splice, *op.Resized, *op.Pause and
-// *op.Loss for observers and the books.
+// irrevocably ours, *router.Reversal when the chain takes one back, *settlement.Report for the
+// coordinator, and *op.Splice, *op.Resized, *op.Pause and *op.Loss for observers and the books.
 type (
-	// Ended says what became of an HTLC that we offered, once.
+	// Ended says what became of an HTLC that we offered: once, or again after op.OutcomeUnknown.
 	Ended struct {
 		Origin  []byte
 		Outcome Outcome

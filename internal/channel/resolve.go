@@ -54,6 +54,9 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: c.outcome(o)})
 	}
+	for _, id := range r.Lapsed {
+		c.lapse(c.find(true, id))
+	}
 	if r.Release {
 		c.raise(&ReleaseCoins{Claims: true})
 	}
@@ -95,7 +98,9 @@ func (c *Channel) outcome(o onchain.Outcome) Outcome {
 	case o.Preimage != nil:
 		return Outcome{Preimage: o.Preimage}
 	case o.Uncertain:
-		return Outcome{OnChain: true, Local: op.Errorf(op.Rejected, "channel %v closed after its state was lost, and this payment may have been made in that state", c.Alias)}
+		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v closed after its state was lost, and this payment may have been made in that state", c.Alias)}
+	case o.Undecided:
+		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v closed, and this payment is too small to take back on chain; its payee may have it, or may yet claim it", c.Alias)}
 	}
 	return Outcome{OnChain: true, Local: op.Errorf(op.Rejected, "channel %v closed, and the payment was taken back on chain", c.Alias)}
 }

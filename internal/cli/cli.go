@@ -25,6 +25,8 @@ import (
 // Exit statuses.
 const (
 	exitFailed = 1
+	// exitUnknown keeps a script from taking a payment that may have been made for a failed one.
+	exitUnknown = 3
 	// exitRetry is EX_TEMPFAIL of sysexits.h.
 	exitRetry = 75
 )
@@ -175,8 +177,11 @@ func (a *app) report(err error) int {
 	default:
 		fmt.Fprintln(a.stderr, "spliced:", printable(describe(failure)))
 	}
-	if failure.Retryable {
+	switch {
+	case failure.Retryable:
 		return exitRetry
+	case failure.Code == string(op.OutcomeUnknown):
+		return exitUnknown
 	}
 	return exitFailed
 }

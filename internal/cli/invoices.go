@@ -68,6 +68,9 @@ func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 	p.field("Status", i.Status)
 	p.field("Amount", amount)
 	p.field("Received", msat(i.ReceivedMsat))
+	if i.ReversedMsat != 0 {
+		p.field("Taken back", msat(i.ReversedMsat))
+	}
 	p.field("Description", i.Description)
 	p.field("Created", i.CreatedAt)
 	p.field("Expires", i.ExpiresAt)

@@ -121,8 +121,11 @@ type Result struct {
 	// Broadcast goes out in this order. Refusals are normal: our mempool need not be the miners',
 	// so we offer a transaction for each thing that may be in theirs.
 	Broadcast []*wire.MsgTx
-	// Outcomes has exactly one entry, over the Closer's life, for each offered HTLC not yet Reported.
+	// Outcomes has one entry, over the Closer's life, for each offered HTLC not yet Reported. Only one
+	// that is Undecided may be followed by another.
 	Outcomes []Outcome
+	// Lapsed names, once each, the received HTLCs that the peer took back although we had their preimages.
+	Lapsed []uint64
 	// Needs are for wallet.Reserve, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
 	// Release says that the wallet can have back all of that owner's coins.

@@ -261,7 +261,7 @@ func TestHTLCTimesOutOnThePeersNewerCommitment(t *testing.T) {
 	require.NotNil(t, p.Failure())
 }
 
-// A forward of this size is given up, to spare its incoming channel. A payment of our own has none.
+// Only the spike in fees makes it small.
 func TestASmallPaymentIsNotReportedFailedWhileItsPayeeCanClaimIt(t *testing.T) {
 	t.Parallel()
 	for _, claims := range []bool{true, false} {

@@ -86,9 +86,8 @@ func TestOldPhoneIsNotRushedByItsOldHTLCs(t *testing.T) {
 	require.Empty(t, published(w.payee.Node, funding))
 
 	// It cannot know what became of its payment, and says so.
-	call := w.payee.Call(out.Request)
-	w.Run()
-	require.Contains(t, rig.Answer[op.Payment](w.World, call).Failure.Message, "may have been made")
+	require.Equal(t, op.PaymentUnknown, w.repeat(w.payee, out).Status)
+	require.Contains(t, w.repeat(w.payee, out).Failure.Message, "may have been made")
 }
 
 func TestOldPhoneThatMissedAMutualClose(t *testing.T) {
@@ -102,9 +101,8 @@ func TestOldPhoneThatMissedAMutualClose(t *testing.T) {
 	w.Mine(5)
 	w.payer.Restore(old)
 	w.balance(gains{payer: -stake, payee: stake})
-	call := w.payer.Call(p.Request)
-	w.Run()
-	require.Contains(t, rig.Answer[op.Payment](w.World, call).Failure.Message, "may have been made")
+	require.Equal(t, op.PaymentUnknown, w.repeat(w.payer, p).Status)
+	require.Contains(t, w.repeat(w.payer, p).Failure.Message, "may have been made")
 }
 
 func TestOldPhoneThatMissedASplice(t *testing.T) {

@@ -75,12 +75,14 @@ func (c *Closer) Overhear(tx *wire.MsgTx) {
 	}
 }
 
-func (c *Closer) overhear(witness wire.TxWitness) {
+func (c *Closer) overhear(witness wire.TxWitness) (found bool) {
 	for _, item := range witness {
 		if len(item) == len(ln.Preimage{}) {
 			c.Learn(ln.Preimage(item))
+			found = true
 		}
 	}
+	return found
 }
 
 // spent records the spend of a watched output, and learns what it can from it.
@@ -93,7 +95,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 		return
 	}
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
-	c.overhear(tx.TxIn[input].Witness)
+	o.TimedOut = !c.overhear(tx.TxIn[input].Witness)
 
 	// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 	var next role

@@ -1,6 +1,8 @@
 package onchain
 
 import (
+	"slices"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -18,6 +20,8 @@ type Outcome struct {
 	// Uncertain marks a failure that rests on an old state: the HTLC has expired and no preimage was
 	// seen, but it may have been paid in a state that we lost.
 	Uncertain bool
+	// Undecided says that a payment of ours has not come back, and that its payee may have it or yet get it.
+	Undecided bool
 }
 
 const (
@@ -27,49 +31,69 @@ const (
 	calmRate ln.FeeRate = 2500
 )
 
-// report gives each offered HTLC its outcome as soon as that cannot change.
+// report gives each HTLC its outcome as soon as that cannot change.
 func (t *turn) report() {
 	outputs := map[int]*output{}
 	for i := range t.state.Outputs {
 		outputs[t.state.Outputs[i].HTLC] = &t.state.Outputs[i]
 	}
 	for i := range t.snap.HTLCs {
-		h, p := &t.snap.HTLCs[i], &t.state.HTLCs[i]
-		if !h.Offered || p.Reported {
-			continue
+		h, p, o := &t.snap.HTLCs[i], &t.state.HTLCs[i], outputs[i]
+		switch {
+		case p.Reported:
+		case h.Offered:
+			t.reportOffered(i, o)
+		case p.Preimage != nil && o != nil && o.TimedOut && t.final(o.SpentAt) && t.state.Close.Kind != Revoked:
+			p.Reported = true
+			t.result.Lapsed = append(t.result.Lapsed, h.ID)
 		}
-		outcome := Outcome{ID: h.ID, Origin: h.Origin, Preimage: p.Preimage}
-		if p.Preimage == nil {
-			if !t.failed(h, outputs[i]) {
-				continue
-			}
-			outcome.Uncertain = t.state.Behind
-		}
-		p.Reported = true
-		t.result.Outcomes = append(t.result.Outcomes, outcome)
 	}
 }
 
-// failed decides for an offered HTLC whose preimage we lack. o is its output, if it has one.
-func (t *turn) failed(h *HTLC, o *output) bool {
-	closed := &t.state.Close
-	// While we are catching up, the preimage may be in a block that we have not read.
-	overdue := t.Height >= h.deadline() && t.Height >= t.Tip
-	switch {
-	case closed.Kind == Unknown || closed.Kind == Lost:
-		return overdue && t.final(closed.Height)
-	case o == nil && t.final(closed.Height), o != nil && t.final(o.SpentAt):
-		return true
+// reportOffered decides for the HTLC at an index of the snapshot. o is its output, if it has one.
+func (t *turn) reportOffered(index int, o *output) {
+	h, p := &t.snap.HTLCs[index], &t.state.HTLCs[index]
+	outcome := Outcome{ID: h.ID, Origin: h.Origin, Preimage: p.Preimage, Uncertain: p.Preimage == nil && t.state.Behind}
+	switch kind := t.state.Close.Kind; {
+	case p.Preimage != nil:
+		p.Reported = true
+	case t.failed(h, o):
+		// The miners have one that was trimmed, and the peer may have passed it on once it was in our commitment.
+		outcome.Undecided = h.Own && o == nil && (kind == Ours || kind == Theirs) && slices.Contains(t.snap.Ours.HTLCs, index)
+		p.Reported = true
+	case p.Undecided || !t.hopeless(h):
+		return
+	case h.Own:
+		outcome.Undecided, p.Undecided = true, true
+	default: // waiting on would close the incoming channel too, which costs about as much as the HTLC
+		p.Reported = true
 	}
-	// A small HTLC's budget may never buy the chain's answer. Waiting on would close the incoming
-	// channel as well, which costs about as much as losing the HTLC.
-	dust := t.snap.Us.Trims(h.Amount) && t.snap.Them.Trims(h.Amount)
-	// A payment of ours has no such channel, and its payee could claim it once fees have fallen.
-	if h.Own && calmRate.Fee(closeWeight) <= budget(h.Amount.Sat()) {
-		overdue = overdue && t.Height >= h.deadline()+patience
-	}
-	return overdue && (dust || !t.worth(h.Amount.Sat(), closeWeight))
+	t.result.Outcomes = append(t.result.Outcomes, outcome)
 }
+
+// failed reports whether the chain has given its last word on an offered HTLC, and shown no preimage.
+func (t *turn) failed(h *HTLC, o *output) bool {
+	switch closed := &t.state.Close; {
+	case closed.Kind == Unknown || closed.Kind == Lost:
+		return t.reached(h.deadline()) && t.final(closed.Height)
+	case o == nil:
+		return t.final(closed.Height)
+	}
+	return t.final(o.SpentAt)
+}
+
+// hopeless reports whether an offered HTLC is overdue, and too small for its budget to buy the chain's answer.
+func (t *turn) hopeless(h *HTLC) bool {
+	amount, due := h.Amount.Sat(), h.deadline()
+	if calmRate.Fee(closeWeight) <= budget(amount) {
+		due += patience // only a spike in fees makes it small
+	}
+	dust := t.snap.Us.Trims(h.Amount) && t.snap.Them.Trims(h.Amount)
+	return t.reached(due) && (dust || !t.worth(amount, closeWeight))
+}
+
+// reached is false while we are catching up, since a preimage may be in a block that we have not read.
+func (t *turn) reached(height int32) bool { return t.Height >= height && t.Height >= t.Tip }
 
 // Status is how far a close has come. A reorg can take it back.
 type Status struct {
@@ -115,7 +139,7 @@ func (t *turn) status() Status {
 	}
 	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0)
 	for i, h := range t.snap.HTLCs {
-		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported)
+		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
 	}
 	status.Finished = status.Settled && closed.Kind != Lost && chain.Depth(last, t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0
 	return status

@@ -69,6 +69,8 @@ type progress struct {
 	_        struct{} `cbor:",toarray"`
 	Preimage *ln.Preimage
 	Reported bool
+	// Undecided says that a payment of ours was reported as that, and is still watched.
+	Undecided bool
 }
 
 // role says what an output is to us. The numbers are stored.
@@ -93,6 +95,7 @@ type output struct {
 	Role        role
 	At, SpentAt int32
 	Swept       ln.Sat       // what its spend paid to our wallet
+	TimedOut    bool         // its spend showed no preimage
 	Terms       *commit.HTLC // for roleHTLC
 	HTLC        int          // index in the snapshot
 	Sig         int          // on our commitment, the index of the peer's HTLC signature

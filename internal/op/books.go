@@ -69,8 +69,8 @@ type Start struct {
 	At       time.Time
 }
 
-// Loss is an incoming payment that we gave back, and whose next hop was paid after all. Its Amount is
-// negative for an outgoing one that the peer gave back, although it had shown the preimage.
+// Loss is an incoming payment that went back to the peer, although we had claimed it or its next hop was
+// paid. Its Amount is negative for an outgoing one that the peer gave back, although it had shown the preimage.
 type Loss struct {
 	Channel ln.ShortID
 	HTLC    uint64

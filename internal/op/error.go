@@ -30,6 +30,9 @@ const (
 	Unavailable Code = "unavailable"
 )
 
+// OutcomeUnknown says that a payment may have been made, or may yet be. Paying another way could pay twice.
+const OutcomeUnknown Code = "outcome_unknown"
+
 // Retryable reports whether the same request may succeed later.
 func (c Code) Retryable() bool {
 	return c == Paused || c == PeerOffline || c == Busy || c == Unavailable

@@ -14,7 +14,7 @@ type BindKey struct {
 	Digest [32]byte
 }
 
-// Pay goes to the shard of Hash, and answers with the Payment once it has succeeded or failed.
+// Pay goes to the shard of Hash, and answers with the Payment once it is no longer pending.
 // Repeating it joins a pending attempt, returns a final outcome again, and tries anew after a
 // retryable failure. A hash is never paid twice, under any key.
 type Pay struct {
@@ -53,6 +53,8 @@ const (
 	PaymentPending   PaymentStatus = "pending"
 	PaymentSucceeded PaymentStatus = "succeeded"
 	PaymentFailed    PaymentStatus = "failed"
+	// PaymentUnknown is one whose channel closed without deciding it. It may still succeed or fail.
+	PaymentUnknown PaymentStatus = "unknown"
 )
 
 // Payment is one that we sent.
@@ -105,6 +107,8 @@ const (
 	InvoicePaid      InvoiceStatus = "paid"
 	InvoiceCancelled InvoiceStatus = "cancelled"
 	InvoiceExpired   InvoiceStatus = "expired"
+	// InvoiceReversed is one that was paid, and of which the chain has given some back to our peer.
+	InvoiceReversed InvoiceStatus = "reversed"
 )
 
 // Invoice is one of ours, or the record of a keysend payment to us.
@@ -118,6 +122,8 @@ type Invoice struct {
 	// Paid is zero until it is.
 	Paid time.Time
 	Text string
+	// Reversed is the part of Received that went back.
+	Reversed ln.Msat `cbor:",omitempty"`
 }
 
 func init() {

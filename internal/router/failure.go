@@ -13,7 +13,7 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 	switch refusal.Code {
 	case op.NotFound:
 		f.Code = onion.UnknownNextPeer
-	case op.Rejected, op.Unsupported:
+	case op.Rejected, op.Unsupported, op.OutcomeUnknown:
 		f.Code = onion.PermanentChannelFailure
 	case op.Invalid:
 		f.Code, f.Amount = onion.AmountBelowMinimum, uint64(amount)

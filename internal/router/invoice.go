@@ -24,6 +24,7 @@ type invoice struct {
 	Preimage         *ln.Preimage
 	Secret           [32]byte
 	Amount, Received ln.Msat
+	Reversed         ln.Msat
 	FinalDelta       uint32
 	Status           op.InvoiceStatus
 	Keysend          bool
@@ -35,7 +36,7 @@ type invoice struct {
 
 func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
-		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Description: inv.Description,
+		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: inv.Reversed, Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
 	}
 }
@@ -107,6 +108,24 @@ func (r *Router) cancel(inv *invoice) *op.Error {
 		r.withdraw(inv, op.InvoiceCancelled)
 	}
 	return nil
+}
+
+// Reversal is a part of a paid invoice that our peer has taken back on chain.
+type Reversal struct {
+	_      struct{} `cbor:",toarray"`
+	Hash   ln.Hash
+	Amount ln.Msat
+}
+
+// Reverse must be called once for each such part, in the Step that stores the fact.
+func (r *Router) Reverse(part *Reversal) {
+	if to := r.shardOf(part.Hash[:]); to != r.env.Self() {
+		r.box.Send(to, part)
+		return
+	}
+	inv := r.invoice(part.Hash)
+	inv.Reversed += part.Amount
+	r.setStatus(inv, op.InvoiceReversed)
 }
 
 // withdraw ends an invoice unpaid, and gives back whatever has arrived for it.

@@ -56,7 +56,8 @@ func (a attemptID) origin() []byte {
 }
 
 // Resolved takes the end of an HTLC that was offered: a preimage as soon as it is known, or a failure
-// once that is irrevocable. It must be called once, in the Step that stores the fact.
+// once that is irrevocable. It must be called once, in the Step that stores the fact. Only a payment of
+// ours that was given op.OutcomeUnknown may have one more.
 func (r *Router) Resolved(origin []byte, o Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
 	case originForward:

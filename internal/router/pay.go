@@ -52,15 +52,15 @@ func (p *payment) view() *op.Payment {
 		Key: p.Key, Hash: p.Hash, Payee: p.Payee, Amount: p.Amount, Fee: p.Fee, Status: p.Status,
 		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created,
 	}
-	if p.Status == op.PaymentFailed {
+	if p.Status != op.PaymentPending {
 		v.Failure = p.Failure
 	}
 	return v
 }
 
-// final reports whether the request's key has its answer for good.
+// final reports whether the request's key may begin no further attempt.
 func (p *payment) final() bool {
-	return p.Status == op.PaymentSucceeded || p.Status == op.PaymentFailed && !p.Failure.Code.Retryable()
+	return p.Status == op.PaymentSucceeded || p.Status == op.PaymentUnknown || p.Status == op.PaymentFailed && !p.Failure.Code.Retryable()
 }
 
 func (r *Router) bind(b *op.BindKey) *op.Error {
@@ -115,7 +115,7 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 		c.Reply(earlier)
 	case rival != nil && rival.Status == op.PaymentSucceeded:
 		c.Reply(op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash))
-	case rival != nil && rival.Status == op.PaymentPending:
+	case rival != nil && (rival.Status == op.PaymentPending || rival.Status == op.PaymentUnknown):
 		// The refusal uses up the attempt, or a late copy could pay once the rival has failed.
 		const why = "payment %v is already in flight under another idempotency key"
 		p.Status, p.Failure = op.PaymentFailed, op.Errorf(op.Busy, why, pay.Hash)
@@ -242,14 +242,20 @@ func (r *Router) attemptEnded(a attemptID, o Outcome) {
 		r.finish(p, op.PaymentSucceeded)
 		return
 	}
+	if p != nil && o.OnChain && (p.Status == op.PaymentUnknown || p.Flight != nil && p.attempt() == a) {
+		status := op.PaymentFailed
+		if p.Failure = o.Local; o.Local.Code == op.OutcomeUnknown {
+			status = op.PaymentUnknown
+		}
+		r.finish(p, status)
+		return
+	}
 	if p == nil || p.Flight == nil || p.attempt() != a {
 		r.cfg.Log.Error("an HTLC ended that no payment was waiting for", "hash", a.Hash)
 		return
 	}
 	routes := r.routes(p.Flight.Request)
-	if o.OnChain {
-		p.Failure, routes = o.Local, nil
-	} else if o.Local != nil {
+	if o.Local != nil {
 		p.refused(routes, o.Local)
 	} else if err, stop := p.explain(routes[a.Route], o); stop {
 		p.Failure, routes = err, nil

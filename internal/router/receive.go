@@ -149,7 +149,7 @@ func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
 
 func (r *Router) claim(inv *invoice, s *set) {
 	for _, p := range s.Parts {
-		r.answer(p.From, Outcome{Preimage: inv.Preimage})
+		r.answer(p.From, Outcome{Preimage: inv.Preimage, Invoiced: true})
 	}
 	r.forget(s)
 	_, inv.Received = s.sum()

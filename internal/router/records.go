@@ -33,7 +33,7 @@ func (o *Outcome) Walk(w *codec.Walker) {
 	if codec.Present(w, &o.Local) {
 		o.Local.Walk(w)
 	}
-	w.Flags(&o.OnChain)
+	w.Flags(&o.OnChain, &o.Invoiced)
 }
 
 func (r *resolution) Walk(w *codec.Walker) {
@@ -79,7 +79,10 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.Received)
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
-	w.Flags(&inv.Keysend)
+	reversed := inv.Reversed != 0
+	if w.Flags(&inv.Keysend, &reversed); reversed {
+		codec.Number(w, &inv.Reversed)
+	}
 	w.Time(&inv.Created)
 	w.Time(&inv.Expires)
 	w.Time(&inv.Paid)

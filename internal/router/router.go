@@ -81,6 +81,8 @@ type Outcome struct {
 	Local *op.Error
 	// OnChain marks a Local failure that came from a close. It is too late then to try another route.
 	OnChain bool
+	// Invoiced marks a Preimage that pays an invoice of ours. A forward may have the same hash.
+	Invoiced bool
 }
 
 // Channels is the shard's channels. The Router calls it from inside any of its own methods, so it
@@ -144,7 +146,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 	return r
 }
 
-// The letters between routers are Offer, part, naming and these two.
+// The letters between routers are Offer, part, naming, Reversal and these two.
 type (
 	// resolution goes to the shard of an incoming HTLC.
 	resolution struct {
@@ -159,7 +161,7 @@ type (
 	}
 )
 
-func init() { codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}, &naming{}) }
+func init() { codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}, &naming{}, &Reversal{}) }
 
 // Letter handles a letter, or returns false if it is not the Router's.
 func (r *Router) Letter(_ group.Index, body any) bool {
@@ -174,6 +176,8 @@ func (r *Router) Letter(_ group.Index, body any) bool {
 		r.receive(letter)
 	case *resolution:
 		r.channels.Resolve(letter.HTLC.Channel, letter.HTLC.ID, letter.Outcome)
+	case *Reversal:
+		r.Reverse(letter)
 	case *result:
 		r.attemptEnded(letter.Attempt, letter.Outcome)
 	default:

@@ -48,6 +48,8 @@ func (s *shard) act(e *entry, event any) {
 	switch ev := event.(type) {
 	case *channel.Ended:
 		s.router.Resolved(ev.Origin, ev.Outcome)
+	case *router.Reversal:
+		s.router.Reverse(ev)
 	case *op.Pause:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe(ev)

@@ -123,6 +123,9 @@ func (p *payment) send() {
 			again = got.Failure.Code.Retryable()
 			p.checkFailure(got.Failure)
 		}
+		if got.Status == op.PaymentUnknown && p.from.sound() && !p.from.forcing {
+			payer.fail("%v has an unknown outcome, and its channel was not forced closed", p)
+		}
 		if again && p.tries < 3 {
 			payer.after(payer.upTo(time.Second), func() {
 				if payer.storming {
@@ -174,12 +177,19 @@ func (p *payment) checkOutcome() {
 	}
 	p.sent = stored != nil && stored.Status == op.PaymentSucceeded
 	p.received = invoice != nil && invoice.Status == op.InvoicePaid
+	// Only a payee that stays away may lose what it has claimed.
+	if invoice != nil && invoice.Status == op.InvoiceReversed {
+		payee.count("invoices reversed")
+		if p.received = true; payee.sound() && !payee.wasGone && invoice.Reversed.Sat() > uneconomic {
+			payee.fail("%v was claimed, and then taken back", p)
+		}
+	}
 	if p.sent {
 		payer.count("payments made")
 	}
 	switch {
 	case !payer.sound():
-	case stored == nil || stored.Status != p.answer.Status:
+	case stored == nil || stored.Status == op.PaymentPending || stored.Status != p.answer.Status && p.answer.Status != op.PaymentUnknown:
 		payer.fail("%v was reported %s, and its record is %+v", p, p.answer.Status, stored)
 	case p.sent && (stored.Preimage != p.preimage || p.intent >= holdThenCancel):
 		payer.fail("%v succeeded without the payee's consent", p)

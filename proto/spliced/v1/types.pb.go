@@ -89,6 +89,8 @@ const (
 	InvoiceStatus_INVOICE_STATUS_PAID        InvoiceStatus = 3
 	InvoiceStatus_INVOICE_STATUS_CANCELLED   InvoiceStatus = 4
 	InvoiceStatus_INVOICE_STATUS_EXPIRED     InvoiceStatus = 5
+	// It was paid, and our peer has since taken back reversed_msat on chain.
+	InvoiceStatus_INVOICE_STATUS_REVERSED InvoiceStatus = 6
 )
 
 // Enum value maps for InvoiceStatus.
@@ -100,6 +102,7 @@ var (
 		3: "INVOICE_STATUS_PAID",
 		4: "INVOICE_STATUS_CANCELLED",
 		5: "INVOICE_STATUS_EXPIRED",
+		6: "INVOICE_STATUS_REVERSED",
 	}
 	InvoiceStatus_value = map[string]int32{
 		"INVOICE_STATUS_UNSPECIFIED": 0,
@@ -108,6 +111,7 @@ var (
 		"INVOICE_STATUS_PAID":        3,
 		"INVOICE_STATUS_CANCELLED":   4,
 		"INVOICE_STATUS_EXPIRED":     5,
+		"INVOICE_STATUS_REVERSED":    6,
 	}
 )
 
@@ -145,6 +149,8 @@ const (
 	PaymentStatus_PAYMENT_STATUS_PENDING     PaymentStatus = 1
 	PaymentStatus_PAYMENT_STATUS_SUCCEEDED   PaymentStatus = 2
 	PaymentStatus_PAYMENT_STATUS_FAILED      PaymentStatus = 3
+	// Its channel closed without deciding it, so the payee may have it. It may still succeed or fail.
+	PaymentStatus_PAYMENT_STATUS_UNKNOWN PaymentStatus = 4
 )
 
 // Enum value maps for PaymentStatus.
@@ -154,12 +160,14 @@ var (
 		1: "PAYMENT_STATUS_PENDING",
 		2: "PAYMENT_STATUS_SUCCEEDED",
 		3: "PAYMENT_STATUS_FAILED",
+		4: "PAYMENT_STATUS_UNKNOWN",
 	}
 	PaymentStatus_value = map[string]int32{
 		"PAYMENT_STATUS_UNSPECIFIED": 0,
 		"PAYMENT_STATUS_PENDING":     1,
 		"PAYMENT_STATUS_SUCCEEDED":   2,
 		"PAYMENT_STATUS_FAILED":      3,
+		"PAYMENT_STATUS_UNKNOWN":     4,
 	}
 )
 
@@ -1267,15 +1275,17 @@ func (x *Candidate) GetDead() bool {
 type Invoice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// BOLT 11.
-	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	PaymentHash   string                 `protobuf:"bytes,2,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
-	Status        InvoiceStatus          `protobuf:"varint,3,opt,name=status,proto3,enum=spliced.v1.InvoiceStatus" json:"status,omitempty"`
-	AmountMsat    int64                  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
-	ReceivedMsat  int64                  `protobuf:"varint,5,opt,name=received_msat,json=receivedMsat,proto3" json:"received_msat,omitempty"`
-	Description   string                 `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
-	Keysend       bool                   `protobuf:"varint,7,opt,name=keysend,proto3" json:"keysend,omitempty"`
-	CreatedAt     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Text         string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	PaymentHash  string                 `protobuf:"bytes,2,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	Status       InvoiceStatus          `protobuf:"varint,3,opt,name=status,proto3,enum=spliced.v1.InvoiceStatus" json:"status,omitempty"`
+	AmountMsat   int64                  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	ReceivedMsat int64                  `protobuf:"varint,5,opt,name=received_msat,json=receivedMsat,proto3" json:"received_msat,omitempty"`
+	Description  string                 `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
+	Keysend      bool                   `protobuf:"varint,7,opt,name=keysend,proto3" json:"keysend,omitempty"`
+	CreatedAt    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ExpiresAt    *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The part of received_msat that went back.
+	ReversedMsat  int64 `protobuf:"varint,10,opt,name=reversed_msat,json=reversedMsat,proto3" json:"reversed_msat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1381,13 @@ func (x *Invoice) GetExpiresAt() *timestamppb.Timestamp {
 		return x.ExpiresAt
 	}
 	return nil
+}
+
+func (x *Invoice) GetReversedMsat() int64 {
+	if x != nil {
+		return x.ReversedMsat
+	}
+	return 0
 }
 
 // Payment is one that we sent.
@@ -2337,7 +2354,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\tlock_sent\x18\b \x01(\bR\blockSent\x12#\n" +
 	"\rlock_received\x18\t \x01(\bR\flockReceived\x12\x12\n" +
 	"\x04dead\x18\n" +
-	" \x01(\bR\x04dead\"\xeb\x02\n" +
+	" \x01(\bR\x04dead\"\x90\x03\n" +
 	"\aInvoice\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x121\n" +
@@ -2350,7 +2367,9 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x129\n" +
 	"\n" +
-	"expires_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xfd\x02\n" +
+	"expires_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12#\n" +
+	"\rreversed_msat\x18\n" +
+	" \x01(\x03R\freversedMsat\"\xfd\x02\n" +
 	"\aPayment\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x17\n" +
@@ -2440,19 +2459,21 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x13CHANNEL_STATUS_OPEN\x10\x02\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_CLOSING\x10\x03\x12 \n" +
 	"\x1cCHANNEL_STATUS_FORCE_CLOSING\x10\x04\x12\x19\n" +
-	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\xb4\x01\n" +
+	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\xd1\x01\n" +
 	"\rInvoiceStatus\x12\x1e\n" +
 	"\x1aINVOICE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13INVOICE_STATUS_OPEN\x10\x01\x12\x17\n" +
 	"\x13INVOICE_STATUS_HELD\x10\x02\x12\x17\n" +
 	"\x13INVOICE_STATUS_PAID\x10\x03\x12\x1c\n" +
 	"\x18INVOICE_STATUS_CANCELLED\x10\x04\x12\x1a\n" +
-	"\x16INVOICE_STATUS_EXPIRED\x10\x05*\x84\x01\n" +
+	"\x16INVOICE_STATUS_EXPIRED\x10\x05\x12\x1b\n" +
+	"\x17INVOICE_STATUS_REVERSED\x10\x06*\xa0\x01\n" +
 	"\rPaymentStatus\x12\x1e\n" +
 	"\x1aPAYMENT_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PAYMENT_STATUS_PENDING\x10\x01\x12\x1c\n" +
 	"\x18PAYMENT_STATUS_SUCCEEDED\x10\x02\x12\x19\n" +
-	"\x15PAYMENT_STATUS_FAILED\x10\x03*T\n" +
+	"\x15PAYMENT_STATUS_FAILED\x10\x03\x12\x1a\n" +
+	"\x16PAYMENT_STATUS_UNKNOWN\x10\x04*T\n" +
 	"\n" +
 	"SpliceMode\x12\x1b\n" +
 	"\x17SPLICE_MODE_UNSPECIFIED\x10\x00\x12\x13\n" +

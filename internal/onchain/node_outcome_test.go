@@ -1,0 +1,169 @@
+package onchain_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// repeat makes a payment's request again, which must be answered at once.
+func (w *town) repeat(from *rig.End, p *rig.Payment) *op.Payment {
+	w.t.Helper()
+	call := from.Call(p.Request)
+	w.Run()
+	return rig.Answer[op.Payment](w.World, call)
+}
+
+func invoiceOf(to *rig.End, p *rig.Payment) *op.Invoice {
+	return rig.Ask[op.Invoice](to.Node, &op.GetInvoice{Hash: p.Preimage.Hash()})
+}
+
+// oneShard is a node of one shard as a books.Source.
+type oneShard struct {
+	world *rig.World
+	node  *rig.Node
+}
+
+func (n oneShard) Ask(to group.Index, request any) (any, error) {
+	call := n.node.Groups[to].Call(request)
+	n.world.Run()
+	return call.Answer, nil
+}
+
+func (n oneShard) AskShards(request any) ([]any, error) {
+	answer, err := n.Ask(group.Shard(0), request)
+	return []any{answer}, err
+}
+
+// exported adds up a phone's export by kind. It must reconcile.
+func (w *town) exported(phone *rig.End) map[books.Kind]ln.Msat {
+	w.t.Helper()
+	sums := map[books.Kind]ln.Msat{}
+	summary, err := books.Export(oneShard{w.World, phone.Node}, func(e *books.Entry) error {
+		sums[e.Kind] += e.Amount
+		return nil
+	})
+	require.NoError(w.t, err)
+	require.True(w.t, summary.Reconciled(), "%+v", summary)
+	return sums
+}
+
+func TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides(t *testing.T) {
+	t.Parallel()
+	for _, want := range []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed, op.PaymentUnknown} {
+		t.Run(string(want), func(t *testing.T) {
+			w := newTown(t)
+			hub := w.payee.Far
+			p := hub.Hold(w.payee, 8_000_000)
+			w.Run()
+			w.payee.Wire.Cut()
+			p.Settle()
+			w.forceClose(hub)
+			w.payee.Mute, w.hub.Mute = true, true
+			w.Chain.SetFeeRate(20_000)
+			w.mineUntil(300, func() bool { return p.Answer != nil })
+			p.Fails(op.OutcomeUnknown)
+			w.hub.Crash()
+			require.Equal(t, op.PaymentUnknown, w.repeat(hub, p).Status)
+
+			other := *p.Request.(*op.Pay)
+			other.Key = w.Key()
+			call := hub.Call(&other)
+			w.Run()
+			require.Equal(t, op.Conflict, rig.Answer[op.Error](w.World, call).Code, "another key could pay twice")
+
+			if want != op.PaymentUnknown {
+				w.Chain.SetFeeRate(ln.MinFeeRate)
+				w.payee.Mute, w.hub.Mute = want != op.PaymentSucceeded, want != op.PaymentFailed
+				w.Mine(10)
+			} else {
+				w.hub.Mute = false
+				w.mineUntil(2000, func() bool { return hub.View().Status == op.ChannelClosed })
+			}
+			require.Equal(t, want, w.repeat(hub, p).Status)
+		})
+	}
+}
+
+func TestAPaymentThatACloseGaveToTheMinersIsUnknown(t *testing.T) {
+	t.Parallel()
+	for name, byHub := range map[string]bool{"the hub closes": true, "the payer closes": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t)
+			p, _ := w.hold(100)
+			w.payer.Wire.Cut()
+			p.Settle()
+			w.Run()
+			closer := w.payer
+			if byHub {
+				closer = closer.Far
+			}
+			w.forceClose(closer)
+			w.Mine(5)
+			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+			p.Fails(op.OutcomeUnknown)
+			require.Equal(t, op.PaymentUnknown, w.repeat(w.payer, p).Status)
+		})
+	}
+}
+
+func TestAForwardIsNotGivenUpForASpikeInFees(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p, expiry := w.hold(20_000)
+	w.payee.Wire.Cut()
+	p.Settle()
+	w.Run()
+	w.payee.Mute, w.hub.Mute = true, true
+	w.Chain.SetFeeRate(20_000)
+	w.Mine(int(expiry + 40 - w.height()))
+	require.Nil(t, p.Answer)
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	w.payee.Mute = false
+	w.Mine(5)
+	p.Succeeds()
+}
+
+func TestAnInvoiceWhoseMoneyWentBackIsReversed(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p, expiry := w.hold(stake)
+	w.payee.Wire.Cut()
+	p.Settle()
+	w.Run()
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w.payee.Stop()
+	w.Mine(int(expiry + 20 - w.height()))
+	require.NotNil(t, p.Failure())
+	w.payee.Restart()
+	w.Mine(1)
+	w.payee.Crash()
+	w.balance(gains{})
+
+	invoice := invoiceOf(w.payee, p)
+	require.Equal(t, op.InvoiceReversed, invoice.Status)
+	require.Equal(t, stake.Msat(), invoice.Reversed)
+	sums := w.exported(w.payee)
+	require.Equal(t, stake.Msat(), sums[books.Receipt])
+	require.Equal(t, -stake.Msat(), sums[books.Loss])
+}
+
+func TestALostForwardReversesNoInvoiceOfTheSameHash(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p, expiry := w.hold(stake)
+	rig.Ask[op.Invoice](w.hub, &op.AddInvoice{Hash: p.Preimage.Hash(), Preimage: &p.Preimage, Secret: [32]byte{1}})
+	w.payer.Wire.Cut()
+	p.Settle()
+	w.Run()
+	w.hub.Mute = true
+	w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) + 20 - w.height()))
+	require.NotNil(t, p.Failure())
+	require.Equal(t, op.InvoiceOpen, invoiceOf(w.payer.Far, p).Status)
+}
