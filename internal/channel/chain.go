@@ -9,12 +9,18 @@ import (
 	"harborlane.example/spliced/internal/router"
 )
 
-// Blocks before an incoming HTLC's expiry at which we claim it on chain, and after an outgoing one's
-// at which we take it back. An open candidate may confirm first and cost another block or two.
+// Times of HTLCs, in blocks.
 const (
-	claimAhead       = 10
-	claimAheadSplice = 13
-	timeoutGrace     = 2
+	// claimAhead is what is left of an incoming HTLC when we claim it on chain, as BOLT 2 suggests.
+	claimAhead = 18
+	// A payment may arrive with no more than that, so the peer has settleGrace to take our preimage,
+	// unless only claimLatest is left.
+	settleGrace = 2
+	claimLatest = 10
+	// spliceLead is added while a candidate is open, which may confirm first.
+	spliceLead = 3
+	// timeoutGrace is how long after an outgoing HTLC's expiry we take it back.
+	timeoutGrace = 2
 	// giveUpAhead is the last moment to fail an incoming HTLC before its sender goes on chain.
 	giveUpAhead = 1
 )
@@ -128,17 +134,19 @@ func (c *Channel) unreadableFailure() []byte {
 func (c *Channel) blocksLeft(h *htlc) int64 { return int64(h.Expiry) - int64(c.env.Height) }
 
 // overdue reports whether an HTLC calls for the chain. An incoming one that has no output there does
-// not, since closing would give it to the miners.
+// not, since closing would give it to the miners. Nor does an outgoing one whose preimage we have: the
+// money is the peer's, and closing would take it from a payee that has only gone to sleep.
 func (c *Channel) overdue(h *htlc) bool {
+	left := c.blocksLeft(h)
 	switch {
 	case !h.Incoming:
-		return c.blocksLeft(h) <= -timeoutGrace
+		return h.Preimage == nil && left <= -timeoutGrace
 	case h.Preimage == nil || c.Local.Trims(h.Amount):
 		return false
 	case len(c.Candidates) > 0:
-		return c.blocksLeft(h) <= claimAheadSplice
+		left -= spliceLead
 	}
-	return c.blocksLeft(h) <= claimAhead
+	return left <= claimLatest || left <= claimAhead && c.env.Height >= h.claimedAt+settleGrace
 }
 
 // How many blocks a node that may have an old disk waits for its peer's word before it publishes.
@@ -160,6 +168,6 @@ func (c *Channel) urgent(h *htlc) bool {
 	case h.Incoming:
 		return left > 0
 	default:
-		return h.Preimage == nil && router.IsForward(h.Origin) && (left > -upstreamWindow || c.env.Height >= c.env.Started+askPatience)
+		return router.IsForward(h.Origin) && (left > -upstreamWindow || c.env.Height >= c.env.Started+askPatience)
 	}
 }

@@ -84,6 +84,8 @@ type htlc struct {
 
 	// onion is kept until it has been forwarded or acknowledged. Dropping it is not worth a write.
 	onion []byte
+	// claimedAt is the tip when we got an incoming HTLC's preimage, or 0 if that was before a restart.
+	claimedAt int32
 
 	dirty, stored bool
 }

@@ -84,7 +84,7 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 	}
 	// A preimage wins over a failure that has not been sent yet.
 	if h.Removal == nil || !h.Removal.Logged && o.Preimage != nil {
-		h.Removal, h.Preimage = &removal{Outcome: o}, o.Preimage
+		h.Removal, h.Preimage, h.claimedAt = &removal{Outcome: o}, o.Preimage, c.env.Tip
 		c.touch(h)
 	}
 	// Even after a failure was sent, a commitment that holds the HTLC may yet confirm.

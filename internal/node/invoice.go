@@ -165,7 +165,8 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 	return n.Pay(ctx, &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
-		ShortOnion: inv.TakesShortOnions(),
+		// A short onion tells the next node that we began the route, which it knows of a phone but not of a hub.
+		ShortOnion: !n.cfg.Coordinator && inv.TakesShortOnions(),
 	})
 }
 

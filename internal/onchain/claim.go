@@ -49,6 +49,9 @@ func (t *turn) claim() {
 	for _, p := range purses {
 		t.claimHTLCs(p, batches[p])
 	}
+	if t.state.RefusedAt == t.Height && len(t.state.Coins) == 0 {
+		t.claimWithAnchor(slices.DeleteFunc(presigned, func(s spend) bool { return s.Terms.Offered }))
+	}
 }
 
 // sweep claims one output straight into the wallet. Each has a transaction of its own, so that the
@@ -118,16 +121,46 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 		delete(t.offered, q.id)
 	}
 	q.claims = len(spends)
-	h := t.fund(tx, q, 0)
-	if h == nil {
+	if h := t.fund(tx, q, 0); h != nil {
+		t.signHTLCs(tx, h, spends...)
+		t.broadcast(tx)
+	}
+}
+
+// claimWithAnchor is the last resort of a wallet with no coin. All of our anchor goes to the fee, which
+// is enough to relay the claim of one received HTLC, so it takes the largest.
+func (t *turn) claimWithAnchor(received []spend) {
+	closed := &t.state.Close
+	if len(received) == 0 {
 		return
 	}
-	theirs := t.snap.Fundings[closed.Funding].Sigs.HTLCs
+	s, d := slices.MaxFunc(received, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }), t.draft(closed.Funding, &t.snap.Ours)
+	anchor := wire.OutPoint{Hash: d.id, Index: uint32(paying(d.tx, d.anchor))}
+	if !t.firstOffer(claimID{Output: anchor}) {
+		return
+	}
+	tx := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
+	tx.AddTxIn(&wire.TxIn{PreviousOutPoint: anchor, Sequence: replaceable})
+	h := commit.NewHasher(tx)
+	t.signHTLCs(tx, h, s)
+	tx.TxIn[1].Witness = t.anchorWitness(d, h, 1)
+	t.broadcast(tx)
+
+	// If a coin comes after all, its transaction has to replace this one.
+	id := claimID{Output: wire.OutPoint{Hash: closed.TxID}, Purse: t.purseFor(s)}
+	if b := t.state.Bids[id]; b.Fee == 0 {
+		b.Fee, b.Weight = commit.AnchorAmount, commit.TxBaseWeight+s.weight()+inputWeight(1, d.anchor)
+		t.state.Bids[id] = b
+	}
+}
+
+// signHTLCs completes the first inputs of tx, which are those of spends.
+func (t *turn) signHTLCs(tx *wire.MsgTx, h *commit.Hasher, spends ...spend) {
+	theirs := t.snap.Fundings[t.state.Close.Funding].Sigs.HTLCs
 	for i, s := range spends {
 		ours := t.sign(s.secret, h, i, s.script(), s.Amount)
 		tx.TxIn[i].Witness = commit.HTLCWitness(s.script(), theirs[s.Sig], ours, s.witness[0])
 	}
-	t.broadcast(tx)
 }
 
 const (

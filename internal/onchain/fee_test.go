@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -153,6 +154,37 @@ func TestCoinsArriveLate(t *testing.T) {
 
 	alice.slowWallet = false
 	b.expectFairEnd(b.fundings[0])
+}
+
+func TestWithNoCoinTheAnchorPaysForTheLargestClaim(t *testing.T) {
+	w := newWorld(t)
+	w.chain.SetFeeRate(ln.MinFeeRate)
+	small, large := w.bob.offer(100_000, 10).reveal(), w.bob.offer(300_000, 10).reveal()
+	w.alice.free = nil
+	w.bob.watch(w.bob.latest())
+	w.alice.close()
+	w.settle()
+	w.bob.expectPaid(large)
+	w.bob.expectFailed(small)
+	w.alice.expectGain(aliceStart + 300_000 + commit.AnchorAmount - w.cost(2))
+}
+
+func TestALateCoinReplacesTheAnchorsClaim(t *testing.T) {
+	w := newWorld(t)
+	w.chain.SetFeeRate(ln.MinFeeRate)
+	first, second := w.bob.offer(100_000, 10).reveal(), w.bob.offer(300_000, 10).reveal()
+	coins := w.alice.free
+	w.alice.free = nil
+	w.bob.watch(w.bob.latest())
+	w.alice.close()
+	w.mine(1)
+	cheap := w.alice.sent[len(w.alice.sent)-1]
+	require.Len(t, cheap.TxIn, 2)
+	w.alice.closer.state.Asking++
+	w.alice.closer.Grant(coins[:1], w.height())
+	w.alice.act()
+	w.mine(1)
+	w.bob.expectPaid(first, second)
 }
 
 func TestCoinsAreNotReleasedUnderAGrant(t *testing.T) {

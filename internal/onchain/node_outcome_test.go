@@ -167,3 +167,46 @@ func TestALostForwardReversesNoInvoiceOfTheSameHash(t *testing.T) {
 	require.NotNil(t, p.Failure())
 	require.Equal(t, op.InvoiceOpen, invoiceOf(w.payer.Far, p).Status)
 }
+
+func TestAPayeeThatSleepsAfterShowingItsPreimageKeepsThePayment(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p, expiry := w.hold(stake)
+	w.payee.Out.Hold()
+	p.Settle()
+	w.Run()
+	w.payee.Out.Pass(1)
+	p.Succeeds()
+	w.payee.Stop()
+	w.payee.Wire.Cut()
+	w.Mine(int(expiry + 300 - w.height()))
+	require.Equal(t, op.ChannelOpen, w.payee.Far.View().Status)
+	w.payee.Restart()
+	w.Heal()
+	w.Mine(3)
+	w.payee.Agree(0)
+	w.payee.Owns((rig.Half + stake).Msat())
+}
+
+func TestAPayeeWithNoCoinKeepsAPaymentThatTheHubWasPaidFor(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	for _, coin := range w.payee.Wallet().Coins {
+		w.force(w.spendInto(w.payee.Node, coin.OutPoint, 1, coin.Amount-300))
+	}
+	w.Mine(3)
+	require.Less(t, w.payee.Wallet().Spendable, ln.Sat(1000))
+	p, _ := w.hold(stake)
+	w.payee.Out.Hold()
+	p.Settle()
+	w.Run()
+	w.payee.Out.Pass(1)
+	p.Succeeds()
+	w.payee.Wire.Cut()
+	w.forceClose(w.payee)
+	w.Mine(1)
+	w.Chain.SetFeeRate(5 * ln.MinFeeRate) // too much for its anchor
+	w.mineUntil(3*delay, func() bool { return w.payee.View().Status == op.ChannelClosed })
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	require.Greater(t, w.worth(w.payee.Node), rig.Half+stake-feeSlack)
+}

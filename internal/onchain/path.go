@@ -15,6 +15,8 @@ type path struct {
 	// presigned means through an HTLC transaction, which needs a wallet coin for its fee.
 	presigned bool
 	deadline  int32
+	// notBefore is a height that we choose to wait for.
+	notBefore int32
 }
 
 // path returns how to spend an output, now or later, or nil if we cannot.
@@ -56,6 +58,10 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	switch {
 	case h.Offered:
 		p.witness, p.lockTime = [][]byte{nil, script}, h.Expiry
+		if h.Preimage != nil {
+			// The money is the peer's. It may be asleep, or have no coin for the fee until its own delay is over.
+			p.notBefore = o.At + patience
+		}
 	case preimage != nil:
 		p.witness = [][]byte{preimage[:], script}
 	default:
@@ -77,7 +83,9 @@ func (c *Closer) revocationSecret() curve.Scalar {
 func (p *path) script() []byte { return p.witness[len(p.witness)-1] }
 
 // from is the first height of the tip at which the next block may hold the spend.
-func (p *path) from(o *output) int32 { return max(o.At+int32(p.sequence)-1, int32(p.lockTime)) }
+func (p *path) from(o *output) int32 {
+	return max(o.At+int32(p.sequence)-1, int32(p.lockTime), p.notBefore)
+}
 
 // weight is what the spend adds to a transaction.
 func (p *path) weight() ln.Weight {

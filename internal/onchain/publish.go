@@ -85,10 +85,14 @@ func (t *turn) bump(funding int, d *draft, ours bool) {
 
 	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}
 	if h := t.fund(tx, q, commit.AnchorAmount); h != nil {
-		sig := t.sign(d.fundingKey, h, 0, d.anchor, commit.AnchorAmount)
-		tx.TxIn[0].Witness = wire.TxWitness{commit.WitnessSignature(sig, txscript.SigHashAll), d.anchor}
+		tx.TxIn[0].Witness = t.anchorWitness(d, h, 0)
 		t.broadcast(tx)
 	}
+}
+
+func (t *turn) anchorWitness(d *draft, h *commit.Hasher, input int) wire.TxWitness {
+	sig := t.sign(d.fundingKey, h, input, d.anchor, commit.AnchorAmount)
+	return wire.TxWitness{commit.WitnessSignature(sig, txscript.SigHashAll), d.anchor}
 }
 
 const (

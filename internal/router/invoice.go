@@ -89,6 +89,10 @@ func (r *Router) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 }
 
 func (r *Router) settle(inv *invoice, preimage ln.Preimage) *op.Error {
+	// A node that has just woken knows the tip before Block is told of it.
+	if inv.Status == op.InvoiceHeld && r.sets[inv.Hash].due(r.channels.Height()) {
+		r.withdraw(inv, op.InvoiceCancelled)
+	}
 	switch inv.Status {
 	case op.InvoicePaid:
 	case op.InvoiceHeld:

@@ -61,6 +61,11 @@ func (s *set) complete() bool {
 	return stated >= s.Parts[0].Total
 }
 
+// due reports whether a part is too near its expiry to be claimed safely.
+func (s *set) due(height int32) bool {
+	return slices.ContainsFunc(s.Parts, func(p *part) bool { return int64(p.Expiry)-int64(height) <= HoldMargin })
+}
+
 func (r *Router) loadSets() {
 	r.env.Scan([]byte(setPrefix), nil, func(_, value []byte) bool {
 		s := codec.Stored[set](value)
@@ -190,7 +195,7 @@ func (r *Router) timeOutSets() time.Time {
 func (r *Router) Block(height int32) {
 	var due []*set
 	for _, s := range r.sets {
-		if slices.ContainsFunc(s.Parts, func(p *part) bool { return int64(p.Expiry)-int64(height) <= HoldMargin }) {
+		if s.due(height) {
 			due = append(due, s)
 		}
 	}

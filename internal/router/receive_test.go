@@ -155,6 +155,16 @@ func TestHazard50HeldPaymentIsGivenBackInTime(t *testing.T) {
 	expect(t, []any{h, hub.invoiceOf(pay.Hash).Status}, "["+rejected+" cancelled]")
 }
 
+func TestAHeldPaymentIsNotClaimedFromBehindTheTip(t *testing.T) {
+	n, hub, a, _ := twoPhones(t)
+	pay, preimage := hub.bill(hold)
+	h := sendPart(a.far, pay, 1e6)
+	n.height += DefaultFinalDelta
+	answer := hub.ask(pay.Hash, &op.SettleInvoice{Preimage: preimage})
+	expect(t, []any{verdict(answer), hub.invoiceOf(pay.Hash).Status}, "[conflict cancelled]")
+	expect(t, h, rejected)
+}
+
 func TestInvoicesExpire(t *testing.T) {
 	n := newNetwork(t, 1)
 	a := n.connect(n.newNode(1), n.newNode(1))

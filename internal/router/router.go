@@ -30,7 +30,7 @@ const (
 	// MinFinalDelta is the least that must be left when a payment reaches us.
 	MinFinalDelta = 18
 	// HoldMargin is what is left when a held payment is given back. A channel must not go on chain
-	// for an incoming HTLC any earlier, or settling in time could close it.
+	// at once for an HTLC that is settled any earlier.
 	HoldMargin = 14
 	// MaxExpiry is the longest that we let an HTLC tie up money.
 	MaxExpiry = 2016
