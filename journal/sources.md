@@ -90,16 +90,10 @@ calls now refuse a request without one. The command line always made its own. Fi
 
 ## Weaknesses that stay
 
-- A node with no confirmed coin cannot pay for an HTLC transaction on its own commitment. A phone keeps no reserve by default, and
-  often has no coin to keep. If its hub goes silent with an HTLC open, it cannot claim that HTLC.
-- Any member can fill an unconfirmed settlement's limit on descendants. A commitment on that settlement then waits until it is mined.
-  The hub's own child still gets in, on servers that have the carve-out. The peer of a standard splice can do the same, can also bring
-  unconfirmed inputs, and nothing bumps that splice unasked.
-- An HTLC is claimed on chain with 10 blocks left, where BOLT 2 suggests 18.
-- A payment of ours that is not worth taking back is reported as failed while its output is unspent: under 10,000 sat after 12
-  blocks, and otherwise after 1,020.
-- An invoice stays paid if its payee releases the preimage and then sleeps until the HTLC has expired.
-- A phone on an old disk reports a payment that was in flight as failed, with a message that it may have been made. The API has no
-  status for "unknown".
-- A forward that the chain has not decided is failed just before the incoming HTLC expires, and the next hop may still be paid.
-- A short onion tells the hub that the route ends at its next peer.
+The reading left eight. [caveats.md](caveats.md) has what was then fixed, and why these remain:
+
+- A node with no confirmed coin can pay for only one HTLC transaction on its own commitment, at about 1.3 sat/vB.
+- A member of a settlement, or the peer of a standard splice, can hold up that transaction in the mempool, and a commitment on it.
+- A forward that the chain has not decided is failed just before the incoming HTLC expires, or after 12 blocks if it is under
+  10,000 sat and not worth a close. The next hop may still be paid.
+- A short onion tells the hub that a payment between two phones begins and ends with them.
