@@ -126,7 +126,8 @@ func (j *judge) checkAnswer(p *payment, c *record.Call, succeeded bool) {
 	if c.Start < j.Audit || !c.OK() && !c.Refused() {
 		return
 	}
-	undecided := sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD
+	undecided := sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD ||
+		sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_REVERSED
 	if undecided || (says || paid) != succeeded {
 		j.breach(OneOutcome, "%s ends as {%v} at %s, and the final read %v says {%v}", p.op, p.sent, p.payer, c, c.Response)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion covers the layout of the directory and every record in it.
-const formatVersion = 3
+const formatVersion = 4
 
 const (
 	labelName = "FORMAT"

@@ -107,7 +107,8 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 	fee := a.run.Policy.Fee(amount)
 	rejected := last.Code == op.Rejected && pay.Reject && got.Stored == op.InvoiceCancelled
 	switch {
-	case last.Code == record.Undecided || sent.Stored == op.PaymentPending || got.Stored == op.InvoiceHeld:
+	case last.Code == record.Undecided || sent.Stored == op.PaymentPending || got.Stored == op.InvoiceHeld,
+		sent.Stored == op.PaymentUnknown || got.Stored == op.InvoiceReversed:
 		a.fail("Payment %d was left in flight", n)
 	case paid != (sent.Stored == op.PaymentSucceeded):
 		a.fail("Payment %d is stored as %q at its payer, who was answered otherwise", n, sent.Stored)
