@@ -39,6 +39,8 @@ a close, 1,008 blocks outlast the 720 for which a phone's own balance is locked,
 so a block found during the round trip would have closed the channel. Raising our minimum would refuse other nodes' keysends. The peer
 gets 2 blocks from the preimage instead, and 10 stays as the floor.
 
+After these, the simulator passed its 200 seeds and seeds 201 to 1,400. In those 1,200, 18 invoices were reversed that had stayed `paid`.
+
 ## What stays, and why
 
 **A wallet with no coin, against a peer that cheats.** The peer signs our HTLC transactions with no fee, so a fee needs another input,

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -121,4 +123,10 @@ func TestTheManualHasEveryCommand(t *testing.T) {
 		}
 	}
 	visit(new(app).root())
+}
+
+func TestAnUnknownOutcomeHasItsOwnExitStatus(t *testing.T) {
+	a := &app{stderr: io.Discard}
+	require.Equal(t, exitUnknown, a.report(op.Errorf(op.OutcomeUnknown, "the payee may have it")))
+	require.Equal(t, exitFailed, a.report(op.Errorf(op.Rejected, "the payee refused")))
 }
