@@ -10,26 +10,15 @@ import (
 	"harborlane.example/spliced/internal/replica/core"
 )
 
-const (
-	// warmUp is how long a machine must have been reachable before it is given anything, so that one
-	// which keeps failing does not take groups down with it.
-	warmUp = 5 * time.Second
-	// handOverPatience bounds a clean stop's wait for other machines to take its groups.
-	handOverPatience = 3 * time.Second
-)
-
-// presence is since when a machine has been reachable, or not.
-type presence struct {
-	linked bool
-	since  time.Time
-}
+// handOverPatience bounds a clean stop's wait for other machines to take its groups.
+const handOverPatience = 3 * time.Second
 
 // steer keeps this machine's list current. On the first machine that runs and is not drained, it also
 // evens out the cluster.
 func (h *Host) steer() {
 	round := time.NewTicker(roundEvery)
 	defer round.Stop()
-	seen := map[int]presence{}
+	seen := &attendance{self: h.cfg.Self, replaceAfter: h.cfg.ReplaceAfter, since: map[int]presence{}}
 	for due := false; h.spreadRoster() == nil; {
 		members, groups := h.Members(), h.Status()
 		if h.relist(members, groups); due {
@@ -46,24 +35,9 @@ func (h *Host) steer() {
 	}
 }
 
-func (h *Host) weigh(members []Member, groups []GroupStatus, seen map[int]presence) {
-	standings, planner := make([]balance.Standing, len(members)), core.Nobody
-	for machine, m := range members {
-		p, linked := seen[machine], h.Linked(machine)
-		if p.since.IsZero() || p.linked != linked {
-			p = presence{linked, time.Now()}
-			seen[machine] = p
-		}
-		switch lasted := time.Since(p.since); {
-		case m.Drained || !linked && lasted >= h.cfg.ReplaceAfter:
-			standings[machine] = balance.Leaving
-		case linked && lasted >= warmUp:
-			if standings[machine] = balance.Ready; planner == core.Nobody {
-				planner = machine
-			}
-		}
-	}
-	if planner != h.cfg.Self {
+func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
+	standings := seen.take(time.Now(), members, h.Linked)
+	if slices.Index(standings, balance.Ready) != h.cfg.Self {
 		return
 	}
 	for _, wish := range balance.Plan(standings, groups, h.crowds(len(members))...) {

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica/balance"
+)
+
+func TestAMachineThatWasAwayGivesItselfNothingAtFirst(t *testing.T) {
+	a, now := &attendance{replaceAfter: time.Hour, since: map[int]presence{}}, time.Unix(1000, 0)
+	after := func(d time.Duration, cutOff bool) (own balance.Standing) {
+		for range d / roundEvery {
+			now = now.Add(roundEvery)
+			own = a.take(now, make([]Member, 3), func(machine int) bool { return machine == 0 || !cutOff })[0]
+		}
+		return own
+	}
+	require.Equal(t, balance.Ready, after(2*warmUp, false))
+
+	require.Equal(t, balance.Absent, after(2*warmUp, true))
+	require.Equal(t, balance.Absent, after(warmUp-roundEvery, false))
+	require.Equal(t, balance.Ready, after(roundEvery, false))
+
+	now = now.Add(warmUp) // frozen
+	require.Equal(t, balance.Absent, after(warmUp, false))
+	require.Equal(t, balance.Ready, after(roundEvery, false))
+}
