@@ -72,6 +72,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
 	flags.StringVar(&options.Dir, "dir", "", "keep the logs and data in this new or empty `DIR`")
 	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU and heap profiles beside its log")
+	flags.BoolVar(&options.Listings, "listings", false, "time the API's lists and the status page during the run")
 	return cmd
 }
 

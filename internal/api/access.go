@@ -57,18 +57,26 @@ func reads(method string) bool {
 	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
 }
 
-// admit returns why a call is refused, if it is. Comparing hashes hides the token's length too.
-func (a access) admit(header http.Header, method string) *op.Error {
+// find returns nil unless a request bears a token. Comparing hashes hides the token's length too.
+func (a access) find(header http.Header) *grant {
 	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
 	given := sha256.Sum256([]byte(strings.TrimSpace(token)))
 	i := slices.IndexFunc(a, func(g grant) bool { return subtle.ConstantTimeCompare(given[:], g.digest[:]) == 1 })
-	switch {
-	case i < 0 || !strings.EqualFold(scheme, "Bearer"):
+	if i < 0 || !strings.EqualFold(scheme, "Bearer") {
+		return nil
+	}
+	return &a[i]
+}
+
+// admit returns why a call is refused, if it is.
+func (a access) admit(header http.Header, method string) *op.Error {
+	switch g := a.find(header); {
+	case g == nil:
 		return op.Errorf(Unauthenticated, "send the node's token as \"Authorization: Bearer TOKEN\"")
-	case !a[i].allows(method):
-		return op.Errorf(Forbidden, "the %s token may not call %s", a[i].scope, method)
-	case !a[i].pace.Allow():
-		return op.Errorf(op.Busy, "the %s token may make %d calls a second", a[i].scope, a[i].pace.Burst())
+	case !g.allows(method):
+		return op.Errorf(Forbidden, "the %s token may not call %s", g.scope, method)
+	case !g.pace.Allow():
+		return op.Errorf(op.Busy, "the %s token may make %d calls a second", g.scope, g.pace.Burst())
 	}
 	return nil
 }

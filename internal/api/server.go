@@ -55,8 +55,16 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
+	conns := newConnections(MaxConnections)
 	return &http.Server{
-		Handler:           mux,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if tokens.find(r.Header) != nil {
+				conns.trust(r.Context())
+			}
+			mux.ServeHTTP(w, r)
+		}),
+		ConnContext:       conns.opened,
+		ConnState:         conns.changed,
 		Protocols:         protocols,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,

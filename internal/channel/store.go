@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -229,9 +230,13 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 	return channels
 }
 
-// Closed lists a shard's closed channels.
-func Closed(store group.Store) []*op.Channel {
-	return group.All[op.Channel](store, []byte{closedPrefix})
+// Closed lists a shard's archived channels in order, from an alias on.
+func Closed(store group.Store, from ln.ShortID) iter.Seq[*op.Channel] {
+	return func(yield func(*op.Channel) bool) {
+		store.Scan([]byte{closedPrefix}, aliasKey(closedPrefix, from), func(_, value []byte) bool {
+			return yield(codec.Stored[op.Channel](value))
+		})
+	}
 }
 
 // FinishedSplices lists the finished requests of one channel, or of all if alias is zero, oldest first.

@@ -22,5 +22,7 @@ func (s booksSource) Ask(to group.Index, request any) (any, error) {
 }
 
 func (s booksSource) AskShards(request any) ([]any, error) {
-	return fanOut(s.ctx, s.node, group.Shard(0), func(ctx context.Context, to group.Index) (any, error) { return s.node.ask(ctx, to, request) })
+	return fanOut(s.ctx, group.Shard(0), group.Shard(s.node.cfg.Shards), func(ctx context.Context, to group.Index) (any, error) {
+		return s.node.ask(ctx, to, request)
+	})
 }

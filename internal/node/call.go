@@ -56,11 +56,16 @@ func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) 
 
 // callGroups asks every group from first on.
 func callGroups[A any](ctx context.Context, n *Node, first group.Index, request any) ([]*A, error) {
-	return fanOut(ctx, n, first, func(ctx context.Context, to group.Index) (*A, error) { return call[A](ctx, n, to, request) })
+	return callRange[A](ctx, n, first, group.Shard(n.cfg.Shards), request)
 }
 
-func fanOut[A any](ctx context.Context, n *Node, first group.Index, ask func(context.Context, group.Index) (A, error)) ([]A, error) {
-	answers := make([]A, group.Shard(n.cfg.Shards)-first)
+// callRange asks the groups from first, up to but without end.
+func callRange[A any](ctx context.Context, n *Node, first, end group.Index, request any) ([]*A, error) {
+	return fanOut(ctx, first, end, func(ctx context.Context, to group.Index) (*A, error) { return call[A](ctx, n, to, request) })
+}
+
+func fanOut[A any](ctx context.Context, first, end group.Index, ask func(context.Context, group.Index) (A, error)) ([]A, error) {
+	answers := make([]A, end-first)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxFanOut)
 	for i := range answers {

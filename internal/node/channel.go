@@ -95,20 +95,27 @@ func (n *Node) ListChannels(ctx context.Context, r *op.ListChannels) ([]op.Chann
 }
 
 // channelPage walks the shards in order and stops when the page is full, so that a page costs the
-// same however many channels the node has.
+// same however many channels the node has. Where they hold few each, it asks many at once.
 func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) ([]op.Channel, error) {
 	var page []op.Channel
 	first, _ := r.After.Shard()
-	for shard := max(first, 0); shard < n.cfg.Shards && len(page) < r.Limit; shard++ {
-		rest := *r
-		rest.Limit -= len(page)
-		channels, err := n.shardChannels(ctx, group.Shard(shard), &rest)
+	for shard, width := max(first, 0), 1; shard < n.cfg.Shards && len(page) < r.Limit; {
+		rest, before, end := *r, len(page), min(shard+width, n.cfg.Shards)
+		rest.Limit -= before
+		answers, err := callRange[op.Channels](ctx, n, group.Shard(shard), group.Shard(end), &rest)
 		if err != nil {
 			return nil, err
 		}
-		page = append(page, channels...)
+		for _, a := range answers {
+			page = append(page, a.Channels...)
+		}
+		// The end of the shard in which the last page stopped says nothing of the others' size.
+		if r.After == 0 || shard > first {
+			width = 1 + width*max(0, r.Limit-len(page))/(1+len(page)-before)
+		}
+		shard = end
 	}
-	return page, nil
+	return page[:min(len(page), r.Limit)], nil
 }
 
 func (n *Node) shardChannels(ctx context.Context, shard group.Index, r *op.ListChannels) ([]op.Channel, error) {

@@ -88,7 +88,11 @@ func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
 		}
 	}
 	if !r.Live && (r.Alias == 0 || len(list) == 0) {
-		for _, v := range channel.Closed(s.env) {
+		live := len(list)
+		for v := range channel.Closed(s.env, max(r.After, r.Alias)) {
+			if r.Limit > 0 && len(list)-live == r.Limit || r.Alias != 0 && v.Alias != r.Alias {
+				break
+			}
 			if match(v.Alias, v.ID, v.Peer) {
 				list = append(list, *v)
 			}

@@ -67,7 +67,7 @@ func (m *machine) play(ctx context.Context) (*audit.Result, error) {
 		}
 		for _, task := range []func(context.Context) error{
 			m.setUpClock, m.keepWatch, m.operate, m.keepImages, m.onceBegun(m.sendPulses), m.onceBegun(m.keepBeat),
-			m.onceBegun(m.keepMeter), m.onceBegun(m.playFaults), m.onceBegun(m.profile),
+			m.onceBegun(m.keepMeter), m.onceBegun(m.playFaults), m.onceBegun(m.profile), m.onceBegun(m.timeListings),
 		} {
 			m.spawn(task)
 		}

@@ -56,6 +56,8 @@ type Options struct {
 	// Profile writes each process's CPU profile of the measured interval, and its heap profile at the
 	// end, beside its log.
 	Profile bool
+	// Listings times the API's lists and the status page during the run.
+	Listings bool
 	// Progress gets a line now and then.
 	Progress io.Writer
 }
@@ -132,6 +134,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	switch {
 	case l.HubMachines == 2:
 		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
+	case o.Listings && len(w.Faults) > 0:
+		return l, errors.New("listings: needs a workload without faults")
 	case o.Close < 0:
 		return l, fmt.Errorf("force-close: must be 0 or more, not %d", o.Close)
 	case o.Role != All && o.HubCores > 0 && o.HubCores < l.HubMachines:

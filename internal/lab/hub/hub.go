@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/disk"
+	"harborlane.example/spliced/internal/lab/listings"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
@@ -94,6 +95,8 @@ const (
 	Behind proc.Method[proc.None, string] = "behind"
 	// Override is the operator's order to go on without the machines that do not answer.
 	Override proc.Method[proc.None, int] = "override"
+	// ServeAPI starts the API and the status page.
+	ServeAPI proc.Method[proc.None, listings.Access] = "serve API"
 	// Snapshots reads the hub's ends of some channels.
 	Snapshots proc.Method[Reading, []record.Snapshot] = "snapshots"
 
@@ -133,6 +136,7 @@ func Register(s *proc.Server) {
 		Ready.Handle(s, func(ctx context.Context, _ proc.None) (ln.NodeID, error) { return n.ID(), n.Ready(ctx) })
 		Behind.Handle(s, func(context.Context, proc.None) (string, error) { return behind(host), nil })
 		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
+		ServeAPI.Handle(s, func(context.Context, proc.None) (listings.Access, error) { return listings.Serve(n) })
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)
 		Open.Handle(s, n.Open)
