@@ -184,6 +184,7 @@ Every change to an existing test since 9f75ae4, by reading. Those not listed onl
 | The phones are not told of new machines in `TestPaymentsFlowWhileTheMachinesChange` | **Stricter.** They must learn the addresses, store them, and outlive the last founder |
 | A workload in UTF-16 is read, not refused | **Justified.** It must read the same as the plain file |
 | The outside check sets `settlement.deadline_blocks = 0` (60a60ac) | **Justified, but it left the default unchecked; restored.** Its workload needs cheap settlements to wait. Even seeds now keep the default, and `books` accounts for children |
+| The outside check takes `unknown` and `reversed` for undecided | **Stricter.** Neither may be in the final reads |
 | The outside check reads a list to its last page | **As strict.** The call spans all its pages, and fails if one does |
 
 The outside check's own judge changed in two places that nobody else has read.
@@ -191,4 +192,4 @@ The outside check's own judge changed in two places that nobody else has read.
 | Change | Why |
 | --- | --- |
 | `replacesAnother` needs the other candidate to be the older | Stricter. It closes slack that is noted above, and has a forgery |
-| `coinsRespent` takes an open, as it took a withdrawal | Looser, under the same conditions on the coin. A phone can spend a freed coin either way, and the other would have failed a sound run. No run has shown it |
+| A dropped draft is excused by a member that its settlement lists as left out, in place of the rule of a cancel and a withdrawal (seed 912521789) | The old judge knew a draft's members only from views of it, and this one had left 15 ms after it was called to commit. Its close was 3 deep at the block at which the others dropped the draft. **Stricter** in that no coin excuses a released transaction, and that the settlement must name the member. **Looser** in that its splice-in need not be cancelled or seen in the draft, that an open or another channel's splice-in counts as a spend, and that the coin's size is not checked, since a splice-in may take several. Each of those would have failed a sound run. Eleven hand-built forgeries pin it |

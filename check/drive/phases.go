@@ -251,7 +251,9 @@ func (c client) audit() {
 	}
 	defer c.deadline("the final reads", 5*time.Minute)()
 	c.note(func(r *record.Record) { r.Audit = c.now() })
-	c.need(c.rig.Hub, &pb.ListSettlementsRequest{})
+	for _, s := range answer[*pb.ListSettlementsResponse](c.need(c.rig.Hub, &pb.ListSettlementsRequest{})).GetSettlements() {
+		c.need(c.rig.Hub, &pb.GetSettlementRequest{SettlementId: s.SettlementId})
+	}
 	c.need(c.rig.Hub, &pb.GetClusterRequest{})
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) {
 		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}, &pb.ExportBooksRequest{}} {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"harborlane.example/spliced/check/record"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -18,6 +20,10 @@ const phone = "phone1"
 
 func answered(at float64, node string, response proto.Message) *record.Call {
 	return &record.Call{Start: at, End: at + 0.1, Node: node, Result: record.OK, Response: response}
+}
+
+func at(seconds float64) *timestamppb.Timestamp {
+	return timestamppb.New(time.Time{}.Add(time.Duration(seconds * float64(time.Second))))
 }
 
 // hubsEnd is the hub's end of its channel with the phone.
@@ -88,38 +94,68 @@ func TestAShareOfThePeersSpliceNeedsABump(t *testing.T) {
 	}
 }
 
-func TestADroppedCandidateNeedsACoinThatCanHaveBeenItsOwn(t *testing.T) {
-	for _, test := range []struct {
-		name        string
-		sat         int64
-		height      int32 // the candidate is signed at 10
-		withdrawals []float64
-		excused     bool
-	}{
-		{"the coin fits", 30_500, 8, []float64{25}, true},
-		{"forged: the coin is too small", 30_499, 8, []float64{25}, false},
-		{"forged: the coin was not yet spendable", 30_500, 9, []float64{25}, false},
-		{"forged: the coin confirmed after the signing", 30_500, 11, []float64{25}, false},
-		{"forged: an earlier withdrawal is repeated", 30_500, 5, []float64{15, 25}, false},
-		{"forged: a withdrawal from before the cancel is repeated", 30_500, 5, []float64{21.5, 25}, false},
+// leaver is a run in which the phone's channel is called to a settlement at 20 s and left out, and another
+// member, which signed the draft at height 10, drops it at height 17.
+type leaver struct {
+	leftOut     string
+	released    string
+	splice      *pb.Splice // the phone's, as listed at 19 s
+	coin        int32      // the height of what the spend spends, if not the phone's funding
+	spend       int32
+	withdrawals []float64
+}
+
+func (l leaver) excused() bool {
+	calls := []*record.Call{
+		viewed(19, &pb.Channel{ChannelId: "left", Alias: "hub's", NodeId: "phone's id", FundingOutpoint: "left:0"}),
+		answered(19, phone, &pb.GetChannelResponse{Channel: &pb.Channel{ChannelId: "left", Alias: "phone's"}}),
+		listed(19, phone, l.splice),
+		viewed(21, hubsEnd("funding:0", &pb.Candidate{FundingOutpoint: "draft:0", SettlementId: 1, Signed: true})),
+		viewed(35, hubsEnd("funding:0")),
+		answered(101, record.Hub, &pb.GetSettlementResponse{Settlement: &pb.Settlement{
+			SettlementId: 1, CreatedAt: at(20), Transactions: []*pb.SettlementTransaction{{Txid: l.released}},
+			Members: []*pb.Member{{Channel: "hub's", NodeId: "phone's id", LeftOut: l.leftOut}},
+		}}),
+	}
+	for _, at := range l.withdrawals {
+		calls = append(calls, answered(at, phone, &pb.WithdrawResponse{Txid: "spend"}))
+	}
+	input := "coin:0"
+	if l.coin == 0 {
+		input = "left:0"
+	}
+	j := handBuilt([]record.Tx{{ID: "coin", Height: l.coin}, {ID: "spend", Height: l.spend, Inputs: []string{input}}}, calls...)
+	member := end{record.Hub, "channel"}
+	j.checkSignedKept(member, j.views[member])
+	return len(j.Breaches) == 0
+}
+
+func TestADroppedDraftNeedsAMemberThatLeftAndSpent(t *testing.T) {
+	honest := func() leaver {
+		in := &pb.Splice{IdempotencyKey: "in", Channel: "phone's", AmountSat: 30_000, CreatedAt: at(18)}
+		return leaver{leftOut: "it left", released: "later", splice: in, coin: 8, spend: 15, withdrawals: []float64{25}}
+	}
+	closes := func(l *leaver) { l.coin, l.withdrawals = 0, nil }
+	assert.True(t, honest().excused(), "it spends a coin")
+	closed := honest()
+	closes(&closed)
+	assert.True(t, closed.excused(), "it closes its channel")
+
+	for name, forge := range map[string]func(*leaver){
+		"nobody left":                         func(l *leaver) { l.leftOut = "" },
+		"the draft was released":              func(l *leaver) { l.released = "draft" },
+		"the spend is not final":              func(l *leaver) { l.spend = 16 },
+		"the close is not final":              func(l *leaver) { closes(l); l.spend = 16 },
+		"the funding had been replaced":       func(l *leaver) { closes(l); l.spend = 7 },
+		"the coin was not yet spendable":      func(l *leaver) { l.coin = 9 },
+		"an earlier withdrawal is repeated":   func(l *leaver) { l.withdrawals = []float64{15, 25} },
+		"it was a splice-out":                 func(l *leaver) { l.splice.AmountSat = -30_000 },
+		"the splice was of another channel":   func(l *leaver) { l.splice.Channel = "another" },
+		"the splice had ended":                func(l *leaver) { l.splice.Status = pb.SpliceStatus_SPLICE_STATUS_CANCELLED },
+		"the splice was asked for afterwards": func(l *leaver) { l.splice.CreatedAt = at(22) },
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			calls := []*record.Call{
-				listed(20.2, phone, &pb.Splice{IdempotencyKey: "in", AmountSat: 30_000, FeeSat: 500, Txid: "draft"}),
-				viewed(21, hubsEnd("funding:0", &pb.Candidate{FundingOutpoint: "draft:0", SettlementId: 1, Signed: true})),
-				listed(22, phone, &pb.Splice{IdempotencyKey: "in", AmountSat: 30_000, Status: pb.SpliceStatus_SPLICE_STATUS_CANCELLED}),
-				viewed(35, hubsEnd("funding:0")),
-			}
-			for _, at := range test.withdrawals {
-				calls = append(calls, answered(at, phone, &pb.WithdrawResponse{Txid: "withdrawal"}))
-			}
-			j := handBuilt([]record.Tx{
-				{ID: "coin", Height: test.height, Outputs: []record.Output{{Sat: test.sat}}},
-				{ID: "withdrawal", Height: 14, Inputs: []string{"coin:0"}},
-			}, calls...)
-			at := end{record.Hub, "channel"}
-			j.checkSignedKept(at, j.views[at])
-			assert.Equal(t, test.excused, len(j.Breaches) == 0, j.Breaches)
-		})
+		l := honest()
+		forge(&l)
+		assert.False(t, l.excused(), name)
 	}
 }

@@ -138,60 +138,6 @@ func (j *judge) checkSignedKept(at end, views []view) {
 	}
 }
 
-// mayBeDead reports whether a conflict with a candidate can have been final by the end of a call.
-// That takes the end of its settlement, or another spend of the funding or the coins of one of its members.
-func (j *judge) mayBeDead(c *pb.Candidate, signed, by *record.Call) bool {
-	s := j.settlements[c.SettlementId]
-	if c.SettlementId == 0 || j.chain.txs[txid(c.FundingOutpoint)] != nil {
-		return false
-	}
-	for funding := range j.replaces[txid(c.FundingOutpoint)] {
-		if rival := j.chain.spender[funding]; rival != nil && j.depth(rival.ID, by) >= finalDepth {
-			return true
-		}
-	}
-	if j.coinsRespent(txid(c.FundingOutpoint), signed, by) {
-		return true
-	}
-	return s.GetConfirmedTxid() == "" && (s.GetStatus() == pb.SettlementStatus_SETTLEMENT_STATUS_ABANDONED || j.Recovery == 0) ||
-		j.depth(s.GetConfirmedTxid(), by) >= finalDepth
-}
-
-// coinsRespent reports whether a phone showed a splice-in in a candidate, cancelled it, and then spent,
-// in a transaction that is now final, a coin that can have paid for it: one that was large enough, and
-// spendable when the candidate was seen signed. Wallets are not read under load, so the coin itself is not known.
-func (j *judge) coinsRespent(id string, signed, by *record.Call) bool {
-	in, freed := map[string]*pb.Splice{}, map[string]bool{} // by phone
-	earlier := map[string]bool{}                            // spends from before the cancel, whose answers may be repeated
-	for _, c := range j.Calls {
-		if c.Start > by.End {
-			break
-		}
-		for _, s := range splicesIn(c) {
-			if c.Node != record.Hub && s.Txid == id && s.AmountSat > 0 {
-				in[c.Node] = s
-			}
-			if was := in[c.Node]; was != nil && s.IdempotencyKey == was.IdempotencyKey && s.Status == pb.SpliceStatus_SPLICE_STATUS_CANCELLED {
-				freed[c.Node] = true
-			}
-		}
-		spend, ok := c.Response.(interface{ GetTxid() string }) // a withdrawal or an open
-		if !ok {
-			continue
-		}
-		s, tx := in[c.Node], spend.GetTxid()
-		if !freed[c.Node] {
-			earlier[tx] = true
-		}
-		if freed[c.Node] && !earlier[tx] && j.depth(tx, by) >= finalDepth && slices.ContainsFunc(j.chain.txs[tx].Inputs, func(coin string) bool {
-			return j.depth(txid(coin), signed) >= finalDepth && j.chain.outputs[coin].Sat >= s.AmountSat+s.FeeSat
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
 // checkBothLocked checks that once an end counts a splice, the other end has announced its lock.
 func (j *judge) checkBothLocked(at end, views []view) {
 	other := j.views[end{j.names[views[0].NodeId], at.channel}]

@@ -79,6 +79,7 @@ type judge struct {
 	ledger      map[string]*account
 	closing     map[string][]*record.Call // the calls that asked to close each channel
 	settlements map[uint64]*pb.Settlement // as last seen
+	members     map[uint64][]*pb.Member   // of each settlement, as last seen
 	// replaces is the fundings that each candidate's transaction was seen to spend.
 	replaces map[string]map[string]bool
 	// paid is the fees in each transaction that a node has been charged for.
@@ -130,7 +131,7 @@ func newJudge(r *record.Record) *judge {
 		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
 		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
 		closing: map[string][]*record.Call{}, settlements: map[uint64]*pb.Settlement{}, replaces: map[string]map[string]bool{},
-		rows: map[place]row{},
+		rows: map[place]row{}, members: map[uint64][]*pb.Member{},
 	}
 	for name, id := range r.Nodes {
 		j.names[id], j.ledger[name] = name, &account{}
@@ -141,7 +142,9 @@ func newJudge(r *record.Record) *judge {
 			j.closing[request.Channel] = append(j.closing[request.Channel], c)
 		}
 		for _, s := range settlementsIn(c) {
-			j.settlements[s.SettlementId] = s
+			if j.settlements[s.SettlementId] = s; len(s.Members) > 0 {
+				j.members[s.SettlementId] = s.Members
+			}
 		}
 		for _, ch := range channelsIn(c) {
 			at := end{c.Node, ch.ChannelId}

@@ -2,11 +2,9 @@ package judge
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"harborlane.example/spliced/check/record"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -15,9 +13,6 @@ import (
 // The small run has no sleeper, no change of machines and no child, so their records are built by hand.
 
 func TestAHeldPaymentKeepsItsTime(t *testing.T) {
-	at := func(seconds float64) *timestamppb.Timestamp {
-		return timestamppb.New(time.Time{}.Add(time.Duration(seconds * float64(time.Second))))
-	}
 	for _, test := range []struct {
 		name             string
 		result           string
