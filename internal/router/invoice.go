@@ -106,8 +106,8 @@ func (r *Router) settle(inv *invoice, preimage ln.Preimage) *op.Error {
 
 func (r *Router) cancel(inv *invoice) *op.Error {
 	switch inv.Status {
-	case op.InvoicePaid:
-		return op.Errorf(op.Conflict, "the invoice is already paid")
+	case op.InvoicePaid, op.InvoiceReversed:
+		return op.Errorf(op.Conflict, "the invoice is already %s", inv.Status)
 	case op.InvoiceOpen, op.InvoiceHeld:
 		r.withdraw(inv, op.InvoiceCancelled)
 	}
