@@ -49,7 +49,7 @@ func (c *Client) enqueue(fresh *outgoing, done func(error)) bool {
 	if out == nil && len(c.outbox) < maxOutbox {
 		out = fresh
 		c.sending[out.wtxid], c.outbox = out, append(c.outbox, out)
-		wake(c.posted)
+		c.posted.Ring()
 	}
 	if out == nil || len(out.done) >= maxSharers {
 		return false
@@ -93,7 +93,7 @@ func (c *Client) send(ctx context.Context) error {
 			done(err)
 		}
 	}
-	wake(c.posted)
+	c.posted.Ring()
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -41,7 +42,7 @@ type Client struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	// These wake the goroutines that follow, broadcast and look into the mempool.
-	asked, posted, peeked chan struct{}
+	asked, posted, peeked bell.Bell
 
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
@@ -76,7 +77,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		rpc: NewRPC(cfg.URL, cfg.User, cfg.Password), log: cfg.Log, poll: cfg.Poll, fees: fees, feeRate: fees.initial,
-		asked: make(chan struct{}, 1), posted: make(chan struct{}, 1), peeked: make(chan struct{}, 1),
+		asked: bell.New(), posted: bell.New(), peeked: bell.New(),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
@@ -137,13 +138,6 @@ func (c *Client) FeeRate() ln.FeeRate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.feeRate
-}
-
-func wake(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // repeat runs turn at each poll and each signal. While turn fails it runs only at polls, and the

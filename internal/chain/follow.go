@@ -62,7 +62,7 @@ func (c *Client) Next(after Cursor, deliver func(*Block)) {
 	}
 	c.waiting[after] = append(c.waiting[after], deliver)
 	if after != c.tip {
-		wake(c.asked)
+		c.asked.Ring()
 	}
 	c.mu.Unlock()
 }
@@ -81,7 +81,7 @@ func (c *Client) follow(ctx context.Context) error {
 	// Neither may starve the other: a rescan can fail for good on a pruned server.
 	err := errors.Join(c.serveBlocks(ctx), c.serveOutputs(ctx))
 	if errors.Is(err, errTipMoved) {
-		wake(c.asked)
+		c.asked.Ring()
 		return nil
 	}
 	return err

@@ -19,7 +19,7 @@ func (c *Client) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.peeks = append(c.peeks, peek{slices.Clone(outpoints), done})
-	wake(c.peeked)
+	c.peeked.Ring()
 }
 
 // servePeeks answers the oldest calls of Mempool together, in at most two round trips.
@@ -47,7 +47,7 @@ func (c *Client) servePeeks(ctx context.Context) error {
 		}
 		p.done(txs)
 	}
-	wake(c.peeked)
+	c.peeked.Ring()
 	return nil
 }
 

@@ -36,7 +36,7 @@ func (c *Client) Outputs(outpoints []wire.OutPoint, done func([]Output)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lookups = append(c.lookups, lookup{slices.Clone(outpoints), done})
-	wake(c.asked)
+	c.asked.Ring()
 }
 
 // serveOutputs answers the oldest look-ups, and asks once for an output that several of them want.
@@ -55,7 +55,7 @@ func (c *Client) serveOutputs(ctx context.Context) error {
 	for i, l := range lookups {
 		if len(missing) >= outputsPerTurn {
 			lookups = lookups[:i]
-			wake(c.asked)
+			c.asked.Ring()
 			break
 		}
 		for _, o := range l.outpoints {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/socket"
 )
 
@@ -19,7 +20,7 @@ type link struct {
 	mesh    *Mesh
 	machine int
 	addr    atomic.Pointer[string]
-	ready   chan struct{}
+	ready   bell.Bell
 	heard   atomic.Int64 // the mesh's age at the machine's last message
 
 	mu         sync.Mutex
@@ -38,10 +39,7 @@ func (l *link) queue(messages [][]byte) {
 		}
 	}
 	l.mu.Unlock()
-	select {
-	case l.ready <- struct{}{}:
-	default:
-	}
+	l.ready.Ring()
 }
 
 // replaceInbound ends the machine's previous connection to us, which it has given up.

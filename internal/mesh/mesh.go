@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/socket"
 )
 
@@ -97,7 +98,7 @@ func (m *Mesh) Relist(addrs []string) {
 
 func (m *Mesh) link(machine int) *link {
 	if m.links[machine].Load() == nil {
-		m.links[machine].CompareAndSwap(nil, &link{mesh: m, machine: machine, ready: make(chan struct{}, 1)})
+		m.links[machine].CompareAndSwap(nil, &link{mesh: m, machine: machine, ready: bell.New()})
 	}
 	return m.links[machine].Load()
 }

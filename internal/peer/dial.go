@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -34,7 +35,7 @@ type keeper struct {
 	m      *Manager
 	peer   ln.NodeID
 	cancel context.CancelFunc
-	urged  signal
+	urged  bell.Bell
 
 	// Guarded by m.mu.
 	addrs  []string
@@ -56,14 +57,14 @@ func (m *Manager) Keep(peer ln.NodeID, addrs []string) {
 	k := m.kept[peer]
 	if k == nil {
 		ctx, cancel := context.WithCancel(m.ctx)
-		k = &keeper{m: m, peer: peer, cancel: cancel, urged: newSignal()}
+		k = &keeper{m: m, peer: peer, cancel: cancel, urged: bell.New()}
 		if p := m.parted; p != nil && p.peer == peer && slices.Equal(p.addrs, addrs) {
 			k.last = p.last
 		}
 		m.kept[peer] = k
 		m.running.Go(func() { k.run(ctx) })
 	} else {
-		k.urged.raise()
+		k.urged.Ring()
 	}
 	k.addrs, k.wanted = slices.Clone(addrs), time.Now()
 }

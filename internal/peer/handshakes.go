@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"harborlane.example/spliced/internal/bell"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 type handshakes struct {
 	most  int
 	grace time.Duration
-	freed signal
+	freed bell.Bell
 
 	mu      sync.Mutex
 	pending list.List // of *handshake, oldest first
@@ -36,7 +38,7 @@ type handshakes struct {
 
 func newHandshakes(l Limits) *handshakes {
 	return &handshakes{
-		most: l.Handshakes, grace: l.Handshake / 5, freed: newSignal(), held: map[source]int{}, own: map[source]struct{}{},
+		most: l.Handshakes, grace: l.Handshake / 5, freed: bell.New(), held: map[source]int{}, own: map[source]struct{}{},
 	}
 }
 
@@ -79,7 +81,7 @@ func (h *handshakes) enter(socket net.Conn, stop <-chan struct{}) (leave func())
 				h.mu.Lock()
 				h.remove(newcomer)
 				h.mu.Unlock()
-				h.freed.raise()
+				h.freed.Ring()
 			}
 		case wait == 0 || !sleep(wait, stop, h.freed):
 			return nil

@@ -181,18 +181,6 @@ func (m *Manager) awaitLeader(ctx context.Context, peer ln.NodeID, patience time
 	}
 }
 
-// signal wakes one waiter, now or when it next waits.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // sleep waits for d, or less if woken. It returns false if stopped.
 func sleep(d time.Duration, stop, wake <-chan struct{}) bool {
 	select {

@@ -1,11 +1,12 @@
 package replica
 
 import (
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
-// until calls work at each signal, until it fails or the Host stops.
-func (h *Host) until(s signal, work func() error) {
+// until calls work at each ring, until it fails or the Host stops.
+func (h *Host) until(s bell.Bell, work func() error) {
 	for {
 		select {
 		case <-s:
@@ -27,7 +28,7 @@ func (h *Host) flushLog() {
 		segment := h.log.Segment()
 		err := h.log.Flush()
 		if h.log.Segment() != segment {
-			h.rotated.raise()
+			h.rotated.Ring()
 		}
 		return err
 	})
@@ -48,8 +49,8 @@ func (h *Host) runJobs() {
 func (h *Host) checkpoint() error {
 	segment := h.log.Segment()
 	for _, w := range h.workers {
-		saved := newSignal()
-		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.raise) }))
+		saved := bell.New()
+		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.Ring) }))
 		select {
 		case <-saved:
 		case <-h.stopping:

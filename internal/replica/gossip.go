@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/replica/balance"
 	"harborlane.example/spliced/internal/replica/core"
@@ -25,7 +26,7 @@ const (
 
 // gossip is what a machine knows of the others.
 type gossip struct {
-	news signal
+	news bell.Bell
 	door atomic.Pointer[Door]
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
@@ -59,7 +60,7 @@ type Door interface {
 // Attach keeps a Door informed, and leads from going to a machine that has no room for their peers.
 func (h *Host) Attach(d Door) {
 	h.gossip.door.Store(&d)
-	h.gossip.news.raise()
+	h.gossip.news.Ring()
 }
 
 // crowds returns each machine's connections. Nothing is known of one that cannot be reached.
@@ -83,7 +84,7 @@ func (h *Host) crowd() (c balance.Crowd) {
 }
 
 func (h *Host) loadRoster() error {
-	h.gossip.news, h.gossip.heard = newSignal(), map[int]hearsay{}
+	h.gossip.news, h.gossip.heard = bell.New(), map[int]hearsay{}
 	if err := h.dir.Load(rosterFile, &h.gossip.roster); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -117,7 +118,7 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
 	if h.gossip.heard[from] = (hearsay{theirs, time.Now()}); !h.gossip.roster.knows(theirs.Roster) {
-		h.gossip.news.raise()
+		h.gossip.news.Ring()
 	}
 }
 
@@ -141,7 +142,7 @@ func (h *Host) amend(edit func(roster) (roster, error)) error {
 	h.gossip.mu.Lock()
 	h.gossip.roster = next
 	h.gossip.mu.Unlock()
-	h.gossip.news.raise()
+	h.gossip.news.Ring()
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/mesh"
 	"harborlane.example/spliced/internal/op"
@@ -41,8 +42,8 @@ type Host struct {
 	leaders sync.Map // GroupID to machine
 	gossip  gossip
 
-	appended signal
-	rotated  signal
+	appended bell.Bell
+	rotated  bell.Bell
 	jobs     mailbox[func() error]
 
 	running  sync.WaitGroup
@@ -57,7 +58,7 @@ type Host struct {
 // starts a node that has one machine. In a cluster it only ever copies from the others: see Format.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
-		cfg: cfg, appended: newSignal(), rotated: newSignal(), jobs: mailbox[func() error]{ready: newSignal()},
+		cfg: cfg, appended: bell.New(), rotated: bell.New(), jobs: mailbox[func() error]{ready: bell.New()},
 		stopping: make(chan struct{}), done: make(chan struct{}),
 	}
 	if err := h.open(); err != nil {
@@ -76,7 +77,7 @@ func Open(cfg Config) (*Host, error) {
 		h.running.Go(h.steer)
 	}
 	if !h.dir.Fresh {
-		h.rotated.raise()
+		h.rotated.Ring()
 	}
 	go h.supervise()
 	return h, nil
@@ -97,7 +98,7 @@ func (h *Host) open() (err error) {
 	h.db = db
 	beat := time.Now()
 	for range cfg.Workers {
-		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: newSignal()}}
+		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log,

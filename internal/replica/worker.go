@@ -5,34 +5,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
 // maxQueuedPackets is how many bytes from other machines may wait for a worker before more are dropped.
 const maxQueuedPackets = 64 << 20
 
-// signal wakes one goroutine. Signals that it has not yet seen count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // mailbox is a queue that never blocks its senders, who bound what they have outstanding.
 type mailbox[T any] struct {
-	ready  signal
+	ready  bell.Bell
 	mu     sync.Mutex
 	items  []T
 	closed bool
 }
 
 func (m *mailbox[T]) put(item T) bool {
-	defer m.ready.raise()
+	defer m.ready.Ring()
 	return m.leave(item)
 }
 
@@ -101,7 +90,7 @@ func (w *worker) run() {
 			w.stop(w.core.Err())
 		case wake.IsZero():
 		case !wake.After(now):
-			w.inputs.ready.raise()
+			w.inputs.ready.Ring()
 		case alarm.IsZero() || wake.Before(alarm):
 			alarm = wake
 			timer.Reset(time.Until(wake))
@@ -121,13 +110,13 @@ func (w *worker) offer(input core.Input) {
 	if !w.inputs.leave(input) {
 		core.Drop(input)
 	} else if !w.resting.Load() {
-		w.inputs.ready.raise()
+		w.inputs.ready.Ring()
 	}
 }
 
 func (w *worker) Append(records [][]byte, flushed func()) {
 	w.log.Append(records, flushed)
-	w.appended.raise()
+	w.appended.Ring()
 }
 
 func (w *worker) Background(job func() error) { w.jobs.put(job) }

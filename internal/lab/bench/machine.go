@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/audit"
@@ -31,7 +32,7 @@ type machine struct {
 	turn   sync.Mutex
 	images []image
 	// changed makes the next pulse leave at once.
-	changed chan struct{}
+	changed bell.Bell
 
 	// The host's mutex guards the rest. child is nil while the machine is down.
 	child                  *proc.Child
@@ -52,7 +53,7 @@ type machine struct {
 }
 
 func newMachine(b *Bench, number int) *machine {
-	return &machine{host: newHost(b, fmt.Sprint("hub-", number)), number: number, changed: make(chan struct{}, 1)}
+	return &machine{host: newHost(b, fmt.Sprint("hub-", number)), number: number, changed: bell.New()}
 }
 
 func (m *machine) play(ctx context.Context) (*audit.Result, error) {

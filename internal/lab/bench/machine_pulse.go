@@ -21,12 +21,7 @@ func (m *machine) say(format string, args ...any) {
 	m.hurry()
 }
 
-func (m *machine) hurry() {
-	select {
-	case m.changed <- struct{}{}:
-	default:
-	}
-}
+func (m *machine) hurry() { m.changed.Ring() }
 
 // sendPulses keeps the lead told. While it cannot be reached, all that happens goes in the next pulse.
 func (m *machine) sendPulses(ctx context.Context) error {

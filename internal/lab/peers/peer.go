@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
@@ -37,7 +38,7 @@ type peer struct {
 	config  node.Config
 	running atomic.Pointer[node.Node]
 	members []*member
-	poked   chan struct{}
+	poked   bell.Bell
 
 	mu sync.Mutex
 	// due holds the unfinished payments to and from the peer, from a little before their time.
@@ -59,7 +60,7 @@ type peer struct {
 
 func newPeer(p *process, number int) *peer {
 	return &peer{
-		process: p, Peer: p.plan.Peers[number], number: number, poked: make(chan struct{}, 1),
+		process: p, Peer: p.plan.Peers[number], number: number, poked: bell.New(),
 		due: map[int]*workload.Payment{}, invoices: map[ln.Hash]*invoice{}, conns: map[*wan.Conn]time.Duration{},
 		heard: map[ln.ChannelID]*transcript{},
 	}
@@ -153,12 +154,7 @@ func (p *peer) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // poke makes attend look again.
-func (p *peer) poke() {
-	select {
-	case p.poked <- struct{}{}:
-	default:
-	}
-}
+func (p *peer) poke() { p.poked.Ring() }
 
 // outlook is whether a peer has a reason to be online.
 type outlook struct {
