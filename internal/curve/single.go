@@ -1,7 +1,6 @@
 package curve
 
 import (
-	"errors"
 	"fmt"
 	"io"
 )
@@ -20,15 +19,6 @@ func once[T any](j job) (out T, ok bool) {
 func Public(secret Scalar) Point {
 	p, _ := once[Point](job{kind: kindPublic, x: secret})
 	return p
-}
-
-// ECDH returns the SHA-256 of secret·p in compressed form.
-func ECDH(p Point, secret Scalar) ([32]byte, error) {
-	shared, ok := once[[32]byte](job{kind: kindMul, p: p, x: secret})
-	if !ok {
-		return shared, errors.New("invalid key for ECDH")
-	}
-	return shared, nil
 }
 
 // Sign returns a low-S signature with the nonce of RFC 6979, or zero if secret is not a valid key.

@@ -13,11 +13,8 @@ const (
 	UpdateDontForward
 )
 
-// Bits of ChannelUpdate's ChannelFlags.
-const (
-	UpdateFromSecondNode uint8 = 1 << iota // the sender has the greater node id
-	UpdateDisabled
-)
+// UpdateFromSecondNode, in ChannelUpdate's ChannelFlags, says that the sender has the greater node id.
+const UpdateFromSecondNode uint8 = 1
 
 // ChannelUpdate states the sender's forwarding policy for a channel.
 type ChannelUpdate struct {

@@ -183,7 +183,9 @@ func FuzzPeel(f *testing.F) {
 	f.Add(append([]byte{2, 1, 0}, bytes.Repeat([]byte{9}, 40)...))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff})
 	point, b := curve.Public(session), curve.NewBatch()
-	shared, _ := curve.ECDH(point, keyA)
+	var shared [32]byte
+	b.ECDH(point, keyA, &shared)
+	b.Wait()
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		Peel(b, keyA, plain, nil)
 		body := append(slices.Clone(plain), 0)
