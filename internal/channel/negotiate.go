@@ -33,49 +33,6 @@ type negotiation struct {
 	builder *splice.Builder
 }
 
-// bump is an order to replace the open standard splice.
-type bump struct {
-	rate  ln.FeeRate
-	tries int
-}
-
-// lastStandard returns the newest candidate if the open splice is a standard one.
-func (c *Channel) lastStandard() *candidate {
-	if n := len(c.Candidates); n > 0 && c.Candidates[n-1].Standard != nil {
-		return c.Candidates[n-1]
-	}
-	return nil
-}
-
-// Bump orders a replacement, and Bumped follows. It returns done if one at that rate is signed already.
-func (c *Channel) Bump(rate ln.FeeRate) (done bool, err *op.Error) {
-	last := c.lastStandard()
-	switch {
-	case last == nil || c.Stage != active:
-		return false, op.Errorf(op.Conflict, "channel %v has no standard splice open", c.Alias)
-	case last.Standard.FeeRate == rate && last.Standard.Complete:
-		return true, nil
-	case c.bump != nil && c.bump.rate == rate:
-		return false, nil
-	case c.bump != nil || !last.Standard.Complete:
-		return false, op.Errorf(op.Busy, "the splice of channel %v is being signed", c.Alias)
-	case !c.Online():
-		return false, op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
-	}
-	if least := splice.ReplacingFeeRate(last.Standard.FeeRate); rate < least {
-		return false, op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
-	}
-	c.bump = &bump{rate: rate}
-	return false, nil
-}
-
-func (c *Channel) endBump(err *op.Error) {
-	if c.bump != nil {
-		c.bump = nil
-		c.raise(&Bumped{Err: err})
-	}
-}
-
 // direct returns our request if it is one for a standard splice.
 func (c *Channel) direct() *request {
 	if c.settling() != nil {
@@ -368,53 +325,4 @@ func (c *Channel) takeTurn() error {
 		return nil
 	}
 	return c.signSplice(n)
-}
-
-// sendAbort ends the pause at once: whatever we send next reaches the peer after the abort.
-func (c *Channel) sendAbort(reason string) {
-	c.send(&lnwire.TxAbort{On: c.on(), Data: []byte(reason)})
-	c.session.abortSent = true
-	c.resume()
-}
-
-func (c *Channel) abortNegotiation(reason string) {
-	if c.session != nil && c.session.negotiation != nil {
-		c.sendAbort(reason)
-	}
-}
-
-// failNegotiation aborts for a reason that would only come up again.
-func (c *Channel) failNegotiation(reason string) {
-	ours := c.session.negotiation.initiator
-	c.abortNegotiation(reason)
-	if ours {
-		c.giveUp(reason)
-	}
-}
-
-func (c *Channel) receiveAbort(m *lnwire.TxAbort) {
-	s := c.session
-	if s.abortSent {
-		s.abortSent = false
-		return
-	}
-	k := c.unfinished()
-	if s.attempt != nil || k == nil && !s.pause.peerQuiet {
-		// Nothing is open, so this is a repeat or comes from a peer that is ahead of us in giving up.
-		if !s.abortEchoed {
-			s.abortEchoed = true
-			c.send(&lnwire.TxAbort{On: c.on()})
-		}
-		return
-	}
-	refused := s.negotiation != nil && s.negotiation.initiator
-	c.send(&lnwire.TxAbort{On: c.on()})
-	// Once our input signatures are out, the peer can publish whatever it says here.
-	c.drop(func(other *candidate) bool { return other == k && !k.Signed })
-	c.resume()
-	if reason := "the peer aborted: " + peerText(m.Data); refused && string(m.Data) != outOfTime {
-		c.giveUp(reason)
-	} else {
-		c.requeue(reason)
-	}
 }
