@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -116,7 +117,7 @@ func TestMetricsAndPage(t *testing.T) {
 			dom = browse(t, link)
 		}
 		for _, want := range []string{"Settlement 1", `<li class="now">broadcast`, txid, alice.ID, `<td class="good">up`, "<form hidden",
-			`<dd id="settled">3<`, `<dd id="failed">1<`, `<dd id="p99">≤ `, `<td class="n pauses">`} {
+			`<dd id="settled">3<`, `<dd id="failed">1<`, `<dd id="p99">≤ `, fmt.Sprintf(`<td class="n pauses">%v<`, metric(hub, "spliced_pause_seconds_count"))} {
 			require.Contains(t, dom, want)
 		}
 		require.NotContains(t, dom, readOnly)

@@ -63,7 +63,9 @@ func TestTheManualWorksAsWritten(t *testing.T) {
 	t.Run("walkthrough", func(t *testing.T) {
 		output := follow(t, bin, "walkthrough.md", t.TempDir())
 		require.Regexp(t, `(?m)^[0-9a-f]{64} .* 20 sat/vB`, output)
-		require.Regexp(t, `locked +-100000sat +853sat +[0-9a-f]{64}`, output)
+		locked := regexp.MustCompile(`locked +-100000sat +853sat +([0-9a-f]{64})`).FindStringSubmatch(output)
+		require.NotNil(t, locked, output)
+		require.Regexp(t, `(?m)^`+locked[1]+` .* sat/vB`, output, "either of the settlement's transactions may be mined")
 		// That is her 400,000 sat, less the payment, the splice-out and the fee of each.
 		require.Regexp(t, `(?s)^In channels +296645750msat.*splicing out +0sat`, output[strings.LastIndex(output, "In channels"):])
 	})

@@ -35,7 +35,7 @@ func (w *world) checkExports() {
 			case books.Deposit:
 				deposits.Add(e.Sums)
 			case books.Loss:
-				w.count("forwards lost")
+				w.count("losses exported")
 			}
 			return nil
 		})

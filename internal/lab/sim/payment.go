@@ -177,12 +177,10 @@ func (p *payment) checkOutcome() {
 	}
 	p.sent = stored != nil && stored.Status == op.PaymentSucceeded
 	p.received = invoice != nil && invoice.Status == op.InvoicePaid
-	// Only a payee that stays away may lose what it has claimed.
+	kept := p.received
 	if invoice != nil && invoice.Status == op.InvoiceReversed {
-		payee.count("invoices reversed")
-		if p.received = true; payee.sound() && !payee.wasGone && invoice.Reversed.Sat() > uneconomic {
-			payee.fail("%v was claimed, and then taken back", p)
-		}
+		p.received = true
+		p.checkReversal(invoice)
 	}
 	if p.sent {
 		payer.count("payments made")
@@ -196,12 +194,31 @@ func (p *payment) checkOutcome() {
 	case !payee.sound():
 	case p.sent && !p.received:
 		payer.fail("%v succeeded, and the payee has no record of it", p)
+	case kept && stored.Status == op.PaymentFailed && p.from.channel == p.to.channel:
+		// Only a hub that gives a forward up at its own cost can leave a payee paid and its payer whole.
+		payer.fail("%v failed, and the payee was paid", p)
 	case p.from.forcing || p.to.forcing || !p.from.sound() || !p.to.sound():
 		// The chain may have had the last word, and the count of coins judges that.
 	case p.sent != p.received:
 		payer.fail("%v failed, and the payee was paid", p)
 	default:
 		p.checkWire(stored.Fee)
+	}
+}
+
+// checkReversal lets only the chain take a claim back, and only from a payee that stayed away or
+// could not claim it with a profit.
+func (p *payment) checkReversal(invoice *op.Invoice) {
+	payee := p.to.node
+	payee.count("invoices reversed")
+	switch {
+	case !payee.sound():
+	case p.to.sound() && !p.to.forcing:
+		payee.fail("%v was reversed, and its channel was not forced closed", p)
+	case invoice.Reversed != invoice.Received:
+		payee.fail("%v brought %d msat in one part, and %d went back", p, invoice.Received, invoice.Reversed)
+	case !payee.wasGone && invoice.Reversed.Sat() > uneconomic:
+		payee.fail("%v was claimed, and then taken back", p)
 	}
 }
 
