@@ -133,7 +133,7 @@ Times are in ms, and the limit on p99 is 1,500 for `slow-disk.toml` and 1,000 fo
 | | 32 to 20 | 2,354 / 977 | 641 / 917 | 377 | | **Passed** |
 
 The first row of each file, and the second of `three-candidates`, came before the workers' fix. The passing
-runs of the first two ran side by side under `taskset -c 0-23`, with other work asked to keep off those
+runs of the first two ran side by side under `taskset -c 0-23`, with other work kept off those
 cores, and were built from f4e542a with some uncommitted work. Their power cuts took 75,610 and 962,281
 bytes, and all 2,000 and 5,000 channels were then compared with what their peers had received.
 

@@ -37,7 +37,7 @@ instead, so a wallet gets each new method and the same errors as a remote caller
 It counted three payments on a hub of three machines. The counts live in a leader's memory, so any election on a busy host would
 have made them short. The exact counts are now tested on one machine, and the probes on three.
 
-## Trying it as a new user
+## Following the manual from the start
 
 We installed from the README, followed the walk-through, used a devnet by hand with six phones, and built the example in a module of
 its own. The walk-through takes 8 s as a script. This was in the way:

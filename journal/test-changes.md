@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 When a fault test fails, the system is fixed. If the test itself is wrong, its replacement must be as strict, and is checked by
-someone who wrote neither it nor the node. This is that check. Many of the changes were made before the test's first commit, so
+a model that wrote neither it nor the node. This is that check. Many of the changes were made before the test's first commit, so
 their earlier form is known only from the journal.
 
 ## Channels and settlements
@@ -156,7 +156,7 @@ stored format had changed under its old version number, which is now 2.
 
 ## The lab's fault player
 
-02d2df0 rewrote it for many hosts. It was read here against its parent and the workload format, by someone who wrote neither. No run was made for this.
+02d2df0 rewrote it for many hosts. It was read here against its parent and the workload format, by a model that wrote neither. No run was made for this.
 
 | Part | Verdict |
 | --- | --- |
@@ -193,3 +193,24 @@ The outside check's own judge changed in two places that nobody else has read.
 | --- | --- |
 | `replacesAnother` needs the other candidate to be the older | Stricter. It closes slack that is noted above, and has a forgery |
 | A dropped draft is excused by a member that its settlement lists as left out, in place of the rule of a cancel and a withdrawal (seed 912521789) | The old judge knew a draft's members only from views of it, and this one had left 15 ms after it was called to commit. Its close was 3 deep at the block at which the others dropped the draft. **Stricter** in that no coin excuses a released transaction, and that the settlement must name the member. **Looser** in that its splice-in need not be cancelled or seen in the draft, that an open or another channel's splice-in counts as a spend, and that the coin's size is not checked, since a splice-in may take several. Each of those would have failed a sound run. Eleven hand-built forgeries pin it |
+
+## A second review of the last round
+
+This covers what the section above does not, and its author's own changes. It was made by reading, by a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator lets a payment that was answered `unknown` end in any status but pending (13d0767) | **As strict.** `unknown` needs a forced close of a sound payer's channel, and the count of coins still judges it. The new status allowed more, so it is **tightened**: over one channel, `failed` beside a `paid` invoice now fails the run even after a forced close |
+| The simulator counts a `reversed` invoice as received | **Stricter in the main, with a gap; tightened.** A payee that stayed is now owed each claim above 3,000 sat. But a smaller reversal passed with no close at all. It now needs a forced close, and must be of the whole amount |
+| The audit and the outside check take both statuses for undecided | **Stricter** |
+| `TestHazard50DeadlinesRunWhileThePeerIsSilent` closes at 18 and 21 blocks, not 10 and 13 (83bc53b) | **As strict.** It follows the new rule, and still pins the block before as open. Two new cases pin the 2 blocks of grace |
+| An old phone's payment must be `unknown` | **Stricter.** The message is still required |
+| The page's test is split into one machine with counts and three without (0802770) | **Justified, and weaker; tightened in part.** Counts are exact only while no leader changes. The pauses went from exactly 1 to any number, since a busy host can repeat an attempt; the page must now show the number that the metrics do. No test adds up counts from several machines, though the second needs an answer from each |
+| The walk-through's test accepts any locked txid (52f4789) | **Justified, and weaker; tightened.** The replacement is listed before it is broadcast, so either may be mined. The txid must now be one that the settlement listed. The exact balance is new, and stricter |
+| That test repeats a command that exits with 75 (adda599) | **Justified.** The manual says to. Any other failure stops it |
+| The sleeping phone's test reads events, not the log (52f4789) | **Stricter.** It checks the hash and the amount too |
+| The faucet's rate and the exact penalty (c9980ca); the rollback of every disk (efb0fd8) | The verdicts above stand |
+| `replacesAnother` needs the other candidate to be the older | **Stricter** |
+| A draft may die by a member that left it (ff897a7) | **Justified: stricter for a released transaction, and looser for a draft.** The first no longer has the excuse of a coin. The second needs neither a cancel nor a coin of the splice's size, since several small ones can pay for it, and the forgery of a small coin went with that. A wrong drop still passes if any member that was left out had a splice-in waiting and has spent any older coin, even one that left before that draft. The record cannot say more, and the simulator judges the same promise with the coins in view |
+
+Reading the node's changes found one fault: `CancelInvoice` succeeded on a reversed invoice, which told its caller that nobody had paid.

@@ -8,7 +8,7 @@ found by a benchmark, which is the reason for this page: it says where to spend 
 | The simulator, first 1,200 seeds | A payment reported as failed and then paid, by two routes. A rolled-back phone publishing a revoked commitment. A panic while claiming an HTLC |
 | The simulator, in the tens of thousands | See below |
 | A fault at every message, on the rig | A lock that crossed a half-signed replacement. Honest members dropped for seeing a double spend before the hub did |
-| Reading by someone who had not written it | An unfunded channel's close reaching the wallet. 54 bytes that allocated 96 MB. One member pinning a settlement for good. A crash from a request and a cancel in one step |
+| Reading by a model that had not written it | An unfunded channel's close reaching the wallet. 54 bytes that allocated 96 MB. One member pinning a settlement for good. A crash from a request and a cancel in one step |
 | The outside check | A phantom channel after an abandoned open. A close that refused the peer's payments while it waited for a splice |
 | Varying a test that passed | An override that reused a Raft term |
 | Core Lightning and lnd | Forwarding by real short channel id. A `channel_update` that lnd drops. An `stfu` sent too soon |
@@ -42,7 +42,7 @@ Four more failures were the simulator's own, and [test-changes.md](test-changes.
 | 4 | 3b31024 | 100,012 | 0 | |
 
 Each sweep found faults at about one in 100,000 that the one before had not, so the clean fourth does not say that none is left. The sweeps
-and the ten breaks took 184 core-hours on borrowed machines, of which about half was nodes standing idle while we read traces.
+and the ten breaks took 184 core-hours, about half of it on hosts that stood idle while we read traces.
 
 ## The pattern
 
