@@ -118,6 +118,20 @@ func TestOldPhoneThatMissedASplice(t *testing.T) {
 	require.Equal(t, w.closedBy(w.payee.Far).TxIn[0].PreviousOutPoint, w.payee.Far.View().Funding)
 }
 
+// The splice is in the last block that it catches up with, so that it takes the connection in the same Step.
+func TestOldPhoneThatConnectsAsItFindsTheSplice(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	old := w.payee.Backup()
+	w.Mine(3)
+	w.spliceIn(op.SpliceAuto)
+	w.Mine(1)
+	w.payee.Restore(old)
+	w.Heal()
+	w.Heal() // as its dialler would, after a hang-up
+	w.balance(gains{})
+}
+
 func TestOldPhoneThatForgotItsOwnCloseOnASplice(t *testing.T) {
 	t.Parallel()
 	for name, blocks := range map[string]int{"in the mempool": 0, "mined": 2} {

@@ -42,6 +42,10 @@ func (s *shard) actOnClose(e *entry, event any) {
 	case *channel.Lost:
 		s.box.Send(group.Control, &control.Forget{TxIDs: ev.TxIDs})
 	case *channel.Spent:
+		// Only the peer can close it now, and the start of a connection is where it is asked to.
+		if ev.Kind == onchain.Lost && e.remote.conn != nil {
+			s.hangUp(e.remote)
+		}
 		level := slog.LevelInfo
 		if ev.Kind >= onchain.Revoked {
 			level = slog.LevelError
