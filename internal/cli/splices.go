@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -69,6 +71,8 @@ func addSpliceFlags(c *cobra.Command) *spliceFlags {
 	c.Flags().StringVar(&f.feeLimit, "fee-limit", "", "the largest `amount` to pay in fees (default: the node's)")
 	c.Flags().Var(&f.modeFlag, "mode",
 		"auto: in the hub's next settlement, or now if there is no hub\nnow: in a transaction of its own\njoin: in the peer's next splice or bump")
+	// It fails only for a flag that does not exist.
+	_ = c.RegisterFlagCompletionFunc("mode", cobra.FixedCompletions(slices.Sorted(maps.Keys(modes)), cobra.ShellCompDirectiveNoFileComp))
 	return f
 }
 
@@ -110,6 +114,7 @@ func (a *app) spliceOutCommand() *cobra.Command {
 
 func (a *app) spliceQuoteCommand() *cobra.Command {
 	c := command("quote DIRECTION CHANNEL AMOUNT [ADDRESS]", "Say what a splice, in or out, would cost now")
+	c.ValidArgs = []string{"in", "out"}
 	flags := addSpliceFlags(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.QuoteSpliceResponse, error) {

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -37,12 +40,14 @@ type Balance struct {
 
 // Balance adds up the channels of every shard, and reads the wallet.
 func (n *Node) Balance(ctx context.Context) (*Balance, error) {
+	var wallet *op.Wallet
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		wallet, err = n.GetWallet(ctx, &op.GetWallet{})
+		return err
+	})
 	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
-	if err != nil {
-		return nil, err
-	}
-	wallet, err := n.GetWallet(ctx, &op.GetWallet{})
-	if err != nil {
+	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
 	b := &Balance{Wallet: *wallet}

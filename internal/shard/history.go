@@ -69,14 +69,14 @@ func (s *shard) books() *op.ShardBooks {
 
 func (s *shard) peerRows(r *op.ListRows) *op.Rows {
 	answer := &op.Rows{}
-	for _, p := range s.listPeers().Peers {
-		if bytes.Compare(p.ID[:], r.After) <= 0 {
+	for _, id := range s.peerIDs() {
+		if bytes.Compare(id[:], r.After) <= 0 {
 			continue
 		}
 		if answer.More = len(answer.Rows) == r.Limit; answer.More {
 			break
 		}
-		answer.Rows = append(answer.Rows, op.Row{Key: p.ID[:], Value: codec.Marshal(&p)})
+		answer.Rows = append(answer.Rows, op.Row{Key: id[:], Value: codec.Marshal(new(s.peers[id].view()))})
 	}
 	return answer
 }

@@ -185,14 +185,17 @@ func (s *shard) flush(r *remote) {
 func (s *shard) listPeers() *op.Peers {
 	list := &op.Peers{}
 	for _, id := range s.peerIDs() {
-		r := s.peers[id]
-		p := op.Peer{ID: id, Addrs: r.addrs, Connected: r.link != nil}
-		for _, e := range r.channels {
-			if !e.Recovers() && !e.Closed() {
-				p.Channels++
-			}
-		}
-		list.Peers = append(list.Peers, p)
+		list.Peers = append(list.Peers, s.peers[id].view())
 	}
 	return list
+}
+
+func (r *remote) view() op.Peer {
+	p := op.Peer{ID: r.id, Addrs: r.addrs, Connected: r.link != nil}
+	for _, e := range r.channels {
+		if !e.Recovers() && !e.Closed() {
+			p.Channels++
+		}
+	}
+	return p
 }
