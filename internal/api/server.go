@@ -5,8 +5,10 @@
 package api
 
 import (
+	"compress/gzip"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"time"
@@ -47,6 +49,7 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), newStreamGuard(g)),
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompressMinBytes(4096),
+		connect.WithCompression("gzip", func() connect.Decompressor { return &gzip.Reader{} }, quickGzip),
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 	))
@@ -71,6 +74,12 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
+}
+
+// quickGzip makes a page of hashes about as small as the default level does, in a third of the time.
+func quickGzip() connect.Compressor {
+	w, _ := gzip.NewWriterLevel(io.Discard, gzip.BestSpeed) // the level is valid
+	return w
 }
 
 // guard is what every call passes through.
