@@ -77,7 +77,7 @@ keep 50,000 idle links busy, so there are two clocks. An idle link is pinged aft
 which a message has gone unanswered is pinged after 3 s, but only by the side that dialled, since only it can
 do anything about the answer. With 8 s for the pong, a phone that is paying notices in 11 s and an
 idle one in 28 s, against a promise of 60 s. Its next pass skips the silent address. These times are
-reasoned from the promise, not tuned on a real network.
+reasoned from the promise, not tuned on a real network. They were later cut: see [silent-machines.md](silent-machines.md).
 
 Back-pressure looks like death: while we are not reading, the peer's ping is stuck behind its other
 messages. Dropping the link then would turn a slow disk into a reconnection storm. So any message counts

@@ -28,8 +28,11 @@ addresses before it can reach any group. So the list of machines only grows and 
 the leaders announce. A formula such as rendezvous hashing cannot see a busy shard.
 
 The first version of `add` gave two concurrent callers one number: it took "the others have nothing to learn from me" for "the others
-agree". `TestAdditionsAtOnceGetDifferentNumbers` caught it on a loaded host. Two additions within one round trip, at machines that cannot
-reach each other, can still collide. The loser then shows as unreachable, since nobody dials it.
+agree". `TestAdditionsAtOnceGetDifferentNumbers` caught it on a loaded host. That still let two additions collide at machines that could not
+reach each other. The greater address won a merge, so the third machine could agree with one and then with the other.
+`TestMachinesThatCannotReachEachOtherGiveDifferentNumbers` showed it in one run of ten. A first-come vote would have needed ballots, changing
+majorities and a rule for wiped disks, all of which a group's log has. So numbers now come from the control group, and only the list is passed round.
+The way out of two lost machines reuses old numbers, and still needs no quorum.
 
 ## Two old disks
 
@@ -68,7 +71,26 @@ Random faults missed five. Their directed tests check that the rule is followed;
 with 32 groups, and 97 to 115 against 104 to 113 with 512. Allocations were the same. An idle group sends 50 packets a second on 3
 machines and 155 on 24.
 
+## Telling peers
+
+A list in `init` would never reach a merchant that stays connected while the other machines are replaced, so it is a message, sent again at each change.
+The phone stores it apart from its user's addresses, which a wallet deletes and gives again whenever it sleeps.
+`TestPaymentsFlowWhileTheMachinesChange` used to hand the phones each new address. Now it does not, and ends by removing the last founder and killing
+both phones. Its load is light: two payers, and 566 payments across adding, draining, replacing and restarting, the slowest in 1.0 s.
+
+## A hot machine, and a full one
+
+`one-hot-machine.toml` sends 3,000 payments a second to one merchant. Its machine handed over two of its three other shards within 20 s, and stopped
+with 2.6 MiB of records a second against 1.3 and 1.7. No payment failed. The run missed its p99, at 1,112 ms, on a host so busy that the hub waited three times as long
+as it ran. With two busy merchants on different machines, at 2.3, 2.3 and 1.4, nothing moved.
+
+That relief took no notice of descriptors, and could have filled the other machines. Each now reports its connections, and a shard is taken to bring the average.
+Two leaks in the reserve were closed: a relay's second socket was not bounded, and the store could open 1,000 files of the 1,024.
+
+We ran the failover that does not fit at a small size: 1,900 peers, with 1,024 files a process, so 768 connections a machine. The two survivors filled,
+logged it, and kept serving. The other peers were refused for as long as the machine was away, and were all back within 15 s of its return. The audit passed.
+
 ## Not done
 
-Peers are not told of new addresses. A host that goes silent is noticed by its peers only through pings, in 11 to 28 s, though its
-groups have leaders again in about one. A machine's groups are spread over its workers by the founding formula, which is less even after moves.
+A machine's groups are spread over its workers by the founding formula, which is less even after moves. A full machine takes whoever comes first, so a
+merchant can be shut out by idle phones. [Silent machines](silent-machines.md) have their own entry.
