@@ -42,6 +42,8 @@ type Config struct {
 	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
 	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
 	SegmentBytes int64
+	// SegmentLife is about how long a machine that writes less goes between checkpoints. The default is 2 minutes.
+	SegmentLife time.Duration
 	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
 	CacheBytes int64
 	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
@@ -79,7 +81,7 @@ func (c *Config) complete() error {
 		return fmt.Errorf("machine %d is not among the %d listed, which count from 0", c.Self, n)
 	case c.machines() < min(n, core.Replicas) || c.machines() > n:
 		return fmt.Errorf("%d of the %d machines cannot be the founders", c.Founders, n)
-	case c.Workers < 0 || c.SegmentBytes < 0 || c.CacheBytes < 0 || c.RetainBytes < 0 || c.ReplaceAfter < 0:
+	case c.Workers < 0 || c.SegmentBytes < 0 || c.SegmentLife < 0 || c.CacheBytes < 0 || c.RetainBytes < 0 || c.ReplaceAfter < 0:
 		return errors.New("workers, sizes and times cannot be negative")
 	}
 	if c.FS == nil {
@@ -92,6 +94,7 @@ func (c *Config) complete() error {
 	}
 	c.Workers = cmp.Or(c.Workers, int(c.bySize(3, 1))*min((2*runtime.GOMAXPROCS(0)+2)/3, 16))
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
+	c.SegmentLife = cmp.Or(c.SegmentLife, 2*time.Minute)
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 10*time.Minute)

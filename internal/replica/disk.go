@@ -3,6 +3,7 @@ package replica
 import (
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/replica/core"
+	"time"
 )
 
 // until calls work at each ring, until it fails or the Host stops.
@@ -23,11 +24,18 @@ func (h *Host) until(s bell.Bell, work func() error) {
 // flushLog is the group commit: whatever is appended during one flush goes out in the next.
 func (h *Host) flushLog() {
 	// Replicas log the same bytes, and would otherwise all be busy with a checkpoint at once.
-	h.log.Shorten(h.cfg.SegmentBytes * int64(h.cfg.Self%3) / 3)
+	third := int64(h.cfg.Self % 3)
+	h.log.Shorten(h.cfg.SegmentBytes * third / 3)
+	began, life := time.Now(), h.cfg.SegmentLife+h.cfg.SegmentLife*time.Duration(third)/10
 	h.until(h.appended, func() error {
+		// What a burst left in memory would otherwise stay there for as long as the machine is quiet.
+		if time.Since(began) >= life {
+			h.log.Shorten(h.cfg.SegmentBytes)
+		}
 		segment := h.log.Segment()
 		err := h.log.Flush()
 		if h.log.Segment() != segment {
+			began = time.Now()
 			h.rotated.Ring()
 		}
 		return err

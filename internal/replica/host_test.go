@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,17 @@ func TestLogIsTrimmedAndStateSurvives(t *testing.T) {
 	c.stop(0)
 	c.start(0)
 	c.check(0, 500)
+}
+
+func TestAQuietMachineCheckpointsToo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, func(cfg *replica.Config) { cfg.SegmentLife = time.Nanosecond })
+	first := segments(t, c.configs[0])[0]
+	c.fill(0, 0, 3)
+	eventually(t, "the first segment goes", func() bool { return !slices.Contains(segments(t, c.configs[0]), first) })
+	c.stop(0)
+	c.start(0)
+	c.check(0, 3)
 }
 
 func TestDirectoryHasOneOwner(t *testing.T) {

@@ -240,7 +240,7 @@ func (l *Log) fail(err error) error {
 	return l.failed
 }
 
-// Shorten closes the current segment that many bytes early. It must come before the first Flush.
+// Shorten closes the current segment that many bytes early. It belongs on the goroutine that flushes.
 func (l *Log) Shorten(bytes int64) { l.shortBy = bytes }
 
 // Segment returns the number of the segment that is being written.
