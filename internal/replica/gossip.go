@@ -159,13 +159,16 @@ func (h *Host) spreadRoster() error {
 	if err != nil {
 		return err
 	}
-	packet := [][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd()})...)}
+	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd()})...)})
+	return nil
+}
+
+func (h *Host) broadcast(packets [][]byte) {
 	for machine := range h.Members() {
 		if machine != h.cfg.Self {
-			h.mesh.Send(machine, packet)
+			h.mesh.Send(machine, packets)
 		}
 	}
-	return nil
 }
 
 // relist tells the mesh, the Door and the Cores which machines there are.

@@ -75,6 +75,7 @@ func Open(cfg Config) (*Host, error) {
 	h.running.Go(func() { h.until(h.rotated, h.checkpoint) })
 	if h.mesh != nil {
 		h.running.Go(h.steer)
+		h.running.Go(h.excuse)
 	}
 	if !h.dir.Fresh {
 		h.rotated.Ring()

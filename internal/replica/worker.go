@@ -60,6 +60,8 @@ type worker struct {
 	packetBytes atomic.Int64
 	// resting says that the worker's timer is set for its Apps' next turn.
 	resting atomic.Bool
+	// began is when the turn under way did, and nil between turns.
+	began atomic.Pointer[time.Time]
 }
 
 func (w *worker) run() {
@@ -80,6 +82,7 @@ func (w *worker) run() {
 			return
 		}
 		w.resting.Store(false)
+		w.began.Store(new(time.Now()))
 		inputs = w.inputs.take(inputs)
 		for _, input := range inputs {
 			input.Enter(w.core)
@@ -95,6 +98,7 @@ func (w *worker) run() {
 			alarm = wake
 			timer.Reset(time.Until(wake))
 		}
+		w.began.Store(nil)
 		w.resting.Store(w.core.Resting())
 	}
 }

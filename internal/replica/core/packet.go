@@ -29,6 +29,7 @@ const (
 	fetchPacket              // fetch
 	piecePacket              // piece
 	wishPacket               // Wish
+	excusePacket             // nothing
 )
 
 type letter struct {
@@ -125,6 +126,11 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		return handle(from, body, r.onCall)
 	case answerPacket:
 		return handle(from, body, r.onAnswer)
+	case excusePacket:
+		if r.seat != nil {
+			r.seat.onExcuse(from)
+		}
+		return nil
 	}
 	end := len(body) - crewBytes
 	if r.seat == nil || end < 0 {

@@ -135,6 +135,8 @@ func (s *seat) rewind(ticks int) {
 	s.silence, s.timeout = 0, ticks+int(s.core.rand.Uint64()%jitterTicks)
 }
 
+func (s *seat) hearLeader() { s.silence, s.timeout = 0, max(s.timeout, electionTicks) }
+
 func (s *seat) campaign() {
 	s.check(s.node.Campaign())
 	s.rewind(preVoteTicks)
@@ -193,7 +195,7 @@ func (s *seat) onRaft(from int, body []byte) error {
 	}
 	kind := m.GetType()
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= s.term {
-		s.silence, s.timeout = 0, max(s.timeout, electionTicks)
+		s.hearLeader()
 	}
 	if kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp {
 		s.contact(from).heardUntil = s.ticks + absentTicks
