@@ -56,3 +56,45 @@ line or key. One was misread: an empty file passed as a phone with default addre
 
 The chain in `cmd/spliced` mines only when the test says so. With a block every 200 ms, a 40-block expiry is 8 seconds, and
 "still pending at two confirmations" lasts 200 ms: both would make the test depend on the speed of its host.
+
+## An export that reconciles
+
+The problem: an accountant wants rows whose sums are the balances, and a hub forwards thousands of payments a second.
+
+| For forwards | Cost | Why not, or why |
+| --- | --- | --- |
+| A row for each | A new key for each payment, for ever | Ruled out by arithmetic: at 5,000 a second and 40 bytes, 17 GB a day on each replica |
+| A total on each channel | Grows the record that every commitment rewrites | It cannot be cut by period |
+| A total for each shard and hour (chosen) | Two varints in the HTLC's origin, and one 44-byte write for each step that ends a forward | |
+
+The worst case is one payment at a time, where no step is shared. In one run each of `one-at-a-time.toml` cut to 20 s, on a busy host, the hub
+wrote 83,957 bytes a payment before and 84,594 after. CPU was 24.8 and 25.5 ms, which that host cannot tell apart.
+
+On chain, the first plan kept a history of each coin. But a row is about a transaction, so the wallet files those, and the
+export joins them to what channels and settlements say that they did. Each claims its part of the wallet's change, and the rest must be a deposit,
+a withdrawal or a known fee. It would have been shorter to call any remainder a fee. Then the export would reconcile whatever the bug, so the hub's part of a
+settlement comes from the settlement's own record, and an unexplained remainder has a kind, `unknown`, that tests forbid. A close is the
+one exception: its cost is its balance less its sweeps. The test holds the sum of all nodes' fees to the chain's, which covers that.
+
+The simulator now exports every sound node at the end of each seed.
+
+| Run | Result |
+| --- | --- |
+| 150 seeds, first version | 2 failed, by one forward's fee. We blamed a lying peer. It was a clock jump: the export skipped rows from hours "to come" |
+| Chasing that wrong guess | Found a real case by reading: a peer can show a preimage, reconnect and fail the HTLC. That is `gain` |
+| 300 seeds, with a second export before the closes | 263 passed. 36 asked a peer that had vanished. In 1 the control group was three blocks behind the shards, and the export reported the difference |
+
+An exact answer while payments move would need one instant on every shard. Counting both legs of each forward, to list what is in
+transit, was considered and not built: that figure is the same difference under a kinder name.
+
+## Automatic bumps found a stuck close
+
+With automatic bumps on, the outside check hung in 2 of 10 runs, waiting for a close. We suspected the child's coins, and 120
+simulator seeds with bumps on found nothing. The first hang left no record. That of the second showed a phone with an old disk, waiting for a hub that
+had heard nothing. The child had only moved a settlement into the block that was the tip when the phone restarted. A shard holds
+connections back until it has caught up, so it froze the channel and greeted the hub in one step, before it knew that it must ask for a close.
+It now hangs up on finding such a splice. The first two attempts at a test passed without the fix: it needs two blocks to catch up with, and the splice in the last.
+
+## Connections
+
+A plain cap lets anyone who can reach the port lock the operator out. So connections that have shown no token give way to new ones.
