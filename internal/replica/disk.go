@@ -1,9 +1,10 @@
 package replica
 
 import (
+	"time"
+
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/replica/core"
-	"time"
 )
 
 // until calls work at each ring, until it fails or the Host stops.
