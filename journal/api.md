@@ -98,3 +98,28 @@ It now hangs up on finding such a splice. The first two attempts at a test passe
 ## Connections
 
 A plain cap lets anyone who can reach the port lock the operator out. So connections that have shown no token give way to new ones.
+
+## Lists at 50,000 channels
+
+The aim is 200 ms for each list and the page, under load. `--listings` calls the real API from another process, and checks that the pages add up.
+
+| Run | Host | Medians of the lists and page that ask the shards | Slowest |
+| --- | --- | --- | --- |
+| `harbor.toml`, three times | 32 otherwise idle cores of another machine | 0.4 to 2.1 s | 5.3 s |
+| The first 90 s of it at `--load 0.5`, cut off before its audit | 24 shared cores, at a load of about 60 | 144 to 212 ms | 1,082 ms |
+| `listings.toml`, 2,009 payments a second, passed | The same, at a load of 27 to 37 | 28 to 49 ms | 118 ms |
+| `harbor.toml` again | 12 shared cores, by mistake 11 of them the hub's | The peers did not connect | |
+
+In the first row the hub itself was overloaded: one run timed out, and in the others 72% and 75% of payments succeeded, at 2,490 us each. Even
+`GetCluster`, which asks no group, took 209 and 351 ms. We suspect a processor without the vector curve, but did not record its flags, and made no
+run there without `--listings`. So the aim is met at 2,000 payments a second, and not shown at `harbor.toml`'s 5,400.
+
+An empty `ListSplices` costs most of what a full page does. The time goes in waiting for the slowest shard's turn and gate, and not in the list.
+What was cut from the rest:
+
+| Change | Effect |
+| --- | --- |
+| gzip at its quickest level | A page of invoices, best of 60: 15.6 ms and 189 kB before, 9.6 ms and 194 kB after. Huffman alone gave 10.0 ms and 318 kB; none, 6.3 ms and 478 kB |
+| A page of channels asks several shards at once where each has few | 2 or 3 rounds and not 48, for a small hub of 48 shards. Not timed |
+| Closed channels are read from the page's start, and not all | Not timed |
+| The balance reads the wallet beside the shards; a page of peers describes only its own | Not timed apart |
