@@ -44,7 +44,7 @@ func (s *session) doubtInTime(now time.Time) {
 		return
 	}
 	if due := s.life.pinged.Add(s.patience()); due.After(now) {
-		s.life.checkBy(due)
+		s.checkBy(due)
 		return
 	}
 	select {
@@ -71,7 +71,7 @@ func (s *session) reassure(now time.Time) {
 	if w.dispel != nil {
 		w.dispel()
 		w.dispel = nil
-		s.life.checkBy(now.Add(s.idleLimit()))
+		s.checkBy(now.Add(s.idleLimit()))
 	}
 }
 

@@ -28,7 +28,7 @@ func (m *Manager) Expect(payment ln.Hash, coming bool) {
 		if s := m.links[peer]; s != nil && s.life.wary != nil {
 			s.mu.Lock()
 			if s.life.timer != nil && s.reason == nil {
-				s.life.checkBy(s.pingDue())
+				s.checkBy(s.pingDue())
 			}
 			s.mu.Unlock()
 		}

@@ -104,7 +104,7 @@ func (s *session) pause() bool {
 		return false
 	}
 	s.life.paused = true
-	s.life.checkBy(now.Add(s.m.cfg.Limits.Probe))
+	s.checkBy(now.Add(s.m.cfg.Limits.Probe))
 	if wait := s.allowedAt.Sub(now); wait > 0 {
 		time.AfterFunc(wait, func() {
 			s.mu.Lock()

@@ -59,15 +59,16 @@ func (s *session) probeLimit() time.Duration {
 func (s *session) expectAnswer() {
 	if s.dialled && s.life.asked.IsZero() {
 		s.life.asked = s.life.sent
-		s.life.checkBy(s.life.asked.Add(s.probeLimit()))
+		s.checkBy(s.life.asked.Add(s.probeLimit()))
 	}
 }
 
 // checkBy brings the next check forward. On a busy link it is already soon enough.
-func (l *liveness) checkBy(t time.Time) {
-	if l.due.IsZero() || t.Before(l.due) {
-		l.due = t
-		l.timer.Reset(time.Until(t))
+func (s *session) checkBy(t time.Time) {
+	if l := &s.life; l.due.IsZero() || t.Before(l.due) {
+		// To reset a timer to an earlier time has the runtime go through all the timers of its thread.
+		l.timer.Stop()
+		l.due, l.timer = t, time.AfterFunc(time.Until(t), s.check)
 	}
 }
 
@@ -87,19 +88,19 @@ func (s *session) check() {
 	if l.paused || l.waiting {
 		// The peer's pings are stuck behind its other messages, so tell it that we are alive.
 		s.send(&lnwire.Ping{PongBytes: noPong})
-		l.checkBy(now.Add(limits.Probe))
+		s.checkBy(now.Add(limits.Probe))
 		return
 	}
 	if l.pinged.IsZero() {
 		if due := s.pingDue(); due.After(now) {
-			l.checkBy(due)
+			s.checkBy(due)
 			return
 		}
 		l.pinged = now
 		s.send(&lnwire.Ping{})
 	}
 	if deadline := l.pinged.Add(limits.Pong); deadline.After(now) {
-		l.checkBy(deadline)
+		s.checkBy(deadline)
 		s.doubtInTime(now)
 		return
 	}

@@ -95,7 +95,7 @@ func (s *session) awaitAdmission() *ticket {
 	}
 	s.watch()
 	if s.ticket, s.life.waiting = s.m.admission.ask(s.peer); s.life.waiting {
-		s.life.checkBy(time.Now().Add(s.m.cfg.Limits.Probe))
+		s.checkBy(time.Now().Add(s.m.cfg.Limits.Probe))
 		s.mu.Unlock()
 		<-s.ticket.called
 		s.mu.Lock()
