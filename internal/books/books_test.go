@@ -252,6 +252,33 @@ func (h *harbor) anchors(e *rig.End) (left ln.Sat) {
 	return left
 }
 
+func TestClosesThatShareAnAddressKeepTheirOwnEntries(t *testing.T) {
+	h := newHarbor(t, 24) // more than the wallet has fresh addresses for
+	for _, p := range h.phones {
+		p.Node.Call(&op.Close{Channel: p.Alias})
+	}
+	h.Advance(3 * time.Second)
+	h.Mine(4)
+	for range 3 {
+		h.order(h.hub, &op.Withdraw{Key: h.Key(), Script: outside, Amount: 77_777})
+	}
+	h.Mine(4)
+	hub := h.export(h.hub)
+	sweeps := map[ln.ShortID]int{}
+	for _, e := range hub.entries {
+		if e.Kind == books.Sweep {
+			sweeps[e.Channel]++
+		} else if e.Kind == books.Close {
+			require.Zero(t, e.Amount)
+			require.Less(t, e.Fee, ln.Sat(5000).Msat())
+		}
+	}
+	for _, p := range h.phones {
+		require.Equal(t, 1, sweeps[p.Far.Alias])
+	}
+	require.Equal(t, ln.Msat(-3*77_777_000), hub.by[books.Withdrawal].Amount)
+}
+
 func TestAReorgTakesItsEntriesBack(t *testing.T) {
 	h := newHarbor(t, 1)
 	h.order(h.hub, &op.Withdraw{Key: h.Key(), Script: outside, Amount: 50_000})

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -124,21 +125,23 @@ func (c *onChain) settlements() {
 	}
 }
 
-// sweeps finds the transactions of each close: those that pay its address, and those in which the
-// wallet's coins pay the fee for an output of its commitment.
+// sweeps finds the transactions of each close: the closing one, the claims that pay its address, and
+// those in which the wallet's coins pay a fee for it. The address alone would not do, since a busy wallet repeats them.
 func (c *onChain) sweeps() {
-	paying, closedBy := map[string]*account{}, map[chainhash.Hash]*account{}
+	claimedBy, closedBy := map[chainhash.Hash]*account{}, map[chainhash.Hash]*account{}
 	for _, a := range c.accounts {
-		if len(a.Script) > 0 {
-			paying[string(a.Script)] = a
+		for _, id := range a.Claimed {
+			claimedBy[id] = a
 		}
 		if a.ClosingTx != (chainhash.Hash{}) {
 			closedBy[a.ClosingTx] = a
 		}
 	}
 	for _, tx := range c.txs {
-		a := paying[string(tx.Script)]
-		if tx.Spent > 0 {
+		a := closedBy[tx.TxID]
+		if claimant := claimedBy[tx.Parent]; claimant != nil && bytes.Equal(tx.Script, claimant.Script) {
+			a = claimant
+		} else if tx.Spent > 0 {
 			a = cmp.Or(closedBy[tx.Parent], a)
 		}
 		if a == nil || tx.funds {

@@ -69,6 +69,9 @@ func (c *Channel) Books() *op.ChannelBooks {
 		Channel: c.Alias, Opener: c.Opener, Funded: !c.Unfunded(), Start: c.Opening.Start, Balance: c.Ours,
 		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
+	if c.closer != nil {
+		b.Claimed = c.closer.Claimed()
+	}
 	for _, h := range c.htlcs {
 		switch {
 		case h.Preimage == nil:

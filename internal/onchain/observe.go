@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
@@ -66,6 +67,16 @@ func (c *Closer) Contested() (outpoints []wire.OutPoint) {
 		}
 	}
 	return outpoints
+}
+
+// Claimed lists the transactions that have outputs to resolve: the commitment, and any second stages.
+func (c *Closer) Claimed() (ids []chainhash.Hash) {
+	for i := range c.state.Outputs {
+		if id := c.state.Outputs[i].OutPoint.Hash; !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Overhear learns the preimages in a transaction that is not in a block.

@@ -54,8 +54,10 @@ type ChannelBooks struct {
 	Balance ln.Msat
 	// Candidates would change it.
 	Candidates []Resized
-	// ClosingTx and the transactions after it pay us at Script. ClosedAt is zero until they all have.
+	// ClosingTx, and claims on the outputs of the transactions in Claimed, pay us at Script. ClosedAt is
+	// zero until they all have.
 	ClosingTx chainhash.Hash
+	Claimed   []chainhash.Hash
 	Script    []byte
 	ClosedAt  time.Time
 }
