@@ -51,28 +51,42 @@ func (c *Channel) startAttempt(number uint32) {
 }
 
 func (c *Channel) receiveAttemptStart(m *lnwire.AttemptStart) error {
-	s, p := c.session, c.Part
+	s := c.session
 	if s.attempt != nil || m.Attempt <= s.lastAttempt {
 		return fmt.Errorf("attempt %d is out of order", m.Attempt)
 	}
-	s.lastAttempt = m.Attempt
+	s.lastAttempt, s.called = m.Attempt, m
+	c.answerCall()
+	return nil
+}
+
+// answerCall joins the hub's attempt, or returns when it will. The hub rests between pauses too, but a
+// slow link can deliver the end of one together with the start of the next.
+func (c *Channel) answerCall() (wake time.Time) {
+	s, p, m := c.session, c.Part, c.session.called
 	refusal := "that is not the draft that was checked"
 	if p != nil && p.checked && p.Draft == m.TxID && m.Spends == c.Funding.OutPoint.Hash && !s.pause.on() {
 		refusal = c.obstacle()
 	}
-	if refusal != "" {
+	if ok, at := c.rested(); !ok && refusal == "" {
+		return at
+	}
+	if s.called = nil; refusal != "" {
 		c.send(&lnwire.AttemptAbort{On: c.on(), Attempt: m.Attempt, Reason: refusal})
-		return nil
+		return wake
 	}
 	c.startAttempt(m.Attempt)
 	s.pause.peerQuiet = true
 	c.send(&lnwire.AttemptQuiet{On: c.on(), Attempt: m.Attempt})
-	return nil
+	return wake
 }
 
 // advanceAttempt starts the attempt that the coordinator ordered, and signs once we have drained.
 func (c *Channel) advanceAttempt() (wake time.Time) {
 	s, p := c.session, c.Part
+	if s.called != nil {
+		wake = c.answerCall()
+	}
 	if p != nil && p.Step == settlement.Commit && !s.pause.on() && c.candidate(p.Draft) == nil {
 		if ok, at := c.rested(); !ok {
 			return at
@@ -167,6 +181,9 @@ func (c *Channel) abort(number uint32, reason string) {
 func (c *Channel) endAttempt(number uint32, reason string) {
 	if number == 0 {
 		return
+	}
+	if s := c.session; s != nil && s.called != nil && s.called.Attempt == number {
+		s.called = nil
 	}
 	p, a := c.Part, c.running()
 	running := a != nil && a.number == number

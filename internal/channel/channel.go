@@ -98,6 +98,8 @@ type session struct {
 
 	attempt     *attempt
 	lastAttempt uint32
+	// called is the attempt that a member has not answered yet.
+	called *lnwire.AttemptStart
 	// request is the member's waiting request, as the hub has been told of it.
 	request uint64
 

@@ -44,7 +44,7 @@ const (
 	maxCandidates = 16
 	// maxPause leaves time, within the promised 2 s, for the abort to be stored.
 	maxPause = 1750 * time.Millisecond
-	// pauseGap is the least time for payments between two pauses that we start.
+	// pauseGap is the least time for payments between two pauses, unless the peer's stfu starts the second.
 	pauseGap = 700 * time.Millisecond
 	// askTimeout is how long a member signs for a candidate that it has not been asked to complete.
 	askTimeout = 30 * time.Second

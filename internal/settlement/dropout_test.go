@@ -74,6 +74,21 @@ func TestALateMemberRedoesItsAttemptOnTheSameTransaction(t *testing.T) {
 	late.Agree(1)
 }
 
+func TestASlowLinkDoesNotJoinTwoPauses(t *testing.T) {
+	h := queued(t, 2)
+	late := h.phones[0]
+	late.Far.Out.HoldAt(lnwire.TypeAttemptStart)
+	late.Out.HoldAt(lnwire.TypeAttemptSigned)
+	h.settle(600 * time.Millisecond)
+	late.Far.Out.HoldAt(lnwire.TypeAttemptSigned)
+	h.Advance(1900 * time.Millisecond) // The hub has given up, rested and called again.
+	h.Heal()
+	h.Advance(long)
+	h.released(2)
+	pauses := rig.Events[op.Pause](late.Node)
+	h.Must(len(pauses) == 2 && pauses[1].Start.Sub(pauses[0].End) >= 700*time.Millisecond, "it paid between its two pauses", pauses)
+}
+
 func TestHazard04NothingLeavesUntilEveryMemberIsDurable(t *testing.T) {
 	h := queued(t, 6)
 	slow := h.phones[0]
