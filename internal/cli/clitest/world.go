@@ -4,14 +4,11 @@ package clitest
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -86,21 +84,16 @@ func NewWorldOn(t *testing.T, server chain.Config, miner Miner) *World {
 
 func (w *World) passwordFile() string { return filepath.Join(w.Root, "password") }
 
-var portsTaken sync.Map
-
-// FreeAddrs returns n addresses, with commas between them. The ports are below the range that
-// outgoing connections draw from, so none of those takes one while a node is down.
+// FreeAddrs returns n addresses, with commas between them. Their ports stay reserved until this process
+// ends, so the tests of another package cannot take one before a node starts, or while it is down.
 func FreeAddrs(n int) string {
 	var addrs []string
-	for len(addrs) < n {
-		addr := fmt.Sprintf("127.0.0.1:%d", 20_000+rand.IntN(12_000))
-		if _, taken := portsTaken.LoadOrStore(addr, true); taken {
-			continue
+	for range n {
+		port, err := proc.ReservePort()
+		if err != nil {
+			panic(err)
 		}
-		if listener, err := net.Listen("tcp", addr); err == nil {
-			listener.Close()
-			addrs = append(addrs, addr)
-		}
+		addrs = append(addrs, port.Addr)
 	}
 	return strings.Join(addrs, ",")
 }
