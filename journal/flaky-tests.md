@@ -43,3 +43,35 @@ ends, and each of seven deliberate breaks of the rule fails one. An end that doe
 
 `FuzzPacketBody` skipped any packet that ended in a later set of machines. It now tries the three kinds that carry no such stamp,
 and passed 39,000 inputs.
+
+## A drained machine that nobody dialled
+
+`TestEveryMachineIsReplacedAndTheFirstReturnsEmpty` failed once, with three suites running at a time, and seemed to have lost a key.
+It had not: the call had waited out its minute. The test stopped the three drained founders, read 480 keys, and then brought the
+first back with an empty disk. That machine knows only the other founders, so it must be dialled, and a drained machine is dialled for
+only 10 s after it was last heard. On a slow host the reading took longer. A sleep of 11 s there gives the same failure.
+
+Dialling for ever would keep knocking at an address that may have a new owner, for the sake of a machine that holds nothing and can
+give no wrong answer. So the rule stays, and the manual now states it. The test brings the machine back at once, and reads the keys
+with all three away afterwards.
+
+## An outside check that starved itself
+
+`TestSmallRun` failed in 2 runs of 9 under the race detector, with channels closed unasked. The first guesses were a stuck shard and a
+stalled host. The record showed instead that the test's own calls overran their deadlines by a minute, and its process held 5 GB.
+A dump had 139 goroutines reading `/proc/net/tcp`, which had 115,000 rows from other programs. The proxies live in that process, so the
+network stood still while blocks came, and the nodes were right to close. The check now asks the kernel about one socket.
+
+## Ports
+
+Tests that run whole nodes drew ports at random and then let go of them, and knew only of their own package's. Another package could
+draw the same before the node started, or while it was down. We never saw it happen. They now hold each port, as the lab does.
+
+## The hunt
+
+On 32 cores with nothing else running, the suite takes about 90 s, and 200 s under the race detector. On 2 cores it takes 480 s.
+
+| Commit | Runs of the whole suite | Failures |
+| --- | --- | --- |
+| 064504d | Plain on 32, 16 and 2 cores. Race twice on 32, once on 16, and once in seven parts of 2 cores each | None |
+| 4f6081f, with the ports held | Three times: plain, race, and the packages that use real clocks twice more, all at once | The drained machine. One race run was cut off at 330 s |

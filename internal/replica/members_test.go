@@ -68,16 +68,18 @@ func TestEveryMachineIsReplacedAndTheFirstReturnsEmpty(t *testing.T) {
 	}
 	c.fill(0, 40, 80)
 	require.Equal(t, []int{0, 0, 0, 2, 2, 2}, c.even(5))
-	for m := range 3 {
+	for _, m := range []int{2, 1, 0} {
 		c.stop(m)
 	}
-	c.check(4, 80)
 
-	// It knows of no machine that still runs, and takes itself for a founder with a lost disk.
+	// It knows of no machine that still runs, and takes itself for a founder with a lost disk. It returns
+	// at once, because the others dial a drained machine for only 10 s.
 	c.wipe(0)
 	c.start(0)
 	c.check(0, 80)
 	require.True(t, c.hosts[0].Members()[0].Drained)
+	c.stop(0)
+	c.check(4, 80)
 }
 
 func TestAMachineThatStaysAwayIsReplaced(t *testing.T) {
