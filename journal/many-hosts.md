@@ -73,13 +73,9 @@ process's own times run backwards, which the audit would take for a lost commitm
 **A lone peer is 41 to 44 MB resident,** over the 35 MB target. Only 8 to 12 MB is its own. The rest is the 46 MB
 program, which the kernel maps in large pieces and all of them share. The result gives both figures.
 
-## Runs
+## Runs on one host, before there were machines
 
-**Nothing has run on separate machines.** Three attempts to start five or six virtual machines, at 15:46, 16:11 and
-16:23 UTC on 5 January 2027, were each refused for lack of capacity. They were charged 67 core-hours. So real power
-loss, a real partition, real clock drift, and `harbor.toml` at scale 1 with 2,000 lone peers are all untried. A
-partition from outside has been worked out only from made-up beats.
-
+Three attempts to start virtual machines were refused for lack of capacity, and charged 67 core-hours.
 Every run below had 6 cores of one 32-core AMD EPYC host with ext4, shared with other work, so the latencies say
 little. *Short* is `harbor.toml`'s peers for 20 s, with 1,100 payments a second at scale 1 and one wave of 300.
 
@@ -108,3 +104,145 @@ The faults of the run with seven hosts were signals to the hub hosts' processes,
 | SIGKILL to one, for good | `kill`, from 76.4 s | 2.9 s |
 
 The frozen machine's channels converged only after it woke, which suggests that their peers stayed with it.
+
+## Runs on separate machines
+
+All are from 5 January 2027, on virtual machines of 4 or 8 AMD EPYC cores with AVX-512 IFMA and 4 GiB a core. Every figure uses the vector
+lanes. A flush takes about 1 ms. The machines share their hosts with strangers, and the same work took up to twice as long on one as on another.
+Their traffic goes through a tunnel in user space, which took 0.7 to 1.5 cores of a loaded machine besides the kernel's share.
+
+*Hub* is machines times the cores given to each, and *used* is the hub processes' own average, without the tunnel. *Peers* counts machines of 8 cores.
+The lead had one more machine. p99 is clear / splicing, in ms. **No run broke a check on money or state.** A commit with a star was run before
+a rebase, on top of an earlier main. The machines cost 570 core-hours.
+
+### The workloads
+
+| Commit | Run | Hub | Used | Peers | p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9f75ae4 | `harbor`, 2,000 lone peers | 4 x 4 | 5.6 | 4 | 1,716 / 2,640 | Failed. Two machines were at 96% or more in the rush, with their tunnels |
+| f9ed771, with the bound below | The same | 7 x 4 | 7.3 | 4 | 916 / 882 | **Passed**. Pause 383 ms. A lone peer was 40 MB resident, 11 MB its own |
+| 9f75ae4 | `slow-disk` | 4 x 4 | 4.8 | 2 | 1,371 / 1,427 | **Passed**. Converged in 22.7 s |
+| 9f75ae4 | `restart-storm` | 3 x 4 | 2.7 | 2 | 1,443 / 2,474 | Failed. Pause 2.5 s |
+| 0a44220* | The same | 3 x 4 | 2.4 | 2 | 906 / 1,123 | Failed. Pause 1.0 s |
+| 03f1598* | The same | 3 x 8 | 3.4 | 4 | 584 / 594 | **Passed**. Converged in 7.8 s |
+| 9f75ae4 | The restart with one process | 1 x 4 | 1.7 | 2 | 2,462 / 3,080 | Failed. Converged in 12.0 s |
+| 03f1598* | The same | 1 x 8 | 1.4 | 4 | 599 / 598 | **Passed**. Converged in 4.1 s |
+| 9f75ae4 | `three-candidates`, load 0.02 | 5 x 8 | 17.7 | 6 | 29,742 / 13,098 | Failed. 283 settlements for 167, and 12,139 payments never made |
+| 0a44220* | The same | 5 x 8 | 17.6 | 6 | 1,799 / 5,074 | Failed. 172 settlements, 98 bumps missed, 463 payments never made |
+| 03f1598* | The same | 8 x 8 | 22.1 | 13 | 897 / 1,820 | Failed, on that p99 alone |
+| cc128d9* | The same | 12 x 8 | 26.2 | 20 | 790 / 952 | **Passed**. 167 settlements, pause 849 ms |
+| 4f6081f | `harbor`, 2,000 lone peers | 4 x 8 | 7.2 | 6 | 726 / 821 | **Passed**. A lone peer was 45 MB resident, 14 MB its own |
+| 4f6081f | `slow-disk` | 4 x 8 | 6.4 | 4 | 947 / 1,080 | **Passed**. Converged in 13.5 s |
+| 4f6081f | `restart-storm` | 3 x 8 | 4.1 | 4 | 620 / 655 | **Passed**. Converged in 8.7 s |
+| 4f6081f | The restart with one process | 1 x 8 | 2.0 | 4 | 704 / 750 | **Passed**. Converged in 7.6 s |
+| 4f6081f | `three-candidates`, load 0.02 | 12 x 8 | 24.5 | 20 | 742 / 816 | **Passed**. Pause 485 ms |
+
+The restart with one process is `restart-storm.toml` with 17,000 phones and 1,000 merchants of three channels each: 18,000 connections
+and 20,000 channels. Most reruns changed the hardware as well as the code, so a pass does not show that the change was enough by itself.
+
+### 167 settlements at once
+
+`three-candidates.toml` had never been run at full size, and found three faults in the node.
+
+**Every settlement began its round at the same moment.** The hub left out a member over 9,000 times for being slow, when the slowness was the
+crowd's. Now 16 are in a round at most. Batches are cut in the order of the shards, so the first 16 would have sat on three shards; the queue
+prefers a shard with no round. That alone took the members left out to 112.
+
+**Rounds that start together stay together,** and each step was a burst in which payments waited: one second of `restart-storm.toml` had 51
+successes for 2,000. I took that for the hub, but its CPU fell in that second and the peers' rose. A member spends about 3 ms on a round,
+spread over decoding, storing and looking up a draft of 47 kB. That is nothing to a phone and much to 10,000 phones on one machine.
+Rounds now start at 2,000 members a second. Slower would not do: the workload bumps 50,000 members every 30 s. An adaptive rate was not tried.
+
+**The wallet stalled the control group for about 40 s.** Each member's shard says to forget each candidate that lost, and for each such word
+the wallet read every input of every open transaction: 37 s of CPU. The group changed leader, and shards that shared its worker stopped. The
+wallet now counts inputs by parent. Drafting spent another 14 s on views of the wallet, and now takes one for each settlement. The control group
+went from 66 s of CPU to 15 s.
+
+I did not find why the 463 payments of the second run gave up. Nearly all had met a pause, and the hub refused 540,000 attempts as busy. The result
+had no reasons then, and has `gave_up` now. No later run of this file left a payment unmade.
+
+### The machines' own faults
+
+The load is `harbor.toml`'s rush, 8,500 payments a second, kept up for 330 s, with six waves of 300 that are each bumped twice. Each power cut, partition
+and freeze came within a second after an order or a bump, inside its round. A power cut drops what was not flushed. Both runs **passed**, with 2.8 million payments
+and all 1,800 splices locked. The second has dd388fb, by which peers leave a silent machine.
+
+| | 03f1598*, 11 x 4, 10.3 used | cc128d9*, 10 x 4, 10.9 used | | |
+| --- | --- | --- | --- | --- |
+| **Fault** | **Converged in** | **Converged in** | **p99 of payments that it hit** | **p99 of the others, before and after** |
+| Power cut of one, for 9 s | 16.4 s | 11.0 s | 3.0 s | 798, 945 ms |
+| One cut off from the other machines, for 15 s | 5.4 s | 3.8 s | 3.7 s | 721, 942 ms |
+| One frozen, for 15 s | 23.5 s | 11.0 s | 3.5 s | 766, 1,324 ms |
+| One disk at 200 operations a second, for 30 s | No window | No window | | Within the run's 849 ms |
+| Power cut of all, for 6 s | 13.2 s | 10.8 s | | |
+| One destroyed | 28.9 s | 11.4 s | 3.4 s | 775, 1,091 ms |
+
+The 11 s match the 10 s after which an idle phone pings.
+
+A third run, of 4f6081f on 8 x 8 with 13.1 used, also **passed**. Its power cuts of all came one after another, from just before an order, and
+the lab counts the first apart. The machine was destroyed 6 s after a bump.
+
+| Fault | Converged in | p99 of payments that it hit | p99 of the others, before and after |
+| --- | --- | --- | --- |
+| Power cut of one | 10.8 s | 2.9 s | 782, 815 ms |
+| Partition | 3.6 s | 3.2 s | 676, 858 ms |
+| Freeze | 11.0 s | 2.4 s | 689, 796 ms |
+| Power cut of all, for 14 s | 10.6 s, or 24.4 s from the first machine's cut | | |
+| One destroyed | 10.9 s | 2.5 s | 676, 729 ms |
+
+**Two of three machines lost.** The lab has no operator for this, so it used `spliced` itself: three machines, and 16 phones on a fourth that made about
+100 keysends a second and repeated each under its key. Power was cut on two machines at once, twice. Each time no payment succeeded while they were away, `balance` gave
+no answer, and `cluster status` said why. The first time one disk came back and the other was emptied, and all groups led again within 8 s of the start. The second time both
+were emptied. The groups waited, with `started with old or empty disks`, and went on within 4 s of the override. No payment failed for good, and each phone's
+balance was exact at the end. The survivor happened to have every record, which is not promised.
+
+Adding, draining, replacing and restarting machines under payments is `TestPaymentsFlowWhileTheMachinesChange`, on one host. It was not repeated here.
+
+### The targets
+
+| Commit | Run | Payments a second | Hub | Used | Peers | p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| dc62012* | `harbor`, load 10 | 54,414 | 12 x 8 | 34.0 | 19 | 1,497 / 6,158 | Failed |
+| cc128d9 | The same | 54,414 | 24 x 4 of 8 | 33.7 | 32 | 808 / 841 | **Passed** |
+| cc128d9 | `saturate`, scale 0.25 | 312,500 | 22 x 6 of 8 | 73.0 | 34 | 4,056 / 4,183 | Failed. Every payment succeeded |
+| cc128d9 | Scale 0.2, three shards a machine for four | 250,000 | 22 x 6 of 8 | 54.4 | 34 | 1,134 / 1,219 | Failed |
+| 4f6081f | Scale 0.2 | 250,000 | 28 x 5 of 8 | 61.9 | 28 | 1,219 / 1,154 | Failed |
+| 4f6081f | Scale 0.16 | 200,000 | 24 x 4 of 8 | 48.0 | 32 | 889 / 894 | **Passed** |
+| cc128d9* | `three-candidates`, scale 0.016 | 20,000 | 3 x 8 | 7.9 | 4 | 798 / 835 | **Passed** |
+| 4f6081f | Scale 0.1 | 125,000 | 24 x 5 of 8 | 43.3 | 32 | 773 / 830 | **Passed**, at 346 us a payment |
+
+The full `saturate.toml` was not run, since its quarter failed. Nor was `three-candidates.toml` at scale 0.2, which is the traffic that failed without the candidates.
+
+Throughput for each core is from `saturate.toml`, with two cores and one shard on each machine:
+
+| Commit | Machines | Scale | Payments a second, for each core | Used | p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| dc62012* | 3 | 0.010 | 2,083 | 2.4 | 714 / 785 | Passed |
+| dc62012* | 3 | 0.014 | 2,917 | 2.9 | 758 / 788 | Passed |
+| e4e815c | 3 | 0.016 | 3,333 | 3.6 | 958 / 976 | Passed |
+| 4f6081f | 3 | 0.017 | **3,542** | 3.2 | 820 / 860 | Passed |
+| e4e815c | 3 | 0.018 | 3,750 | 3.7 | 1,102 / 1,137 | Failed |
+| 4f6081f | 3 | 0.019 | 3,869 | 4.3 | Infinite | Failed. 1.9% never succeeded |
+| dc62012* | 3 | 0.020 | 4,167 | 4.2 | 2,187 / 2,307 | Failed |
+| dc62012* | 3 | 0.025 | 4,562 | 4.1 | Infinite | Failed. 11% never succeeded |
+| 4f6081f | 24 | 0.103 | **2,682** | 26.8 | 930 / 970 | Passed |
+| cc128d9 | 24 | 0.105 | 2,734 | 27.9 | 1,033 / 1,077 | Failed |
+
+So 76% is kept, against a target of 80%. A payment costs 149 us on three machines and 208 us on 24. A run on 25 machines, a slip, was stopped in set-up.
+
+**The top bottleneck is the time that a packet takes between machines.** No large run failed for want of the hub's cores, which were 35 to 58% used, and a flush
+still took 1 ms. But at scale 0.2 a round trip from the idle lead to a hub machine took 5 to 10 ms, where an idle one takes 1, which I put down to the tunnel: it is one thread, and was up to 70% busy at scale 0.25. A
+payment waits for a majority many times in a row, and the phones' own round trips leave about 300 ms of the limit. The hub's profile is flat: the curve is 20%, or
+31% with three candidates, system calls 13%, and applying records 11%.
+
+| Attack | Result |
+| --- | --- |
+| The same 96 cores on twice the machines, so twice the tunnels, and more machines for the peers | `harbor.toml` at load 10 went from 6,158 ms to 841 |
+| More hub machines and fewer for the peers, at scale 0.2 | No gain: the peers' machines became the slow ones |
+| Merging the mesh's writes | Not built. A count on one machine gave the mesh only 6,000 packets a second, and [sockets.md](sockets.md) found that it costs latency |
+
+So two were tried, both of layout, and none changed the node. What might help is fewer bytes between machines, which carry two copies of a payment's 2 kB, or fewer waits for a majority.
+The limit on a real network is unknown.
+
+The lab itself held: 31 million payments were read back and audited in about a minute, and no run across hosts broke off. Drawing `harbor.toml`'s schedule at load 10
+keeps a peers host busy for 90 s before the run.
