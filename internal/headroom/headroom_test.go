@@ -13,11 +13,16 @@ func TestASmallHeapGetsTheHeadroomAndALargeOneDoubles(t *testing.T) {
 	require.Equal(t, percent(1<<30, leastLive), percent(1<<30, 0))
 }
 
+func TestOnlyABusyProcessGetsAllItsHeadroom(t *testing.T) {
+	require.Equal(t, []int64{256, 600, 1024}, []int64{room(10, 1024), room(600, 1024), room(5000, 1024)})
+}
+
 func TestReadSeesWhatIsKept(t *testing.T) {
 	kept := make([]byte, 64<<20)
 	runtime.GC()
 	heap := Read()
 	require.GreaterOrEqual(t, heap.Live, int64(len(kept)))
 	require.GreaterOrEqual(t, heap.InUse, int64(len(kept)))
+	require.GreaterOrEqual(t, heap.Allocated, heap.Live)
 	runtime.KeepAlive(kept)
 }
