@@ -255,7 +255,7 @@ func (h *harbor) anchors(e *rig.End) (left ln.Sat) {
 func TestClosesThatShareAnAddressKeepTheirOwnEntries(t *testing.T) {
 	h := newHarbor(t, 24) // more than the wallet has fresh addresses for
 	for _, p := range h.phones {
-		p.Node.Call(&op.Close{Channel: p.Alias})
+		p.Call(&op.Close{Channel: p.Alias})
 	}
 	h.Advance(3 * time.Second)
 	h.Mine(4)
@@ -266,9 +266,10 @@ func TestClosesThatShareAnAddressKeepTheirOwnEntries(t *testing.T) {
 	hub := h.export(h.hub)
 	sweeps := map[ln.ShortID]int{}
 	for _, e := range hub.entries {
-		if e.Kind == books.Sweep {
+		switch e.Kind {
+		case books.Sweep:
 			sweeps[e.Channel]++
-		} else if e.Kind == books.Close {
+		case books.Close:
 			require.Zero(t, e.Amount)
 			require.Less(t, e.Fee, ln.Sat(5000).Msat())
 		}
