@@ -75,3 +75,10 @@ On 32 cores with nothing else running, the suite takes about 90 s, and 200 s und
 | --- | --- | --- |
 | 064504d | Plain on 32, 16 and 2 cores. Race twice on 32, once on 16, and once in seven parts of 2 cores each | None |
 | 4f6081f, with the ports held | Three times: plain, race, and the packages that use real clocks twice more, all at once | The drained machine. One race run was cut off at 330 s |
+| 4a146a4 | `.ci/run`. Plain on 30 and 2 cores. Race on 32, and twice on 30 | `.ci/run` stopped at two findings of the linter. One race run, beside a plain one and compiling, was cut off at 280 s |
+| 571f9ad | `.ci/run`, with empty caches | None, in 492 s |
+
+Neither run that was cut off had printed a failure, but neither counts as a pass.
+
+What remains: the lab's tests go by the real clock, so a bump must be out before `mine_s`, and a fault waits 20 s for its step. We saw the
+second missed once, at a load of over 300 on 32 cores, and neither at about 150.
