@@ -60,6 +60,10 @@ func (v victim) freeze() {
 
 func (v victim) cut(kind string, cut rig.Cut, meanwhile func()) {
 	cut.Around, cut.Reset = v.process(), !cut.Deaf && v.chance(0.4)
+	// A machine that is starting keeps its chain, since the manual has it stop if that does not answer.
+	if cut.Routes&rig.Blocks != 0 && !cut.Around.Elsewhere && !v.send(v.node, v.machine, "", &pb.GetInfoRequest{}, patience).OK() {
+		cut.Routes &^= rig.Blocks
+	}
 	defer v.rig.Network.Cut(cut)()
 	v.during(kind, meanwhile)
 }
