@@ -168,3 +168,53 @@ Events, the export, held payments, machines and tokens. The first two compare a 
 `books` has already held to the chain. Held payments get a step of their own after the load, since under load `peer_offline` may as well mean the
 payer's link. The small run leaves out that step and the change of machines: each would add time and a deadline that a busy host could miss, so
 their forgeries are built by hand.
+
+### Runs on one host
+
+Each had four rounds, 12 phones and 40 payments a second, or with *large* 24 phones and 150. The host's load was 13 to 400, on 6 to 24 cores.
+
+| Seed | Commit | Outcome |
+| --- | --- | --- |
+| 561514749 | 0802770, with the check unfinished | **Failed:** the rig's long cut, above |
+| 23999249, in namespaces | The same | **Did not start:** a phone began before the chain. Hosts now wait for it |
+| 221601805, in namespaces, two rounds | The same | **Failed:** the plain-text relay, above |
+| 108568; 993917036, in namespaces, two rounds | 60a60ac, with the check unfinished | Held |
+| 577124965 | db3432d | Held |
+| 912521789 | e14a64f | **Failed `signed-kept`:** the judge's. The same record passes the [corrected one](test-changes.md#the-last-round) |
+| 92470295, in namespaces, with hosts killed and cut off | e14a64f | Held |
+| 505877159 | ff897a7 | Held |
+| 228603734 | fe147be | Held |
+| 861509563, large | 4f6081f | **Failed `export`: the node's** |
+| 638880462 | 3930561 | Held |
+| 965505373; 909180105, large | 32d35a7 | Held |
+
+The small run passed all 11 times, once under the race detector.
+
+**The export booked a close under the wrong channel.** Two of the hub's closes paid one address, since its wallet repeats them once 20 are unpaid,
+and the export knew a close's transactions by that address. One channel's whole 595,735 sat showed as a fee, and the other had as much from nowhere. The
+two cancelled, so the node's own reconciliation said 0, and so did the judge's sums of each column. Only the miners' total differed. It was mended in 28cbd21.
+
+### Runs on separate machines
+
+Each had six virtual machines of 2 or 3 AMD EPYC cores with AVX-512 IFMA, and four rounds of 90 s. Besides its own timetable, each got the same faults from outside: 4 power
+cuts of one hub host, 4 of all of them within 2 s, 4 of the phones' host, and 8 partitions, two of them one-way. A power cut lost what was not flushed. Seven ran side by side.
+
+| Seeds | Commit | Outcome |
+| --- | --- | --- |
+| 567264640, 151259102, 535575464; large 574219461, 193836122 | 4a146a4 | Held |
+| 589300587 | 4a146a4 | **Failed:** the rig's. A machine back from a power cut was cut from the chain as it started, and stopped as the manual says. The other two then rightly waited for it |
+| 807858929, with the log's flush taken out of the node | 4a146a4 | **Failed, as it should:** `never-back` 34 times, at the first power cut of the phones |
+| 589300587 again, 23173138, 970132651, 36058934; large 396762503, 398897276, 210877783 | 52355af | Held, with two hub disks held to 500 operations a second, and 30 to 50 ms and 0.3% loss on what the phones sent |
+
+The twelve that held had 4.6 million calls, 218,000 payments, 5,690 locked splices and 24 drains. The longest pause seen was 1.75 s, and the slowest convergence 4.2 s.
+My first fix for 589300587 was to the wrong fault. The right one reached the hosts 25 s into the second set, and each took it up at its first power cut. In that set I also
+took the phones' delay off during the last sweeps, which read every node in turn and were near the rig's 5 minutes.
+
+### How flaky is the small run?
+
+It was run 63 times on 52355af, each followed by its forgeries. Alone on 2 cores it passed 21 of 21. Three at once passed 21 of 21 on 3 cores, and **20 of 21** on 2.
+
+In the one that failed, the load was 45 and the hub took 22 s to be ready after the blackout. With the faults before it, that brought an HTLC to the 18 blocks at which a node now closes to
+claim, so the hub force-closed, as documented. Blocks come every 2 s however slow the host is, so a slow enough host breaks the assumption that a node runs before its HTLCs expire.
+No limit was changed for it. The run also showed `SettleInvoice` succeeding for a held payment of 1,997 sat on a channel that was already being force-closed. The invoice was
+later reversed, probably because it was not worth claiming. That is within the manual, but a refusal would have been better.

@@ -214,3 +214,17 @@ This covers what the section above does not, and its author's own changes. It wa
 | A draft may die by a member that left it (ff897a7) | **Justified: stricter for a released transaction, and looser for a draft.** The first no longer has the excuse of a coin. The second needs neither a cancel nor a coin of the splice's size, since several small ones can pay for it, and the forgery of a small coin went with that. A wrong drop still passes if any member that was left out had a splice-in waiting and has spent any older coin, even one that left before that draft. The record cannot say more, and the simulator judges the same promise with the coins in view |
 
 Reading the node's changes found one fault: `CancelInvoice` succeeded on a reversed invoice, which told its caller that nobody had paid.
+
+## The last changes
+
+These are the rest, up to 52355af, read by the model that made the first review of this round.
+
+| Change | Verdict |
+| --- | --- |
+| `TestEveryMachineIsReplacedAndTheFirstReturnsEmpty` brings the founder back at once (6bbf563) | **Justified, but the promise is narrower.** Both readings are still made. The old test was right to fail: a founder that returns empty after 10 s, with no other founder running, waits for ever. It holds nothing and answers nothing wrong, and the manual now says so. The test still has to restart it within those 10 s, so a very slow host could fail it |
+| Tests of whole nodes hold their ports (2a7f63b) | **As strict** |
+| The curve's tests lose the lone `ECDH` (c12e806) | **Justified.** The function is gone. The batch's is still compared with btcec, and tried off the curve |
+| `silent-machine.toml` has four times the peers and 3.5 times the load (fe147be) | **Stricter.** Its faults and limits are the same |
+
+One change to the outside check's rig is by that model itself, and **nobody else has read it.** A cut no longer takes the chain from a machine that is
+not yet answering, since the manual has such a machine stop (seed 589300587). The rest of the cut stands, and no limit, timing or draw changed.
