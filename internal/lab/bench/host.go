@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/lab/board"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/trial"
 )
 
 const (
@@ -157,6 +158,7 @@ func (h *host) setClock(ctx context.Context) error {
 	if h.offset, h.doubt, err = h.board.Offset(ctx); err == nil {
 		h.clock = record.Clock{Zero: at.Add(h.offset)}
 		close(h.begun)
+		err = trial.Begin(h.clock.Zero)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"harborlane.example/spliced/internal/trial"
 	"math"
 	"time"
 )
@@ -28,7 +29,7 @@ func (p *pace) took(now time.Time, events int) {
 	age := max(0, now.Sub(p.last)).Seconds() / rateMemory.Seconds()
 	p.rate = p.rate*math.Exp(-age) + float64(events)/rateMemory.Seconds()
 	busy := min(max(p.rate-calmRate, 0)/(busyRate-calmRate), 1)
-	p.last, p.rest = now, time.Duration(busy*float64(longestRest))
+	p.last, p.rest = now, time.Duration(busy*float64(trial.Now().Rest))
 }
 
 // restsUntil returns the time of the next turn, if that is still to come.
