@@ -8,14 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/golang/snappy"
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/socket"
-	"harborlane.example/spliced/internal/trial"
 )
-
-// The first bytes of a message of Raft, and of one that holds others compressed.
-const raftKind, squeezedKind = 1, 0xff
 
 // keptBuffer is the largest buffer that is kept after a burst.
 const keptBuffer = 1 << 20
@@ -28,37 +23,23 @@ type link struct {
 	ready   bell.Bell
 	heard   atomic.Int64 // the mesh's age at the machine's last message
 
-	mu            sync.Mutex
-	up, gathering bool
-	queued        []byte
-	endInbound    context.CancelFunc
+	mu         sync.Mutex
+	up         bool
+	queued     []byte
+	endInbound context.CancelFunc
 }
 
 func (l *link) queue(messages [][]byte) {
-	s := trial.Now()
-	wait := s.Gather
 	l.mu.Lock()
 	for _, message := range messages {
-		if len(message) > 0 && message[0] == raftKind {
-			trial.RaftBytes.Add(int64(len(message)))
-			if wait = 0; l.machine == (l.mesh.Self+2)%len(l.mesh.Machines) {
-				wait = s.Lazy
-			}
-		}
 		if len(message) > MaxMessage {
 			l.mesh.Log.Error("dropped a message that is too large for a cluster link", "bytes", len(message))
 		} else if l.up && len(l.queued) < maxQueued {
 			l.queued = append(binary.AppendUvarint(l.queued, uint64(len(message))), message...)
 		}
 	}
-	if wait > 0 && !l.gathering {
-		l.gathering = true
-		time.AfterFunc(wait, l.ready.Ring)
-	}
 	l.mu.Unlock()
-	if wait == 0 {
-		l.ready.Ring()
-	}
+	l.ready.Ring()
 }
 
 // replaceInbound ends the machine's previous connection to us, which it has given up.
@@ -74,7 +55,7 @@ func (l *link) replaceInbound(end context.CancelFunc) {
 func (l *link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.up, l.queued, l.gathering = up, nil, false
+	l.up, l.queued = up, nil
 }
 
 func (l *link) keep() {
@@ -130,7 +111,6 @@ func (l *link) connect(addr string) error {
 	defer l.setUp(false)
 	m.Log.Info("linked to a machine", "machine", l.machine)
 
-	var squeezed, framed []byte
 	for buffer := []byte(nil); ; {
 		select {
 		case <-ctx.Done():
@@ -139,21 +119,8 @@ func (l *link) connect(addr string) error {
 		}
 		l.mu.Lock()
 		buffer, l.queued = l.queued, buffer[:0]
-		l.gathering = false
 		l.mu.Unlock()
-		if len(buffer) == 0 {
-			continue
-		}
-		wire := buffer
-		if trial.Now().Squeeze && len(buffer) > 1024 && len(buffer) < keptBuffer {
-			squeezed = snappy.Encode(squeezed[:cap(squeezed)], buffer)
-			framed = append(append(binary.AppendUvarint(framed[:0], uint64(len(squeezed)+1)), squeezedKind), squeezed...)
-			wire = framed
-		}
-		trial.Writes.Add(1)
-		trial.Bytes.Add(int64(len(buffer)))
-		trial.WireBytes.Add(int64(len(wire)))
-		if _, err := conn.Write(wire); err != nil {
+		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}
 		if cap(buffer) > keptBuffer {

@@ -20,7 +20,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/golang/snappy"
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/socket"
 )
@@ -188,20 +187,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 			return
 		}
 		l.heard.Store(int64(time.Since(m.born)))
-		if len(message) == 0 || message[0] != squeezedKind {
-			m.Receive(from, message)
-			continue
-		}
-		all, err := snappy.Decode(nil, message[1:])
-		if err != nil {
-			return
-		}
-		for len(all) > 0 {
-			size, n := binary.Uvarint(all)
-			end := n + int(size)
-			m.Receive(from, all[n:end:end])
-			all = all[end:]
-		}
+		m.Receive(from, message)
 	}
 }
 

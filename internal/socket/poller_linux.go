@@ -1,17 +1,14 @@
 package socket
 
 import (
-	"net"
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-	"harborlane.example/spliced/internal/trial"
 )
 
 const (
@@ -24,27 +21,6 @@ var pollers struct {
 	sync.Mutex
 	all  []*poller
 	turn int
-}
-
-// crowded is the other pollers' last word on being busy, which the mesh's follows unless it is quick.
-var crowded atomic.Bool
-
-var meshPoller = sync.OnceValue(func() *poller {
-	p, err := newPoller()
-	must(err)
-	p.mesh = true
-	go p.run()
-	return p
-})
-
-// AdoptMesh is Adopt for a link between machines.
-func AdoptMesh(conn net.Conn) Conn {
-	if trial.OwnPoller {
-		if polled := pollWith(conn, meshPoller); polled != nil {
-			return polled
-		}
-	}
-	return Adopt(conn)
 }
 
 // nextPoller returns each poller in turn, or nil if the system will not give us one.
@@ -70,7 +46,6 @@ func nextPoller() *poller {
 // each packet would wake a thread. So Go watches a second set, the bell, in which the first can be muted.
 type poller struct {
 	set, bell int
-	mesh      bool
 	bellFile  syscall.RawConn
 
 	mu      sync.Mutex
@@ -134,7 +109,7 @@ func (p *poller) run() {
 		must(p.bellFile.Read(func(uintptr) bool { return p.serve() }))
 		p.ring(0)
 		for busy := true; busy; busy = p.serve() {
-			time.Sleep(trial.Now().Pause)
+			time.Sleep(pause)
 		}
 		p.ring(unix.EPOLLIN)
 	}
@@ -149,11 +124,7 @@ func (p *poller) ring(events uint32) {
 func (p *poller) serve() (busy bool) {
 	for {
 		events := p.collect()
-		if busy = p.pace.busy(time.Now()); p.mesh {
-			busy = crowded.Load() && !trial.Now().Quick
-		} else if trial.OwnPoller {
-			crowded.Store(busy)
-		}
+		busy = p.pace.busy(time.Now())
 		p.mu.Lock()
 		for i, e := range events {
 			p.ready[i] = p.sockets[e.Fd]

@@ -9,7 +9,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-	"harborlane.example/spliced/internal/trial"
 )
 
 // tcp is the Wire of a TCP socket that a poller watches.
@@ -27,14 +26,12 @@ type tcp struct {
 }
 
 // poll moves a TCP connection to one of our pollers. It returns nil, and leaves conn as it was, if it cannot.
-func poll(conn net.Conn) Conn { return pollWith(conn, nextPoller) }
-
-func pollWith(conn net.Conn, choose func() *poller) Conn {
+func poll(conn net.Conn) Conn {
 	original, ok := conn.(*net.TCPConn)
 	if !ok {
 		return nil
 	}
-	t := &tcp{poller: choose(), local: conn.LocalAddr(), remote: conn.RemoteAddr()}
+	t := &tcp{poller: nextPoller(), local: conn.LocalAddr(), remote: conn.RemoteAddr()}
 	t.conn.Wire = t
 	raw, err := original.SyscallConn()
 	if t.poller == nil || err != nil {
@@ -77,23 +74,10 @@ func (t *tcp) Receive(p []byte) (n int, more bool, err error) {
 	if len(p) == 0 {
 		return 0, true, nil
 	}
-	if trial.Now().SlowAck {
-		t.delayAcks()
-	}
 	if n, err = t.transfer("read", unix.SYS_RECVFROM, p, 0); n == 0 && err == nil {
 		err = io.EOF
 	}
 	return max(n, 0), n == len(p) || n > 0 && t.ended.Load(), err
-}
-
-// delayAcks asks the kernel to let the next acknowledgement wait for data to ride on.
-func (t *tcp) delayAcks() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.fd >= 0 {
-		var off int32
-		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(t.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), 4, 0)
-	}
 }
 
 func (t *tcp) Send(p []byte) (int, error) {

@@ -40,7 +40,6 @@ type tally struct {
 	latencies              map[Class]*histogram
 	besideBacklogs         []histogram
 	lags                   histogram
-	seconds                [600]histogram
 	undisturbed, succeeded int
 	dust                   int
 }
@@ -59,9 +58,6 @@ func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 	for page := range pages {
 		a.judgePage(t, page, seen)
 		seen += len(page.Scheduled)
-	}
-	for n := range min(len(a.result.Timeline), len(t.seconds)) {
-		a.result.Timeline[n].P50, a.result.Timeline[n].P99 = t.seconds[n].percentile(50), t.seconds[n].percentile(99)
 	}
 	if seen != a.plan.Count {
 		a.fail("The audit saw %d of the %d payments", seen, a.plan.Count)
@@ -223,9 +219,6 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		a.result.Payments++
 	}
 	t.latencies[class].add(latency)
-	if n := int(pay.At / time.Second); n < len(t.seconds) && (class == Clear || class == Splicing) {
-		t.seconds[n].add(latency)
-	}
 	if s := a.second(pay.At); s != nil && (class == Clear || class == Splicing) && latency > a.plan.Limits.P99 {
 		s.Late++
 	}

@@ -128,18 +128,16 @@ type Broadcast struct {
 
 // Second is what happened in the second from T.
 type Second struct {
-	T            int    `json:"t_s"`
-	Payments     int    `json:"payments"`
-	Late         int    `json:"late"`
-	P50          Millis `json:"p50_ms"`
-	P99          Millis `json:"p99_ms"`
-	HubCPU       int64  `json:"hub_cpu_us"`
-	HubWait      int64  `json:"hub_cpu_wait_us"`
-	HubDiskBytes int64  `json:"hub_disk_bytes"`
-	HubRSS       int64  `json:"hub_rss_bytes"`
-	HubHeap      int64  `json:"hub_heap_bytes"`
-	HubLiveHeap  int64  `json:"hub_live_heap_bytes"`
-	PeerCPU      int64  `json:"peer_cpu_us"`
+	T            int   `json:"t_s"`
+	Payments     int   `json:"payments"`
+	Late         int   `json:"late"`
+	HubCPU       int64 `json:"hub_cpu_us"`
+	HubWait      int64 `json:"hub_cpu_wait_us"`
+	HubDiskBytes int64 `json:"hub_disk_bytes"`
+	HubRSS       int64 `json:"hub_rss_bytes"`
+	HubHeap      int64 `json:"hub_heap_bytes"`
+	HubLiveHeap  int64 `json:"hub_live_heap_bytes"`
+	PeerCPU      int64 `json:"peer_cpu_us"`
 }
 
 // Millis is a time that is written in milliseconds, or as null if it is infinite.

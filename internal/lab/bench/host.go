@@ -17,7 +17,6 @@ import (
 	"harborlane.example/spliced/internal/lab/board"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/trial"
 )
 
 const (
@@ -158,7 +157,6 @@ func (h *host) setClock(ctx context.Context) error {
 	if h.offset, h.doubt, err = h.board.Offset(ctx); err == nil {
 		h.clock = record.Clock{Zero: at.Add(h.offset)}
 		close(h.begun)
-		err = trial.Begin(h.clock.Zero)
 	}
 	return err
 }

@@ -1,10 +1,5 @@
 package core
 
-import (
-	"harborlane.example/spliced/internal/trial"
-	"time"
-)
-
 // gate is the one place where anything that an App sends, answers or defers is let out.
 //
 // A Step's effects are held with the index of the last entry proposed so far, its own included.
@@ -17,19 +12,16 @@ type gate struct {
 type heldStep struct {
 	index   uint64
 	effects []func()
-	since   time.Time
 }
 
 func (g *gate) hold(index uint64, effects []func()) {
 	if len(effects) > 0 {
-		g.held = append(g.held, heldStep{index, effects, time.Now()})
+		g.held = append(g.held, heldStep{index, effects})
 	}
 }
 
 func (g *gate) open(committed uint64) {
 	for len(g.held) > 0 && g.held[0].index <= committed {
-		trial.Commits.Add(1)
-		trial.CommitTime.Add(time.Since(g.held[0].since).Microseconds())
 		for _, effect := range g.held[0].effects {
 			effect()
 		}

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"harborlane.example/spliced/internal/trial"
 	"math"
 	"time"
 )
@@ -29,7 +28,7 @@ func (p *pace) took(now time.Time, events int) {
 	age := max(0, now.Sub(p.last)).Seconds() / rateMemory.Seconds()
 	p.rate = p.rate*math.Exp(-age) + float64(events)/rateMemory.Seconds()
 	busy := min(max(p.rate-calmRate, 0)/(busyRate-calmRate), 1)
-	p.last, p.rest = now, time.Duration(busy*float64(trial.Now().Rest))
+	p.last, p.rest = now, time.Duration(busy*float64(longestRest))
 }
 
 // restsUntil returns the time of the next turn, if that is still to come.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/trial"
 )
 
 const (
@@ -86,7 +85,6 @@ func (c *Core) stepApps() {
 	if len(turn) == 0 || c.Err() != nil {
 		return
 	}
-	began := time.Now()
 	c.curve.Each(len(turn), func(i int) { turn[i].step() })
 	if c.Err() != nil {
 		return // An App may have been told that a key is absent when it could not be read.
@@ -94,9 +92,6 @@ func (c *Core) stepApps() {
 	for _, g := range turn {
 		g.finishStep()
 	}
-	trial.Turns.Add(1)
-	trial.Events.Add(int64(events))
-	trial.TurnTime.Add(time.Since(began).Microseconds())
 	if c.pace.took(c.now, events); len(c.runnable) > 0 {
 		c.pace.rest = 0 // The turn was full.
 	}
