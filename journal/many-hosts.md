@@ -239,10 +239,77 @@ payment waits for a majority many times in a row, and the phones' own round trip
 | --- | --- |
 | The same 96 cores on twice the machines, so twice the tunnels, and more machines for the peers | `harbor.toml` at load 10 went from 6,158 ms to 841 |
 | More hub machines and fewer for the peers, at scale 0.2 | No gain: the peers' machines became the slow ones |
-| Merging the mesh's writes | Not built. A count on one machine gave the mesh only 6,000 packets a second, and [sockets.md](sockets.md) found that it costs latency |
 
-So two were tried, both of layout, and none changed the node. What might help is fewer bytes between machines, which carry two copies of a payment's 2 kB, or fewer waits for a majority.
-The limit on a real network is unknown.
+Those two changed only the layout. [Five more](#five-attacks-on-the-traffic-between-machines) changed the node. The limit on a real network is unknown.
 
 The lab itself held: 31 million payments were read back and audited in about a minute, and no run across hosts broke off. Drawing `harbor.toml`'s schedule at load 10
 keeps a peers host busy for 90 s before the run.
+
+### Five attacks on the traffic between machines
+
+a830277 has them all behind `SPLICED_TRIAL`, with counters, and the next commit removes it. **None is in the product.** The settings take turns within one run, 5 s each,
+so they meet the same machines. There was time for three runs, which cost 51 core-hours. None broke a check on money or state.
+
+| Setting | Attack |
+| --- | --- |
+| `gather=5` | Fewer packets. Letters and notices wait up to 5 ms on their link. Raft's messages leave at once, and take along what waits |
+| `quick=1` | A shorter wait for a majority. The mesh's sockets get a poller that never pauses. In the product they share the peers' 4 ms pause, twice in each commit |
+| `rest=4` | A worker rests 4 ms at most between turns, for 10 |
+| `squeeze=1` | Fewer bytes. Each write of over 1 kB to a link is compressed with Snappy |
+| `slowack=1` | Fewer bare acknowledgements. Hub and peers turn `TCP_QUICKACK` off before each read |
+
+A sixth, `lazy`, delays the second follower's messages. It was built and never run.
+
+**The screening** is `saturate.toml` cut to 70 s and without its splice, so it shows no target met. Each setting had two turns. A latency is the mean of a turn's three middle
+seconds, given for each turn. *Gate* is the mean time from a Step's end until its effects leave. *Ping* is the median between neighbouring hub machines. Packets are one hub machine's, in and out, in
+thousands a second. The row *None* also has the mesh on a poller of its own, which pauses when the others do.
+
+24 x 6 cores of 8 with 67 used, 32 peers' machines, scale 0.2, 250,000 payments a second. The run **failed**, with a p99 of 1,718 ms:
+
+| Setting | p50, ms | p99, ms | Gate, ms | Ping, ms | Mesh packets | Peers' packets | Mesh, MB/s | Hub CPU, us a payment |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 716, 710 | 1,460, 2,217 | 29.5 | 11.7 | 18.8 | 23.5 | 89 | 259 |
+| `quick=1` | 696, 673 | 2,051, 1,766 | 27.7 | 12.2 | 20.5 | 23.6 | 89 | 265 |
+| **`gather=5`** | **645, 656** | 987, 2,359 | **22.7** | **7.6** | **11.7** | 23.7 | 89 | 261 |
+| `rest=4` | 681, 695 | 1,049, 2,937 | 29.7 | 12.9 | 20.9 | 24.5 | 89 | 278 |
+| `squeeze=1` | 696, 702 | 1,082, 3,293 | 27.4 | 11.0 | 18.6 | 23.5 | 80 | 265 |
+| `slowack=1` | 699, 713 | 1,121, 2,841 | 28.0 | 11.1 | 19.1 | 21.4 | 88 | 258 |
+
+The p99 ranks nothing. It rose and fell over tens of seconds, across the settings. Three machines stood out, with gates of 44 to 65 ms where the others had 15 to 32. One lost 1.3 cores to
+its host's other guests, and two had pings of over 50 ms.
+
+3 x 2 cores with 3.9 used, 3 peers' machines, scale 0.017, 21,250 payments a second. This run **failed** too, with a p99 of 3,244 ms, at a scale that had passed on other machines:
+
+| Setting | p50, ms | p99, ms | Gate, ms | Ping, ms | Mesh packets | Peers' packets | Mesh, MB/s | Hub CPU, us a payment |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 690, 756 | 1,039, 1,139 | 19.6 | 2.1 | 2.8 | 15.2 | 51 | 177 |
+| `quick=1` | 671, 681 | 999, 991 | 17.2 | 2.3 | 3.1 | 15.5 | 52 | 180 |
+| `gather=5` | 1,177, 735 | 1,945, 1,104 | 23.4 | 2.3 | 2.7 | 14.1 | 54 | 172 |
+| `rest=4` | 619, 697 | 912, 1,097 | 16.1 | 2.1 | 3.2 | 16.3 | 53 | 173 |
+| `squeeze=1` | 735, 707 | 1,081, 1,039 | 20.7 | 2.1 | 2.6 | 15.3 | 46 | 184 |
+| `slowack=1` | 788, 711 | 1,185, 1,051 | 20.0 | 2.2 | 2.8 | 13.7 | 52 | 174 |
+
+The 1,177 ms was the first turn that counted, from 10 s, and may be left over from the run's start. One turn cannot tell that from a harm of `gather`.
+
+**The bottleneck is confirmed, and it goes by packets.** From 3 machines to 24, a machine's mesh packets grew 6.7 times for 1.5 times the payments, and the ping went from 2 ms to 12. Taking
+38% of those packets away, with the same bytes, took a third off the ping. Taking 10% of the bytes away did little. Raft has 90% of the bytes, but the packets that grow with the cluster are the letters'.
+
+**The real `saturate.toml` then passed at scale 0.2,** with `gather=10,quick=1,slowack=1,peers.slowack=1`:
+
+| Payments a second | Hub | Used | Peers | p99 | Pause | Gate | Ping | Mesh packets | Hub CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 250,000 | 24 x 6 of 8 | 67.3 | 34 | 893 / 916 | 364 ms | 14.3 ms | 6.9 ms | 12.9 | 269 us |
+
+That is one run, and **the machines changed as well as the code**: the three slow hub machines were replaced, and so were two of the peers', which also got two more. Nothing was run on that set without the switches, so the pass does not show that
+they were needed, or enough. On each of the 21 hub machines that stayed, the gate was shorter than its mean in the screening.
+
+Wrong guesses:
+
+- Merging the mesh's writes had been set aside, on a count of 6,000 packets a second and because [it cost latency on one host](sockets.md#the-mesh). That trial delayed Raft's messages too, and had three machines.
+- I expected the poller's pause to be the largest part of a commit. It was about 2 ms of 20 to 30.
+- I expected the peers' packets to dwarf the mesh's. They do on 3 machines. On 24 the mesh has 44% of them.
+- A shorter rest halved the turns' length on 24 machines, and gave most of that back in packets. It also cost 7% more CPU.
+
+`gather` deserves to be product where there are many machines, and `quick` perhaps: it took 19 to 75 ms off the median at both sizes, for 2% of the CPU. Neither has had a test or a fault.
+
+**All three targets stay missed.** The product's largest pass of `saturate.toml` is still scale 0.16. `three-candidates.toml` at scale 0.2 was not run, nor were 24 machines of 2 cores with any switch.
