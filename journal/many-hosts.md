@@ -308,7 +308,7 @@ Wrong guesses:
 - Merging the mesh's writes had been set aside, on a count of 6,000 packets a second and because [it cost latency on one host](sockets.md#the-mesh). That trial delayed Raft's messages too, and had three machines.
 - I expected the poller's pause to be the largest part of a commit. It was about 2 ms of 20 to 30.
 - I expected the peers' packets to dwarf the mesh's. They do on 3 machines. On 24 the mesh has 44% of them.
-- A shorter rest halved the turns' length on 24 machines, and gave most of that back in packets. It also cost 7% more CPU.
+- A shorter rest halved the turns' length on 24 machines, but took only 15 to 35 ms off the median. It added 11% to the mesh's packets and 7% to the CPU.
 
 `gather` deserves to be product where there are many machines, and `quick` perhaps: it took 19 to 75 ms off the median at both sizes, for 2% of the CPU. Neither has had a test or a fault.
 
