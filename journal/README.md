@@ -7,7 +7,7 @@ not kept current; [the manual](../README.md#manual) is.
 | --- | --- |
 | Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md) |
 | Protocol | [Settlements](settlement-protocol.md), [a channel's state](channel-state.md), [forwarding](forwarding.md), [the chain and the wallet](chain.md), [closing](onchain.md), [caveats that were wrong answers](caveats.md) |
-| Cluster | [Storage](storage.md), [restarting on an old disk](restart-rule.md), [changing machines](membership.md), [the front door](front-door.md), [silent machines](silent-machines.md), [overload](overload.md) |
+| Cluster | [Storage](storage.md), [restarting on an old disk](restart-rule.md), [changing machines](membership.md), [the front door](front-door.md), [silent machines](silent-machines.md), [busy workers](busy-workers.md), [overload](overload.md) |
 | Speed | [Overview](speed.md), [the curve](curve.md), [when to sign](when-to-sign.md), [onions](onions.md), [sockets](sockets.md), [an idle node](idle.md) |
 | Interfaces | [The API](api.md), [operators and wallets](operators.md) |
 | Checks | [The hazards](hazards.md), [the simulator](simulator.md), [the lab](lab.md) and [its many hosts](many-hosts.md), [the outside check](independent-check.md), [other implementations](interop.md), [the sources](sources.md) |

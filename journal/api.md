@@ -123,3 +123,9 @@ What was cut from the rest:
 | A page of channels asks several shards at once where each has few | 2 or 3 rounds and not 48, for a small hub of 48 shards. Not timed |
 | Closed channels are read from the page's start, and not all | Not timed |
 | The balance reads the wallet beside the shards; a page of peers describes only its own | Not timed apart |
+
+## A close booked under the wrong channel
+
+The outside check found two closes of one hub paying the same address (seed 861509563). The wallet repeats addresses once 20 are out, and the export
+took an address to name one channel. One close got both sweeps and the other none. The errors cancelled, so the export still reconciled: a close was
+the one entry whose cost is a remainder. A sweep is now matched by what it spends (28cbd21), and a test closes 24 channels at once.

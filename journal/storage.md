@@ -120,3 +120,15 @@ Several things above no longer hold. Shares are of the hub's CPU, on a busy host
 | Huge pages for the heap | The profile is full of cache misses, in a virtual machine | 706 against 686 us, within the noise. Not kept |
 
 Gathering for 1 ms gave way to the rests in [when-to-sign.md](when-to-sign.md).
+
+## A second pass
+
+| Change | Why | Result |
+| --- | --- | --- |
+| Writes go to the table 32 at a time, after two loops that only read what they will touch (e0f5577) | A write took about 750 ns, nearly all of it two cache misses in a row. Go has no prefetch, but loads that no branch waits for overlap | Applying went from 9.2% of the hub to 5.1%, and 4.9% at full size |
+| Our own per-commitment points are derived after a load, and the txids beside the signatures are stored apart (e0f5577) | They were rewritten with every commitment | With the next row, `harbor.toml` went from 4.2 to 3.8 kB a replica |
+| The cold record leaves out empty fields (b0bcd98) | It was mostly names and zeros | 1,861 to 1,124 bytes, and 3,197 to 2,119 with two candidates |
+| A checkpoint at least every two minutes (70be6a5) | An idle hub kept the last burst for ever: 315 MB of tables, and 224 MB of batches that pebble had not let go of | The live heap of 50,000 idle channels went from 895 MB to 360 |
+
+Small batches would also have freed pebble's memory, and were rejected. A crash between two of them leaves keys that the replay believes to be new,
+so that their deletion would leave no tombstone.

@@ -228,3 +228,12 @@ These are the rest, up to 52355af, read by the model that made the first review 
 
 One change to the outside check's rig is by that model itself, and **nobody else has read it.** A cut no longer takes the chain from a machine that is
 not yet answering, since the manual has such a machine stop (seed 589300587). The rest of the cut stands, and no limit, timing or draw changed.
+
+## A third review
+
+By the lead, who wrote neither change.
+
+| Change | Verdict |
+| --- | --- |
+| `TestEveryMachineIsReplacedAndTheFirstReturnsEmpty` brings the drained founder back at once (6bbf563) | **Justified, with the same assertions.** It had relied, unknowingly, on returning within 10 s. A drained machine that comes later is never dialled, holds nothing and answers nothing. That case has no test |
+| The simulator's rules for reversals, the page's pause count and the walk-through's txid (dc30483) | **Stricter.** Each only adds a condition |

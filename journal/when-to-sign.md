@@ -56,4 +56,13 @@ The first version let both ends linger on any settled payment, which makes two c
   end's lingering ran inside the pause, for up to 1.5 s of the 2 s. A message to hurry it would fix that, for perhaps 5% more. Now an
   end lingers only on its own settlements, which makes three commitments of four.
 
-The saving in CPU is **not measured**. The one comparison ran on a processor without vector lanes, where both commits were overloaded.
+The saving is small. These are alternating runs of `harbor.toml` cut to 26 s, at scale 0.1 and `load` 4 on four cores, with 398dbf7 and with
+the same code never finding traffic steady.
+
+| | Hub CPU per payment | Bytes, three replicas | p99 |
+| --- | --- | --- | --- |
+| Lingering | 897 and 939 us | 9,398 and 9,407 | 703 and 733 ms |
+| Not | 967 and 933 us | 9,772 and 9,804 | 765 and 745 ms |
+
+We expected an eighth of the CPU, and cannot show any. Few phones pay steadily, and a merchant's next payment comes before it could sign anyway. It stays for
+the 4% of bytes.
