@@ -231,9 +231,10 @@ not yet answering, since the manual has such a machine stop (seed 589300587). Th
 
 ## A third review
 
-By the lead, who wrote neither change.
+By the lead, who wrote none of them.
 
 | Change | Verdict |
 | --- | --- |
 | `TestEveryMachineIsReplacedAndTheFirstReturnsEmpty` brings the drained founder back at once (6bbf563) | **Justified, with the same assertions.** It had relied, unknowingly, on returning within 10 s. A drained machine that comes later is never dialled, holds nothing and answers nothing. That case has no test |
 | The simulator's rules for reversals, the page's pause count and the walk-through's txid (dc30483) | **Stricter.** Each only adds a condition |
+| A cut spares the chain of a machine that does not answer yet (63e6860) | **Justified.** A machine stops by design if its chain is silent at start-up, so the run had no way to pass. Its other links are still cut, and a machine that answers loses its chain as before |
