@@ -75,7 +75,7 @@ program, which the kernel maps in large pieces and all of them share. The result
 
 ## Runs on one host, before there were machines
 
-Three attempts to start virtual machines were refused for lack of capacity, and charged 67 core-hours.
+Three attempts to start virtual machines were refused for lack of capacity.
 Every run below had 6 cores of one 32-core AMD EPYC host with ext4, shared with other work, so the latencies say
 little. *Short* is `harbor.toml`'s peers for 20 s, with 1,100 payments a second at scale 1 and one wave of 300.
 

@@ -40,3 +40,19 @@ for 162,586 payments, each at half the cost of a forward. The outgoing shard now
 At scale 0.3, `load` 2.5 passes and 3 does not. At 6 the hub carried 8,815 payments a second at 412 us each, over twice the passing run's
 rate, because a hub that is behind has full batches. It still swings: some seconds had under 250 successes, and the 30 s after the rush
 averaged 6,328. The longest pause was 1,898 ms, which leaves little room.
+
+## At full size
+
+`harbor.toml` on four cores. With 46,000 phones coming and going, about 1.6 of them are spent whatever the load.
+
+| Commit | `load` | The peers' cores | Successes a second | Longest pause | |
+| --- | --- | --- | --- | --- | --- |
+| 52355af | 0.3 | 10 | 1,629 | 555 ms | Passed |
+| 32d35a7 | 0.35 | 8 | 1,907 | 578 ms | Failed its p99 |
+| 8b237db | 0.5 | 10 | 2,717 | 1,371 ms | Failed its p99 |
+| 32d35a7 | 0.6 | 14 | 3,270 | 1,076 ms | Failed its p99. Every payment succeeded |
+| 32d35a7 | 0.7 | 10 | 3,604 | **4,232 ms** | 5% never succeeded, and 96 channels paused too long |
+
+Each end stops a pause at 1.75 s, so 4.2 s had to be two pauses with under 500 ms between them. The hub rested 700 ms by its own clock, but a member that was
+behind got the end of one attempt together with the start of the next. A member now rests by its own clock too (398dbf7), and a test with a slow link fails without
+that. Others of the 96 were about 2.1 s, which may be Steps that came late on starved peers. That run has not been repeated, so neither reading is proved.

@@ -35,26 +35,72 @@ The rest is flat. The top cost was attacked four times as it moved: a fixed cost
 then stored bytes and writes, then the collector. What remains is mostly that a lone payment takes eight commitments and twelve socket
 operations. Longer rests buy CPU with latency: 615 us at 20 ms, against 710 us at 10 ms.
 
+## The second round
+
+Failover pings, the event log and metrics were added in between. One run each, on 12 hub cores unless it says otherwise.
+
+| Commit | Run | Hub / peers' CPU per payment | p99 clear / splicing | |
+| --- | --- | --- | --- | --- |
+| 4a146a4 | `harbor`, `load` 2, profiled | 816 / 1,340 us | 2,840 / 3,573 ms | **Failed** |
+| 52355af | `load` 1.75 | 784 / 1,397 us | 1,178 / 1,530 ms | **Failed** |
+| 52355af | `load` 1.5 | 819 / 1,513 us | 834 / 1,024 ms | **Failed** |
+| 52355af | `load` 1.4 | 791 / 1,415 us | 736 / 840 ms | Passed |
+| 4a146a4 | `saturate`, scale 0.04, profiled | 199 / 343 us | 3,555 / 2,493 ms | **Failed.** 27 of the 32 cores were busy |
+| 09bbf14 | `three-candidates`, scale 0.006, 5 cores of a crowded host | 334 / 455 us | 2,567 / 2,089 ms | **Failed** |
+| 9f75ae4 | `restart-storm`, on a crowded host | 1,672 / 2,368 us | 723 / 831 ms | Passed |
+| 52355af | `restart-storm` on 18 cores, beside another run | 1,147 / 2,551 us | 925 / 1,026 ms | **Failed** |
+| 52355af | `slow-disk` on 16 cores, beside the next | 881 / 1,593 us | 1,901 / 1,533 ms | **Failed** |
+| 52355af | The same without its backlogs | 889 / 1,619 us | 2,573 / 1,754 ms | **Failed** |
+
+To save time we gave those last three half a host each, which was too little: in the last two the generator itself ran 300 to 500 ms late. Both files were then run once
+on the whole host, unchanged, and are in [the manual](../docs/performance.md). By a slip, `restart-storm.toml` shared all its cores with `slow-disk.toml`
+without backlogs; both passed, the second with a clear p99 of 1,068 ms. No audit of money or state failed in any run.
+
+**The headline fell, from `load` 1.5 to 1.4.** Seconds with late payments are those in which the peers are busiest, and the peers now cost 1,513 us at 1.5 where they cost
+1,224. Their profile puts about 7% on the pings that find a silent machine and on their timers. The rest is unexplained; the same curve work also took about 10% longer
+that evening. The two commits were not run alternately. We kept the pings, since they take a frozen machine from 15 s to under 3.
+
+| Attack on CPU | Result |
+| --- | --- |
+| [Overlapping the table's cache misses, and storing less](storage.md#a-second-pass) | Applying went from 9% to 5% |
+| Profile-guided compilation | 637 and 696 us against 706 and 681, alternately. Not kept |
+| Headroom that follows allocation (52355af) | The collector was 8.6%. 816 us at `load` 2 before and 784 at 1.75 after, for 2.4 GB more memory |
+| A new timer in place of one that is reset to an earlier time (32d35a7) | The runtime's walk of its timers went from 5.7% of the peers to 0.2% |
+
+## One idle payment
+
+A trace of its 12 ms shows eleven gates in a row: 5.5 ms of flushes, 2.5 ms of Steps, and 4.5 ms of wake-ups and sockets. We tried a rough version of one attack on each kind of wait.
+The host was crowded, and the medians of three alternating runs each show mostly that.
+
+| | p50, ms |
+| --- | --- |
+| As it is | 12.2, 13.6, 11.9 |
+| The worker writes to the mesh itself | 12.3, 13.1, 13.7 |
+| A preimage goes to the other shard ahead of the gate, as well as by mail | 13.9, 11.9, 12.9 |
+| The log overwrites a file of zeros. Alone, that saves up to 120 us a flush | 13.0, 13.7, 10.3 |
+| All three | 11.8, 10.1, 12.8 |
+
+Together they might just reach 10 ms. None was kept or committed: each adds a second path beside one that the fault tests cover, for a millisecond that no phone would notice.
+
 ## The targets
 
 | Target | Measured | |
 | --- | --- | --- |
-| `harbor.toml`: 500 us a payment | 804 us at `load` 1.5. Higher loads were not run in full | Missed |
-| 1,000 a second for each hub core | 680. At scale 0.3 on 4 cores, 1,020 | Missed |
-| `saturate.toml` at scale 0.04, 150 us | 244 us at scale 0.02 | Not run at that scale |
-| 4 kB per payment per replica | 4.2 kB at `load` 1.5 | Missed |
-| One idle payment in 10 ms | 13 ms | Missed, and not yet attacked |
-| Longest pause 1 s | 447 ms | Met |
-| 300 splices broadcast in 3 s | 1.6 to 1.8 s | Met |
-| Three candidates, the slow disk, idle memory | | Not run |
-
-The baseline commit and lnd were not run alternately with this code. Against lnd's 7.6 ms from the design's measurements, 804 us is 9.5
-times, and 244 us on full channels 31 times.
+| `harbor.toml`: 500 us a payment | 791 us | Missed |
+| 1,000 a second for each hub core | 635 | Missed |
+| `saturate.toml` at scale 0.04, 150 us | Fails there, at 199 us. Passes at 0.02 | Missed |
+| Three candidates: 1.5 times the CPU | 1.3 | Met |
+| Three candidates: 400 more bytes | 505, after the txids, the cold record and lingering. What is left is mostly the signatures themselves | Missed |
+| 4 kB per payment per replica | 3.9 kB | Met |
+| One idle payment in 10 ms | 12 ms | Missed |
+| Longest pause 1 s | 406 ms | Met |
+| 300 splices broadcast in 3 s | 1.7 to 1.9 s | Met |
+| A backlog raises the clear p99 by under 10% | 1,002 ms with it, and 1,068 without on shared cores | Met, on a poor control |
+| 32 kB an idle channel, and flat | 22 kB, after [a change](storage.md#a-second-pass) from 37. Live heap flat, resident up 8% | Met |
 
 ## Leads
 
-- Derive our own delayed and HTLC keys from their secrets: a `Public` in place of a `TweakAdd`, about eight times a payment.
-- A retried payment makes two calls, the first only to learn its attempt number.
-- A channel's cold record is about 2 kB of CBOR with field names, and is rewritten many times while it opens. That may be the 7 GB peak.
-- A hub from `spliced init` has 48 shards. Every figure here is for 9 or fewer.
-- An idle hub of 9 shards uses a third of a core.
+- A lone payment takes twelve socket operations and up to eight commitments. Nothing short of a change to the protocol removes those.
+- A peer looks up three absent keys a payment, which is 6% of the lab's peers.
+- `Draft.Scan` walks all of a group's recent writes.
+- At 100 payments a second, nothing is batched and the hub is no cheaper than lnd.
