@@ -95,7 +95,7 @@ Together they might just reach 10 ms. None was kept or committed: each adds a se
 | One idle payment in 10 ms | 12 ms | Missed |
 | Longest pause 1 s | 406 ms | Met |
 | 300 splices broadcast in 3 s | 1.7 to 1.9 s | Met |
-| A backlog raises the clear p99 by under 10% | 1,002 ms with it, and 1,068 without on shared cores | Met, on a poor control |
+| A backlog raises the clear p99 by under 10% | 1,002 ms with it, and 972 without, each alone on the host | Met |
 | 32 kB an idle channel, and flat | 22 kB, after [a change](storage.md#a-second-pass) from 37. Live heap flat, resident up 8% | Met |
 
 ## Leads
