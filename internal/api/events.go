@@ -40,10 +40,18 @@ func eventView(e *node.Event) *pb.Event {
 			LocalChangeSat: int64(b.LocalDelta), RemoteChangeSat: int64(b.RemoteDelta),
 		}}
 	case *op.Wake:
-		view.Subject = &pb.Event_Wake{Wake: &pb.Wake{
-			NodeId: b.Peer.String(), Channel: b.Channel.String(), PaymentHash: b.Hash.String(),
-			AmountMsat: int64(b.Amount), Until: timestamp(b.Until),
-		}}
+		view.Subject = &pb.Event_Wake{Wake: wakeView(b)}
+	}
+	return view
+}
+
+func wakeView(w *op.Wake) *pb.Wake {
+	view := &pb.Wake{
+		NodeId: w.Peer.String(), Channel: w.Channel.String(), AmountMsat: int64(w.Amount), Until: timestamp(w.Until),
+		Reason: status[pb.WakeReason](w.Reason.String()), ExpiryHeight: w.Expiry,
+	}
+	if w.Reason != op.WakeSettlement {
+		view.PaymentHash = w.Hash.String()
 	}
 	return view
 }

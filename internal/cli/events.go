@@ -73,7 +73,7 @@ func eventCells(e *pb.Event) []any {
 	case *pb.Event_Payment:
 		return []any{"payment", s.Payment.PaymentHash, s.Payment.Status, msat(s.Payment.AmountMsat)}
 	case *pb.Event_Wake:
-		return []any{"wake", s.Wake.NodeId, msat(s.Wake.AmountMsat), "until", s.Wake.Until}
+		return []any{"wake", s.Wake.NodeId, msat(s.Wake.AmountMsat), "until", s.Wake.Until, s.Wake.Reason}
 	}
 	return []any{"unknown"}
 }

@@ -14,7 +14,7 @@ import (
 //   - *Splice, *Invoice or *Payment, when its status changes
 //   - *Resized, when a splice locks
 //   - *Pause, when one ends
-//   - *Wake, when a payment begins to wait for a peer that is offline
+//   - *Wake, when something begins to wait for a peer that is offline or silent
 type Observer func(event any)
 
 // Pause is a time in which one end of a channel took no new payments because of a splice.
@@ -26,11 +26,29 @@ type Pause struct {
 	Settlement uint64
 }
 
-// Wake says that a payment waits for a peer to connect, and is refused if it has not by Until.
+// Wake asks for a peer's app to be started, because something waits for it.
 type Wake struct {
 	Peer    ln.NodeID
 	Channel ln.ShortID
-	Hash    ln.Hash
-	Amount  ln.Msat
-	Until   time.Time
+	// Hash and Amount are zero for a settlement.
+	Hash   ln.Hash
+	Amount ln.Msat
+	// Until is when the waiting ends. It is zero for an HTLC, which has an Expiry instead.
+	Until  time.Time
+	Reason WakeReason `cbor:",omitzero"`
+	Expiry uint32     `cbor:",omitzero"`
 }
+
+// WakeReason says what waits for a peer.
+type WakeReason uint8
+
+const (
+	// WakePayment is a payment that has not been signed to the peer, and is refused at Until.
+	WakePayment WakeReason = iota
+	// WakeHTLC is a committed payment, in either direction. It closes the channel if it expires unfinished.
+	WakeHTLC
+	// WakeSettlement is a settlement or its replacement, which goes ahead without the peer at Until.
+	WakeSettlement
+)
+
+func (r WakeReason) String() string { return [...]string{"payment", "htlc", "settlement"}[r] }

@@ -71,7 +71,7 @@ func (s *shard) park(e *entry, o router.Offer) bool {
 	p := &parked{serial: s.lot.next, until: s.shared.Now.Add(s.HoldFor), offer: o}
 	s.env.Create(p.key(), codec.Marshal(p))
 	s.lot.add(p)
-	s.report(&op.Wake{Peer: e.Peer, Channel: e.Alias, Hash: o.Hash, Amount: o.Amount, Until: p.until})
+	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: p.until})
 	return true
 }
 
@@ -92,7 +92,7 @@ func (s *shard) releaseParked(channels []*entry) {
 		return
 	}
 	for _, e := range channels {
-		if !e.Online() {
+		if !s.awake(e) {
 			continue
 		}
 		for _, p := range slices.Clone(s.lot.byChannel[e.Alias]) {

@@ -378,6 +378,62 @@ func (SettlementStatus) EnumDescriptor() ([]byte, []int) {
 	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
+// WakeReason says what waits for a peer.
+type WakeReason int32
+
+const (
+	WakeReason_WAKE_REASON_UNSPECIFIED WakeReason = 0
+	// A payment that has not been signed to it.
+	WakeReason_WAKE_REASON_PAYMENT WakeReason = 1
+	// A committed payment, in either direction. It closes the channel if it expires unfinished.
+	WakeReason_WAKE_REASON_HTLC WakeReason = 2
+	// A settlement, or its replacement.
+	WakeReason_WAKE_REASON_SETTLEMENT WakeReason = 3
+)
+
+// Enum value maps for WakeReason.
+var (
+	WakeReason_name = map[int32]string{
+		0: "WAKE_REASON_UNSPECIFIED",
+		1: "WAKE_REASON_PAYMENT",
+		2: "WAKE_REASON_HTLC",
+		3: "WAKE_REASON_SETTLEMENT",
+	}
+	WakeReason_value = map[string]int32{
+		"WAKE_REASON_UNSPECIFIED": 0,
+		"WAKE_REASON_PAYMENT":     1,
+		"WAKE_REASON_HTLC":        2,
+		"WAKE_REASON_SETTLEMENT":  3,
+	}
+)
+
+func (x WakeReason) Enum() *WakeReason {
+	p := new(WakeReason)
+	*p = x
+	return p
+}
+
+func (x WakeReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WakeReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_spliced_v1_types_proto_enumTypes[6].Descriptor()
+}
+
+func (WakeReason) Type() protoreflect.EnumType {
+	return &file_spliced_v1_types_proto_enumTypes[6]
+}
+
+func (x WakeReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WakeReason.Descriptor instead.
+func (WakeReason) EnumDescriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
 // Error is the detail of every failed call, and the cause of a failed payment.
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2184,15 +2240,19 @@ func (x *Resized) GetRemoteChangeSat() int64 {
 	return 0
 }
 
-// Wake says that a payment waits for a peer that is offline.
+// Wake asks for a peer's app to be started: something waits for it, and it is offline or silent.
 type Wake struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	NodeId      string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Channel     string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	PaymentHash string                 `protobuf:"bytes,3,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
-	AmountMsat  int64                  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
-	// The payment is refused if the peer has not connected by then.
-	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Channel string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	// Empty for a settlement.
+	PaymentHash string `protobuf:"bytes,3,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	AmountMsat  int64  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// If the peer has not come by then, the payment is refused or the settlement goes on without it. Absent for an HTLC.
+	Until  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	Reason WakeReason             `protobuf:"varint,6,opt,name=reason,proto3,enum=spliced.v1.WakeReason" json:"reason,omitempty"`
+	// The block at which an HTLC expires.
+	ExpiryHeight  uint32 `protobuf:"varint,7,opt,name=expiry_height,json=expiryHeight,proto3" json:"expiry_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2260,6 +2320,20 @@ func (x *Wake) GetUntil() *timestamppb.Timestamp {
 		return x.Until
 	}
 	return nil
+}
+
+func (x *Wake) GetReason() WakeReason {
+	if x != nil {
+		return x.Reason
+	}
+	return WakeReason_WAKE_REASON_UNSPECIFIED
+}
+
+func (x *Wake) GetExpiryHeight() uint32 {
+	if x != nil {
+		return x.ExpiryHeight
+	}
+	return 0
 }
 
 var File_spliced_v1_types_proto protoreflect.FileDescriptor
@@ -2445,14 +2519,16 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04txid\x18\x03 \x01(\tR\x04txid\x12!\n" +
 	"\fcapacity_sat\x18\x04 \x01(\x03R\vcapacitySat\x12(\n" +
 	"\x10local_change_sat\x18\x05 \x01(\x03R\x0elocalChangeSat\x12*\n" +
-	"\x11remote_change_sat\x18\x06 \x01(\x03R\x0fremoteChangeSat\"\xaf\x01\n" +
+	"\x11remote_change_sat\x18\x06 \x01(\x03R\x0fremoteChangeSat\"\x84\x02\n" +
 	"\x04Wake\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12!\n" +
 	"\fpayment_hash\x18\x03 \x01(\tR\vpaymentHash\x12\x1f\n" +
 	"\vamount_msat\x18\x04 \x01(\x03R\n" +
 	"amountMsat\x120\n" +
-	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until*\xbd\x01\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12.\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x16.spliced.v1.WakeReasonR\x06reason\x12#\n" +
+	"\rexpiry_height\x18\a \x01(\rR\fexpiryHeight*\xbd\x01\n" +
 	"\rChannelStatus\x12\x1e\n" +
 	"\x1aCHANNEL_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_OPENING\x10\x01\x12\x17\n" +
@@ -2495,7 +2571,13 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x19SETTLEMENT_STATUS_SIGNING\x10\x04\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_BROADCAST\x10\x05\x12\x1c\n" +
 	"\x18SETTLEMENT_STATUS_LOCKED\x10\x06\x12\x1f\n" +
-	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\aB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a*t\n" +
+	"\n" +
+	"WakeReason\x12\x1b\n" +
+	"\x17WAKE_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13WAKE_REASON_PAYMENT\x10\x01\x12\x14\n" +
+	"\x10WAKE_REASON_HTLC\x10\x02\x12\x1a\n" +
+	"\x16WAKE_REASON_SETTLEMENT\x10\x03B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_types_proto_rawDescOnce sync.Once
@@ -2509,7 +2591,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_types_proto_rawDescData
 }
 
-var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
@@ -2518,58 +2600,60 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(SpliceMode)(0),               // 3: spliced.v1.SpliceMode
 	(SpliceStatus)(0),             // 4: spliced.v1.SpliceStatus
 	(SettlementStatus)(0),         // 5: spliced.v1.SettlementStatus
-	(*Error)(nil),                 // 6: spliced.v1.Error
-	(*ChannelBalance)(nil),        // 7: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),         // 8: spliced.v1.WalletBalance
-	(*Coin)(nil),                  // 9: spliced.v1.Coin
-	(*Peer)(nil),                  // 10: spliced.v1.Peer
-	(*Policy)(nil),                // 11: spliced.v1.Policy
-	(*Hint)(nil),                  // 12: spliced.v1.Hint
-	(*Channel)(nil),               // 13: spliced.v1.Channel
-	(*Candidate)(nil),             // 14: spliced.v1.Candidate
-	(*Invoice)(nil),               // 15: spliced.v1.Invoice
-	(*Payment)(nil),               // 16: spliced.v1.Payment
-	(*Splice)(nil),                // 17: spliced.v1.Splice
-	(*Settlement)(nil),            // 18: spliced.v1.Settlement
-	(*Member)(nil),                // 19: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 20: spliced.v1.SettlementTransaction
-	(*Event)(nil),                 // 21: spliced.v1.Event
-	(*Resized)(nil),               // 22: spliced.v1.Resized
-	(*Wake)(nil),                  // 23: spliced.v1.Wake
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(WakeReason)(0),               // 6: spliced.v1.WakeReason
+	(*Error)(nil),                 // 7: spliced.v1.Error
+	(*ChannelBalance)(nil),        // 8: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),         // 9: spliced.v1.WalletBalance
+	(*Coin)(nil),                  // 10: spliced.v1.Coin
+	(*Peer)(nil),                  // 11: spliced.v1.Peer
+	(*Policy)(nil),                // 12: spliced.v1.Policy
+	(*Hint)(nil),                  // 13: spliced.v1.Hint
+	(*Channel)(nil),               // 14: spliced.v1.Channel
+	(*Candidate)(nil),             // 15: spliced.v1.Candidate
+	(*Invoice)(nil),               // 16: spliced.v1.Invoice
+	(*Payment)(nil),               // 17: spliced.v1.Payment
+	(*Splice)(nil),                // 18: spliced.v1.Splice
+	(*Settlement)(nil),            // 19: spliced.v1.Settlement
+	(*Member)(nil),                // 20: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 21: spliced.v1.SettlementTransaction
+	(*Event)(nil),                 // 22: spliced.v1.Event
+	(*Resized)(nil),               // 23: spliced.v1.Resized
+	(*Wake)(nil),                  // 24: spliced.v1.Wake
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	11, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
+	12, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 1: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	14, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
-	12, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
+	15, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	13, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
 	1,  // 4: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	24, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	24, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	25, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	25, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 7: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	6,  // 8: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	24, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	7,  // 8: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	25, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
 	4,  // 10: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	24, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	25, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
 	5,  // 12: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	19, // 13: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	20, // 14: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	24, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	24, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	24, // 17: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	13, // 18: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	17, // 19: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	18, // 20: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	15, // 21: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	16, // 22: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	22, // 23: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	23, // 24: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	24, // 25: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 13: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	21, // 14: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	25, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	25, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	25, // 17: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	14, // 18: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	18, // 19: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	19, // 20: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	16, // 21: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	17, // 22: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	23, // 23: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	24, // 24: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	25, // 25: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 26: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -2591,7 +2675,7 @@ func file_spliced_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
