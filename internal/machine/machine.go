@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/config"
@@ -28,7 +30,21 @@ const chainTimeout = 30 * time.Second
 type Setup struct {
 	Dir    config.Dir
 	Config *config.Config
-	seed   keys.Seed
+	// Hardware may be set before Start.
+	Hardware Hardware
+	seed     keys.Seed
+}
+
+// Hardware stands between a machine and its disk and network. What is left zero is the operating system's.
+type Hardware struct {
+	Disk vfs.FS
+	// Mesh and DialMesh reach the other machines.
+	Mesh     net.Listener
+	DialMesh func(ctx context.Context, addr string) (net.Conn, error)
+	// Door wraps the listener for peers.
+	Door func(net.Listener) net.Listener
+	// Workers is how many goroutines run groups. Zero suits the cores.
+	Workers int
 }
 
 // Load refuses a directory whose settings, seed and data do not belong together.
@@ -54,13 +70,14 @@ type Machine struct {
 func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (*Machine, error) {
 	// The Host comes first, so that a second process hears of the directory's lock, not of a port.
 	settings := s.Dir.Replica(s.Config, s.seed)
-	settings.Log = log
+	hw := s.Hardware
+	settings.FS, settings.Listener, settings.Dial, settings.Workers, settings.Log = hw.Disk, hw.Mesh, hw.DialMesh, hw.Workers, log
 	host, err := replica.Open(settings)
 	if err != nil {
 		return nil, err
 	}
 	m := &Machine{Host: host}
-	if m.chain, err = dialChain(ctx, s.Config, log); err != nil {
+	if m.chain, err = DialChain(ctx, s.Config, log); err != nil {
 		host.Close()
 		return nil, err
 	}
@@ -79,7 +96,8 @@ func (m *Machine) Close() error {
 	return m.Host.Close()
 }
 
-func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
+// DialChain connects to the chain server that the settings name, and checks its network.
+func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
 	defer cancel()
 	c := cfg.Chain
@@ -94,11 +112,11 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chai
 	return source, nil
 }
 
-func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
-	c := s.Config
+// NodeConfig turns the settings into a node's. The caller adds what it runs on.
+func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	cfg := node.Config{
-		Seed: s.seed, Params: c.Params(), Host: m.Host, Chain: m.chain, Shards: c.Shards,
-		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), Observer: observer, Log: log, HoldFor: c.Forwarding.Hold(),
+		Seed: seed, Params: c.Params(), Shards: c.Shards,
+		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
 		Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees: settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Accept: channel.Acceptance{
@@ -108,12 +126,24 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
+	}
+	return cfg
+}
+
+func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
+	c := s.Config
+	cfg := NodeConfig(c, s.seed)
+	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
+	if c.Role == config.Hub {
 		headroom.Keep(headroom.ForHub(runtime.GOMAXPROCS(0)))
 	}
 	if c.Peer.Listen != "" {
 		var err error
 		if cfg.Listener, err = net.Listen("tcp", c.Peer.Listen); err != nil {
 			return nil, fmt.Errorf("peer.listen: %w", err)
+		}
+		if door := s.Hardware.Door; door != nil {
+			cfg.Listener = door(cfg.Listener)
 		}
 	}
 	return node.Start(cfg)
