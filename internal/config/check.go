@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/node"
 )
 
 const (
@@ -94,6 +95,9 @@ func (a API) check() error {
 }
 
 func (p Peer) check() error {
+	if p.Onions != node.AutoOnions && p.Onions != node.FullOnions && p.Onions != node.ShortOnions {
+		return fmt.Errorf("peer.onions: is %q, but must be auto, full or short", p.Onions)
+	}
 	if p.Listen == "" {
 		return nil
 	}

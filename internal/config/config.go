@@ -56,7 +56,8 @@ type API struct {
 
 // Peer says where Lightning peers connect. An empty Listen means that the node only dials.
 type Peer struct {
-	Listen string `toml:"listen"`
+	Listen string      `toml:"listen"`
+	Onions node.Onions `toml:"onions"`
 }
 
 // Chain says how to reach a Bitcoin node.
@@ -113,6 +114,7 @@ func Default(role Role) *Config {
 	c := &Config{
 		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, LogLevel: "info",
 		API:        API{Listen: "127.0.0.1:9835"},
+		Peer:       Peer{Onions: node.AutoOnions},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms"},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
@@ -150,7 +152,7 @@ func Parse(data []byte) (*Config, error) {
 func (c *Config) Trim() {
 	values := []*string{
 		&c.Network, &c.LogLevel, &c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees,
-		(*string)(&c.Role), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
+		(*string)(&c.Role), (*string)(&c.Peer.Onions), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
 	}
 	for i := range c.Cluster.Machines {
 		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer)

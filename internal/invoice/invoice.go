@@ -61,7 +61,12 @@ const featureShortOnion = 301
 func (inv *Invoice) TakesShortOnions() bool { return slices.Contains(inv.Features, featureShortOnion) }
 
 // OwnFeatures lists the bits that this node's invoices set.
-func OwnFeatures() []int { return append(standardFeatures(), featureShortOnion) }
+func OwnFeatures(shortOnions bool) []int {
+	if shortOnions {
+		return append(standardFeatures(), featureShortOnion)
+	}
+	return standardFeatures()
+}
 
 func standardFeatures() []int { return []int{featureTLVOnion, featureSecret, featureMultiPart + 1} }
 

@@ -50,10 +50,14 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	if err != nil {
 		return nil, err
 	}
+	short, err := n.usesShortOnions(ctx)
+	if err != nil {
+		return nil, err
+	}
 	inv := invoice.Invoice{
 		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
 		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
-		FinalDelta: router.DefaultFinalDelta, Hints: hints, Features: invoice.OwnFeatures(),
+		FinalDelta: router.DefaultFinalDelta, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
 	rand.Read(inv.Secret[:])
 	var preimage *ln.Preimage
@@ -162,11 +166,16 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 			return nil, err
 		}
 	}
+	short := inv.TakesShortOnions()
+	if short {
+		if short, err = n.usesShortOnions(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return n.Pay(ctx, &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
-		// A short onion tells the next node that we began the route, which it knows of a phone but not of a hub.
-		ShortOnion: !n.cfg.Coordinator && inv.TakesShortOnions(),
+		ShortOnion: short,
 	})
 }
 

@@ -59,6 +59,8 @@ type Config struct {
 	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
 	// on a hub, and a negative time that it is refused at once.
 	HoldFor time.Duration
+	// Onions is AutoOnions if empty.
+	Onions Onions
 	// Birth is for a node restored from its seed: a height from before its first coin or channel. It
 	// finds its coins from there, and its money in the commitments of each peer that it connects to.
 	Birth int32

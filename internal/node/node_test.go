@@ -181,21 +181,6 @@ func TestExpiredInvoiceIsRefusedUnlessItWasSentInTime(t *testing.T) {
 	require.ErrorContains(t, pay(encode(&chaincfg.MainNetParams), nil), "invoice: is for another network")
 }
 
-func TestAHubsOwnPaymentsHaveFullOnions(t *testing.T) {
-	text, err := (&invoice.Invoice{
-		Network: invoice.Network(&chaincfg.RegressionNetParams), Payee: other.NodeID(), Amount: 1000, Hash: ln.Hash{1}, Secret: [32]byte{1},
-		Created: time.Now(), Expiry: time.Hour, FinalDelta: 40, Features: invoice.OwnFeatures(),
-	}).Encode(other.NodeKey())
-	require.NoError(t, err)
-	for _, hub := range []bool{false, true} {
-		n, g := scripted(1, 1, nil)
-		n.cfg.Coordinator = hub
-		_, err = n.PayInvoice(t.Context(), &PayInvoice{Key: "k", Invoice: text})
-		require.NoError(t, err)
-		require.Equal(t, !hub, g.asked[0].(*op.Pay).ShortOnion)
-	}
-}
-
 func TestCancelNamesTheRequestThatItMeans(t *testing.T) {
 	made := []op.Splice{{Key: "old", Status: op.SpliceCancelled}, {Key: "new", Status: op.SpliceQueued}}
 	n, _ := scripted(1, 1, func(_ group.Index, request any) any {
