@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -43,7 +44,9 @@ func (t *Tx) Stripped() []byte {
 type Block struct {
 	Cursor
 	Prev chainhash.Hash
-	Txs  []*Tx
+	// Stamp is the time in its header.
+	Stamp time.Time
+	Txs   []*Tx
 
 	byID     map[chainhash.Hash]*Tx
 	spenders map[wire.OutPoint]*Tx
@@ -55,6 +58,7 @@ func NewBlock(height int32, b *wire.MsgBlock) *Block {
 	block := &Block{
 		Cursor:   Cursor{height, b.BlockHash()},
 		Prev:     b.Header.PrevBlock,
+		Stamp:    b.Header.Timestamp,
 		Txs:      make([]*Tx, len(b.Transactions)),
 		byID:     make(map[chainhash.Hash]*Tx, len(b.Transactions)),
 		spenders: map[wire.OutPoint]*Tx{},

@@ -39,6 +39,7 @@ type Client struct {
 	poll    time.Duration
 	fees    feeSource
 	genesis chainhash.Hash
+	lookout *Lookout
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	// These wake the goroutines that follow, broadcast and look into the mempool.
@@ -132,6 +133,9 @@ func (c *Client) Tip() Cursor {
 	defer c.mu.Unlock()
 	return c.tip
 }
+
+// Lookout implements Source.
+func (c *Client) Lookout() *Lookout { return c.lookout }
 
 // FeeRate implements Source.
 func (c *Client) FeeRate() ln.FeeRate {

@@ -22,6 +22,8 @@ type Output struct {
 type Source interface {
 	// Tip is the best block known.
 	Tip() Cursor
+	// Lookout judges whether Tip is the present. It is nil for a Source that cannot be behind.
+	Lookout() *Lookout
 	// FeeRate is the market's, and at least ln.MinFeeRate.
 	FeeRate() ln.FeeRate
 	// Next delivers one block, the one that follows after, when there is one. If after has left

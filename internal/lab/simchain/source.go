@@ -24,6 +24,8 @@ type waiter struct {
 
 func (s source) Tip() chain.Cursor { return s.c.Tip() }
 
+func (source) Lookout() *chain.Lookout { return nil }
+
 func (s source) FeeRate() ln.FeeRate { return max(s.c.FeeRate(), ln.MinFeeRate) }
 
 func (s source) Next(after chain.Cursor, deliver func(*chain.Block)) {

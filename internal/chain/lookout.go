@@ -1,0 +1,255 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// DefaultMaxTipAge suits a chain with a block every ten minutes, which is that long without one less
+// than once a year. It is 12 blocks, of the 80 that a forward has in hand.
+const DefaultMaxTipAge = 2 * time.Hour
+
+// journal/seeing-the-chain.md has the reasons for these.
+const (
+	// A server is silent once its calls have failed for failingFor, or one has gone unanswered for hangingFor.
+	failingFor = 2 * time.Second
+	hangingFor = 10 * time.Second
+	// maxLag blocks may be missing, since servers never hear of one at the same moment.
+	maxLag = FinalDepth - 1
+	// catchUpTime is what our server has to fetch the blocks that others have.
+	catchUpTime = 3 * time.Second
+	// syncStall without a block means that a syncing server is not on its way to its headers.
+	syncStall = 30 * time.Second
+	// suspendedAfter is how late a Beat must be to show that the process was not running.
+	suspendedAfter = 2 * time.Second
+	// complaintLife and hearsayLife are how long a group's and a peer's word hold without being repeated.
+	complaintLife = 5 * time.Second
+	hearsayLife   = 30 * time.Second
+	// bitcoind reports an initial download whenever it starts on a tip that is older than idleTip.
+	idleTip = 24 * time.Hour
+)
+
+// Lookout weighs all that is known about how current a Source's tip is. It has no clock of its own,
+// and is safe for concurrent use. A nil Lookout always sees.
+type Lookout struct {
+	// MaxTipAge is zero on a chain whose blocks come on command.
+	MaxTipAge time.Duration
+	// Period is the time between calls of Beat. If it is zero, only Woke tells of a suspension.
+	Period time.Duration
+	// Quorum is the fewest peers whose word counts.
+	Quorum int
+
+	mu     sync.Mutex
+	report Report
+	// open is when the oldest question without an answer was asked, and failure what has come of it.
+	open    time.Time
+	failure error
+	// moved is when the tip last rose.
+	moved, beat, awake time.Time
+	waking             bool
+
+	starvedAt  time.Time
+	starvedFor int32
+	refusal    error
+
+	witnesses map[string]int32
+	hearsay   map[ln.NodeID]claim
+	// rumour is the height that most peers have, and doubt the oldest claim that our tip is short of.
+	rumour, doubt claim
+}
+
+// claim is somebody's word that a height has been reached.
+type claim struct {
+	who    string
+	height int32
+	at     time.Time
+}
+
+// Beat says that the process is running.
+func (l *Lookout) Beat(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.checkBeat(now)
+	l.beat = now
+}
+
+func (l *Lookout) checkBeat(now time.Time) {
+	// A device that sleeps stops its monotonic clock, so the wall clock is asked too.
+	if l.Period > 0 && !l.beat.IsZero() && max(now.Sub(l.beat), now.Round(0).Sub(l.beat)) > l.Period+suspendedAfter {
+		l.wake(now)
+	}
+}
+
+// Woke says that the process has been suspended until now.
+func (l *Lookout) Woke(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wake(now)
+}
+
+func (l *Lookout) wake(now time.Time) {
+	l.beat, l.awake, l.waking = now, now, true
+	l.open, l.failure = now, nil
+}
+
+// Asked says that the server is being asked for a Report. Answered or Failed follows, unless it hangs.
+func (l *Lookout) Asked(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.checkBeat(now); l.open.IsZero() {
+		l.open = now
+	}
+}
+
+// Failed says that the question got no Report.
+func (l *Lookout) Failed(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failure = err
+}
+
+// Answered takes the Report that was asked for at the given time. The Source's Tip must be r's by now.
+func (l *Lookout) Answered(asked time.Time, r Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.Height > l.report.Height {
+		l.moved = asked
+	}
+	l.report = r
+	if !asked.Before(l.awake) {
+		l.open, l.failure, l.waking = time.Time{}, nil, false
+	}
+	l.weigh(asked)
+}
+
+// Witness takes the height of another chain server or machine of ours, which is believed until it changes.
+func (l *Lookout) Witness(now time.Time, who string, height int32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.witnesses == nil {
+		l.witnesses = map[string]int32{}
+	}
+	l.witnesses[who] = height
+	l.weigh(now)
+}
+
+// Hearsay takes the height of a peer that we chose to ask, or zero for one that has not answered yet.
+// Only what most of them say is believed, and not for long.
+func (l *Lookout) Hearsay(now time.Time, peer ln.NodeID, height int32) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hearsay == nil {
+		l.hearsay = map[ln.NodeID]claim{}
+	}
+	maps.DeleteFunc(l.hearsay, func(_ ln.NodeID, c claim) bool { return now.Sub(c.at) > hearsayLife })
+	if _, known := l.hearsay[peer]; height > 0 || !known {
+		l.hearsay[peer] = claim{height: height, at: now}
+	}
+	claims := slices.SortedFunc(maps.Values(l.hearsay), func(a, b claim) int { return cmp.Compare(b.height, a.height) })
+	l.rumour = claim{}
+	if needed := max(len(claims)/2+1, l.Quorum); needed <= len(claims) {
+		l.rumour = claim{"most of the peers asked", claims[needed-1].height, now}
+	}
+	l.weigh(now)
+}
+
+// weigh keeps doubt current. It holds on to its first claim, so that a server which keeps up with a
+// fast chain a moment late is not taken for one that has stopped.
+func (l *Lookout) weigh(now time.Time) {
+	if now.Sub(l.rumour.at) > hearsayLife {
+		l.rumour = claim{}
+	}
+	best := l.rumour
+	for who, height := range l.witnesses {
+		if height > best.height || height == best.height && who < best.who {
+			best = claim{who: who, height: height}
+		}
+	}
+	best.at = now
+	switch lacks := func(c claim) bool { return c.height-maxLag > l.report.Height }; {
+	case !lacks(best):
+		l.doubt = claim{}
+	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime && lacks(l.doubt):
+		l.doubt.who, l.doubt.height = best.who, best.height
+	case l.doubt.who == "" || !lacks(l.doubt):
+		l.doubt = best
+	}
+}
+
+// Starving says that a group has long been waiting for a block that the server has reported.
+func (l *Lookout) Starving(now time.Time, height int32) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.starvedAt, l.starvedFor = now, height
+}
+
+// Fed says that the group has been given that block.
+func (l *Lookout) Fed(height int32) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.starvedFor <= height {
+		l.starvedAt, l.starvedFor, l.refusal = time.Time{}, 0, nil
+	}
+}
+
+// Refused gives the server's reason for withholding a block.
+func (l *Lookout) Refused(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refusal = err
+}
+
+// Sight returns the judgement at the given time.
+func (l *Lookout) Sight(now time.Time) Sight {
+	if l == nil {
+		return Sight{}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.checkBeat(now)
+	s := Sight{Awake: l.awake}
+	s.Blind, s.Reason = l.judge(now)
+	s.Waking = l.waking && s.Blind != Silent
+	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
+		s.Coming = l.report.Headers
+	}
+	return s
+}
+
+func (l *Lookout) judge(now time.Time) (Blindness, string) {
+	r, waited := l.report, now.Sub(l.open)
+	switch age := now.Sub(r.Stamp); {
+	case l.failure != nil && waited >= failingFor:
+		return Silent, fmt.Sprintf("the chain server is not answering: %v", l.failure)
+	case !l.open.IsZero() && waited >= hangingFor:
+		return Silent, "the chain server is not answering"
+	case r.Headers-maxLag > r.Height:
+		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d of %d", r.Height, r.Headers)
+	case r.Initial && (l.MaxTipAge > 0 || age < idleTip):
+		return Syncing, fmt.Sprintf("the chain server is in its initial download, at block %d", r.Height)
+	case l.starvedFor > 0 && now.Sub(l.starvedAt) < complaintLife && l.refusal != nil:
+		return Starved, fmt.Sprintf("the chain server does not give block %d: %v", l.starvedFor, l.refusal)
+	case l.starvedFor > 0 && now.Sub(l.starvedAt) < complaintLife:
+		return Starved, fmt.Sprintf("the chain server does not give block %d", l.starvedFor)
+	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:
+		return Behind, fmt.Sprintf("the chain server is at block %d, and %s at %d", r.Height, l.doubt.who, l.doubt.height)
+	case l.MaxTipAge > 0 && age > l.MaxTipAge:
+		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
+	}
+	return "", ""
+}

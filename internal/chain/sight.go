@@ -1,0 +1,47 @@
+package chain
+
+import "time"
+
+// Blindness names a reason why a Source's tip cannot be taken for the present.
+type Blindness string
+
+// The kinds of Blindness. The zero value means that there is none.
+const (
+	// Silent is a server that is down, hangs or refuses its calls.
+	Silent Blindness = "silent"
+	// Syncing is a server that says itself that it lacks blocks.
+	Syncing Blindness = "syncing"
+	// Starved is a server that does not give the blocks that a group needs, as when it has pruned them.
+	Starved Blindness = "blocks_missing"
+	// Behind is a server that lacks blocks which other servers, other machines or most peers have.
+	Behind Blindness = "behind"
+	// Stale is a server whose newest block is too old.
+	Stale Blindness = "stale"
+)
+
+// Blindnesses lists every kind.
+var Blindnesses = []Blindness{Silent, Syncing, Starved, Behind, Stale}
+
+// Sight says how current a Source's tip is.
+type Sight struct {
+	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
+	Blind  Blindness
+	Reason string
+	// Waking says that the process has just been suspended, and the server is about to be heard again.
+	Waking bool
+	// Coming is the height that a syncing server is on its way to, and otherwise zero.
+	Coming int32
+	// Awake is when the process was last known to have been suspended, or the zero time.
+	Awake time.Time
+}
+
+// Report is what a chain server says of itself.
+type Report struct {
+	// Height and Stamp are those of its tip.
+	Height int32
+	Stamp  time.Time
+	// Headers is the best height that it has heard of.
+	Headers int32
+	// Initial is bitcoind's initialblockdownload.
+	Initial bool
+}
