@@ -54,7 +54,7 @@ func (s *service) OverrideRestart(_ context.Context, r *pb.OverrideRestartReques
 func machineView(m *node.Machine) *pb.Machine {
 	return &pb.Machine{
 		Index: int32(m.Number), Address: m.Peer, MeshAddress: m.Mesh, Reachable: m.Reachable, Drained: m.Drained,
-		Holds: int32(m.Holds), Leads: int32(m.Leads),
+		Holds: int32(m.Holds), Leads: int32(m.Leads), Unfit: text(m.Unfit),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,6 +78,8 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 	table(p, cluster.Machines, "", []any{"MACHINE", "STATE", "REACHABLE", "HOLDS", "LEADS", "ADDRESS", "MESH"}, func(m *pb.Machine) []any {
 		return []any{m.Index, machineState(m), m.Reachable, m.Holds, m.Leads, m.Address, m.MeshAddress}
 	})
+	unfit := slices.DeleteFunc(slices.Clone(cluster.Machines), func(m *pb.Machine) bool { return m.Unfit == "" })
+	table(p, unfit, "", []any{"MACHINE", "UNFIT TO LEAD"}, func(m *pb.Machine) []any { return []any{m.Index, m.Unfit} })
 	table(p, shown, "", []any{"GROUP", "LEADER", "MACHINES", "BEHIND", "ROLE HERE", "TERM", "APPLIED", "WAITING"}, func(g *pb.Group) []any {
 		var leader any = "none"
 		if g.Leader != nil {

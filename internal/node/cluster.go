@@ -26,6 +26,8 @@ type Machine struct {
 	Reachable bool
 	// Holds and Leads count groups.
 	Holds, Leads int
+	// Unfit says why it should not lead, if it should not.
+	Unfit string
 }
 
 // members lets this machine's settings overrule where peers are sent.
@@ -69,7 +71,7 @@ func (n *Node) Cluster() Cluster {
 	c.Groups = slices.DeleteFunc(host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.cfg.Tenant })
 	c.Unsettled = host.Unsettled(c.Groups)
 	for i, member := range n.members() {
-		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Seats(c.Groups, i)}
+		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Seats(c.Groups, i), Unfit: host.Unfit(i)}
 		for _, g := range c.Groups {
 			if g.Leader == i {
 				m.Leads++

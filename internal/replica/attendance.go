@@ -16,6 +16,7 @@ type attendance struct {
 	replaceAfter time.Duration
 	since        map[int]presence
 	last         time.Time
+	probations   map[int]probation
 }
 
 // presence is since when a machine has been reachable, or not.
@@ -50,4 +51,37 @@ func (a *attendance) take(now time.Time, members []Member, linked func(machine i
 		}
 	}
 	return standings
+}
+
+// A machine that was unfit gets no lead for warmUp, and for twice as long each time that it is unfit
+// again within longestProbation of having been cleared.
+const longestProbation = 5 * time.Minute
+
+// probation is for how long a machine has to be fit, and when it last was not.
+type probation struct {
+	length time.Duration
+	unfit  time.Time
+}
+
+// holdBack changes the standings that take has just given, for the machines that are unfit or lately were.
+func (a *attendance) holdBack(standings []balance.Standing, unfit func(machine int) string) {
+	if a.probations == nil {
+		a.probations = map[int]probation{}
+	}
+	for machine, standing := range standings {
+		p := a.probations[machine]
+		if unfit(machine) != "" {
+			switch cleared := p.unfit.Add(p.length); {
+			case a.last.Sub(cleared) > longestProbation:
+				p.length = warmUp
+			case !a.last.Before(cleared):
+				p.length = min(2*p.length, longestProbation)
+			}
+			p.unfit = a.last
+			a.probations[machine] = p
+		}
+		if standing == balance.Ready && a.last.Sub(p.unfit) < p.length {
+			standings[machine] = balance.Unfit
+		}
+	}
 }

@@ -28,3 +28,25 @@ func TestAMachineThatWasAwayGivesItselfNothingAtFirst(t *testing.T) {
 	require.Equal(t, balance.Absent, after(warmUp, false))
 	require.Equal(t, balance.Ready, after(roundEvery, false))
 }
+
+func TestAMachineThatKeepsFallingUnfitWaitsLongerEachTime(t *testing.T) {
+	a := &attendance{last: time.Unix(1000, 0)}
+	round := func(reason string) balance.Standing {
+		a.last = a.last.Add(roundEvery)
+		standings := []balance.Standing{balance.Ready}
+		a.holdBack(standings, func(int) string { return reason })
+		return standings[0]
+	}
+	spell := func() (probation time.Duration) {
+		for range 4 {
+			require.Equal(t, balance.Unfit, round("blind"))
+		}
+		for probation = roundEvery; round("") == balance.Unfit; probation += roundEvery {
+		}
+		return probation
+	}
+	require.Equal(t, balance.Ready, round(""))
+	require.Equal(t, []time.Duration{warmUp, 2 * warmUp, 4 * warmUp}, []time.Duration{spell(), spell(), spell()})
+	a.last = a.last.Add(longestProbation)
+	require.Equal(t, warmUp, spell())
+}

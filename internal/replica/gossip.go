@@ -41,6 +41,7 @@ type report struct {
 	// Roster is as it is on the disk.
 	Roster roster
 	Crowd  balance.Crowd
+	Unfit  string
 }
 
 // hearsay is another machine's last report.
@@ -159,7 +160,7 @@ func (h *Host) spreadRoster() error {
 	if err != nil {
 		return err
 	}
-	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd()})...)})
+	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd(), h.Unfit(h.cfg.Self)})...)})
 	return nil
 }
 

@@ -41,6 +41,7 @@ type Host struct {
 	workers []*worker
 	leaders sync.Map // GroupID to machine
 	gossip  gossip
+	fitness fitness
 
 	appended bell.Bell
 	rotated  bell.Bell

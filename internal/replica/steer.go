@@ -37,7 +37,8 @@ func (h *Host) steer() {
 
 func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	standings := seen.take(time.Now(), members, h.Linked)
-	if slices.Index(standings, balance.Ready) != h.cfg.Self {
+	seen.holdBack(standings, h.Unfit)
+	if slices.IndexFunc(standings, balance.Standing.Present) != h.cfg.Self {
 		return
 	}
 	for _, wish := range balance.Plan(standings, groups, h.crowds(len(members))...) {
@@ -62,6 +63,8 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 			standings[machine] = balance.Leaving
 		} else if !h.Linked(machine) {
 			return fmt.Sprintf("machine %d is not reachable", machine)
+		} else if reason := h.Unfit(machine); reason != "" {
+			return fmt.Sprintf("machine %d is unfit to lead: %s", machine, reason)
 		}
 	}
 	switch {

@@ -22,7 +22,12 @@ const (
 	Ready
 	// Leaving is one that is drained, or has been down for long. Its seats go to others.
 	Leaving
+	// Unfit is one that takes its share of the seats, and no leads. It gives up those that it has by itself.
+	Unfit
 )
+
+// Present reports whether a machine takes seats.
+func (s Standing) Present() bool { return s == Ready || s == Unfit }
 
 const (
 	// maxArrivals is how many groups a machine copies at once.
@@ -99,7 +104,7 @@ func (p *planner) count(g core.Status) {
 	}
 	if !g.Crew.Moving() {
 		p.groups = append(p.groups, g)
-	} else if !g.Crew.Joint && p.machines[g.Crew.In].Standing != Ready {
+	} else if !g.Crew.Joint && !p.machines[g.Crew.In].Present() {
 		p.wish(g, core.CancelMove, g.Crew.Out, g.Crew.In)
 	}
 }
@@ -135,7 +140,7 @@ func (p *planner) moveSeat(g core.Status, from, to int) {
 func (p *planner) emptiest(g core.Status) (to int, ok bool) {
 	to = core.Nobody
 	for i, m := range p.machines {
-		if m.Standing == Ready && !g.Crew.Has(i) && (to == core.Nobody || m.seats < p.machines[to].seats) {
+		if m.Present() && !g.Crew.Has(i) && (to == core.Nobody || m.seats < p.machines[to].seats) {
 			to = i
 		}
 	}
@@ -171,7 +176,7 @@ func (p *planner) levelSeats() bool {
 			} else if pinned(g) {
 				continue
 			}
-			if p.machines[from].Standing == Ready && gap > 1 && score > bestScore {
+			if p.machines[from].Present() && gap > 1 && score > bestScore {
 				best, bestFrom, bestTo, bestScore = g, from, to, score
 			}
 		}

@@ -102,6 +102,7 @@ type Core struct {
 	runnable []*replica
 	stalled  []*replica // would be runnable, but for maxUnflushed
 	pace     pace
+	fitness  fitness
 	alarms   alarms
 	life     uint64 // tells this Core's calls from all others
 	lastCall uint64
@@ -186,6 +187,7 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 	// After a stall there is one tick, not all that were missed: our silence is not the leader's.
 	if len(c.ticking) > 0 && (!now.Before(c.nextTick) || c.nextTick.Sub(now) > tickEvery) {
 		c.nextTick = c.tickAfter(now)
+		c.fitness.tick()
 		for _, r := range c.ticking {
 			r.tick()
 		}

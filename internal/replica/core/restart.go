@@ -44,7 +44,8 @@ type report struct {
 	Joined bool
 	Led    bool
 	// Settled says that the sender leads, and that no change of Crew is under way in its log.
-	Settled bool
+	Settled   bool
+	Condition condition
 }
 
 type polling struct {
@@ -72,7 +73,7 @@ func (s *seat) report(nonce uint64) *report {
 	s.advance()
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
-		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(),
+		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
 	}
 }
 
@@ -82,6 +83,8 @@ func (s *seat) onQuestion(from int, q *question) error {
 }
 
 func (s *seat) onReport(from int, r *report) error {
+	c := s.contact(from)
+	c.condition, c.conditionUntil = r.Condition, s.ticks+conditionTicks
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
 		p.reports[from] = r
 		s.decide()
@@ -163,7 +166,9 @@ func (s *seat) decide() {
 }
 
 // eager spreads the leaders when a cluster starts, and leaves a running group alone.
-func (s *seat) eager(led bool) bool { return !led && s.crew.Seats[0] == s.core.Self }
+func (s *seat) eager(led bool) bool {
+	return !led && s.crew.Seats[0] == s.core.Self && !s.core.fitness.ailing()
+}
 
 func (s *seat) tickOutside() {
 	if s.silence > 2*electionTicks {

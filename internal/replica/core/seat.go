@@ -62,10 +62,13 @@ type seat struct {
 	load    int       // bytes a second
 }
 
-// contact is what a leader keeps about another machine, beside Raft.
+// contact is what a replica keeps about another machine, beside Raft.
 type contact struct {
 	probe      bool
 	heardUntil int // the tick from which it counts as absent
+	// condition is its last word on itself, which holds until a tick.
+	condition      condition
+	conditionUntil int
 }
 
 func (s *seat) contact(machine int) *contact {
@@ -164,6 +167,7 @@ func (s *seat) tick() {
 	s.measure()
 	s.expireSources()
 	s.advance()
+	s.confess()
 	switch {
 	case s.node == nil:
 		s.tickOutside()
@@ -176,7 +180,7 @@ func (s *seat) tick() {
 		}
 		s.advance()
 		s.steer()
-	case s.silence >= s.timeout && s.crew.votes(s.core.Self):
+	case s.silence >= s.timeout+s.core.fitness.reluctance() && s.crew.votes(s.core.Self):
 		s.campaign()
 	case s.silence >= leaseTicks:
 		s.check(s.node.ForgetLeader())

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -56,7 +58,7 @@ func (s *seat) grant(w *Wish) {
 	case w.Kind == CancelMove && s.crew.learning():
 		s.core.Log.Info("cancelling a move", "group", s.id, "to", s.crew.In)
 		s.change(s.crew.cancelled())
-	case w.Kind == MoveLead && s.canInherit(w.To):
+	case w.Kind == MoveLead && s.canInherit(w.To) && !s.conditionOf(w.To).Unfit:
 		s.handOver(w.To)
 	}
 }
@@ -75,14 +77,14 @@ func (s *seat) change(next Crew) {
 
 // steer is the leader's part in a move, at each tick.
 func (s *seat) steer() {
-	switch g := s.reign; {
+	switch g, goal := s.reign, s.crew.Goal(); {
 	case g != nil && g.handover != nil:
 		s.watchHandover()
 	case !s.settled():
 	case s.retiring || s.crew.Out == s.core.Self:
-		if heir := s.anyHeir(); heir != Nobody {
-			s.handOver(heir)
-		}
+		s.handOver(s.bestHeir(s.canInherit))
+	case s.core.fitness.ailing() && slices.ContainsFunc(goal[:], s.relieves):
+		s.handOver(s.bestHeir(s.relieves))
 	case s.crew.Joint:
 		s.core.Log.Info("moved a seat", "group", s.id, "from", s.crew.Out, "to", s.crew.In)
 		s.change(s.crew.finished())
@@ -110,16 +112,17 @@ func (s *seat) canInherit(machine int) bool {
 	return machine != s.core.Self && s.crew.votes(machine) && s.inStep(machine)
 }
 
-// anyHeir draws among the machines that stay, so that no one of them inherits every group.
-func (s *seat) anyHeir() int {
-	goal := s.crew.Goal()
+// bestHeir draws among the fittest machines that stay, so that no one of them inherits every group.
+func (s *seat) bestHeir(suits func(machine int) bool) int {
+	goal, best := s.crew.Goal(), Nobody
 	first := int(s.core.rand.Uint64() % Replicas)
 	for i := range goal {
-		if machine := goal[(first+i)%Replicas]; s.canInherit(machine) {
-			return machine
+		machine := goal[(first+i)%Replicas]
+		if suits(machine) && (best == Nobody || s.conditionOf(machine).compare(s.conditionOf(best)) < 0) {
+			best = machine
 		}
 	}
-	return Nobody
+	return best
 }
 
 // handover is a leader's wait to be replaced. Its App gets no Step meanwhile, so that all it has
@@ -131,6 +134,9 @@ type handover struct {
 }
 
 func (s *seat) handOver(heir int) {
+	if heir == Nobody {
+		return
+	}
 	s.core.Log.Info("handing over", "group", s.id, "to", heir)
 	s.reign.ready, s.reign.handover = false, &handover{heir: heir, until: s.ticks + electionTicks}
 	s.offerLead()

@@ -36,7 +36,9 @@ type Machine struct {
 	// Whether it is to hold nothing. It may be switched off once it does.
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// Where the other machines reach it.
-	MeshAddress   string `protobuf:"bytes,7,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
+	MeshAddress string `protobuf:"bytes,7,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
+	// Why it should not lead, or empty if it may. Its leads go to machines that are fit, if there are any.
+	Unfit         string `protobuf:"bytes,8,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Machine) GetDrained() bool {
 func (x *Machine) GetMeshAddress() string {
 	if x != nil {
 		return x.MeshAddress
+	}
+	return ""
+}
+
+func (x *Machine) GetUnfit() string {
+	if x != nil {
+		return x.Unfit
 	}
 	return ""
 }
@@ -632,7 +641,7 @@ var File_spliced_v1_cluster_proto protoreflect.FileDescriptor
 const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/cluster.proto\x12\n" +
-	"spliced.v1\"\xc0\x01\n" +
+	"spliced.v1\"\xd6\x01\n" +
 	"\aMachine\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -640,7 +649,8 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\x05leads\x18\x04 \x01(\x05R\x05leads\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\x05R\x05holds\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12!\n" +
-	"\fmesh_address\x18\a \x01(\tR\vmeshAddress\"\xde\x01\n" +
+	"\fmesh_address\x18\a \x01(\tR\vmeshAddress\x12\x14\n" +
+	"\x05unfit\x18\b \x01(\tR\x05unfit\"\xde\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +

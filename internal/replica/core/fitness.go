@@ -1,0 +1,132 @@
+package core
+
+import (
+	"cmp"
+	"time"
+)
+
+// A machine can be alive, keep its followers and still serve its peers badly: it cannot see the chain,
+// or its disk has stopped. It then tells the other members, and a leader gives way to one that is
+// better off. This moves only leads and timers, on which no answer rests.
+
+const (
+	// A leader gives way once it has been unfit for yieldTicks, to a member that has been fit for
+	// steadyTicks. So a fault that reaches all machines at about the same time moves nothing.
+	yieldTicks  = 40
+	steadyTicks = 60
+	// reluctantTicks lets every fit member campaign before an unfit one does.
+	reluctantTicks = jitterTicks + 2*preVoteTicks
+	// A member's word on its condition holds for this long.
+	conditionTicks = 5 * noticeTicks
+
+	// HungAfter is how long a disk may take over one operation before it counts as hung.
+	HungAfter = 3 * time.Second
+	// A leader whose disk has hung gives way only to a member whose own is hungRatio times faster, going
+	// by its longest wait in the last diskMemoryTicks or twice that.
+	hungRatio       = 3
+	diskMemoryTicks = 100
+)
+
+// condition is what speaks against a machine as a leader. The zero value is nothing.
+type condition struct {
+	Unfit    bool
+	DiskWait time.Duration
+}
+
+// fitness is what a Core has been told about its own machine.
+type fitness struct {
+	unfit bool
+	// unfitFor counts the ticks since it became so, and unsteady those until it counts as fit again.
+	unfitFor, unsteady int
+	diskWait           time.Duration
+	longestWaits       [2]time.Duration // in the last period, and in this one
+	ticks              int
+}
+
+// SetUnfit says whether something keeps this machine from serving peers, such as not seeing the chain.
+func (c *Core) SetUnfit(unfit bool) { c.fitness.unfit = unfit }
+
+// SetDiskWait says for how long the disk's oldest unfinished operation has lasted, until the next call.
+func (c *Core) SetDiskWait(wait time.Duration) { c.fitness.diskWait = wait }
+
+func (f *fitness) tick() {
+	if f.ticks++; f.ticks%diskMemoryTicks == 0 {
+		f.longestWaits = [2]time.Duration{f.longestWaits[1]}
+	}
+	f.longestWaits[1] = max(f.longestWaits[1], f.diskWait)
+	if f.unfit {
+		f.unfitFor++
+	} else {
+		f.unfitFor, f.unsteady = 0, max(f.unsteady-1, 0)
+	}
+	if f.ailing() {
+		f.unsteady = steadyTicks
+	}
+}
+
+func (f *fitness) hung() bool { return f.diskWait >= HungAfter }
+
+// ailing reports whether the machine's leads should go elsewhere.
+func (f *fitness) ailing() bool { return f.hung() || f.unfitFor >= yieldTicks }
+
+func (f *fitness) condition() condition {
+	c := condition{Unfit: f.unfit || f.unsteady > 0}
+	if wait := max(f.longestWaits[0], f.longestWaits[1]); wait*hungRatio*2 >= HungAfter {
+		c.DiskWait = wait
+	}
+	return c
+}
+
+// reluctance is how many ticks longer than others this machine waits before it campaigns.
+func (f *fitness) reluctance() int {
+	if f.unfit || f.hung() {
+		return reluctantTicks
+	}
+	return 0
+}
+
+// yieldsTo reports whether a member in some condition should lead in this machine's place.
+func (f *fitness) yieldsTo(other condition) bool {
+	if f.hung() {
+		return other.DiskWait*hungRatio < f.diskWait
+	}
+	return f.ailing() && !other.Unfit
+}
+
+// compare puts the better leader first.
+func (c condition) compare(other condition) int {
+	rank := func(c condition) int {
+		switch {
+		case c.DiskWait >= HungAfter:
+			return 2
+		case c.Unfit:
+			return 1
+		}
+		return 0
+	}
+	return cmp.Compare(rank(c), rank(other))
+}
+
+// confess reports to the other members without being asked, if there is anything against this machine.
+func (s *seat) confess() {
+	if s.ticks%noticeTicks != 0 || !s.member() || s.core.fitness.condition() == (condition{}) {
+		return
+	}
+	for _, machine := range s.crew.Members() {
+		if machine != s.core.Self {
+			s.tell(machine, reportPacket, s.report(0))
+		}
+	}
+}
+
+func (s *seat) conditionOf(machine int) condition {
+	if c := s.contact(machine); s.ticks < c.conditionUntil {
+		return c.condition
+	}
+	return condition{}
+}
+
+// relieves reports whether a member should take this leader's place because it is better off.
+func (s *seat) relieves(machine int) bool {
+	return s.canInherit(machine) && s.core.fitness.yieldsTo(s.conditionOf(machine))
+}

@@ -1,0 +1,72 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica/core"
+)
+
+func (m *machine) setUnfit(unfit bool) { m.life.core.SetUnfit(unfit) }
+
+// leads counts the groups that a machine leads.
+func (m *machine) leads() (n int) {
+	for _, s := range m.life.core.Status() {
+		if s.Role == core.Leader {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAnUnfitMachineHandsItsLeadsToAFitOne(t *testing.T) {
+	for seed := range uint64(5) {
+		w := running(t, seed, 6)
+		w.load(10*time.Second, 100)
+		w.machines[0].setUnfit(true)
+		w.machines[1].setUnfit(true)
+		require.True(t, w.run(3*time.Second, func() bool { return w.machines[2].leads() == 6 }))
+
+		w.run(time.Second, nil)
+		w.steer(core.MoveLead, 2, 0)
+		w.run(10*time.Second, nil)
+		require.Equal(t, 4, w.seen["handing over"], "each goes straight there, and no wish brings one back")
+	}
+}
+
+func TestNothingMovesWhenAllAreUnfit(t *testing.T) {
+	w := running(t, 1, 3)
+	for _, unfit := range []bool{true, false, true, false} {
+		for _, m := range w.machines {
+			m.setUnfit(unfit)
+			w.run(700*time.Millisecond, nil)
+		}
+		w.run(10*time.Second, nil)
+	}
+	require.Equal(t, 3, w.seen["reigns"])
+}
+
+func TestBriefUnfitnessMovesNothing(t *testing.T) {
+	w := running(t, 1, 3)
+	for i := range 20 {
+		w.machines[0].setUnfit(i%2 == 0)
+		w.run(time.Second, nil)
+	}
+	require.Equal(t, 3, w.seen["reigns"])
+}
+
+func TestAnUnfitMachineIsElectedOnlyIfNoFitOneCanBe(t *testing.T) {
+	for seed := range uint64(20) {
+		w := running(t, seed, 1)
+		w.machines[1].setUnfit(true)
+		w.machines[2].setUnfit(seed%4 == 0)
+		w.machines[0].crash()
+		w.put(1)
+		if seed%4 != 0 {
+			require.Equal(t, 1, w.machines[2].leads(), "seed %d", seed)
+		}
+		require.Equal(t, 2, w.seen["reigns"], "seed %d", seed)
+	}
+}
