@@ -57,6 +57,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Meters has one for each shard, or none.
 	Meters []meter.Meter
+	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
+	Saved func(*channel.Channel)
 }
 
 type shard struct {
@@ -280,6 +282,9 @@ func (s *shard) save() {
 		e.isTouched = false
 		if e.Save() && e.Listed() {
 			s.viewChanged(e)
+		}
+		if s.Saved != nil {
+			s.Saved(e.Channel)
 		}
 		if waiting := e.Waiting(); waiting != e.isWaiting {
 			if e.isWaiting = waiting; waiting {

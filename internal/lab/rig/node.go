@@ -92,7 +92,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
-		Learn: func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs },
+		Learn: func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
@@ -265,6 +265,16 @@ func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
 		}
 		return shard.Start(cfg)(env)
 	})
+}
+
+// checkSaved finds a change that a channel has made and not stored.
+func (n *Node) checkSaved(c *channel.Channel) {
+	if n.world.T.Failed() {
+		return
+	}
+	if err := c.CompareWithStore(); err != nil {
+		n.world.T.Errorf("%s: %v", n.Name, err)
+	}
 }
 
 // checkLeaving holds the node to its promise on input signatures.

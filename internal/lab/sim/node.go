@@ -109,6 +109,7 @@ func (l *life) app(index group.Index) group.Start {
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
 		Coordinator: hub, Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Saved: l.checkSaved,
 	})
 }
 

@@ -11,10 +11,18 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	lnchannel "harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
+
+// checkSaved finds a change that a channel has made and not stored.
+func (l *life) checkSaved(c *lnchannel.Channel) {
+	if err := c.CompareWithStore(); err != nil {
+		l.fail("%v: %v", l, err)
+	}
+}
 
 // checkStored judges a channel as a node's disks now hold it. stored is nil if they no longer do.
 func (n *node) checkStored(alias ln.ShortID, stored *op.Commitments) {
