@@ -123,7 +123,7 @@ func (a *auditor) checkChannel(c *channel, b *books) {
 	}
 }
 
-func total(w op.Wallet) ln.Sat { return w.Spendable + w.Pending + w.Reserved }
+func total(w op.Wallet) ln.Sat { return w.Spendable + w.Pending + w.Reserved + w.AnchorReserve }
 
 func (a *auditor) checkWallet(owner string, w op.Wallet, want ln.Sat, b *books) {
 	var onChain ln.Sat

@@ -22,7 +22,7 @@ type Result struct {
 	HubMachines   int     `json:"hub_machines"`
 	HubCores      int     `json:"hub_cores"`
 	HubShards     int     `json:"hub_shards"`
-	HubWorkers    int     `json:"hub_workers"`
+	HubWorkers    int     `json:"hub_workers,omitzero"`
 	Channels      int     `json:"channels"`
 	PeerProcesses int     `json:"peer_processes"`
 	LonePeers     int     `json:"lone_peers"`
@@ -70,6 +70,10 @@ type Result struct {
 	Locked             int     `json:"splices_locked"`
 	Misbehaviours      int     `json:"misbehaviours"`
 	CommitmentsChecked int     `json:"commitments_checked"`
+
+	Scrapes int `json:"scrapes"`
+	Events  int `json:"events"`
+	Wakes   int `json:"wakes"`
 
 	Faults         int   `json:"faults"`
 	Reorgs         int   `json:"reorgs"`
@@ -186,6 +190,7 @@ func (a *auditor) measureUsage() {
 	r, usage := a.result, a.run.Usage
 	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
 	r.Opening, r.ClockDoubt = a.run.Opening.Seconds(), Millis(a.run.ClockDoubt)
+	r.Scrapes, r.Events, r.Wakes = a.run.Scrapes, a.run.Events, a.run.Wakes
 	r.LoneRSS = sizes(a.run.Lone, func(m record.Memory) int64 { return m.RSS })
 	r.LonePrivate = sizes(a.run.Lone, func(m record.Memory) int64 { return m.Private })
 	var bytes, peerSeconds float64

@@ -23,11 +23,7 @@ import (
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 )
-
-// policy is what the hub charges: 1 sat and 0.01%.
-var policy = ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}
 
 // ServeChild is the body of a child process. It returns only if it cannot be one.
 func ServeChild(role string) error {

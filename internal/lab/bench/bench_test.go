@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -76,6 +77,10 @@ func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
 	require.Equal(t, 4, result.Closed)
 	require.Len(t, result.Broadcasts, len(b.Record.Orders))
 	require.Equal(t, 6, result.Broadcasts[0].Members)
+	require.Equal(t, config.Default(config.Hub).Wallet.AnchorReserveSat, int64(b.Record.HubWallet.AnchorReserve))
+	require.Positive(t, result.Scrapes)
+	require.Positive(t, result.Wakes)
+	require.Greater(t, result.Events, result.Wakes)
 	requireNoChildren(t)
 	checkHistory(t, b)
 
@@ -204,6 +209,7 @@ var doctorings = []struct {
 	{"wallet of the hub shows", func(r *record.Run) { r.HubWallet.Spendable-- }},
 	{"wallet of the hub shows", func(r *record.Run) { r.Splices[0].Stored.Fee++ }},
 	{"coins of the hub", func(r *record.Run) { r.HubWallet.Coins[0].OutPoint = r.HubWallet.Coins[1].OutPoint }},
+	{"wallet of the hub shows", func(r *record.Run) { r.HubWallet.AnchorReserve++ }},
 	{"has not released", func(r *record.Run) { r.HubWallet.Spendable--; r.HubWallet.Reserved++ }},
 	{"wallet of peer", func(r *record.Run) { r.Wallets[0].Pending++ }},
 

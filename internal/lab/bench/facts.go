@@ -108,10 +108,10 @@ type pulse struct {
 	Machine, Start int
 	Beats          []beat
 	record.Watched
-	Usage     []usage
-	News      []string
-	Overrides int
-	Status    status
+	Usage              []usage
+	News               []string
+	Overrides, Scrapes int
+	Status             status
 }
 
 // beat is a moment at which a hub host was running.
@@ -183,7 +183,16 @@ const (
 	// splits has the wave of each settlement that nobody ordered.
 	splits   board.Log[int]     = "splits"
 	releases board.Log[release] = "releases"
+	pushes   board.Log[push]    = "pushes"
 )
+
+// push is what the hub's event stream has brought since the last, up to Cursor.
+type push struct {
+	Events int
+	// Wakes has the peer of each wake event.
+	Wakes  []ln.NodeID
+	Cursor string
+}
 
 type order struct {
 	Key string

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
@@ -34,7 +35,7 @@ type lead struct {
 
 func newLead(b *Bench) *lead {
 	return &lead{
-		host: newHost(b, "the lead"), run: record.Run{Policy: policy},
+		host: newHost(b, "the lead"), run: record.Run{Policy: config.Default(config.Hub).Policy()},
 		machines: make([]machineView, b.HubMachines), crowds: make([]crowdView, b.PeerHosts),
 	}
 }

@@ -37,7 +37,7 @@ func (l *lead) collect(ctx context.Context) error {
 		return err
 	}
 	l.run.HubWallet, l.run.ClockDoubt = *s.HubWallet, s.Doubt
-	for _, gather := range []func(context.Context) error{l.awaitPulses, l.gatherReports, l.gatherOrders, l.gatherFaults} {
+	for _, gather := range []func(context.Context) error{l.awaitPulses, l.gatherReports, l.gatherOrders, l.gatherFaults, l.countEvents} {
 		if err := gather(ctx); err != nil {
 			return err
 		}
@@ -82,6 +82,14 @@ func (l *lead) gatherReports(ctx context.Context) error {
 		l.run.PeakRSS += m.peakRSS
 	}
 	return nil
+}
+
+func (l *lead) countEvents(ctx context.Context) error {
+	all, err := pushes.All(ctx, l.board)
+	for _, p := range all {
+		l.run.Events, l.run.Wakes = l.run.Events+p.Events, l.run.Wakes+len(p.Wakes)
+	}
+	return err
 }
 
 func (l *lead) gatherOrders(ctx context.Context) error {

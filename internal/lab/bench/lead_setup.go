@@ -98,9 +98,8 @@ func (l *lead) gather(ctx context.Context) (err error) {
 		slices.Sort(all)
 		return strings.Join(slices.Compact(all), ", ")
 	}
-	shape := l.sizeHub(hubs)
 	l.run.Rig = record.Rig{
-		HubMachines: l.HubMachines, HubCores: shape.HubCores, HubShards: shape.HubShards, HubWorkers: shape.HubWorkers,
+		HubMachines: l.HubMachines, HubCores: l.hubCores(hubs), HubShards: l.HubShards, HubWorkers: l.HubWorkers,
 		Hosts: 1, LonePeers: l.LonePeers, Replicas: min(3, l.HubMachines), OnionBytes: onion.ShortSize,
 		FileSystem: kinds(func(h hubHost) string { return h.FileSystem }), Curve: kinds(func(h hubHost) string { return h.Curve }),
 	}

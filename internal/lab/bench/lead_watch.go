@@ -50,6 +50,7 @@ func (l *lead) takePulses(ctx context.Context) error {
 			}
 			l.run.Watched.Add(p.Watched)
 			l.run.Overrides += p.Overrides
+			l.run.Scrapes += p.Scrapes
 			l.use(p.Usage)
 		})
 		for _, line := range p.News {

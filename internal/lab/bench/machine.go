@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bell"
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/audit"
@@ -36,6 +37,7 @@ type machine struct {
 
 	// The host's mutex guards the rest. child is nil while the machine is down.
 	child                  *proc.Child
+	access                 hub.Access
 	started, paused, leads bool
 	// Faults can overlap, so these count or list the ones in force.
 	off, partitions, shut int
@@ -69,6 +71,7 @@ func (m *machine) play(ctx context.Context) (*audit.Result, error) {
 		for _, task := range []func(context.Context) error{
 			m.setUpClock, m.keepWatch, m.operate, m.keepImages, m.onceBegun(m.sendPulses), m.onceBegun(m.keepBeat),
 			m.onceBegun(m.keepMeter), m.onceBegun(m.playFaults), m.onceBegun(m.profile), m.onceBegun(m.timeListings),
+			m.onceBegun(m.keepScraping),
 		} {
 			m.spawn(task)
 		}
@@ -108,8 +111,7 @@ func (m *machine) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	shape := m.sizeHub(hubs)
-	m.config = hub.Config{Seed: m.file.Seed, Self: m.number, Shards: shape.HubShards, Workers: shape.HubWorkers, Policy: policy}
+	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers}
 	for _, h := range hubs {
 		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)
 	}
@@ -177,16 +179,14 @@ func (m *machine) condition(ctx context.Context, change func()) error {
 // boot starts the process unless a fault still keeps it off. It is no error if the next one cuts the
 // start short.
 func (m *machine) boot(ctx context.Context, first bool) error {
-	child, err := m.mount(ctx)
+	child, err := m.mount(ctx, first)
 	if child == nil || err != nil {
 		return err
 	}
-	cfg := m.config
-	cfg.Format = first
-	_, err = hub.Start.Call(ctx, child, cfg)
+	access, err := hub.Start.Call(ctx, child, proc.None{})
 	m.alter(func() {
 		if m.child == child {
-			m.started = err == nil
+			m.started, m.access = err == nil, access
 		} else {
 			err = nil
 		}
@@ -194,18 +194,20 @@ func (m *machine) boot(ctx context.Context, first bool) error {
 	return err
 }
 
-func (m *machine) mount(ctx context.Context) (*proc.Child, error) {
+func (m *machine) mount(ctx context.Context, first bool) (*proc.Child, error) {
 	m.turn.Lock()
 	defer m.turn.Unlock()
 	var due bool
 	if m.locked(func() { due = m.off == 0 && m.child == nil }); !due {
 		return nil, nil
 	}
-	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads, Headroom: headroom.ForHub(m.hubThreads)})
+	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := hub.Mount.Call(ctx, child, m.dataDir(m.name)); err != nil {
+	cfg := m.config
+	cfg.Format = first
+	if _, err := hub.Mount.Call(ctx, child, cfg); err != nil {
 		return nil, err
 	}
 	return child, m.condition(ctx, func() { m.child = child })

@@ -140,7 +140,7 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 			next = m.images[0].Image
 		}
 	}
-	return left.Unflushed, errors.Join(err, next.Restore(m.dataDir(m.name)), left.Discard())
+	return left.Unflushed, errors.Join(err, next.Restore(m.config.Dir.Data()), left.Discard())
 }
 
 // powerOn starts the machine again. A machine that restarts waits to hear from all the others, so

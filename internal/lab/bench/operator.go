@@ -77,6 +77,7 @@ func (o *operator) work(ctx context.Context) error {
 		}
 		return nil
 	})
+	o.helpers.Go(func() error { return o.push(ctx) })
 	o.helpers.Go(func() error {
 		return o.eachMilestone(ctx, "operator", func(ctx context.Context, m milestone) (stock, error) {
 			if m.Stage >= drained {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/workload"
 )
@@ -25,8 +26,8 @@ const (
 	Peers Role = "peers"
 )
 
-// Shape is what every host of a run must be told alike. A zero count is chosen to suit the hosts and
-// the workload.
+// Shape is what every host of a run must be told alike. A zero count is the product's default, or
+// else chosen to suit the hosts and the workload.
 type Shape struct {
 	Scale, Load                                  float64
 	HubMachines, HubCores, HubShards, HubWorkers int
@@ -72,8 +73,6 @@ const (
 	peersPerProcess = 8000
 	// Two peers do about 1.7 times the hub's work for a payment.
 	coresPerHubCore = 2.6
-	// coresPerShard leaves a shard's worker the cores that its sockets, log and store need.
-	coresPerShard = 1.5
 	// The peers' heaps may grow by this much for each thread between collections.
 	peerHeadroom    = 256 << 20
 	anyLoopbackPort = "127.0.0.1:0"
@@ -104,6 +103,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	}
 	l, peers := layout{Options: o, asked: o.Shape, hubCPUs: cpus, peerCPUs: cpus}, w.PeerCount(o.Scale)
 	l.HubMachines, l.PeerHosts = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections))), cmp.Or(o.PeerHosts, 1)
+	l.HubShards = cmp.Or(o.HubShards, config.Default(config.Hub).Shards)
 	mostCores := map[Role]int{All: len(cpus), Hub: len(cpus) * l.HubMachines}[o.Role]
 	inRange := func(name string, n, most int) error {
 		if n < 0 || n > most {
@@ -144,7 +144,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, errors.New("peer-processes: must be at least one for each peers host")
 	case l.HubMachines < 3 && slices.ContainsFunc(w.Faults, hitsOneMachine):
 		return l, errors.New("hub-machines: a workload with a one-machine fault needs at least 3")
-	case ceilDiv(peers, min(l.HubMachines, cmp.Or(o.HubShards, l.HubMachines))) > maxConnections:
+	case ceilDiv(peers, min(l.HubMachines, l.HubShards)) > maxConnections:
 		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
 	case o.PeerProcesses > 0 && ceilDiv(sharing, o.PeerProcesses/l.PeerHosts) > maxConnections:
 		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, l.PeerHosts*ceilDiv(sharing, maxConnections))
@@ -188,15 +188,11 @@ func nextPort(addr string) string {
 	return net.JoinHostPort(host, strconv.FormatUint(n+1, 10))
 }
 
-// sizeHub fills in the defaults that depend on the cores of all the hub's hosts.
-func (s Shape) sizeHub(hubs []hubHost) Shape {
-	if s.HubCores == 0 {
-		for _, h := range hubs {
-			s.HubCores += h.Cores
-		}
+// hubCores is the total, which by default is all that the hub's hosts have.
+func (s Shape) hubCores(hubs []hubHost) int {
+	all := 0
+	for _, h := range hubs {
+		all += h.Cores
 	}
-	each := float64(s.HubCores) / float64(s.HubMachines)
-	s.HubShards = cmp.Or(s.HubShards, s.HubMachines*max(1, int(math.Round(each/coresPerShard))))
-	s.HubWorkers = cmp.Or(s.HubWorkers, min(3, s.HubMachines)*min(max(2, int(math.Ceil(each))), ceilDiv(s.HubShards, s.HubMachines)))
-	return s
+	return cmp.Or(s.HubCores, all)
 }

@@ -1,8 +1,9 @@
-// Package hub is the process of one hub machine: the node's own code on a real disk and real
-// sockets, with the operator's calls passed through.
+// Package hub is the process of one hub machine: what `spliced run` runs, on the lab's disk and
+// network, with the operator's calls passed through.
 package hub
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,37 +12,20 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
-
+	"harborlane.example/spliced/internal/daemon"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/disk"
-	"harborlane.example/spliced/internal/lab/listings"
-	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
 )
 
 // Role names the process.
 const Role = "hub"
-
-// Config describes a machine.
-type Config struct {
-	Seed int64
-	// Format is set at the machine's first start only.
-	Format bool
-	Self   int
-	// MeshAddrs and PeerAddrs hold every machine's addresses.
-	MeshAddrs, PeerAddrs []string
-	Shards, Workers      int
-	Policy               ln.Policy
-	Chain                miner.Access
-}
 
 // Conditions is what is wrong with a machine that runs.
 type Conditions struct {
@@ -67,7 +51,8 @@ type Reading struct {
 
 // machine is the hardware under the node.
 type machine struct {
-	dir        string
+	config     Config
+	setup      daemon.Setup
 	disk       *disk.Disk
 	mesh, door wan.Gate
 	watcher    record.Watcher
@@ -78,7 +63,7 @@ type machine struct {
 // The process's methods. Those that take a request of package op are the node's.
 const (
 	// Mount takes over the data directory. The next four methods work from then on.
-	Mount proc.Method[string, proc.None] = "mount"
+	Mount proc.Method[Config, proc.None] = "mount"
 	// Set replaces the conditions.
 	Set proc.Method[Conditions, proc.None] = "set"
 	// Snapshot answers with what is durable. Cut also lets no flush complete from then on.
@@ -87,16 +72,14 @@ const (
 	// Watch looks at the machine. Its events wait until the clock has been set.
 	Watch proc.Method[record.Clock, Sight] = "watch"
 
-	// Start starts the node.
-	Start proc.Method[Config, proc.None] = "start"
+	// Start starts the node and its API.
+	Start proc.Method[proc.None, Access] = "start"
 	// Ready waits until every group has a leader, and answers with the node's id.
 	Ready proc.Method[proc.None, ln.NodeID] = "ready"
 	// Behind answers why one of this machine's replicas takes no part in its group, or with "".
 	Behind proc.Method[proc.None, string] = "behind"
 	// Override is the operator's order to go on without the machines that do not answer.
 	Override proc.Method[proc.None, int] = "override"
-	// ServeAPI starts the API and the status page.
-	ServeAPI proc.Method[proc.None, listings.Access] = "serve API"
 	// Snapshots reads the hub's ends of some channels.
 	Snapshots proc.Method[Reading, []record.Snapshot] = "snapshots"
 
@@ -113,11 +96,7 @@ const (
 // Register sets up the process.
 func Register(s *proc.Server) {
 	m := new(machine)
-	Mount.Handle(s, func(_ context.Context, dir string) (_ proc.None, err error) {
-		m.dir = dir
-		m.disk, err = disk.Mount(dir)
-		return proc.None{}, err
-	})
+	Mount.Handle(s, m.mount)
 	Set.Handle(s, func(_ context.Context, c Conditions) (proc.None, error) {
 		m.disk.Slow(c.Flush)
 		m.mesh.Set(c.Partitioned)
@@ -127,16 +106,15 @@ func Register(s *proc.Server) {
 	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
 	Cut.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Cut() })
 	Watch.Handle(s, m.watch)
-	Start.Handle(s, func(ctx context.Context, cfg Config) (proc.None, error) {
-		m.watcher.Machine = cfg.Self
-		n, host, err := m.start(ctx, cfg)
+	Start.Handle(s, func(ctx context.Context, _ proc.None) (Access, error) {
+		d, err := m.start(ctx)
 		if err != nil {
-			return proc.None{}, err
+			return Access{}, err
 		}
+		n, host := d.Node, d.Host
 		Ready.Handle(s, func(ctx context.Context, _ proc.None) (ln.NodeID, error) { return n.ID(), n.Ready(ctx) })
 		Behind.Handle(s, func(context.Context, proc.None) (string, error) { return behind(host), nil })
 		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
-		ServeAPI.Handle(s, func(context.Context, proc.None) (listings.Access, error) { return listings.Serve(n) })
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)
 		Open.Handle(s, n.Open)
@@ -151,7 +129,7 @@ func Register(s *proc.Server) {
 		BumpSettlement.Handle(s, n.BumpSettlement)
 		ListSettlements.Handle(s, n.ListSettlements)
 		m.host.Store(host)
-		return proc.None{}, nil
+		return Access{"http://" + d.Addr().String(), m.config.secrets().Token}, nil
 	})
 }
 
@@ -176,51 +154,43 @@ func behind(host *replica.Host) string {
 	return ""
 }
 
-func (m *machine) start(ctx context.Context, cfg Config) (*node.Node, *replica.Host, error) {
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	source, err := cfg.Chain.Dial(ctx, 0)
-	if err != nil {
-		return nil, nil, err
+// mount makes the machine's directory as `spliced init` would, or reads the one that is there, and puts
+// the lab's disk under its data.
+func (m *machine) mount(_ context.Context, cfg Config) (_ proc.None, err error) {
+	if cfg.Format {
+		if err := cmp.Or(os.RemoveAll(string(cfg.Dir)), cfg.Dir.Create(cfg.settings(), cfg.secrets())); err != nil {
+			return proc.None{}, err
+		}
 	}
-	replicas := replica.Config{Dir: m.dir, FS: m.disk, Self: cfg.Self, Workers: cfg.Workers, Dial: m.mesh.Dial, Log: log}
+	if m.setup, err = daemon.Load(cfg.Dir); err != nil {
+		return proc.None{}, err
+	}
+	m.config, m.watcher.Machine = cfg, cfg.Self
+	m.disk, err = disk.Mount(cfg.Dir.Data())
+	return proc.None{}, err
+}
+
+// start runs the daemon for the life of the process, which ends if it fails.
+func (m *machine) start(ctx context.Context) (*daemon.Daemon, error) {
+	cfg, setup := m.config, m.setup
+	setup.Config.API.Listen = "127.0.0.1:0"
+	hw := &setup.Hardware
+	hw.Disk, hw.DialMesh, hw.Door, hw.Workers = m.disk, m.mesh.Dial, m.door.Door, cfg.Workers
 	if len(cfg.MeshAddrs) > 1 {
 		listener, err := net.Listen("tcp", proc.ListenAddr(cfg.MeshAddrs[cfg.Self]))
 		if err != nil {
-			return nil, nil, err
-		}
-		replicas.Machines, replicas.Secret, replicas.Listener = cfg.MeshAddrs, record.Derive(cfg.Seed, "mesh", 0), m.mesh.Listener(listener)
-	}
-	host, err := OpenHost(replicas, cfg.Format)
-	if err != nil {
-		return nil, nil, err
-	}
-	listener, err := net.Listen("tcp", proc.ListenAddr(cfg.PeerAddrs[cfg.Self]))
-	if err != nil {
-		return nil, nil, err
-	}
-	n, err := node.Start(node.Config{
-		Seed: record.Derive(cfg.Seed, "hub", 0), Params: &chaincfg.RegressionNetParams, Host: host, Chain: source,
-		Shards: cfg.Shards, Coordinator: true, Policy: cfg.Policy, Listener: m.door.Door(listener), PeerAddrs: cfg.PeerAddrs,
-		Observer: m.watcher.Observe, Log: log,
-	})
-	return n, host, err
-}
-
-// OpenHost opens a Host for the life of the process, which ends if the Host fails.
-func OpenHost(cfg replica.Config, format bool) (*replica.Host, error) {
-	if format {
-		if err := replica.Format(cfg); err != nil {
 			return nil, err
 		}
+		hw.Mesh = m.mesh.Listener(listener)
 	}
-	host, err := replica.Open(cfg)
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: setup.Config.Level()}))
+	d, err := setup.Start(ctx, log, m.watcher.Observe)
 	if err != nil {
 		return nil, err
 	}
 	go func() {
-		<-host.Done()
-		cfg.Log.Error("the host has stopped", "err", host.Err())
+		log.Error("the machine has stopped", "err", d.Serve(context.WithoutCancel(ctx)))
 		os.Exit(1)
 	}()
-	return host, nil
+	return d, nil
 }

@@ -6,10 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"net"
-	"net/http"
 	"slices"
 	"time"
 
@@ -17,9 +13,8 @@ import (
 
 	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/statuspage"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -29,21 +24,6 @@ const (
 	// rest is the time between two questions.
 	rest = 20 * time.Millisecond
 )
-
-// Access is the way to a hub's API.
-type Access struct{ URL, Token string }
-
-// Serve serves a node on loopback for the life of the process.
-func Serve(n *node.Node) (Access, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return Access{}, err
-	}
-	a := Access{"http://" + listener.Addr().String(), rand.Text()}
-	server := api.NewServer(context.Background(), n, a.Token, slog.Default(), api.Route{Pattern: "GET /status", Handler: statuspage.Body(n)})
-	go server.Serve(listener) //nolint:errcheck // The callers notice.
-	return a, nil
-}
 
 // question is asked again and again. A list goes on to its next page each time, and then begins anew.
 type question struct {
@@ -57,7 +37,7 @@ type question struct {
 	took  []time.Duration
 }
 
-func (a Access) questions(c api.Client, channels int) []*question {
+func questions(a hub.Access, c api.Client, channels int) []*question {
 	var some *pb.Channel
 	var settlement uint64
 	one := func(_ any, err error) (int, string, error) { return 1, "", err }
@@ -110,30 +90,12 @@ func (a Access) questions(c api.Client, channels int) []*question {
 		{name: "GetCluster", ask: func(ctx context.Context, _ string) (int, string, error) {
 			return one(c.GetCluster(ctx, &pb.GetClusterRequest{}))
 		}},
-		{name: "the status page", ask: func(ctx context.Context, _ string) (int, string, error) { return 1, "", a.page(ctx) }},
+		{name: "the status page", ask: func(ctx context.Context, _ string) (int, string, error) { return 1, "", a.Get(ctx, "/status") }},
 	}
 }
 
 var errTooEarly = errors.New("there is nothing to ask about yet")
 
-func (a Access) page(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.URL+"/status", nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+a.Token)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	return err
-}
-
-// fill gives the hub invoices, and payments that have failed for want of a route.
 func fill(ctx context.Context, c api.Client) error {
 	stranger := keys.NewRing([32]byte{1}).NodeID().String()
 	calls, ctx := errgroup.WithContext(ctx)
@@ -170,12 +132,12 @@ func (q *question) time(ctx context.Context) error {
 }
 
 // Time asks each question in turn until the given time, and returns a line for each. The hub has that many channels.
-func (a Access) Time(ctx context.Context, channels int, until time.Time) (lines []string, err error) {
-	client := api.NewClient(a.URL, a.Token, nil)
+func Time(ctx context.Context, a hub.Access, channels int, until time.Time) (lines []string, err error) {
+	client := a.Client()
 	if err := fill(ctx, client); err != nil {
 		return nil, err
 	}
-	questions := a.questions(client, channels)
+	questions := questions(a, client, channels)
 	for i := 0; time.Now().Before(until); i++ {
 		q := questions[i%len(questions)]
 		if err := q.time(ctx); err != nil {

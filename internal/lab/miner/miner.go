@@ -15,6 +15,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/simchain"
@@ -28,9 +29,9 @@ const Role = "chain"
 // Access says how to reach the chain's JSON-RPC.
 type Access struct{ URL, User, Password string }
 
-// Dial connects a chain client, which looks for a new block so often. Zero means the default.
-func (a Access) Dial(ctx context.Context, poll time.Duration) (*chain.Client, error) {
-	return chain.Dial(ctx, chain.Config{URL: a.URL, User: a.User, Password: a.Password, Poll: poll})
+// Configure points a node's settings at the chain.
+func (a Access) Configure(c *config.Config) {
+	c.Chain.URL, c.Chain.User, c.Chain.Password = a.URL, a.User, a.Password
 }
 
 // Config describes the chain at its start.

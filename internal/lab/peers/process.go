@@ -13,20 +13,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"harborlane.example/spliced/internal/lab/hub"
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/machine"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
 )
@@ -140,7 +139,7 @@ const (
 )
 
 // lonePoll is how often a peer with a chain client to itself looks for a block. Thousands may share one chain.
-const lonePoll = time.Second
+const lonePoll config.Period = "1s"
 
 type process struct {
 	plan     workload.Part
@@ -198,29 +197,29 @@ func Register(s *proc.Server) {
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
 	p.plan, p.payments, p.tapAll = cfg.Part, cfg.Payments, cfg.TapAll
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	var poll time.Duration
-	if len(p.plan.Peers) == 1 {
-		poll = lonePoll
+	settings := config.Default(config.Phone)
+	if cfg.Chain.Configure(settings); len(p.plan.Peers) == 1 {
+		settings.Chain.Poll = lonePoll
 	}
-	source, err := cfg.Chain.Dial(ctx, poll)
+	source, err := machine.DialChain(ctx, settings, log)
 	if err != nil {
 		return nil, err
 	}
 	p.miners = simchain.NewControl(cfg.Chain.URL, cfg.Chain.User, cfg.Chain.Password)
 	shared := int64(len(p.plan.Peers))
-	host, err := hub.OpenHost(replica.Config{
+	host, err := openHost(replica.Config{
 		Dir: cfg.Dir, FS: vfs.Default, CacheBytes: min(shared*phoneCache, mostCache), SegmentBytes: min(shared*phoneSegment, mostSegment), Log: log,
-	}, true)
+	})
 	if err != nil {
 		return nil, err
 	}
 	// The Host deals tenants to its workers in turn, so their numbers must have no stride.
 	for tenant, n := range slices.Sorted(maps.Keys(p.plan.Peers)) {
 		peer := newPeer(p, n)
-		peer.config = node.Config{
-			Seed: record.Derive(p.plan.Seed, "peer", n), Params: &chaincfg.RegressionNetParams, Host: host, Tenant: uint32(tenant), Chain: source,
-			NoHistory: true, Dial: peer.dial, Tap: peer.tap, Observer: peer.observe, Log: log.With("peer", n),
-		}
+		peer.config = machine.NodeConfig(settings, record.Derive(p.plan.Seed, "peer", n))
+		c := &peer.config
+		c.Host, c.Tenant, c.Chain, c.NoHistory = host, uint32(tenant), source, true
+		c.Dial, c.Tap, c.Observer, c.Log = peer.dial, peer.tap, peer.observe, log.With("peer", n)
 		p.peers[n] = peer
 		for _, channel := range peer.Channels {
 			p.owners[channel] = peer
@@ -255,6 +254,23 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 		p.note(func() { identities[peer.number] = identity })
 		return nil
 	})
+}
+
+// openHost opens a new Host for the life of the process, which ends if the Host fails.
+func openHost(cfg replica.Config) (*replica.Host, error) {
+	if err := replica.Format(cfg); err != nil {
+		return nil, err
+	}
+	host, err := replica.Open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		<-host.Done()
+		cfg.Log.Error("the host has stopped", "err", host.Err())
+		os.Exit(1)
+	}()
+	return host, nil
 }
 
 func (p *process) eachPeer(do func(*peer) error) error {

@@ -41,6 +41,8 @@ type Run struct {
 	Closing *Closing
 	// Overrides counts the times that the operator told the hub to go on without a machine.
 	Overrides int
+	// Scrapes counts the readings of the hub's metrics, Events what its stream brought, and Wakes those among them.
+	Scrapes, Events, Wakes int
 	// Usage has the totals at each whole second.
 	Usage   []Usage
 	PeakRSS int64

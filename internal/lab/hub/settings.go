@@ -1,0 +1,45 @@
+package hub
+
+import (
+	"encoding/hex"
+
+	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/lab/miner"
+	"harborlane.example/spliced/internal/lab/proc"
+	"harborlane.example/spliced/internal/lab/record"
+)
+
+// Config describes a machine.
+type Config struct {
+	Seed int64
+	Dir  config.Dir
+	// Format is set at the machine's first start only.
+	Format bool
+	Self   int
+	// MeshAddrs and PeerAddrs hold every machine's addresses.
+	MeshAddrs, PeerAddrs []string
+	// Workers is zero for the default.
+	Shards, Workers int
+	Chain           miner.Access
+}
+
+// settings are those of `spliced init --hub`, but for where things are. docs/lab.md lists the overrides.
+func (c Config) settings() *config.Config {
+	s := config.Default(config.Hub)
+	c.Chain.Configure(s)
+	s.Shards, s.Peer.Listen = c.Shards, proc.ListenAddr(c.PeerAddrs[c.Self])
+	// The timer goes by the time of day, and a schedule must not.
+	s.Settlement.Every = config.Never
+	if len(c.MeshAddrs) > 1 {
+		s.Cluster.Self = c.Self
+		for i, mesh := range c.MeshAddrs {
+			s.Cluster.Machines = append(s.Cluster.Machines, config.Machine{Mesh: mesh, Peer: c.PeerAddrs[i]})
+		}
+	}
+	return s
+}
+
+func (c Config) secrets() config.Secrets {
+	token := record.Derive(c.Seed, "token", 0)
+	return config.Secrets{Seed: record.Derive(c.Seed, "hub", 0), Token: hex.EncodeToString(token[:])}
+}
