@@ -26,7 +26,7 @@ func (c *Channel) announcePolicy() {
 	}
 	if !s.told && c.Acked.Number <= c.Told.Round {
 		s.told = true
-		c.send(router.ChannelUpdate(c.env.Ring, c.env.Chain, c.Hint.Channel, c.Peer, terms, c.env.Now))
+		c.send(router.ChannelUpdate(c.env.Curve, c.env.Ring, c.env.Chain, c.Hint.Channel, c.Peer, terms, c.env.Now))
 	}
 }
 

@@ -124,7 +124,8 @@ func TestCommitmentVectors(t *testing.T) {
 	}
 	readVectors(t, "bolt3-commitments-anchors.json", &v)
 	require.Len(t, v.Cases, 9)
-	p, b := &v.Parameters, curve.NewBatch()
+	// The specification's nonces have no entropy.
+	p, b := &v.Parameters, curve.NewBatchFrom(bytes.NewReader(make([]byte, 1<<16)))
 	point := func(name string) curve.Point { return curve.Point(p.Keys[name]) }
 	secret := func(name string) curve.Scalar { return curve.Scalar(p.Keys[name]) }
 	txid, err := chainhash.NewHashFromStr(p.TxID)

@@ -1,7 +1,10 @@
 package curve
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
+	"io"
 	"sync"
 )
 
@@ -27,6 +30,8 @@ type job struct {
 	p, q Point
 	x, y Scalar
 	sig  Signature
+	// entropy is RFC 6979's additional data for a signature's nonce. Zero means none.
+	entropy Scalar
 }
 
 // A backend does the arithmetic. It must be safe for concurrent use.
@@ -52,12 +57,16 @@ var queues = sync.Pool{New: func() any { return new(queue) }}
 // bad point, a bad scalar or a result at infinity, gives the zero value.
 type Batch struct {
 	engine  backend
+	entropy io.Reader
 	queue   *queue
 	running *worker // the coroutine that has control; nil outside Each
 }
 
 // NewBatch returns an empty batch.
-func NewBatch() *Batch { return &Batch{engine: engine} }
+func NewBatch() *Batch { return NewBatchFrom(rand.Reader) }
+
+// NewBatchFrom returns an empty batch whose signatures draw on entropy, for runs that must replay.
+func NewBatchFrom(entropy io.Reader) *Batch { return &Batch{engine: engine, entropy: entropy} }
 
 func (b *Batch) add(j job, out any) {
 	if b.queue == nil {
@@ -97,9 +106,15 @@ func (b *Batch) ECDH(p Point, secret Scalar, out *[32]byte) {
 	b.add(job{kind: kindMul, p: p, x: secret}, out)
 }
 
-// Sign queues a low-S ECDSA signature with the nonce of RFC 6979.
+// Sign queues a low-S ECDSA signature. Its nonce is RFC 6979's with fresh entropy added (section 3.6).
+// A hash is often signed twice, and if a hardware fault spoiled one of two signatures with the same
+// nonce, the pair would give the key away.
 func (b *Batch) Sign(secret Scalar, hash [32]byte, out *Signature) {
 	b.add(job{kind: kindSign, x: secret, y: hash}, out)
+	jobs := b.queue.jobs
+	if _, err := io.ReadFull(b.entropy, jobs[len(jobs)-1].entropy[:]); err != nil {
+		panic(fmt.Errorf("drawing entropy for a signature: %w", err))
+	}
 }
 
 // Verify queues a signature check. It refuses a high S, which Bitcoin nodes do not relay.

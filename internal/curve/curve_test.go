@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -54,7 +55,7 @@ var (
 )
 
 func TestAgreesWithBtcec(t *testing.T) {
-	draw, b := throwaway(), NewBatch()
+	draw, b := throwaway(), NewBatchFrom(bytes.NewReader(make([]byte, 200*32)))
 	edges := []Scalar{one, {31: 2}, negate(one), {0: 0x80}, {15: 1}}
 	for i := range 200 {
 		x, y, hash := draw(), draw(), draw()
@@ -222,4 +223,27 @@ func FuzzParseDER(f *testing.F) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+// Two signatures with one nonce have the same r. If a fault spoiled one of them, they would give away the key.
+func TestSigningAHashAgainTakesAnotherNonce(t *testing.T) {
+	draw := throwaway()
+	secret, hash := draw(), draw()
+	for _, backend := range []backend{engine, libsecp{}} {
+		sigs := make([]Signature, 24)
+		for some := range slices.Chunk(sigs, 10) {
+			b := NewBatch()
+			b.engine = backend
+			for i := range some {
+				b.Sign(secret, hash, &some[i])
+			}
+			b.Wait()
+		}
+		seen := map[Scalar]bool{}
+		for _, sig := range append(sigs, Sign(secret, hash)) {
+			require.True(t, Verify(Public(secret), hash, sig))
+			seen[Scalar(sig[:32])] = true
+		}
+		require.Len(t, seen, len(sigs)+1, backend.name())
+	}
 }

@@ -95,7 +95,7 @@ func (s *source) job(k kind) job {
 		return pick(s, s.signed)
 	case kindSign:
 		key := pick(s, s.keys)
-		return job{kind: k, x: key.x, y: s.scalar(), p: key.p}
+		return job{kind: k, x: key.x, y: s.scalar(), p: key.p, entropy: s.scalar()}
 	}
 	return job{kind: k, p: pick(s, s.points), q: pick(s, s.points), x: s.scalar(), y: s.scalar()}
 }

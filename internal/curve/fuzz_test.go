@@ -36,6 +36,7 @@ func FuzzVectorMatchesLibsecp(f *testing.F) {
 			for _, field := range fields(&j) {
 				data = data[copy(field, data):]
 			}
+			copy(j.entropy[:], j.q[1:])
 			if flags&ownKey != 0 {
 				j.p = oracle([]job{{kind: kindPublic, x: j.x}})[0].p
 			}

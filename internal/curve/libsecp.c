@@ -50,6 +50,15 @@ static int mul_secret(uint8_t *out, const secp256k1_pubkey *key, const uint8_t *
 	return 1;
 }
 
+// Constant time, since the entropy is as secret as the nonce.
+static const uint8_t *unless_zero(const uint8_t *entropy) {
+	uint8_t any = 0;
+	for (int i = 0; i < 32; i++) {
+		any |= entropy[i];
+	}
+	return any ? entropy : NULL;
+}
+
 static int run(curve_job *j, last_parsed *last) {
 	secp256k1_pubkey a, b;
 	secp256k1_ecdsa_signature sig;
@@ -74,7 +83,7 @@ static int run(curve_job *j, last_parsed *last) {
 	case KIND_MUL:
 		return parse(last, &a, j->p) && mul_secret(j->p, &a, j->x);
 	case KIND_SIGN:
-		return secp256k1_ecdsa_sign(ctx, &sig, j->y, j->x, NULL, NULL) &&
+		return secp256k1_ecdsa_sign(ctx, &sig, j->y, j->x, NULL, unless_zero(j->entropy)) &&
 		       secp256k1_ecdsa_signature_serialize_compact(ctx, j->sig, &sig);
 	case KIND_VERIFY:
 		return parse(last, &a, j->p) && secp256k1_ecdsa_signature_parse_compact(ctx, &sig, j->sig) &&
@@ -110,12 +119,18 @@ int curve_from_der(uint8_t *sig, const uint8_t *der, size_t len) {
 	       secp256k1_ecdsa_signature_serialize_compact(ctx, sig, &parsed);
 }
 
-// Returns the recovery id. A bad secret gives a zero signature.
+// Returns the recovery id. A bad secret gives a zero signature, and so does one that fails its check.
 int curve_sign_recoverable(uint8_t *sig, const uint8_t *secret, const uint8_t *hash) {
 	secp256k1_ecdsa_recoverable_signature made;
+	secp256k1_ecdsa_signature parsed;
+	secp256k1_pubkey key;
 	int id = 0;
-	if (secp256k1_ecdsa_sign_recoverable(ctx, &made, hash, secret, NULL, NULL)) {
-		secp256k1_ecdsa_recoverable_signature_serialize_compact(ctx, sig, &id, &made);
+	if (!secp256k1_ecdsa_sign_recoverable(ctx, &made, hash, secret, NULL, NULL) ||
+	    !secp256k1_ecdsa_recoverable_signature_serialize_compact(ctx, sig, &id, &made) ||
+	    !secp256k1_ecdsa_signature_parse_compact(ctx, &parsed, sig) ||
+	    !secp256k1_ec_pubkey_create(ctx, &key, secret) || !secp256k1_ecdsa_verify(ctx, &parsed, hash, &key)) {
+		memset(sig, 0, 64);
+		return 0;
 	}
 	return id;
 }

@@ -52,7 +52,9 @@ func (libsecp) run(jobs []job) {
 // Valid reports whether p is a point on the curve.
 func Valid(p Point) bool { return C.curve_valid_point(first(p[:])) == 1 }
 
-// SignRecoverable is Sign, and also returns the id from which Recover finds the public key.
+// SignRecoverable returns a low-S signature, and the id from which Recover finds the public key. Its
+// nonce is plain RFC 6979, so the same hash always gets the same signature. That is safe against a
+// hardware fault only because it is verified here. It is zero if that fails, or secret is not a key.
 func SignRecoverable(secret Scalar, hash [32]byte) (Signature, byte) {
 	var sig Signature
 	id := C.curve_sign_recoverable(first(sig[:]), first(secret[:]), first(hash[:]))

@@ -45,6 +45,7 @@ typedef struct {
 	uint8_t p[33], q[33];
 	uint8_t x[32], y[32];
 	uint8_t sig[64];
+	uint8_t entropy[32];
 } curve_job;
 
 int curve_init(const uint8_t *seed);

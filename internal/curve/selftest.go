@@ -28,11 +28,11 @@ func selfTest(candidate backend) error {
 		{kind: kindTweakAdd, p: opposite, x: secret},
 		{kind: kindCombine, p: p, x: hash, q: p, y: hash},
 		{kind: kindCombine, p: p, x: hash, q: opposite, y: hash},
-		{kind: kindSign, x: hash, y: secret},
+		{kind: kindSign, x: hash, y: secret, entropy: draw()},
 		{kind: kindSign},
 	}
 	for k := range kinds {
-		jobs = append(jobs, job{kind: k, p: q, q: p, x: draw(), y: draw(), sig: sig})
+		jobs = append(jobs, job{kind: k, p: q, q: p, x: draw(), y: draw(), sig: sig, entropy: draw()})
 	}
 	want := slices.Clone(jobs)
 	libsecp{}.run(want)

@@ -21,9 +21,9 @@ func Public(secret Scalar) Point {
 	return p
 }
 
-// Sign returns a low-S signature with the nonce of RFC 6979, or zero if secret is not a valid key.
+// Sign is SignRecoverable without the id. It takes several times as long as a Batch's.
 func Sign(secret Scalar, hash [32]byte) Signature {
-	sig, _ := once[Signature](job{kind: kindSign, x: secret, y: hash})
+	sig, _ := SignRecoverable(secret, hash)
 	return sig
 }
 

@@ -83,7 +83,7 @@ func TestTimingIsIndependentOfSecrets(t *testing.T) {
 		jobs := make([]job, 8)
 		return func(secrets []Scalar) {
 			for i, secret := range secrets {
-				jobs[i] = job{kind: k, p: p, x: secret, y: public}
+				jobs[i] = job{kind: k, p: p, x: secret, y: public, entropy: secret}
 				if k == kindMulAdd {
 					jobs[i].x, jobs[i].y = public, secret
 				}

@@ -118,7 +118,8 @@ func (p *pass) admit(j *job) {
 		term(j.p, x, true)
 	case j.kind == kindSign && usable(x):
 		s.HasBase = true
-		p.signs, p.nonces = append(p.signs, len(p.jobs)), append(p.nonces, lanes.Nonce{Secret: x, Hash: j.y.reduced()})
+		p.signs = append(p.signs, len(p.jobs))
+		p.nonces = append(p.nonces, lanes.Nonce{Secret: x, Hash: j.y.reduced(), Entropy: j.entropy.number()})
 	case j.kind == kindVerify && usable(r) && usable(sigS) && modular.N.Smaller(sigS) == sigS:
 		term(j.p, r, true)
 		base(j.y.reduced())
@@ -138,8 +139,8 @@ func (j *job) finishSignature(noncePoint *lanes.Sum, nonceInverse modular.Int) {
 	n := modular.N
 	r := xModN(noncePoint)
 	s := n.Smaller(n.Mul(nonceInverse, n.Add(j.y.reduced(), n.Mul(r, j.x.number()))))
-	if !noncePoint.OK || r.Zero()|s.Zero() == 1 {
-		// One signature in 2^127 needs RFC 6979's second nonce.
+	if !noncePoint.OK || r.Zero()|s.Zero()|j.entropy.number().Zero() == 1 {
+		// One signature in 2^127 needs RFC 6979's second nonce, and only test vectors have no entropy.
 		alone := [1]job{*j}
 		libsecp{}.run(alone[:])
 		*j = alone[0]

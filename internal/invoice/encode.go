@@ -52,6 +52,9 @@ func (inv *Invoice) Encode(key curve.Scalar) (string, error) {
 
 func sign(prefix string, words []byte, key curve.Scalar) (string, error) {
 	sig, recovery := curve.SignRecoverable(key, signedHash(prefix, words))
+	if sig == (curve.Signature{}) {
+		return "", errors.New("the invoice's signature failed its check")
+	}
 	return bech32.Encode(prefix, append(words, regroup(append(sig[:], recovery), 8, 5)...))
 }
 

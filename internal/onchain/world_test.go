@@ -72,7 +72,7 @@ type node struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	w := &world{t: t, now: time.Unix(1_800_000_000, 0), curve: curve.NewBatch(), feeRate: 2 * market}
+	w := &world{t: t, now: time.Unix(1_800_000_000, 0), curve: curve.NewBatchFrom(sameEntropy{}), feeRate: 2 * market}
 	w.chain = simchain.New(w.now)
 	w.chain.SetFeeRate(market)
 	w.alice, w.bob, w.funder = w.newNode(0), w.newNode(1), w.newNode(2)
@@ -318,3 +318,8 @@ func (n *node) expectFailed(payments ...*payment) {
 		require.Equal(n.t, Outcome{ID: p.id, Origin: []byte{byte(p.id)}}, n.outcomes[p.id])
 	}
 }
+
+// sameEntropy has equal hashes signed alike, so that two runs can be compared byte for byte.
+type sameEntropy struct{}
+
+func (sameEntropy) Read(p []byte) (int, error) { return copy(p, bytes.Repeat([]byte{1}, len(p))), nil }

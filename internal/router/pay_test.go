@@ -197,8 +197,8 @@ func TestLateArrivalIsRetryable(t *testing.T) {
 
 func TestChannelUpdateIsSignedAndDirected(t *testing.T) {
 	a, b := keys.NewRing(keys.Seed{1}), keys.NewRing(keys.Seed{2})
-	fromA := ChannelUpdate(a, chainhash.Hash{}, 1, b.NodeID(), Terms{Policy: testPolicy}, time.Unix(5, 0))
-	fromB := ChannelUpdate(b, chainhash.Hash{}, 1, a.NodeID(), Terms{Policy: testPolicy}, time.Unix(5, 0))
+	fromA := ChannelUpdate(curve.NewBatch(), a, chainhash.Hash{}, 1, b.NodeID(), Terms{Policy: testPolicy}, time.Unix(5, 0))
+	fromB := ChannelUpdate(curve.NewBatch(), b, chainhash.Hash{}, 1, a.NodeID(), Terms{Policy: testPolicy}, time.Unix(5, 0))
 	second := a.NodeID().String() > b.NodeID().String()
 	if !curve.Verify(a.NodeID(), fromA.SigHash(), fromA.Signature) ||
 		(fromA.ChannelFlags == lnwire.UpdateFromSecondNode) != second || fromA.ChannelFlags == fromB.ChannelFlags {

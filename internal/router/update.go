@@ -20,7 +20,7 @@ type Terms struct {
 
 // ChannelUpdate returns the signed, private statement of what we charge to forward to peer, from
 // which it makes route hints.
-func ChannelUpdate(ring *keys.Ring, chain chainhash.Hash, alias ln.ShortID, peer ln.NodeID, terms Terms, now time.Time) *lnwire.ChannelUpdate {
+func ChannelUpdate(b *curve.Batch, ring *keys.Ring, chain chainhash.Hash, alias ln.ShortID, peer ln.NodeID, terms Terms, now time.Time) *lnwire.ChannelUpdate {
 	u := &lnwire.ChannelUpdate{
 		Chain: chain, ShortID: alias, Timestamp: uint32(now.Unix()),
 		MessageFlags: lnwire.UpdateMustBeOne | lnwire.UpdateDontForward,
@@ -29,6 +29,7 @@ func ChannelUpdate(ring *keys.Ring, chain chainhash.Hash, alias ln.ShortID, peer
 	if self := ring.NodeID(); bytes.Compare(self[:], peer[:]) > 0 {
 		u.ChannelFlags = lnwire.UpdateFromSecondNode
 	}
-	u.Signature = curve.Sign(ring.NodeKey(), u.SigHash())
+	b.Sign(ring.NodeKey(), u.SigHash(), &u.Signature)
+	b.Wait()
 	return u
 }

@@ -134,12 +134,12 @@ func TestNoncesAreThoseOfRFC6979(t *testing.T) {
 	for count := range 10 {
 		nonces := make([]Nonce, count)
 		for i := range nonces {
-			nonces[i] = Nonce{Secret: drawScalar(random), Hash: drawScalar(random)}
+			nonces[i] = Nonce{Secret: drawScalar(random), Hash: drawScalar(random), Entropy: drawScalar(random)}
 		}
 		m.Nonces(nonces)
 		for _, n := range nonces {
-			secret, hash := n.Secret.Bytes(), n.Hash.Bytes()
-			require.Equal(t, btcec.NonceRFC6979(secret[:], hash[:], nil, nil, 0).Bytes(), n.K.Bytes())
+			secret, hash, entropy := n.Secret.Bytes(), n.Hash.Bytes(), n.Entropy.Bytes()
+			require.Equal(t, btcec.NonceRFC6979(secret[:], hash[:], entropy[:], nil, 0).Bytes(), n.K.Bytes())
 		}
 		require.Zero(t, m.drawings)
 	}

@@ -7,8 +7,8 @@ import (
 	"harborlane.example/spliced/internal/curve/modular"
 )
 
-// Nonce is the first candidate K that RFC 6979 gives for a secret and a reduced hash.
-type Nonce struct{ Secret, Hash, K modular.Int }
+// Nonce is the first candidate K that RFC 6979 gives for a secret, a reduced hash and 32 bytes of additional data.
+type Nonce struct{ Secret, Hash, Entropy, K modular.Int }
 
 // words is a state of SHA-256, or half of a block.
 type words [8]uint32
@@ -26,7 +26,7 @@ var (
 type drawing struct {
 	keyed  [2]words // HMAC's inner and outer states, after the block that holds the key
 	key, v words
-	seed   [3]words // a byte, the secret, the hash and SHA-256's padding
+	seed   [5]words // a byte, the secret, the hash, the entropy and SHA-256's padding
 	padded [2]words // the key under each pad
 }
 
@@ -43,8 +43,10 @@ func (m *Machine) Nonces(nonces []Nonce) {
 				d.seed[0][0] |= round << 24
 				compress(&d.key, &d.keyed[0], &d.v, &d.seed[0])
 			}
-			for i := range all {
-				compress(&all[i].key, &all[i].key, &all[i].seed[1], &all[i].seed[2])
+			for _, at := range [2]int{1, 3} {
+				for i := range all {
+					compress(&all[i].key, &all[i].key, &all[i].seed[at], &all[i].seed[at+1])
+				}
 			}
 			for i := range all {
 				compress(&all[i].key, &all[i].keyed[1], &all[i].key, &digestEnd)
@@ -72,13 +74,13 @@ var zeroKeyed = sync.OnceValue(func() [2]words {
 func (d *drawing) start(n Nonce) {
 	d.keyed, d.v = zeroKeyed(), repeated(0x01010101)
 	var spill uint32 // the leading byte pushes every word's last byte into the next
-	for i, number := range [2]modular.Int{n.Secret, n.Hash} {
+	for i, number := range [3]modular.Int{n.Secret, n.Hash, n.Entropy} {
 		w0, w1, w2, w3 := number.Words()
 		for j, w := range [4]uint64{w3, w2, w1, w0} {
 			d.seed[i][2*j], d.seed[i][2*j+1], spill = spill|uint32(w>>40), uint32(w>>8), uint32(w)<<24
 		}
 	}
-	d.seed[2] = words{0: spill | 1<<23, 7: 8 * (64 + 32 + 1 + 64)}
+	d.seed[3], d.seed[4] = words{0: spill | 1<<23}, words{7: 8 * (64 + 32 + 1 + 96)}
 }
 
 type drawings []drawing

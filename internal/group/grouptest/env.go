@@ -2,6 +2,7 @@ package grouptest
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -31,7 +32,7 @@ type env struct {
 func newEnv(g *Group, store map[string][]byte) *env {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], g.node.world.Rand.Uint64())
-	return &env{group: g, store: store, rand: rand.NewChaCha8(seed), batch: curve.NewBatch()}
+	return &env{group: g, store: store, rand: rand.NewChaCha8(seed), batch: curve.NewBatchFrom(rand.NewChaCha8(sha256.Sum256(seed[:])))}
 }
 
 func (e *env) Self() group.Index     { return e.group.index }

@@ -61,7 +61,7 @@ type world struct {
 
 func newWorld(seed uint64, options Options) *world {
 	return &world{
-		Options: options, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatch(),
+		Options: options, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
 		counts: map[string]int{}, chain: simchain.New(epoch),
 		byID: map[ln.ChannelID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
 		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{},

@@ -7,6 +7,7 @@ package core
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -122,7 +123,8 @@ type write struct {
 
 // New makes a Core. Replay must see the whole log before anything else is called.
 func New(cfg Config) *Core {
-	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), curve: curve.NewBatch(), groups: map[GroupID]*replica{}}
+	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}}
+	c.curve = curve.NewBatchFrom(rand.NewChaCha8(sha256.Sum256(cfg.Seed[:])))
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
 	c.life, c.known = c.lastCall, cfg.Machines
 	return c
