@@ -65,7 +65,7 @@ func (s *session) reassure(now time.Time) {
 	if w.served = true; pinged.IsZero() {
 		return
 	}
-	if lag := now.Sub(pinged); lag > w.lag || now.Sub(w.lagAt) >= lagMemory {
+	if lag := now.Sub(pinged); !s.life.overslept(now) && (lag > w.lag || now.Sub(w.lagAt) >= lagMemory) {
 		w.lag, w.lagAt = lag, now
 	}
 	if w.dispel != nil {

@@ -25,6 +25,8 @@ type input struct {
 	messages []lnwire.Message
 	size     int // against Limits.UnreadInput
 	work     int // against Limits.Rate
+	// answers says that it is the first since a Probe.
+	answers bool
 }
 
 // read takes one turn at the input, and arranges the next or ends the link. Only a tap can make it wait.
@@ -34,7 +36,7 @@ func (s *session) read() {
 		err := s.gather(&in)
 		s.conn.Rest()
 		open, over := s.account(&in)
-		if open && len(in.messages) > 0 {
+		if open && (len(in.messages) > 0 || in.answers) {
 			s.deliver(&in)
 		}
 		switch {
@@ -78,6 +80,7 @@ func (s *session) account(in *input) (open, over bool) {
 	if in.work > 0 {
 		s.reassure(now)
 		s.life.hear(now)
+		in.answers, s.life.probed = s.life.probed, false
 	}
 	s.unread += in.size
 	// An idle link saves up one second's allowance.

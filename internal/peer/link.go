@@ -5,6 +5,8 @@
 package peer
 
 import (
+	"time"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -17,6 +19,10 @@ type Link interface {
 	// Send queues messages for one socket write. It never blocks, and has encoded them when it
 	// returns. A peer that leaves too much unread loses the link.
 	Send(...lnwire.Message)
+	// Silence returns how long ago the peer last sent anything, pings and pongs included.
+	Silence() time.Duration
+	// Probe pings the peer. A Received follows as soon as it sends anything, with no messages if need be.
+	Probe()
 	// Close ends the link after what is queued. Down follows.
 	Close()
 }

@@ -7,7 +7,13 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 )
 
-var errSilent = errors.New("the peer did not answer a ping")
+var (
+	errSilent = errors.New("the peer did not answer a ping")
+	errStale  = errors.New("the link did not outlast this node's suspension")
+)
+
+// suspendedFor is how late a timer must be to show that this process was not running.
+const suspendedFor = 2 * time.Second
 
 // liveness notices a dead link. Any message is a sign of life, so a busy link sends no pings.
 type liveness struct {
@@ -19,10 +25,54 @@ type liveness struct {
 	pinged  time.Time // the first ping since then, or zero
 	paused  bool      // we are not reading, so silence means nothing
 	waiting bool      // the same, because the link is not yet admitted
+	probed  bool      // the shard wants to know of the next input
+	thawed  bool      // nothing has come since this process was suspended
 	wary    *wariness // nil unless we dialled a hub
 }
 
-func (l *liveness) hear(now time.Time) { l.heard, l.asked, l.pinged = now, time.Time{}, time.Time{} }
+func (l *liveness) hear(now time.Time) {
+	l.heard, l.asked, l.pinged, l.thawed = now, time.Time{}, time.Time{}, false
+}
+
+// overslept goes by the wall clock as well, since the other one stops while a device sleeps.
+func (l *liveness) overslept(now time.Time) bool {
+	return !l.due.IsZero() && max(now.Sub(l.due), now.Round(0).Sub(l.due.Round(0))) >= suspendedFor
+}
+
+func (s *session) Silence() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.paused {
+		return 0
+	}
+	return time.Since(s.life.heard)
+}
+
+func (s *session) Probe() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.life.probed = true
+	if s.reason == nil && s.life.pinged.IsZero() {
+		now := time.Now()
+		s.ping(now)
+		s.checkBy(now.Add(s.pongLimit()))
+	}
+}
+
+// ping needs mu.
+func (s *session) ping(now time.Time) {
+	s.life.pinged = now
+	s.send(&lnwire.Ping{})
+}
+
+// pongLimit is short for a phone that has just thawed. Its link has probably died unnoticed, and
+// a payment may be waiting.
+func (s *session) pongLimit() time.Duration {
+	if s.life.thawed && s.life.wary != nil {
+		return min(s.m.cfg.Limits.Pong, 4*s.patience())
+	}
+	return s.m.cfg.Limits.Pong
+}
 
 // watch starts the clocks. The caller holds mu.
 func (s *session) watch() {
@@ -84,6 +134,7 @@ func (s *session) check() {
 		return
 	}
 	l, limits, now := &s.life, &s.m.cfg.Limits, time.Now()
+	overslept := l.overslept(now)
 	l.due = time.Time{}
 	if l.paused || l.waiting {
 		// The peer's pings are stuck behind its other messages, so tell it that we are alive.
@@ -91,20 +142,28 @@ func (s *session) check() {
 		s.checkBy(now.Add(limits.Probe))
 		return
 	}
+	if overslept {
+		// The answer to an earlier ping may be waiting unread, so that one proves nothing.
+		l.thawed = true
+		s.ping(now)
+	}
 	if l.pinged.IsZero() {
 		if due := s.pingDue(); due.After(now) {
 			s.checkBy(due)
 			return
 		}
-		l.pinged = now
-		s.send(&lnwire.Ping{})
+		s.ping(now)
 	}
-	if deadline := l.pinged.Add(limits.Pong); deadline.After(now) {
+	if deadline := l.pinged.Add(s.pongLimit()); deadline.After(now) {
 		s.checkBy(deadline)
 		s.doubtInTime(now)
 		return
 	}
-	s.endLocked(errSilent, 0)
+	if l.thawed {
+		s.endLocked(errStale, 0)
+	} else {
+		s.endLocked(errSilent, 0)
+	}
 }
 
 // pingDue counts quiet in either direction, so that a relay can tell a live leader from a dead one.

@@ -125,6 +125,9 @@ func (l *links) Offer(o router.Offer) (refusal *op.Error) {
 	if len(choices) == 0 {
 		return errNoChannel
 	}
+	if e := (*shard)(l).doubted(choices, o); e != nil {
+		return (*shard)(l).awaitAnswer(e, o)
+	}
 	for _, e := range choices {
 		err := e.Offer(o)
 		if err == nil {
@@ -135,7 +138,7 @@ func (l *links) Offer(o router.Offer) (refusal *op.Error) {
 			refusal = err
 		}
 	}
-	if refusal.Code == op.PeerOffline && (*shard)(l).park(choices[0], o) {
+	if refusal.Code == op.PeerOffline && (*shard)(l).hold(choices[0], o) {
 		return nil
 	}
 	return refusal

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/router"
 )
@@ -15,18 +16,26 @@ import (
 // The most payments that wait for one channel, and in one shard. Further ones are refused at once.
 const (
 	maxParkedOnChannel = 64
-	maxParked          = 16_384
+	// maxProbingOnChannel is all that a channel can carry, since most probes are answered.
+	maxProbingOnChannel = 483
+	maxParked           = 16_384
 )
+
+// leastHold is for a connected peer of a node that holds nothing: its answer may only be slow.
+const leastHold = 5 * time.Second
 
 // parkedPrefix is followed by a serial number, and holds a parked.
 const parkedPrefix = 'W'
 
-// parked is a forwarded payment that waits for its payee to connect.
+// parked is a payment that waits for its payee: to answer a probe, or else to be woken.
 type parked struct {
 	serial uint64
-	until  time.Time
-	offer  router.Offer
-	gone   bool
+	// until ends the hold. It is zero during the probe.
+	until time.Time
+	offer router.Offer
+
+	due    time.Time
+	remote *remote // nil once it is gone
 }
 
 func (p *parked) Walk(w *codec.Walker) {
@@ -39,78 +48,150 @@ func (p *parked) key() []byte { return binary.BigEndian.AppendUint64([]byte{park
 
 // lot holds a shard's parked payments.
 type lot struct {
-	// queue is in order of deadline. Those that are gone leave it when they reach its head.
-	queue     []*parked
-	byChannel map[ln.ShortID][]*parked
-	count     int
-	next      uint64
+	// Each queue is in order of due. Those that are gone leave it when they reach its head.
+	probing, held []*parked
+	count         int
+	next          uint64
 }
 
-func (l *lot) add(p *parked) {
-	if l.byChannel == nil {
-		l.byChannel = map[ln.ShortID][]*parked{}
+func (s *shard) addParked(p *parked, r *remote) {
+	l := &s.lot
+	if p.until.IsZero() {
+		p.due, l.probing = s.shared.Now.Add(answerWithin), append(l.probing, p)
+	} else {
+		p.due, l.held = p.until, append(l.held, p)
 	}
-	l.queue, l.byChannel[p.offer.Channel] = append(l.queue, p), append(l.byChannel[p.offer.Channel], p)
+	p.remote, r.parked = r, append(r.parked, p)
 	l.count, l.next = l.count+1, p.serial+1
 }
 
+// loadParked follows the loading of the channels.
 func (s *shard) loadParked() {
 	for _, p := range group.All[parked](s.env, []byte{parkedPrefix}) {
-		s.lot.add(p)
+		r := new(remote) // for one whose channel has closed
+		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); len(choices) > 0 {
+			r = choices[0].remote
+		}
+		s.addParked(p, r)
 	}
 }
 
-// park keeps a payment for a channel that is offline, if it may. A payer that retried instead would
-// cost us a whole round of commitments each time.
-func (s *shard) park(e *entry, o router.Offer) bool {
-	if s.HoldFor <= 0 || e.Status() != op.ChannelOpen || !router.IsForward(o.Origin) ||
-		s.lot.count >= maxParked || len(s.lot.byChannel[e.Alias]) >= maxParkedOnChannel {
+// park stores a payment, unless that would make more than most for its channel.
+func (s *shard) park(r *remote, o router.Offer, until time.Time, most int) bool {
+	for _, p := range r.parked {
+		if p.offer.Channel == o.Channel {
+			most--
+		}
+	}
+	if most <= 0 || s.lot.count >= maxParked {
 		return false
 	}
-	o.Channel = e.Alias
-	p := &parked{serial: s.lot.next, until: s.shared.Now.Add(s.HoldFor), offer: o}
+	p := &parked{serial: s.lot.next, until: until, offer: o}
 	s.env.Create(p.key(), codec.Marshal(p))
-	s.lot.add(p)
-	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: p.until})
+	s.addParked(p, r)
 	return true
 }
 
-func (s *shard) unpark(p *parked) router.Offer {
-	o := p.offer
-	s.env.Delete(p.key())
-	if s.lot.byChannel[o.Channel] = slices.DeleteFunc(s.lot.byChannel[o.Channel], func(q *parked) bool { return q == p }); len(s.lot.byChannel[o.Channel]) == 0 {
-		delete(s.lot.byChannel, o.Channel)
+// doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
+// takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
+func (s *shard) doubted(choices []*entry, o router.Offer) *entry {
+	r := choices[0].remote
+	if !s.Coordinator && !router.IsForward(o.Origin) || r.link == nil || s.heardLately(r) {
+		return nil
 	}
-	s.lot.count--
-	*p = parked{gone: true}
-	return o
+	for _, e := range choices {
+		if e.Online() && e.Status() == op.ChannelOpen {
+			return e
+		}
+	}
+	return nil
 }
 
-// releaseParked offers again the payments of the given channels that are back online.
-func (s *shard) releaseParked(channels []*entry) {
-	if s.lot.count == 0 {
-		return
+// awaitAnswer keeps a payment from being signed to a quiet peer, since it could not be taken back.
+func (s *shard) awaitAnswer(e *entry, o router.Offer) *op.Error {
+	s.probe(e.remote)
+	switch {
+	case s.silent(e.remote) && !s.hold(e, o):
+		return errAbsent(e.Alias)
+	case !s.silent(e.remote) && !s.park(e.remote, o, time.Time{}, maxProbingOnChannel):
+		return op.Errorf(op.Busy, "too many payments are waiting for channel %v", e.Alias)
 	}
+	return nil
+}
+
+// hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
+// instead would cost us a whole round of commitments each time.
+func (s *shard) hold(e *entry, o router.Offer) bool {
+	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !router.IsForward(o.Origin)) {
+		return false
+	}
+	until := s.shared.Now.Add(s.HoldFor)
+	if s.HoldFor <= 0 {
+		until = s.shared.Now.Add(leastHold)
+	}
+	if !s.park(e.remote, o, until, maxParkedOnChannel) {
+		return false
+	}
+	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
+	return true
+}
+
+func errAbsent(channel ln.ShortID) *op.Error {
+	return op.Errorf(op.PeerOffline, "the peer of channel %v is offline or does not answer", channel)
+}
+
+func (s *shard) unpark(p *parked) *router.Offer {
+	o, r := p.offer, p.remote
+	s.env.Delete(p.key())
+	r.parked = slices.DeleteFunc(r.parked, func(q *parked) bool { return q == p })
+	s.lot.count--
+	*p = parked{due: p.due}
+	return &o
+}
+
+// releaseParked offers again the payments of the given channels whose peers are awake.
+func (s *shard) releaseParked(channels []*entry) {
 	for _, e := range channels {
-		if !s.awake(e) {
+		if len(e.remote.parked) == 0 || !s.awake(e) {
 			continue
 		}
-		for _, p := range slices.Clone(s.lot.byChannel[e.Alias]) {
-			s.router.Letter(s.env.Self(), new(s.unpark(p)))
+		for _, p := range slices.Clone(e.remote.parked) {
+			if p.offer.Channel == e.Alias || p.offer.Channel == 0 {
+				s.router.Letter(s.env.Self(), s.unpark(p))
+			}
 		}
 	}
 }
 
-// expireParked refuses the payments that have waited long enough, and returns when the next has.
-func (s *shard) expireParked() (wake time.Time) {
-	for l := &s.lot; len(l.queue) > 0; l.queue = l.queue[1:] {
-		if p := l.queue[0]; !p.gone {
-			if s.shared.Now.Before(p.until) {
-				return p.until
-			}
-			o := s.unpark(p)
-			s.router.Resolved(o.Origin, router.Outcome{Local: op.Errorf(op.PeerOffline, "channel %v is not online", o.Channel)})
+// expireParked offers again the payments whose probe is unanswered, which has them held, and refuses
+// those that have been held long enough.
+func (s *shard) expireParked() {
+	for p := s.overdue(&s.lot.probing); p != nil; p = s.overdue(&s.lot.probing) {
+		s.router.Letter(s.env.Self(), s.unpark(p))
+	}
+	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
+		o := s.unpark(p)
+		s.router.Resolved(o.Origin, router.Outcome{Local: errAbsent(o.Channel)})
+	}
+}
+
+// overdue returns the head of a queue if it is due.
+func (s *shard) overdue(queue *[]*parked) *parked {
+	for len(*queue) > 0 && (*queue)[0].remote == nil {
+		*queue = (*queue)[1:]
+	}
+	if len(*queue) == 0 || s.shared.Now.Before((*queue)[0].due) {
+		return nil
+	}
+	return (*queue)[0]
+}
+
+// due returns when the next payment has waited long enough.
+func (l *lot) due() (at time.Time) {
+	for _, queue := range [...][]*parked{l.probing, l.held} {
+		if len(queue) > 0 {
+			at = mail.Sooner(at, queue[0].due)
 		}
 	}
-	return wake
+	return at
 }

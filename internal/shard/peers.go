@@ -34,6 +34,9 @@ type remote struct {
 	link  peer.Link
 	conn  *channel.Conn
 	inbox []lnwire.Message
+	presence
+	// parked holds the payments that wait for it.
+	parked []*parked
 	// allowed is what it lets us send, and advised what we let it.
 	allowed, advised advice
 }
@@ -156,7 +159,7 @@ func (s *shard) hangUp(r *remote) {
 		s.flush(r)
 		s.env.After(link.Close)
 		s.leaving = append(s.leaving, link)
-		r.link, r.conn = nil, nil
+		r.link, r.conn, r.probed = nil, nil, time.Time{}
 		for _, e := range r.channels {
 			s.touch(e)
 			e.Disconnect()

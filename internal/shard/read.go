@@ -17,7 +17,8 @@ func (s *shard) received(e *peer.Received) {
 	// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
 	s.env.After(e.Done)
 	if r := s.linked(e.Link); r != nil {
-		if len(r.inbox) == 0 {
+		s.hear(r)
+		if len(r.inbox) == 0 && len(e.Messages) > 0 {
 			s.reading = append(s.reading, r)
 		}
 		r.inbox = append(r.inbox, e.Messages...)

@@ -91,9 +91,10 @@ type shard struct {
 	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
 	waiting, told int
 
-	lot   lot
-	load  load
-	round round
+	lot    lot
+	vigils vigils
+	load   load
+	round  round
 }
 
 // entry is a channel with the shard's notes on it.
@@ -107,6 +108,7 @@ type entry struct {
 	bumps                    []*group.Call
 	// logged is the status in its last event.
 	logged op.ChannelStatus
+	vigil  vigil
 }
 
 // Start returns a shard's state machine.
@@ -133,10 +135,10 @@ func Start(cfg Config) group.Start {
 			Feed: s.feed, Meter: s.meter,
 		})
 		s.loadPeers()
-		s.loadParked()
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c).logged = c.Status()
 		}
+		s.loadParked()
 		s.startRecoveries()
 		return s
 	}
@@ -188,12 +190,17 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.collect(s.ready)
 	if caughtUp {
 		s.releaseParked(s.ready)
-		wake = mail.Sooner(s.expireParked(), mail.Sooner(s.router.Tick(), s.tickConnecting()))
+		s.expireParked()
+		wake = mail.Sooner(s.router.Tick(), s.tickConnecting())
 	}
 	for len(s.ready) > 0 {
 		s.advance()
 	}
 	s.save()
+	if caughtUp {
+		s.lookIn()
+		wake = mail.Sooner(wake, mail.Sooner(s.lot.due(), s.vigils.due))
+	}
 	s.feed.Flush()
 	if s.Coordinator {
 		wake = mail.Sooner(wake, s.shedLoad())
@@ -280,6 +287,7 @@ func (s *shard) wakeDue() {
 func (s *shard) save() {
 	for _, e := range s.touched {
 		e.isTouched = false
+		s.keepVigil(e)
 		if e.Save() && e.Listed() {
 			s.viewChanged(e)
 		}
@@ -334,6 +342,7 @@ func (s *shard) block(b *chain.Block) {
 	s.sweep()
 	changed = s.findStrays(b) || changed
 	s.router.Block(b.Height)
+	s.vigilsSeeBlock()
 	s.follower.Done(b, changed)
 }
 

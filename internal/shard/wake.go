@@ -1,6 +1,25 @@
 package shard
 
-import "harborlane.example/spliced/internal/op"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+// A suspended phone keeps its socket open, so a link says only that the peer once ran. journal/awake.md
+// has the reasons for these times.
+const (
+	// heardWithin is how long a peer's last word vouches for it. One that expects a payment pings every second.
+	heardWithin = 1500 * time.Millisecond
+	// answerWithin is how long a probe may take before the peer counts as asleep.
+	answerWithin = time.Second
+)
+
+// presence is what a link has shown of whether its peer is running.
+type presence struct {
+	// heard is when the shard last had input from it, and probed when it was sent a ping that is still unanswered.
+	heard, probed time.Time
+}
 
 // wake asks the operator to start the app of a channel's peer.
 func (s *shard) wake(e *entry, w op.Wake) {
@@ -9,4 +28,31 @@ func (s *shard) wake(e *entry, w op.Wake) {
 }
 
 // awake reports whether a channel is online and its peer is known to be running.
-func (s *shard) awake(e *entry) bool { return e.Online() }
+func (s *shard) awake(e *entry) bool { return e.Online() && s.heardLately(e.remote) }
+
+// heardLately spares a busy peer the look at its link, which also knows of pings.
+func (s *shard) heardLately(r *remote) bool {
+	return r.link != nil && r.probed.IsZero() && (s.shared.Now.Sub(r.heard).Abs() < heardWithin || r.link.Silence() < heardWithin)
+}
+
+// probe asks a connected peer for a sign of life. Its channels are touched when one comes.
+func (s *shard) probe(r *remote) {
+	if r.link != nil && r.probed.IsZero() {
+		r.probed = s.shared.Now
+		s.env.After(r.link.Probe)
+	}
+}
+
+// silent reports whether a peer has left a probe unanswered for too long.
+func (s *shard) silent(r *remote) bool {
+	return !r.probed.IsZero() && s.shared.Now.Sub(r.probed).Abs() >= answerWithin
+}
+
+func (s *shard) hear(r *remote) {
+	if !r.probed.IsZero() {
+		for _, e := range r.channels {
+			s.touch(e)
+		}
+	}
+	r.presence = presence{heard: s.shared.Now}
+}

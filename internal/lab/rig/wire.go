@@ -38,6 +38,10 @@ func (p *Packet) String() string {
 type Wire struct {
 	// Delay is how long a message takes each way.
 	Delay time.Duration
+	// Quiet takes away the keep-alive pings, so that a node knows of its peer only what crosses the Wire.
+	Quiet bool
+	// Probes counts the pings that the nodes have asked for.
+	Probes int
 	// Sent lists what the nodes have sent, lost messages too. A test may empty it.
 	Sent []*Packet
 
@@ -62,11 +66,28 @@ type Lane struct {
 type link struct {
 	lane   *Lane
 	closed bool
+	heard  time.Time
+	probed bool
 }
 
 func (l *link) Peer() ln.NodeID    { return l.lane.to.ID }
 func (l *link) Init() *lnwire.Init { return l.lane.to.init() }
 func (l *link) Close()             { l.closed = true }
+
+func (l *link) Silence() time.Duration {
+	if x := l.lane.wire; x.Quiet {
+		return x.world.Now().Sub(l.heard)
+	}
+	return 0
+}
+
+func (l *link) Probe() {
+	l.probed = true
+	l.lane.wire.Probes++
+	if l.lane.link == l {
+		l.lane.Inject(&lnwire.Ping{})
+	}
+}
 
 func (l *link) Send(messages ...lnwire.Message) {
 	lane := l.lane
@@ -104,7 +125,7 @@ func (x *Wire) Connect() {
 	}
 	x.Cut()
 	for _, lane := range x.lanes {
-		lane.link = &link{lane: lane}
+		lane.link = &link{lane: lane, heard: x.world.Now()}
 		lane.from.ShardOf(lane.to.ID[:]).Submit(&peer.Up{Link: lane.link})
 	}
 }
@@ -238,13 +259,39 @@ func (l *Lane) pop() (messages []lnwire.Message) {
 }
 
 func (l *Lane) deliver(messages []lnwire.Message) {
-	// A connection passes on nothing that it does not know.
+	to := l.back.link
+	if len(messages) == 0 || to.closed {
+		return
+	}
+	// A connection answers pings itself, and passes on nothing that it does not know.
 	messages = slices.DeleteFunc(messages, func(m lnwire.Message) bool {
-		_, unknown := m.(*lnwire.Unknown)
-		return unknown
+		switch m.(type) {
+		case *lnwire.Ping:
+			l.back.Inject(&lnwire.Pong{})
+		case *lnwire.Pong, *lnwire.Unknown:
+		default:
+			return false
+		}
+		return true
 	})
-	if len(messages) > 0 && !l.back.link.closed {
-		l.to.ShardOf(l.from.ID[:]).Submit(&peer.Received{Link: l.back.link, Messages: messages, Done: func() {}})
+	if len(messages) > 0 || to.probed {
+		l.to.ShardOf(l.from.ID[:]).Submit(&peer.Received{Link: to, Messages: messages, Done: func() {}})
+	}
+	to.heard, to.probed = l.wire.world.Now(), false
+}
+
+// Suspend cuts a node off as a phone's system does: the connection stays, and nothing crosses it until Resume.
+func (x *Wire) Suspend() {
+	x.Quiet = true
+	for _, lane := range x.lanes {
+		lane.Hold()
+	}
+}
+
+// Resume ends Suspend.
+func (x *Wire) Resume() {
+	for _, lane := range x.lanes {
+		lane.Release()
 	}
 }
 

@@ -27,9 +27,12 @@ type link struct {
 	// closed stops its writes, and down says that its shard has been told.
 	closed, down bool
 	// busy is when the last thing sent will arrive. Nothing overtakes it.
-	busy  time.Duration
-	talks map[*channel]*talk
-	sent  [][]byte // by a liar, to repeat out of place
+	busy time.Duration
+	// heard is when anything last came, and probed says that the shard wants to know of the next thing.
+	heard  time.Duration
+	probed bool
+	talks  map[*channel]*talk
+	sent   [][]byte // by a liar, to repeat out of place
 }
 
 func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
@@ -63,6 +66,17 @@ func (k *link) Send(messages ...lnwire.Message) {
 		}
 	}
 	k.transmit(batch)
+}
+
+func (k *link) Silence() time.Duration { return k.now - k.heard }
+
+func (k *link) Probe() {
+	k.probed = true
+	k.travel(func() {
+		if !k.other.down && k.other.alive() {
+			k.other.transmit([][]byte{lnwire.Encode(nil, &lnwire.Pong{})})
+		}
+	})
 }
 
 func (k *link) transmit(batch [][]byte) {
@@ -100,9 +114,10 @@ func (k *link) receive(batch [][]byte) {
 			messages = append(messages, m)
 		}
 	}
-	if len(messages) > 0 {
+	if len(messages) > 0 || k.probed {
 		k.deliver(&peer.Received{Link: k, Messages: messages, Done: func() {}})
 	}
+	k.heard, k.probed = k.now, false
 }
 
 func (k *link) deliver(event any) { k.Submit(core.GroupID{Index: k.shardOfPeer(k.other.node)}, event) }
