@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/router"
 )
@@ -32,16 +33,29 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 	c.changed()
 }
 
-// lapse takes back what the books and the router were told of an incoming HTLC that timed out on chain.
+// lapse takes back what the books and the router were told of an incoming HTLC that a close has lost.
 func (c *Channel) lapse(h *htlc) {
-	if h.Preimage == nil { // we had failed it before its preimage came
-		return
+	if h.Preimage != nil { // or we had failed it before its preimage came
+		h.Preimage = nil
+		c.rebook(h, h.Amount)
 	}
-	h.Preimage = nil
+}
+
+// regain undoes lapse.
+func (c *Channel) regain(h *htlc) {
+	if preimage := h.Removal.Outcome.Preimage; preimage != nil {
+		h.Preimage = preimage
+		c.rebook(h, -h.Amount)
+	}
+}
+
+func (c *Channel) rebook(h *htlc, lost ln.Msat) {
 	c.touch(h)
-	c.raise(c.loss(h))
+	loss := c.loss(h)
+	loss.Amount = lost
+	c.raise(loss)
 	if h.Removal.Outcome.Invoiced {
-		c.raise(&router.Reversal{Hash: h.Hash, Amount: h.Amount})
+		c.raise(&router.Reversal{Hash: h.Hash, Amount: lost})
 	}
 }
 

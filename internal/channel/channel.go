@@ -126,8 +126,9 @@ type Channel struct {
 	// dormant says that, besides, we have revoked nothing since the restart.
 	dormant bool
 	// These are set from the stage onChain.
-	frozen *onchain.Snapshot
-	closer *onchain.Closer
+	frozen  *onchain.Snapshot
+	closer  *onchain.Closer
+	telling telling
 	// peeking says that a Peek is unanswered, and nextPeek when another may follow.
 	peeking  bool
 	nextPeek time.Time
@@ -220,7 +221,7 @@ func (c *Channel) Receive(m lnwire.Message) error {
 	case c.Stage == onChain:
 		c.receiveFrozen(m)
 		return nil
-	case s == nil || c.Gone():
+	case s == nil || c.Gone() || m.Type() == lnwire.TypePaidHTLCs: // it is repeated when we have seen the close too
 		return nil
 	case s.batch != nil && !signature:
 		return fmt.Errorf("%v inside a batch", m.Type())

@@ -159,6 +159,7 @@ func (c *Channel) loadCloser(kind byte, value []byte) {
 // greetFrozen asks the peer to close too. Our numbers go first, so that a peer with an old disk
 // learns that before our error tempts it to publish.
 func (c *Channel) greetFrozen(conn *Conn) {
+	c.telling = telling{}
 	if c.Closing.Forced && !c.Recovers() && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
 		conn.Out = append(conn.Out, c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))})
 	}
@@ -168,7 +169,9 @@ func (c *Channel) greetFrozen(conn *Conn) {
 func (c *Channel) receiveFrozen(m lnwire.Message) {
 	switch m := m.(type) {
 	case *lnwire.UpdateFulfillHTLC:
-		c.closer.Learn(m.Preimage)
+		c.closer.Learn(m.HTLC, m.Preimage)
+	case *lnwire.PaidHTLCs:
+		c.receivePaid(m)
 	case *lnwire.ChannelReestablish:
 		c.weigh(c.checkNumbers(m))
 	}

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/router"
 )
 
 // The events of a channel that is closing on chain.
@@ -57,6 +58,13 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 	for _, id := range r.Lapsed {
 		c.lapse(c.find(true, id))
 	}
+	for _, id := range r.Regained {
+		c.regain(c.find(true, id))
+	}
+	for _, id := range r.Unclaimable {
+		c.raise(&router.Unclaimable{Channel: c.Alias, ID: id, Hash: c.find(true, id).Hash})
+	}
+	c.tellPaid()
 	if r.Release {
 		c.raise(&ReleaseCoins{Claims: true})
 	}

@@ -61,6 +61,7 @@ const (
 	TypeUpdateAddShort          Type = 41032
 	TypeThrottle                Type = 41033
 	TypeAddresses               Type = 41035
+	TypePaidHTLCs               Type = 41051
 )
 
 var kinds = map[Type]struct {
@@ -121,6 +122,7 @@ var kinds = map[Type]struct {
 	TypeUpdateAddShort:          {"update_add_short", func() Message { return new(UpdateAddShort) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
+	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 }
 
 // String returns the name that the specification uses.

@@ -83,12 +83,9 @@ func (t *turn) sweep(s spend) {
 
 // purseFor sorts our HTLC transactions into as few batches as is safe, since each batch takes a coin.
 // Timeouts can share only with the same lock time. Successes all share, until they expire and the
-// peer can contest them. A timeout whose preimage we have seen shares with none that lacks one, since
-// the peer's claim may lie in the mempool, and cost too much to replace.
+// peer can contest them.
 func (t *turn) purseFor(s spend) purse {
 	switch h := s.Terms; {
-	case h.Offered && s.deadline == noDeadline:
-		return purse{Use: forPaidTimeouts, Expiry: h.Expiry}
 	case h.Offered:
 		return purse{Use: forTimeouts, Expiry: h.Expiry}
 	case t.Height >= int32(h.Expiry):

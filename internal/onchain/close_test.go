@@ -259,7 +259,7 @@ func TestHazard47KnownPreimageWins(t *testing.T) {
 	w.alice.watch(s)
 	w.bob.close()
 	w.mine(1)
-	w.alice.closer.Learn(after.preimage)
+	w.alice.closer.Learn(after.id, after.preimage)
 	w.alice.act()
 	w.settle()
 	w.alice.expectPaid(before, after)
@@ -272,7 +272,7 @@ func TestHazard49OnlyTheNamedHTLCIsClaimed(t *testing.T) {
 	probe.preimage = real.preimage
 	w.alice.watch(w.alice.latest())
 	w.bob.close()
-	w.alice.closer.Learn(real.preimage)
+	w.alice.closer.Learn(real.id, real.preimage)
 	require.False(t, w.alice.closer.Fulfil(probe.id, ln.Preimage{}))
 	w.mine(5)
 	require.Empty(t, w.bob.outcomes)
@@ -284,6 +284,8 @@ func TestHazard49OnlyTheNamedHTLCIsClaimed(t *testing.T) {
 	w.settle()
 	w.alice.expectGain(aliceStart + real.amount - w.cost(2))
 	w.bob.expectGain(bobStart - real.amount)
+	w.bob.expectPaid(real)
+	w.bob.expectFailed(probe)
 }
 
 func TestHazard50BlocksMissedWhileDown(t *testing.T) {
@@ -369,13 +371,15 @@ func TestAPinnedHTLCHoldsUpNoOtherTimeout(t *testing.T) {
 	pinned, other := w.alice.offer(50_000, 10), w.alice.offer(60_000, 10)
 	w.alice.close()
 	w.mine(1)
+	claim := &wire.TxIn{Witness: wire.TxWitness{pinned.preimage[:]}}
 	for _, o := range w.alice.closer.state.Outputs {
 		if o.Amount == pinned.amount {
+			claim.PreviousOutPoint = o.OutPoint
 			w.chain.Hold(o.OutPoint)
 		}
 	}
 	w.mineTo(int32(other.expiry) + 1)
-	w.alice.closer.Learn(pinned.preimage)
+	w.alice.closer.Overhear(&wire.MsgTx{TxIn: []*wire.TxIn{claim}})
 	w.mine(1 + chain.FinalDepth)
 	w.alice.expectPaid(pinned)
 	w.alice.expectFailed(other)

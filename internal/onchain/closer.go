@@ -21,6 +21,9 @@ const (
 	TimeoutWindow = 12
 	// ForgetDepth is the depth at which BOLT 5 lets a node stop watching.
 	ForgetDepth = 100
+	// wordPatience is how long a close stays on record for a peer that has yet to learn, or to say, what
+	// became of an HTLC that the chain has not decided.
+	wordPatience = 2016
 	// commitmentLead is how long before an HTLC's deadline we aim to have the commitment confirmed.
 	commitmentLead = 6
 	// patience is how long we wait for fees to fall far enough to make a small output worth claiming.
@@ -81,28 +84,6 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
 
-// Fulfil lets us claim the received HTLC with that id, and reports whether the preimage fits one.
-// No other is claimed, whatever its hash: revealing a preimage is the caller's decision.
-func (c *Closer) Fulfil(id uint64, preimage ln.Preimage) bool {
-	for i, h := range c.snap.HTLCs {
-		if !h.Offered && h.ID == id && h.Hash == preimage.Hash() {
-			c.state.HTLCs[i].Preimage = &preimage
-			return true
-		}
-	}
-	return false
-}
-
-// Learn settles the offered HTLCs that a preimage fits, wherever it came from.
-func (c *Closer) Learn(preimage ln.Preimage) {
-	hash := preimage.Hash()
-	for i := range c.snap.HTLCs {
-		if h := &c.snap.HTLCs[i]; h.Offered && h.Hash == hash {
-			c.state.HTLCs[i].Preimage = &preimage
-		}
-	}
-}
-
 // View is the chain at the time of an Act.
 type View struct {
 	// Height is that of the last block connected.
@@ -124,8 +105,11 @@ type Result struct {
 	// Outcomes has one entry, over the Closer's life, for each offered HTLC not yet Reported. Only one
 	// that is Undecided may be followed by another.
 	Outcomes []Outcome
-	// Lapsed names, once each, the received HTLCs that the peer took back although we had their preimages.
-	Lapsed []uint64
+	// Lapsed names the received HTLCs that the peer took back, or counts as failed, although we had their
+	// preimages. Regained names those of them that turn out to be paid after all.
+	Lapsed, Regained []uint64
+	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
+	Unclaimable []uint64
 	// Needs are for wallet.Reserve, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
 	// Release says that the wallet can have back all of that owner's coins.
@@ -150,6 +134,7 @@ func (c *Closer) Act(view View) Result {
 			t.publish()
 		} else {
 			t.claim()
+			t.noteTimeouts()
 		}
 		t.returnCoins()
 		t.ask()

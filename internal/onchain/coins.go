@@ -26,7 +26,7 @@ const (
 	forAnchor     // all the anchor transactions, of which only one can confirm
 	forTimeouts
 	forSuccesses
-	forPaidTimeouts
+	_ // 4 is in older records
 )
 
 // purse names the coins of one transaction. They stay with it through its replacements, so that our

@@ -59,16 +59,6 @@ func (c *Closer) watch(tx *chain.Tx, index int, height int32, r role) *output {
 	return &c.state.Outputs[len(c.state.Outputs)-1]
 }
 
-// Contested lists the unspent outputs whose spend by the peer would show a preimage that we lack.
-func (c *Closer) Contested() (outpoints []wire.OutPoint) {
-	for _, o := range c.state.Outputs {
-		if o.SpentAt == 0 && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.state.HTLCs[o.HTLC].Reported {
-			outpoints = append(outpoints, o.OutPoint)
-		}
-	}
-	return outpoints
-}
-
 // Claimed lists the transactions that have outputs to resolve: the commitment, and any second stages.
 func (c *Closer) Claimed() (ids []chainhash.Hash) {
 	for i := range c.state.Outputs {
@@ -77,23 +67,6 @@ func (c *Closer) Claimed() (ids []chainhash.Hash) {
 		}
 	}
 	return ids
-}
-
-// Overhear learns the preimages in a transaction that is not in a block.
-func (c *Closer) Overhear(tx *wire.MsgTx) {
-	for _, in := range tx.TxIn {
-		c.overhear(in.Witness)
-	}
-}
-
-func (c *Closer) overhear(witness wire.TxWitness) (found bool) {
-	for _, item := range witness {
-		if len(item) == len(ln.Preimage{}) {
-			c.Learn(ln.Preimage(item))
-			found = true
-		}
-	}
-	return found
 }
 
 // spent records the spend of a watched output, and learns what it can from it.
@@ -106,7 +79,10 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 		return
 	}
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
-	o.TimedOut = !c.overhear(tx.TxIn[input].Witness)
+	o.TimedOut = !c.overhear(o, tx.TxIn[input].Witness)
+	if o.TimedOut && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && c.state.Close.Kind != Revoked {
+		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
+	}
 
 	// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 	var next role

@@ -31,37 +31,39 @@ const (
 	calmRate ln.FeeRate = 2500
 )
 
-// report gives each HTLC its outcome as soon as that cannot change.
+// report gives each HTLC its outcome as soon as that is known.
 func (t *turn) report() {
-	outputs := map[int]*output{}
-	for i := range t.state.Outputs {
-		outputs[t.state.Outputs[i].HTLC] = &t.state.Outputs[i]
-	}
-	for i := range t.snap.HTLCs {
-		h, p, o := &t.snap.HTLCs[i], &t.state.HTLCs[i], outputs[i]
-		switch {
-		case p.Reported:
-		case h.Offered:
+	for i, o := range t.htlcOutputs() {
+		if !t.snap.HTLCs[i].Offered {
+			t.reportReceived(i, o)
+		} else if !t.state.HTLCs[i].Reported {
 			t.reportOffered(i, o)
-		case p.Preimage != nil && o != nil && o.TimedOut && t.final(o.SpentAt) && t.state.Close.Kind != Revoked:
-			p.Reported = true
-			t.result.Lapsed = append(t.result.Lapsed, h.ID)
 		}
 	}
+}
+
+// htlcOutputs returns the output of each of the snapshot's HTLCs, or nil for one that has none.
+func (t *turn) htlcOutputs() []*output {
+	outputs := make([]*output, len(t.snap.HTLCs))
+	for i := range t.state.Outputs {
+		if o := &t.state.Outputs[i]; o.HTLC != noHTLC {
+			outputs[o.HTLC] = o
+		}
+	}
+	return outputs
 }
 
 // reportOffered decides for the HTLC at an index of the snapshot. o is its output, if it has one.
 func (t *turn) reportOffered(index int, o *output) {
 	h, p := &t.snap.HTLCs[index], &t.state.HTLCs[index]
 	outcome := Outcome{ID: h.ID, Origin: h.Origin, Preimage: p.Preimage, Uncertain: p.Preimage == nil && t.state.Behind}
-	switch kind := t.state.Close.Kind; {
-	case p.Preimage != nil:
+	// The miners have one that was trimmed, and the peer may have passed it on once it was in our commitment.
+	kind := t.state.Close.Kind
+	trimmed := o == nil && (kind == Ours || kind == Theirs) && slices.Contains(t.snap.Ours.HTLCs, index)
+	switch failed := t.failed(h, o); {
+	case p.Preimage != nil || failed && !(h.Own && trimmed):
 		p.Reported = true
-	case t.failed(h, o):
-		// The miners have one that was trimmed, and the peer may have passed it on once it was in our commitment.
-		outcome.Undecided = h.Own && o == nil && (kind == Ours || kind == Theirs) && slices.Contains(t.snap.Ours.HTLCs, index)
-		p.Reported = true
-	case p.Undecided || !t.hopeless(h):
+	case p.Undecided || !failed && !t.hopeless(h):
 		return
 	case h.Own:
 		outcome.Undecided, p.Undecided = true, true
@@ -82,7 +84,7 @@ func (t *turn) failed(h *HTLC, o *output) bool {
 	return t.final(o.SpentAt)
 }
 
-// hopeless reports whether an offered HTLC is overdue, and too small for its budget to buy the chain's answer.
+// hopeless reports whether an HTLC is overdue, and too small for its budget to buy the chain's answer.
 func (t *turn) hopeless(h *HTLC) bool {
 	amount, due := h.Amount.Sat(), h.deadline()
 	if calmRate.Fee(closeWeight) <= budget(amount) {
@@ -141,8 +143,23 @@ func (t *turn) status() Status {
 	for i, h := range t.snap.HTLCs {
 		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
 	}
-	status.Finished = status.Settled && closed.Kind != Lost && chain.Depth(last, t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0
+	status.Finished = status.Settled && closed.Kind != Lost && chain.Depth(last, t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
+		!t.awaitsWord()
 	return status
+}
+
+// awaitsWord reports whether the two ends may yet have to tell each other what became of an HTLC.
+func (t *turn) awaitsWord() bool {
+	if t.Height >= t.state.Close.Height+wordPatience {
+		return false
+	}
+	for i, o := range t.htlcOutputs() {
+		p := &t.state.HTLCs[i]
+		if t.closedWith(i) && (o == nil || o.SpentAt == 0) && (p.Preimage != nil || p.Undecided) {
+			return true
+		}
+	}
+	return false
 }
 
 // abandonAt is the height from which an unspent output no longer keeps the close open.
@@ -152,7 +169,7 @@ func (t *turn) abandonAt(o *output, p *path) int32 {
 		return noDeadline
 	case p != nil:
 		return p.from(o) + patience
-	case o.Role == roleHTLC: // received, and we have no preimage
+	case o.Role == roleHTLC && !t.snap.HTLCs[o.HTLC].Offered: // its preimage may yet come
 		return int32(o.Terms.Expiry)
 	case t.state.Close.Kind == Revoked: // the peer may yet move it to where we can punish it
 		return o.At + patience

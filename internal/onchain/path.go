@@ -15,11 +15,9 @@ type path struct {
 	// presigned means through an HTLC transaction, which needs a wallet coin for its fee.
 	presigned bool
 	deadline  int32
-	// notBefore is a height that we choose to wait for.
-	notBefore int32
 }
 
-// path returns how to spend an output, now or later, or nil if we cannot.
+// path returns how to spend an output, now or later, or nil if it is not ours to spend.
 func (c *Closer) path(o *output) *path {
 	s, closed := c.snap, &c.state.Close
 	p := &path{sequence: commit.HTLCSequence, deadline: noDeadline}
@@ -56,22 +54,15 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	h := &c.snap.HTLCs[o.HTLC]
 	preimage := c.state.HTLCs[o.HTLC].Preimage
 	switch {
-	case h.Offered:
+	case h.Offered && preimage == nil:
 		p.witness, p.lockTime = [][]byte{nil, script}, h.Expiry
-		if h.Preimage != nil {
-			// The money is the peer's. It may be asleep, or have no coin for the fee until its own delay is over.
-			p.notBefore = o.At + patience
-		}
-	case preimage != nil:
+	case !h.Offered && preimage != nil:
 		p.witness = [][]byte{preimage[:], script}
-	default:
+	default: // the money is the peer's, however long it sleeps or waits for a coin
 		return nil
 	}
 	p.secret = commit.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.presigned = closed.Kind == Ours
-	if !h.Offered || preimage == nil { // once we have its preimage, no incoming HTLC waits for a timeout
-		p.deadline = h.deadline()
-	}
+	p.presigned, p.deadline = closed.Kind == Ours, h.deadline()
 	return p
 }
 
@@ -84,7 +75,7 @@ func (p *path) script() []byte { return p.witness[len(p.witness)-1] }
 
 // from is the first height of the tip at which the next block may hold the spend.
 func (p *path) from(o *output) int32 {
-	return max(o.At+int32(p.sequence)-1, int32(p.lockTime), p.notBefore)
+	return max(o.At+int32(p.sequence)-1, int32(p.lockTime))
 }
 
 // weight is what the spend adds to a transaction.

@@ -67,7 +67,7 @@ func (t *turn) bump(funding int, d *draft, ours bool) {
 		parentFee:    d.fee,
 	}
 	for _, out := range d.htlcs {
-		if h := &t.snap.HTLCs[out.HTLC]; h.Offered || t.state.HTLCs[out.HTLC].Preimage != nil {
+		if h := &t.snap.HTLCs[out.HTLC]; h.Offered == (t.state.HTLCs[out.HTLC].Preimage == nil) {
 			q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
 		}
 	}

@@ -82,6 +82,7 @@ type HTLC struct {
 	// Own says that an offered HTLC is a payment of ours, so that no incoming one waits on it.
 	Own bool
 	// Preimage, on a received HTLC, is permission to claim it. On an offered one, the peer has shown it.
+	// It only starts the Closer's own record, which later preimages join.
 	Preimage *ln.Preimage
 	// Reported says that an offered HTLC has had its outcome already.
 	Reported bool

@@ -51,6 +51,23 @@ type state struct {
 	Coins     []heldCoin
 	Asking    int   // Needs without a Grant
 	RefusedAt int32 // when the wallet last had no coins for us
+	// TimingOut has the offered HTLCs whose timeouts we have published. Of the received ones, Acknowledged
+	// has those that the peer counts as paid, and Unclaimable those reported as that.
+	TimingOut, Acknowledged, Unclaimable htlcSet `cbor:",omitempty"`
+}
+
+// htlcSet holds indexes into Snapshot.HTLCs, in order.
+type htlcSet []int
+
+func (s htlcSet) has(index int) bool {
+	_, found := slices.BinarySearch(s, index)
+	return found
+}
+
+func (s *htlcSet) add(index int) {
+	if at, found := slices.BinarySearch(*s, index); !found {
+		*s = slices.Insert(*s, at, index)
+	}
 }
 
 // closing is the transaction that spent the funding.
@@ -68,6 +85,7 @@ type closing struct {
 type progress struct {
 	_        struct{} `cbor:",toarray"`
 	Preimage *ln.Preimage
+	// Reported says that an offered HTLC has had its last outcome, or that a received one stands as lapsed.
 	Reported bool
 	// Undecided says that a payment of ours was reported as that, and is still watched.
 	Undecided bool

@@ -114,7 +114,7 @@ func (r *Router) cancel(inv *invoice) *op.Error {
 	return nil
 }
 
-// Reversal is a part of a paid invoice that our peer has taken back on chain.
+// Reversal is a part of a paid invoice that a close has lost. A negative Amount says that it was paid after all.
 type Reversal struct {
 	_      struct{} `cbor:",toarray"`
 	Hash   ln.Hash
@@ -129,7 +129,11 @@ func (r *Router) Reverse(part *Reversal) {
 	}
 	inv := r.invoice(part.Hash)
 	inv.Reversed += part.Amount
-	r.setStatus(inv, op.InvoiceReversed)
+	if inv.Reversed == 0 {
+		r.setStatus(inv, op.InvoicePaid)
+	} else {
+		r.setStatus(inv, op.InvoiceReversed)
+	}
 }
 
 // withdraw ends an invoice unpaid, and gives back whatever has arrived for it.

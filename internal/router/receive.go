@@ -154,7 +154,7 @@ func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
 
 func (r *Router) claim(inv *invoice, s *set) {
 	for _, p := range s.Parts {
-		r.answer(p.From, Outcome{Preimage: inv.Preimage, Invoiced: true})
+		r.answer(p.From, Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1})
 	}
 	r.forget(s)
 	_, inv.Received = s.sum()
@@ -201,10 +201,35 @@ func (r *Router) Block(height int32) {
 	}
 	slices.SortFunc(due, func(a, b *set) int { return bytes.Compare(a.Parts[0].Hash[:], b.Parts[0].Hash[:]) })
 	for _, s := range due {
-		if s.complete() {
-			r.withdraw(r.invoice(s.hash()), op.InvoiceCancelled)
-		} else {
-			r.giveBack(s, (*part).timeout)
-		}
+		r.abandon(s)
+	}
+}
+
+// Unclaimable is an unanswered HTLC whose channel is closing in a way that would not bring us its money.
+type Unclaimable struct {
+	_       struct{} `cbor:",toarray"`
+	Channel ln.ShortID
+	ID      uint64
+	Hash    ln.Hash
+}
+
+// Withdraw gives back the payment that such an HTLC is a part of, if we hold one.
+func (r *Router) Withdraw(h *Unclaimable) {
+	if to := r.shardOf(h.Hash[:]); to != r.env.Self() {
+		r.box.Send(to, h)
+		return
+	}
+	id := htlcID{Channel: h.Channel, ID: h.ID}
+	if s := r.sets[h.Hash]; s != nil && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.From.HTLC == id }) {
+		r.abandon(s)
+	}
+}
+
+// abandon gives back a set that we can no longer claim whole.
+func (r *Router) abandon(s *set) {
+	if s.complete() {
+		r.withdraw(r.invoice(s.hash()), op.InvoiceCancelled)
+	} else {
+		r.giveBack(s, (*part).timeout)
 	}
 }

@@ -202,3 +202,23 @@ func TestAddInvoice(t *testing.T) {
 	}
 	expect(t, len(nd.events), "1")
 }
+
+func TestAPartThatACloseHasLostGivesBackItsWholePayment(t *testing.T) {
+	for last, want := range map[ln.Msat]string{
+		600_000: "[" + rejected + " " + rejected + " conflict cancelled]",
+		500_000: "[mpp_timeout mpp_timeout conflict open]",
+	} {
+		n, hub, a, b := twoPhones(t)
+		pay, preimage := hub.bill(hold)
+		first, second := sendPart(a.far, pay, 400_000), sendPart(b.far, pay, last)
+		lose := func(id uint64) {
+			b.far.group.Submit(func(s *testShard) { s.Withdraw(&Unclaimable{Channel: b.far.alias, ID: id, Hash: pay.Hash}) })
+			n.flow()
+		}
+		lose(second.id + 1)
+		expect(t, []htlc{first, second}, "[pending pending]")
+		lose(second.id)
+		answer := hub.ask(pay.Hash, &op.SettleInvoice{Preimage: preimage})
+		expect(t, []any{first, second, verdict(answer), hub.invoiceOf(pay.Hash).Status}, want)
+	}
+}

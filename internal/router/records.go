@@ -33,7 +33,7 @@ func (o *Outcome) Walk(w *codec.Walker) {
 	if codec.Present(w, &o.Local) {
 		o.Local.Walk(w)
 	}
-	w.Flags(&o.OnChain, &o.Invoiced)
+	w.Flags(&o.OnChain, &o.Invoiced, &o.Split)
 }
 
 func (r *resolution) Walk(w *codec.Walker) {

@@ -83,6 +83,8 @@ type Outcome struct {
 	OnChain bool
 	// Invoiced marks a Preimage that pays an invoice of ours. A forward may have the same hash.
 	Invoiced bool
+	// Split says that the invoice is paid in several parts.
+	Split bool `cbor:"-"`
 }
 
 // Channels is the shard's channels. The Router calls it from inside any of its own methods, so it
@@ -146,7 +148,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 	return r
 }
 
-// The letters between routers are Offer, part, naming, Reversal and these two.
+// The letters between routers are Offer, part, naming, Reversal, Unclaimable and these two.
 type (
 	// resolution goes to the shard of an incoming HTLC.
 	resolution struct {
@@ -161,7 +163,9 @@ type (
 	}
 )
 
-func init() { codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}, &naming{}, &Reversal{}) }
+func init() {
+	codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}, &naming{}, &Reversal{}, &Unclaimable{})
+}
 
 // Letter handles a letter, or returns false if it is not the Router's.
 func (r *Router) Letter(_ group.Index, body any) bool {
@@ -178,6 +182,8 @@ func (r *Router) Letter(_ group.Index, body any) bool {
 		r.channels.Resolve(letter.HTLC.Channel, letter.HTLC.ID, letter.Outcome)
 	case *Reversal:
 		r.Reverse(letter)
+	case *Unclaimable:
+		r.Withdraw(letter)
 	case *result:
 		r.attemptEnded(letter.Attempt, letter.Outcome)
 	default:

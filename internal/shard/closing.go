@@ -11,7 +11,9 @@ import (
 	"harborlane.example/spliced/internal/control"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/router"
 )
 
 // overheard is the event that answers a channel's Peek.
@@ -36,6 +38,12 @@ func (s *shard) actOnClose(e *entry, event any) {
 				})
 			}
 		})
+	case *channel.Tell:
+		if conn := e.remote.conn; conn != nil && conn.Init.Has(lnwire.Settlements) {
+			conn.Out = append(conn.Out, ev.Message)
+		}
+	case *router.Unclaimable:
+		s.router.Withdraw(ev)
 	case *channel.Peek:
 		env, alias := s.env, e.Alias
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })

@@ -1,0 +1,33 @@
+package lnwire
+
+import "harborlane.example/spliced/internal/ln"
+
+// PaidHTLCs lists the HTLCs that the sender counts as paid, on a channel that is closing on chain. The
+// chain cannot show that for one with no output, or whose output nobody spends.
+type PaidHTLCs struct {
+	On
+	// Reply says that it answers the receiver's list, and needs no answer itself.
+	Reply bool
+	HTLCs []PaidHTLC
+	Extension
+}
+
+// PaidHTLC is one entry of PaidHTLCs.
+type PaidHTLC struct {
+	Offered  bool // by the sender
+	ID       uint64
+	Preimage ln.Preimage
+}
+
+// Type implements Message.
+func (*PaidHTLCs) Type() Type { return TypePaidHTLCs }
+
+func (m *PaidHTLCs) layout(c *Coder) {
+	m.code(c)
+	c.Bool(&m.Reply)
+	List(c, &m.HTLCs, 1+8+len(ln.Preimage{}), func(c *Coder, h *PaidHTLC) {
+		c.Bool(&h.Offered)
+		c.U64(&h.ID)
+		c.Fixed(h.Preimage[:])
+	})
+}

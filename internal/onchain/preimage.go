@@ -1,0 +1,104 @@
+package onchain
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// An offered HTLC is either paid or taken back, never both. Once its preimage is accepted we leave the
+// output to the peer for good. Once we have begun to take it back, only the peer's own claim of that
+// output can make it paid.
+
+// Fulfil lets us claim the received HTLC with that id, and reports whether the preimage fits one.
+// No other is claimed, whatever its hash: revealing a preimage is the caller's decision.
+func (c *Closer) Fulfil(id uint64, preimage ln.Preimage) bool {
+	i := c.find(false, id, preimage)
+	if i != noHTLC {
+		c.state.HTLCs[i].Preimage = &preimage
+	}
+	return i != noHTLC
+}
+
+// Acknowledge takes the peer's word that it counts the received HTLC with that id as paid.
+func (c *Closer) Acknowledge(id uint64, preimage ln.Preimage) {
+	if i := c.find(false, id, preimage); i != noHTLC {
+		c.state.Acknowledged.add(i)
+	}
+}
+
+// Learn takes the peer's word that it claims the offered HTLC with that id, unless we are taking that back
+// already. Another of the same hash may be a second payment, which the peer will never claim.
+func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
+	if i := c.find(true, id, preimage); i != noHTLC && !c.state.TimingOut.has(i) {
+		c.accept(i, preimage)
+	}
+}
+
+func (c *Closer) find(offered bool, id uint64, preimage ln.Preimage) int {
+	hash := preimage.Hash()
+	return slices.IndexFunc(c.snap.HTLCs, func(h HTLC) bool { return h.Offered == offered && h.ID == id && h.Hash == hash })
+}
+
+// accept counts an offered HTLC as paid, unless it has been failed to its sender.
+func (c *Closer) accept(index int, preimage ln.Preimage) {
+	if p := &c.state.HTLCs[index]; !p.Reported {
+		p.Preimage = &preimage
+	}
+}
+
+// Contested lists the unspent outputs whose spend by the peer would show a preimage that we lack.
+func (c *Closer) Contested() (outpoints []wire.OutPoint) {
+	for _, o := range c.state.Outputs {
+		if o.SpentAt == 0 && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.state.HTLCs[o.HTLC].Reported {
+			outpoints = append(outpoints, o.OutPoint)
+		}
+	}
+	return outpoints
+}
+
+// Overhear learns the preimages in a transaction that is not in a block.
+func (c *Closer) Overhear(tx *wire.MsgTx) {
+	for _, in := range tx.TxIn {
+		if i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == in.PreviousOutPoint }); i >= 0 {
+			c.overhear(&c.state.Outputs[i], in.Witness)
+		}
+	}
+}
+
+// overhear learns from a spend of an output, and reports whether that shows a preimage. Only in an
+// unrevoked commitment do we know for certain which HTLC an output is.
+func (c *Closer) overhear(o *output, witness wire.TxWitness) (found bool) {
+	certain := o.HTLC != noHTLC && c.state.Close.Kind != Revoked
+	for _, item := range witness {
+		if len(item) != len(ln.Preimage{}) {
+			continue
+		}
+		found = true
+		hash := ln.Preimage(item).Hash()
+		for i, h := range c.snap.HTLCs {
+			if h.Offered && h.Hash == hash && (i == o.HTLC || !certain) {
+				c.accept(i, ln.Preimage(item))
+			}
+		}
+	}
+	return found
+}
+
+// noteTimeouts records the offered HTLCs that this turn's transactions take back. The record is durable
+// before they leave.
+func (t *turn) noteTimeouts() {
+	spent := map[wire.OutPoint]bool{}
+	for _, tx := range t.result.Broadcast {
+		for _, in := range tx.TxIn {
+			spent[in.PreviousOutPoint] = true
+		}
+	}
+	for _, o := range t.state.Outputs {
+		if spent[o.OutPoint] && o.HTLC != noHTLC && t.snap.HTLCs[o.HTLC].Offered && t.state.Close.Kind != Revoked {
+			t.state.TimingOut.add(o.HTLC)
+		}
+	}
+}

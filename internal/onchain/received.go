@@ -1,0 +1,72 @@
+package onchain
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// claimWeight is roughly what it takes to claim one HTLC.
+const claimWeight ln.Weight = 1200
+
+// reportReceived decides for the HTLC at an index of the snapshot. o is its output, if it has one.
+func (t *turn) reportReceived(index int, o *output) {
+	h, p := &t.snap.HTLCs[index], &t.state.HTLCs[index]
+	if p.Preimage == nil {
+		if !t.claimable(h, o) && !t.state.Unclaimable.has(index) {
+			t.state.Unclaimable.add(index)
+			t.result.Unclaimable = append(t.result.Unclaimable, h.ID)
+		}
+		return
+	}
+	switch lapsed := t.lapsed(index, o); {
+	case lapsed && !p.Reported:
+		t.result.Lapsed, p.Reported = append(t.result.Lapsed, h.ID), true
+	case !lapsed && p.Reported:
+		t.result.Regained, p.Reported = append(t.result.Regained, h.ID), false
+	}
+}
+
+// claimable reports whether a received HTLC's preimage would still bring us its money.
+func (t *turn) claimable(h *HTLC, o *output) bool {
+	if t.state.Close.Height != 0 && (o == nil || o.SpentAt != 0) {
+		return false
+	}
+	return !t.state.Behind && t.worth(h.Amount.Sat(), claimWeight)
+}
+
+// lapsed reports whether a received HTLC whose preimage we have is, as far as we can tell, failed at its payer.
+func (t *turn) lapsed(index int, o *output) bool {
+	h, before := &t.snap.HTLCs[index], t.state.HTLCs[index].Reported
+	switch {
+	case !t.final(t.state.Close.Height) || o != nil && o.SpentAt != 0 && !t.final(o.SpentAt):
+		return before
+	case !t.closedWith(index):
+		return false
+	case o != nil && o.SpentAt != 0:
+		return o.TimedOut
+	case t.acknowledged(index):
+		return false
+	case o == nil: // the miners have it, and the peer fails it now
+		return before || t.Height >= t.Tip
+	}
+	// One that is not worth claiming is not worth taking back either, so the peer fails it unspent.
+	return before || t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && t.abandonAt(o, t.path(o)) != noDeadline
+}
+
+// closedWith reports whether an unrevoked commitment that still holds an HTLC has confirmed.
+func (t *turn) closedWith(index int) bool {
+	closed := &t.state.Close
+	if closed.Kind == Ours {
+		return slices.Contains(t.snap.Ours.HTLCs, index)
+	}
+	return closed.Kind == Theirs && slices.ContainsFunc(t.snap.Theirs, func(c Commitment) bool {
+		return c.Number == closed.Number && slices.Contains(c.HTLCs, index)
+	})
+}
+
+// acknowledged reports whether the peer has a received HTLC's preimage: it has said so since the
+// close, or had revoked every commitment that holds the HTLC.
+func (t *turn) acknowledged(index int) bool {
+	return t.state.Acknowledged.has(index) || !slices.Contains(t.snap.Theirs[0].HTLCs, index)
+}
