@@ -11,7 +11,7 @@ func (s *service) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRespo
 	return &pb.GetInfoResponse{
 		NodeId: info.ID.String(), Network: info.Network, BlockHeight: info.Height,
 		FeeRateSatPerVbyte: info.FeeRate.SatPerVByte(), Hub: info.Coordinator, Shards: int32(info.Shards),
-		Addresses: info.PeerAddrs, Policy: policyView(info.Policy),
+		Addresses: info.PeerAddrs, Policy: policyView(info.Policy), Blind: info.Blind,
 	}, nil
 }
 

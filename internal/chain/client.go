@@ -1,11 +1,12 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,12 @@ import (
 // Config says how to reach a bitcoind or btcd.
 type Config struct {
 	URL, User, Password string
+	// Fallbacks take over from a server that fails or falls behind.
+	Fallbacks []Server
+	// MaxTipAge, Paced and Quorum are the Lookout's.
+	MaxTipAge time.Duration
+	Paced     bool
+	Quorum    int
 	// Fees is "estimatesmartfee" (bitcoind's call, and the default), "estimatefee" (btcd's), or a
 	// fixed rate in sat/vB.
 	Fees string
@@ -34,7 +41,7 @@ type Config struct {
 // server had that same tip before and after giving it, so all that the Client reports describes one
 // chain at one moment. Broadcasts have a goroutine of their own, so that a rescan cannot delay them.
 type Client struct {
-	rpc     *RPC
+	rpc     *servers
 	log     *slog.Logger
 	poll    time.Duration
 	fees    feeSource
@@ -48,6 +55,8 @@ type Client struct {
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
 	feesRead time.Time
+	stamp    time.Time
+	refusing bool
 	// Only the broadcasting goroutine uses this.
 	cheap cheapTxs
 
@@ -66,38 +75,69 @@ type Client struct {
 
 var _ Source = (*Client)(nil)
 
-// Dial fails if the server cannot be reached now. Later the Client waits out any absence.
+// Dial fails if no server can be reached now, but waits for one that is warming up. Later the Client
+// waits out any absence.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
-	if u, err := url.Parse(cfg.URL); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-		// The text is left out, since a URL can hold a password.
-		return nil, errors.New("chain url: must look like http://127.0.0.1:8332")
+	log, poll := cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(max(cfg.Poll, 0), 250*time.Millisecond)
+	rpc, err := newServers(append([]Server{{cfg.URL, cfg.User, cfg.Password}}, cfg.Fallbacks...), log)
+	if err != nil {
+		return nil, err
 	}
 	fees, err := parseFees(cfg.Fees)
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{
-		rpc: NewRPC(cfg.URL, cfg.User, cfg.Password), log: cfg.Log, poll: cfg.Poll, fees: fees, feeRate: fees.initial,
-		asked: bell.New(), posted: bell.New(), peeked: bell.New(),
+		rpc: rpc, log: log, poll: poll, fees: fees, feeRate: fees.initial,
+		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Paced: cfg.Paced, Quorum: cfg.Quorum, Period: min(poll, maxBeat)},
+		asked:   bell.New(), posted: bell.New(), peeked: bell.New(),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
 	}
-	if c.log == nil {
-		c.log = slog.New(slog.DiscardHandler)
-	}
-	if c.poll <= 0 {
-		c.poll = 250 * time.Millisecond
-	}
-	if err := c.greet(ctx); err != nil {
+	if err := c.greetAny(ctx); err != nil {
 		c.rpc.Close()
 		return nil, fmt.Errorf("chain server: %w", err)
 	}
 	ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
-	c.running.Go(func() { c.repeat(ctx, "following the chain", c.asked, c.follow) })
-	c.running.Go(func() { c.repeat(ctx, "broadcasting", c.posted, c.send) })
-	c.running.Go(func() { c.repeat(ctx, "looking into the mempool", c.peeked, c.servePeeks) })
+	c.running.Go(func() { c.repeat(ctx, "following the chain", poll, c.asked, c.follow) })
+	c.running.Go(func() { c.repeat(ctx, "broadcasting", poll, c.posted, c.send) })
+	c.running.Go(func() { c.repeat(ctx, "looking into the mempool", poll, c.peeked, c.servePeeks) })
+	c.running.Go(func() { c.beat(ctx) })
+	if len(rpc.all) > 1 {
+		for _, one := range rpc.all {
+			c.running.Go(func() { c.inspect(ctx, one) })
+		}
+	}
 	return c, nil
+}
+
+// greetAny settles on the first server that answers.
+func (c *Client) greetAny(ctx context.Context) error {
+	for told := false; ; told = true {
+		var failures []error
+		for _, one := range c.rpc.all {
+			c.rpc.use(one)
+			err := c.greet(ctx)
+			if err == nil {
+				one.info = &chainInfo{Blocks: c.tip.Height}
+				return nil
+			}
+			failures = append(failures, err)
+		}
+		err := errors.Join(failures...)
+		if !slices.ContainsFunc(failures, func(err error) bool { return HasCode(err, CodeWarmingUp) }) {
+			return err
+		}
+		if !told {
+			c.log.Warn("chain server is warming up; waiting", "answer", err)
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(c.lookout.Period):
+		}
+	}
 }
 
 func (c *Client) greet(ctx context.Context) error {
@@ -144,10 +184,51 @@ func (c *Client) FeeRate() ln.FeeRate {
 	return c.feeRate
 }
 
-// repeat runs turn at each poll and each signal. While turn fails it runs only at polls, and the
+// maxBeat bounds the time that a suspension can go unnoticed, however seldom the server is polled.
+const maxBeat = time.Second
+
+// beat shows the Lookout that the process is running. The following goroutine cannot, since it may be
+// stuck in a call.
+func (c *Client) beat(ctx context.Context) {
+	ticker := time.NewTicker(c.lookout.Period)
+	defer ticker.Stop()
+	for logged := Blindness(""); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		c.lookout.Beat(now)
+		switch sight := c.lookout.Sight(now); {
+		case sight.Waking:
+			c.asked.Ring()
+		case sight.Blind == logged:
+		case sight.Blind == "":
+			logged = ""
+			c.log.Info("the chain can be seen again")
+		default:
+			logged = sight.Blind
+			c.log.Warn("cannot see the chain; taking no new payment", "reason", sight.Reason)
+		}
+	}
+}
+
+// inspect keeps an eye on one of several servers.
+func (c *Client) inspect(ctx context.Context, one *server) {
+	c.repeat(ctx, "inspecting "+one.name, inspectPolls*c.poll, make(chan struct{}), func(ctx context.Context) error {
+		height, err := c.rpc.inspect(ctx, one, c.genesis)
+		if err == nil {
+			c.lookout.Witness(time.Now(), "the server "+one.name, height)
+		}
+		return err
+	})
+}
+
+// repeat runs turn once a period and at each signal. While turn fails it ignores signals, and the
 // log hears when that begins and ends.
-func (c *Client) repeat(ctx context.Context, job string, signal <-chan struct{}, turn func(context.Context) error) {
-	ticker := time.NewTicker(c.poll)
+func (c *Client) repeat(ctx context.Context, job string, period time.Duration, signal <-chan struct{}, turn func(context.Context) error) {
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for listening := signal; ; {
 		select {

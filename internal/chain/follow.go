@@ -73,12 +73,15 @@ func (c *Client) follow(ctx context.Context) error {
 	c.blocks.trim(time.Now())
 	c.mu.Unlock()
 	if err := c.moveTip(ctx); err != nil {
+		c.lookout.Failed(err)
 		return err
 	}
+	// A call that hangs from here on keeps the next poll back, so it counts as that poll's.
+	c.lookout.Asked(time.Now())
+	defer c.lookout.Withdrawn()
 	if err := c.readFees(ctx); err != nil {
 		c.log.Debug("keeping the last fee estimate", "error", err)
 	}
-	// Neither may starve the other: a rescan can fail for good on a pruned server.
 	err := errors.Join(c.serveBlocks(ctx), c.serveOutputs(ctx))
 	if errors.Is(err, errTipMoved) {
 		c.asked.Ring()
@@ -87,13 +90,38 @@ func (c *Client) follow(ctx context.Context) error {
 	return err
 }
 
+// moveTip polls the server, and tells the Lookout what it said.
 func (c *Client) moveTip(ctx context.Context) error {
+	asked := time.Now()
+	c.lookout.Asked(asked)
+	var info chainInfo
 	var hash chainhash.Hash
-	if err := c.rpc.Call(ctx, &hash, "getbestblockhash"); err != nil || hash == c.tip.Hash {
+	// In this order, a block that is found between the two does not look like one that the tip lacks.
+	calls := []*call{newCall(&info, "getblockchaininfo"), newCall(&hash, "getbestblockhash")}
+	if err := c.rpc.batch(ctx, calls...); err != nil {
 		return err
+	}
+	// The first may fail alone, on a server whose whitelist lacks it. The other evidence must do then.
+	if err := calls[1].err; err != nil {
+		return err
+	}
+	if err := c.adopt(ctx, hash); err != nil {
+		return err
+	}
+	c.lookout.Answered(asked, Report{
+		Height: c.tip.Height, Stamp: c.stamp, Headers: max(info.Headers, info.Blocks), Initial: info.InitialBlockDownload,
+	})
+	return nil
+}
+
+// adopt makes a block the tip.
+func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
+	if hash == c.tip.Hash {
+		return nil
 	}
 	var header struct {
 		Height int32
+		Time   int64
 		Prev   chainhash.Hash `json:"previousblockhash"`
 	}
 	if err := c.rpc.Call(ctx, &header, "getblockheader", hash, true); err != nil {
@@ -118,7 +146,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	if !extends {
 		clear(c.best)
 	}
-	c.tip = tip
+	c.tip, c.stamp = tip, time.Unix(header.Time, 0)
 	c.noteBest(tip)
 	return nil
 }
@@ -152,7 +180,8 @@ func (c *Client) atTip(ctx context.Context, calls ...*call) error {
 }
 
 // serveBlocks gives a block to each waiting reader for whom there is one.
-func (c *Client) serveBlocks(ctx context.Context) (failed error) {
+func (c *Client) serveBlocks(ctx context.Context) error {
+	var refusal error
 	c.mu.Lock()
 	cursors := slices.Collect(maps.Keys(c.waiting))
 	c.mu.Unlock()
@@ -162,7 +191,10 @@ func (c *Client) serveBlocks(ctx context.Context) (failed error) {
 			return err
 		}
 		if b == nil {
-			failed = errors.Join(failed, err)
+			if err != nil {
+				refusal = err
+				c.lookout.Refused(after.Height+1, err)
+			}
 			continue
 		}
 		c.mu.Lock()
@@ -173,7 +205,12 @@ func (c *Client) serveBlocks(ctx context.Context) (failed error) {
 			deliver(b)
 		}
 	}
-	return failed
+	// A refusal is no failure of the turn, or a reader that has long stopped would slow all the others.
+	if refusal != nil && !c.refusing {
+		c.log.Warn("chain server does not give a block that is wanted; trying again", "error", refusal)
+	}
+	c.refusing = refusal != nil
+	return nil
 }
 
 // following returns nil if there is no such block yet.
@@ -258,9 +295,9 @@ func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
 	return b, nil
 }
 
-// fetch makes a call that answers in hexadecimal.
+// fetch asks for something by its hash, which comes in hexadecimal.
 func (c *Client) fetch(ctx context.Context, method string, params ...any) ([]byte, error) {
 	var raw Hex
-	err := c.rpc.Call(ctx, &raw, method, params...)
+	err := c.rpc.callAny(ctx, &raw, method, params...)
 	return raw, err
 }

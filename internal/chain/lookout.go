@@ -11,10 +11,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// DefaultMaxTipAge suits a chain with a block every ten minutes, which is that long without one less
-// than once a year. It is 12 blocks, of the 80 that a forward has in hand.
-const DefaultMaxTipAge = 2 * time.Hour
-
 // journal/seeing-the-chain.md has the reasons for these.
 const (
 	// A server is silent once its calls have failed for failingFor, or one has gone unanswered for hangingFor.
@@ -28,9 +24,8 @@ const (
 	syncStall = 30 * time.Second
 	// suspendedAfter is how late a Beat must be to show that the process was not running.
 	suspendedAfter = 2 * time.Second
-	// complaintLife and hearsayLife are how long a group's and a peer's word hold without being repeated.
-	complaintLife = 5 * time.Second
-	hearsayLife   = 30 * time.Second
+	// hearsayLife is how long a peer's word holds without being repeated.
+	hearsayLife = 30 * time.Second
 	// bitcoind reports an initial download whenever it starts on a tip that is older than idleTip.
 	idleTip = 24 * time.Hour
 )
@@ -40,6 +35,8 @@ const (
 type Lookout struct {
 	// MaxTipAge is zero on a chain whose blocks come on command.
 	MaxTipAge time.Duration
+	// Paced has it learn the pace of a chain that keeps one, and take a long silence of that for a stall.
+	Paced bool
 	// Period is the time between calls of Beat. If it is zero, only Woke tells of a suspension.
 	Period time.Duration
 	// Quorum is the fewest peers whose word counts.
@@ -53,10 +50,10 @@ type Lookout struct {
 	// moved is when the tip last rose.
 	moved, beat, awake time.Time
 	waking             bool
+	pace               pace
 
-	starvedAt  time.Time
-	starvedFor int32
-	refusal    error
+	hunger hunger
+	missed int32
 
 	witnesses map[string]int32
 	hearsay   map[ln.NodeID]claim
@@ -107,6 +104,15 @@ func (l *Lookout) Asked(now time.Time) {
 	}
 }
 
+// Withdrawn says that no question is open after all.
+func (l *Lookout) Withdrawn() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.waking {
+		l.open = time.Time{}
+	}
+}
+
 // Failed says that the question got no Report.
 func (l *Lookout) Failed(err error) {
 	l.mu.Lock()
@@ -118,7 +124,11 @@ func (l *Lookout) Failed(err error) {
 func (l *Lookout) Answered(asked time.Time, r Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if was, _ := l.judge(asked); l.waking || was == Silent || was == Syncing || r.Headers-maxLag > r.Height {
+		l.missed = max(l.missed, r.Height, r.Headers)
+	}
 	if r.Height > l.report.Height {
+		l.pace.add(asked.Sub(l.moved), r.Height-l.report.Height, l.moved.After(l.awake))
 		l.moved = asked
 	}
 	l.report = r
@@ -126,10 +136,14 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 		l.open, l.failure, l.waking = time.Time{}, nil, false
 	}
 	l.weigh(asked)
+	l.hunger.check(asked, l.awake, r.Height)
 }
 
 // Witness takes the height of another chain server or machine of ours, which is believed until it changes.
 func (l *Lookout) Witness(now time.Time, who string, height int32) {
+	if l == nil {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.witnesses == nil {
@@ -185,35 +199,6 @@ func (l *Lookout) weigh(now time.Time) {
 	}
 }
 
-// Starving says that a group has long been waiting for a block that the server has reported.
-func (l *Lookout) Starving(now time.Time, height int32) {
-	if l == nil {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.starvedAt, l.starvedFor = now, height
-}
-
-// Fed says that the group has been given that block.
-func (l *Lookout) Fed(height int32) {
-	if l == nil {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.starvedFor <= height {
-		l.starvedAt, l.starvedFor, l.refusal = time.Time{}, 0, nil
-	}
-}
-
-// Refused gives the server's reason for withholding a block.
-func (l *Lookout) Refused(err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.refusal = err
-}
-
 // Sight returns the judgement at the given time.
 func (l *Lookout) Sight(now time.Time) Sight {
 	if l == nil {
@@ -222,7 +207,7 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.checkBeat(now)
-	s := Sight{Awake: l.awake}
+	s := Sight{Awake: l.awake, Missed: l.missed}
 	s.Blind, s.Reason = l.judge(now)
 	s.Waking = l.waking && s.Blind != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
@@ -235,21 +220,21 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 	r, waited := l.report, now.Sub(l.open)
 	switch age := now.Sub(r.Stamp); {
 	case l.failure != nil && waited >= failingFor:
-		return Silent, fmt.Sprintf("the chain server is not answering: %v", l.failure)
+		return Silent, fmt.Sprintf("the chain server fails: %v", l.failure)
 	case !l.open.IsZero() && waited >= hangingFor:
 		return Silent, "the chain server is not answering"
 	case r.Headers-maxLag > r.Height:
 		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d of %d", r.Height, r.Headers)
 	case r.Initial && (l.MaxTipAge > 0 || age < idleTip):
 		return Syncing, fmt.Sprintf("the chain server is in its initial download, at block %d", r.Height)
-	case l.starvedFor > 0 && now.Sub(l.starvedAt) < complaintLife && l.refusal != nil:
-		return Starved, fmt.Sprintf("the chain server does not give block %d: %v", l.starvedFor, l.refusal)
-	case l.starvedFor > 0 && now.Sub(l.starvedAt) < complaintLife:
-		return Starved, fmt.Sprintf("the chain server does not give block %d", l.starvedFor)
+	case l.hunger.starving(now):
+		return Starved, l.hunger.reason
 	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:
 		return Behind, fmt.Sprintf("the chain server is at block %d, and %s at %d", r.Height, l.doubt.who, l.doubt.height)
 	case l.MaxTipAge > 0 && age > l.MaxTipAge:
 		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
+	case l.Paced && l.pace.broken(now.Sub(l.moved)):
+		return Stale, fmt.Sprintf("the chain server had a block every %v, and has had none since %d", l.pace.mean().Round(time.Second), r.Height)
 	}
 	return "", ""
 }

@@ -44,7 +44,8 @@ func HasCode(err error, code int) bool {
 const (
 	rpcTimeout = 30 * time.Second
 	// maxReply is several times the largest block in hexadecimal.
-	maxReply = 64 << 20
+	maxReply   = 64 << 20
+	maxRefusal = 4 << 10
 )
 
 // RPC makes JSON-RPC calls in bitcoind's dialect. It is safe for concurrent use.
@@ -118,6 +119,11 @@ func (r *RPC) batch(ctx context.Context, calls ...*call) error {
 	case http.StatusUnauthorized:
 		return errors.New("the chain server refused the user name or password")
 	default:
+		// A server may refuse a whole batch in the way that it does a single call.
+		var reply struct{ Error *RPCError }
+		if json.NewDecoder(io.LimitReader(resp.Body, maxRefusal)).Decode(&reply) == nil && reply.Error != nil && reply.Error.Code == CodeWarmingUp {
+			return reply.Error
+		}
 		return fmt.Errorf("the chain server answered with HTTP status %d", resp.StatusCode)
 	}
 	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxReply)); err != nil {

@@ -31,6 +31,8 @@ type Sight struct {
 	Waking bool
 	// Coming is the height that a syncing server is on its way to, and otherwise zero.
 	Coming int32
+	// Missed is the best height that was reached while the server was syncing or silent, or we were suspended.
+	Missed int32
 	// Awake is when the process was last known to have been suspended, or the zero time.
 	Awake time.Time
 }
@@ -44,4 +46,10 @@ type Report struct {
 	Headers int32
 	// Initial is bitcoind's initialblockdownload.
 	Initial bool
+}
+
+// Present returns the best height that a Source has, or is about to have. A wait that is counted from
+// its Tip would be used up by a server that is still syncing.
+func Present(s Source, now time.Time) int32 {
+	return max(s.Lookout().Sight(now).Coming, s.Tip().Height)
 }

@@ -6,7 +6,6 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/onion"
-	"harborlane.example/spliced/internal/router"
 )
 
 // Times of HTLCs, in blocks.
@@ -31,6 +30,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if !c.Stored() || c.Gone() || c.Recovers() {
 		return false
 	}
+	c.extendAsking()
 	if c.Opening.ReadySent {
 		c.checkFunding(b)
 	} else {
@@ -46,8 +46,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	}
 	c.forgetRetired(b.Height)
 	c.placeCandidates(b)
-	// The blocks that we have not read yet may have settled the matter.
-	if c.Stage == active && b.Height >= c.env.Tip {
+	if c.Stage == active {
 		c.checkExpiries()
 	}
 	return c.Stage != active || len(c.Candidates) > 0 || c.unsaved.book || c.unsaved.round
@@ -110,13 +109,13 @@ func (c *Channel) forgetRetired(height int32) {
 
 func (c *Channel) checkExpiries() {
 	for _, h := range c.htlcs {
-		if c.overdue(h) && (!c.unsure || c.urgent(h)) {
+		if c.overdue(h) && (!c.unsure || c.urgent(h)) && !c.hearsFirst(c.leeway(h)) {
 			c.fail(fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry))
 			return
 		}
 		// Its forward is stuck on chain. The sender can now take the money back whatever we do, and
 		// would close this channel to get it.
-		if h.Incoming && h.Removal == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead {
+		if h.Incoming && h.Removal == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
 			c.changed()
@@ -147,27 +146,4 @@ func (c *Channel) overdue(h *htlc) bool {
 		left -= spliceLead
 	}
 	return left <= claimLatest || left <= claimAhead && c.env.Height >= h.claimedAt+settleGrace
-}
-
-// How many blocks a node that may have an old disk waits for its peer's word before it publishes.
-const (
-	askPatience = 144
-	// askBriefly applies while waiting would lose an HTLC.
-	askBriefly = 2
-	// upstreamWindow is how long after a forward expires its incoming side may still be open.
-	upstreamWindow = 80
-)
-
-// urgent reports whether an HTLC is worth the risk of publishing a state that the peer has not
-// confirmed. A payment of our own loses nothing by waiting. A deadline that has passed is just what
-// an old disk would show, so it calls for no haste either.
-func (c *Channel) urgent(h *htlc) bool {
-	switch left := c.blocksLeft(h); {
-	case !c.overdue(h) || c.env.Height < c.env.Started+askBriefly:
-		return false
-	case h.Incoming:
-		return left > 0
-	default:
-		return router.IsForward(h.Origin) && (left > -upstreamWindow || c.env.Height >= c.env.Started+askPatience)
-	}
 }

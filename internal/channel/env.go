@@ -33,13 +33,17 @@ type Env struct {
 	Coordinator bool
 	// Alone says that no other replica can tell whether the store is current.
 	Alone bool
-	// Started is the chain's tip when the channels were loaded.
-	Started int32
+	// Delay is the blocks that a new channel leaves us to punish the peer. Zero means ServerDelay.
+	Delay uint16
 
 	Now time.Time
 	// Height is the last block that the channels were given, and Tip the best one known.
 	Height, Tip int32
 	FeeRate     ln.FeeRate
+	Hearing     Hearing
+	// watched counts the blocks that have been found while these channels were running, and missed is
+	// how far the last block has raised Height without being one of them.
+	watched, missed int32
 
 	key    [32]byte
 	record codec.Walker

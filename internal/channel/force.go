@@ -72,7 +72,7 @@ func (c *Channel) freeze() {
 	c.Disconnect()
 	c.Stage, c.Closing.Wanted = onChain, true
 	if c.unsure {
-		c.Closing.AskUntil = c.env.Started + askPatience
+		c.startAsking()
 	}
 	c.changed()
 	c.startClosing(c.snapshot())
@@ -200,7 +200,7 @@ func (c *Channel) weigh(err error) {
 // holding reports whether our commitment must stay unpublished for now: because a cooperative close
 // is signed, or because the peer has yet to say that our disk is current.
 func (c *Channel) holding() bool {
-	if c.Closing.AskUntil != 0 && (c.env.Height >= c.Closing.AskUntil || slices.ContainsFunc(c.htlcs, c.urgent)) {
+	if c.Closing.AskUntil != 0 && c.askedEnough() {
 		c.Closing.AskUntil = 0
 		c.changed()
 	}

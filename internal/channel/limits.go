@@ -18,8 +18,11 @@ const (
 	// lose, and 1% of a lopsided channel could be more than the smaller side owns.
 	maxReserve ln.Sat = 100_000
 
-	maxHTLCs     = 483
-	selfDelay    = 720
+	maxHTLCs = 483
+	// ServerDelay and PhoneDelay are the blocks that we have to punish a revoked commitment. A phone may
+	// well be off for two weeks, and that is the most that other nodes accept.
+	ServerDelay  = 720
+	PhoneDelay   = maxSelfDelay
 	maxSelfDelay = 2016
 	maxDepth     = 144
 	// forgetAfter blocks without its funding, a channel that the peer opened is dropped.

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -44,7 +45,7 @@ type Ticket struct {
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat) *Channel {
 	c := &Channel{env: env, session: &session{conn: conn, live: true}}
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
-	c.Opening = opening{Since: env.Height, Depth: chain.FinalDepth}
+	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth}
 	c.noteFeatures(conn.Init)
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.Funding = new(c.newFunding())
@@ -54,7 +55,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 		Party:       commit.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
 		MaxInFlight: math.MaxUint64, MaxHTLCs: maxHTLCs, MinHTLC: 1,
 	}
-	c.Remote.Delay, c.Remote.Reserve = selfDelay, max(min(capacity/100, maxReserve), maxDustLimit)
+	c.Remote.Delay, c.Remote.Reserve = cmp.Or(env.Delay, ServerDelay), max(min(capacity/100, maxReserve), maxDustLimit)
 	return c
 }
 

@@ -27,6 +27,9 @@ func (a *app) infoCommand() *cobra.Command {
 			p.field("Shards", info.Shards)
 			p.field("Network", info.Network)
 			p.field("Block height", info.BlockHeight)
+			if info.Blind != "" {
+				p.field("Taking no payments", info.Blind)
+			}
 			p.field("Fee rate", feeRate(info.FeeRateSatPerVbyte))
 			p.field("Forwarding", fmt.Sprintf("%s + %d ppm, %d blocks",
 				msat(info.Policy.GetBaseFeeMsat()), info.Policy.GetFeePpm(), info.Policy.GetExpiryDeltaBlocks()))

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"net/url"
 	"strconv"
 	"time"
 
@@ -102,20 +101,6 @@ func (p Peer) check() error {
 		return nil
 	}
 	return checkAddr("peer.listen", p.Listen)
-}
-
-func (c Chain) check() error {
-	u, err := url.Parse(c.URL)
-	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-		return expect(false, "chain.url", "must look like http://HOST:PORT")
-	}
-	rate, _ := strconv.ParseFloat(c.Fees, 64)
-	return cmp.Or(
-		expect(u.User == nil, "chain.url", "must hold no credentials; use chain.user and chain.password"),
-		expect(c.Fees == "estimatesmartfee" || c.Fees == "estimatefee" || (rate >= 1 && rate <= 10_000), "chain.fees",
-			`is %q, but must be "estimatesmartfee", "estimatefee" or a rate from "1" to "10000" sat/vB`, c.Fees),
-		c.Poll.check("chain.poll", 10*time.Millisecond),
-	)
 }
 
 func (w Wallet) check() error {

@@ -60,15 +60,6 @@ type Peer struct {
 	Onions node.Onions `toml:"onions"`
 }
 
-// Chain says how to reach a Bitcoin node.
-type Chain struct {
-	URL      string `toml:"url"`
-	User     string `toml:"user"`
-	Password string `toml:"password"`
-	Fees     string `toml:"fees"`
-	Poll     Period `toml:"poll"`
-}
-
 // Wallet is about the node's money on chain.
 type Wallet struct {
 	AnchorReserveSat int64 `toml:"anchor_reserve_sat"`
@@ -115,7 +106,7 @@ func Default(role Role) *Config {
 		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, LogLevel: "info",
 		API:        API{Listen: "127.0.0.1:9835"},
 		Peer:       Peer{Onions: node.AutoOnions},
-		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms"},
+		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
 		Settlement: Settlement{Every: "1h", MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
@@ -153,6 +144,10 @@ func (c *Config) Trim() {
 	values := []*string{
 		&c.Network, &c.LogLevel, &c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees,
 		(*string)(&c.Role), (*string)(&c.Peer.Onions), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
+	}
+	values = append(values, (*string)(&c.Chain.MaxTipAge))
+	for i := range c.Chain.Fallbacks {
+		values = append(values, &c.Chain.Fallbacks[i].URL, &c.Chain.Fallbacks[i].User)
 	}
 	for i := range c.Cluster.Machines {
 		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer)

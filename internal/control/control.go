@@ -76,7 +76,10 @@ func Start(cfg Config) group.Start {
 
 // Step implements group.App.
 func (c *control) Step(events []any) (wake time.Time) {
-	if c.follower.Deliver(events, c.handle) {
+	c.follower.Look()
+	if !c.follower.Deliver(events, c.handle) {
+		wake = c.follower.Retry()
+	} else {
 		wake = mail.Sooner(c.tickOpens(), c.coordinator.Tick())
 	}
 	return mail.Sooner(wake, c.box.Flush())

@@ -31,6 +31,7 @@ func newReader(t *testing.T, birth int32) *reader {
 	r.Group = r.world.NewNode().Add(0, func(env group.Env) group.App {
 		f := follow.Open(env, r.chain.Source(), birth)
 		return grouptest.Func(func(events []any) time.Time {
+			f.Look()
 			f.Deliver(events, func(event any) {
 				if b, ok := event.(*chain.Block); ok {
 					r.seen = append(r.seen, b.Height)

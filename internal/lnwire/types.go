@@ -62,6 +62,8 @@ const (
 	TypeThrottle                Type = 41033
 	TypeAddresses               Type = 41035
 	TypePaidHTLCs               Type = 41051
+	TypeAskHeight               Type = 41071
+	TypeHeight                  Type = 41073
 )
 
 var kinds = map[Type]struct {
@@ -120,6 +122,8 @@ var kinds = map[Type]struct {
 	TypeCandidateSent:           {"candidate_sent", func() Message { return new(CandidateSent) }},
 	TypeCandidateDead:           {"candidate_dead", func() Message { return new(CandidateDead) }},
 	TypeUpdateAddShort:          {"update_add_short", func() Message { return new(UpdateAddShort) }},
+	TypeAskHeight:               {"ask_height", func() Message { return new(AskHeight) }},
+	TypeHeight:                  {"height", func() Message { return new(Height) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
@@ -190,5 +194,7 @@ func (*AskSignatures) Type() Type           { return TypeAskSignatures }
 func (*CandidateSent) Type() Type           { return TypeCandidateSent }
 func (*CandidateDead) Type() Type           { return TypeCandidateDead }
 func (*UpdateAddShort) Type() Type          { return TypeUpdateAddShort }
+func (*AskHeight) Type() Type               { return TypeAskHeight }
+func (*Height) Type() Type                  { return TypeHeight }
 func (*Throttle) Type() Type                { return TypeThrottle }
 func (*Addresses) Type() Type               { return TypeAddresses }

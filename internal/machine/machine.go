@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,8 +22,8 @@ import (
 	"harborlane.example/spliced/internal/settlement"
 )
 
-// chainTimeout is how long the chain server has to answer at start.
-const chainTimeout = 30 * time.Second
+// hubQuorum keeps any one peer from blinding a hub. A phone has only its hub to ask.
+const hubQuorum = 2
 
 // Setup is a directory that has been read and checked.
 type Setup struct {
@@ -98,10 +97,18 @@ func (m *Machine) Close() error {
 
 // DialChain connects to the chain server that the settings name, and checks its network.
 func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
-	defer cancel()
 	c := cfg.Chain
-	source, err := chain.Dial(ctx, chain.Config{URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log})
+	settings := chain.Config{
+		URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
+		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto,
+	}
+	for _, f := range c.Fallbacks {
+		settings.Fallbacks = append(settings.Fallbacks, chain.Server(f))
+	}
+	if cfg.Role == config.Hub {
+		settings.Quorum = hubQuorum
+	}
+	source, err := chain.Dial(ctx, settings)
 	if err != nil {
 		return nil, fmt.Errorf("chain.url %s: %w", c.URL, err)
 	}

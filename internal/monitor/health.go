@@ -16,7 +16,7 @@ func Health() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 }
 
-// Readiness answers 200 if this machine knows a leader for every group, and 503 if not.
+// Readiness answers 200 if this machine can see the chain and knows a leader for every group, and 503 if not.
 func Readiness(n *node.Node) http.Handler {
 	// It needs no token, so its callers must not be able to keep the node's workers busy.
 	refresh := &rate.Sometimes{Interval: 100 * time.Millisecond}
@@ -29,6 +29,11 @@ func Readiness(n *node.Node) http.Handler {
 			}
 			ready.Store(led > 0 && led == len(groups))
 		})
+		// The reason itself can name hosts, so it is kept for callers with a token.
+		if blind := n.Sight().Blind; blind != "" {
+			http.Error(w, fmt.Sprintf("the chain cannot be seen (%s); see `spliced info`", blind), http.StatusServiceUnavailable)
+			return
+		}
 		if !ready.Load() {
 			http.Error(w, "a group has no leader; see `spliced cluster status`", http.StatusServiceUnavailable)
 			return

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
@@ -98,6 +99,11 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 		}
 	}
 	gauge("spliced_block_height", "The chain server's tip.", nil, int(s.node.Info().Height))
+	sight := s.node.Sight()
+	for _, kind := range chain.Blindnesses {
+		gauge("spliced_chain_blind", "1 while this machine cannot see the chain for that reason, and takes no new payment.",
+			prometheus.Labels{"reason": string(kind)}, count(sight.Blind == kind))
+	}
 	collectForwards(to, s.node.ForwardedHere())
 }
 

@@ -15,7 +15,9 @@ type Info struct {
 	ID      ln.NodeID
 	Network string
 	// Height is the tip of the chain source.
-	Height      int32
+	Height int32
+	// Blind says why that cannot be taken for the present, if it cannot.
+	Blind       string
 	FeeRate     ln.FeeRate
 	Coordinator bool
 	Shards      int
@@ -27,7 +29,7 @@ type Info struct {
 func (n *Node) Info() Info {
 	return Info{
 		ID: n.ID(), Network: n.cfg.Params.Name, Height: n.cfg.Chain.Tip().Height, FeeRate: n.cfg.Chain.FeeRate(),
-		Coordinator: n.cfg.Coordinator, Shards: n.cfg.Shards, PeerAddrs: n.peerAddrs(), Policy: n.cfg.Policy,
+		Coordinator: n.cfg.Coordinator, Shards: n.cfg.Shards, PeerAddrs: n.peerAddrs(), Policy: n.cfg.Policy, Blind: n.Sight().Reason,
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // Limits on invoices.
@@ -57,7 +56,7 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	inv := invoice.Invoice{
 		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
 		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
-		FinalDelta: router.DefaultFinalDelta, Hints: hints, Features: invoice.OwnFeatures(short),
+		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
 	rand.Read(inv.Secret[:])
 	var preimage *ln.Preimage

@@ -94,6 +94,7 @@ type Node struct {
 	ring  *keys.Ring
 	host  caller
 	peers *peer.Manager
+	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
 	meters []meter.Meter
 }
@@ -137,12 +138,16 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
+		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)
 	}
+	running, stop := context.WithCancel(context.Background())
+	n.stop = stop
 	if cfg.Host.Machines() > 1 {
 		cfg.Host.Attach(door{n})
+		go n.compareViews(running)
 	}
 	if cfg.Listener != nil {
 		go n.serve()
@@ -159,6 +164,7 @@ func (n *Node) serve() {
 // Close hands the groups that lead here to other machines, ends the node's connections and stops its
 // groups on this machine. Their records stay.
 func (n *Node) Close() {
+	n.stop()
 	if n.cfg.Listener != nil {
 		n.cfg.Listener.Close()
 	}

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/shard"
 )
 
 // Pay sends a payment and waits until it has succeeded or failed. A payment that was tried and
@@ -83,6 +84,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	return n.Pay(ctx, &op.Pay{
 		Key: key, Payee: r.Payee, Hash: preimage.Hash(), Amount: r.Amount, Keysend: &preimage,
 		Hints: r.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+		FinalDelta: shard.PhoneDeadlines.Claim, // no invoice says that the payee needs less
 	})
 }
 

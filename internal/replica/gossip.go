@@ -26,8 +26,9 @@ const (
 
 // gossip is what a machine knows of the others.
 type gossip struct {
-	news bell.Bell
-	door atomic.Pointer[Door]
+	news   bell.Bell
+	door   atomic.Pointer[Door]
+	height atomic.Int32
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
 
@@ -42,6 +43,7 @@ type report struct {
 	Roster roster
 	Crowd  balance.Crowd
 	Unfit  string
+	Height int32
 }
 
 // hearsay is another machine's last report.
@@ -160,7 +162,7 @@ func (h *Host) spreadRoster() error {
 	if err != nil {
 		return err
 	}
-	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd(), h.Unfit(h.cfg.Self)})...)})
+	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd(), h.Unfit(h.cfg.Self), h.gossip.height.Load()})...)})
 	return nil
 }
 

@@ -40,6 +40,8 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 	switch {
 	case err != nil:
 		return &onion.Failure{Code: onion.InvalidPayload}
+	case r.channels.Blind() != "":
+		return new(blindFailure)
 	case layer.Next == nil:
 		return r.arrive(from, in, p)
 	case p.Channel == nil:
@@ -93,6 +95,9 @@ func (r *Router) shardOfChannel(channel ln.ShortID, peer ln.NodeID) (group.Index
 }
 
 func (r *Router) offerHere(o *Offer) *op.Error {
+	if err := r.blind(); err != nil {
+		return err
+	}
 	// The letter may have waited out an outage, and an HTLC that is about to expire would close the channel.
 	if r.blocksLeft(o.Expiry) < minOfferDelta {
 		return op.Errorf(op.Unavailable, "the payment waited too long for its channel")

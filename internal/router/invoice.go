@@ -44,7 +44,7 @@ func (inv *invoice) view() *op.Invoice {
 func (r *Router) addInvoice(add *op.AddInvoice) any {
 	inv := &invoice{
 		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
-		FinalDelta: cmp.Or(add.FinalDelta, DefaultFinalDelta), Created: r.env.Now(), Expires: add.Expires,
+		FinalDelta: cmp.Or(add.FinalDelta, r.cfg.FinalDelta, DefaultFinalDelta), Created: r.env.Now(), Expires: add.Expires,
 		Description: add.Description, Text: add.Text,
 	}
 	switch {
@@ -89,6 +89,9 @@ func (r *Router) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 }
 
 func (r *Router) settle(inv *invoice, preimage ln.Preimage) *op.Error {
+	if err := r.blind(); err != nil && inv.Status == op.InvoiceHeld {
+		return err // the payer may have taken the money back already
+	}
 	// A node that has just woken knows the tip before Block is told of it.
 	if inv.Status == op.InvoiceHeld && r.sets[inv.Hash].due(r.channels.Height()) {
 		r.withdraw(inv, op.InvoiceCancelled)

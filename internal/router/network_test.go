@@ -83,6 +83,8 @@ type testShard struct {
 	node *node
 }
 
+func (*testShard) Blind() string { return "" }
+
 func (s *testShard) Height() int32 { return s.node.net.height }
 
 func (s *testShard) Bars(ln.ShortID, ln.NodeID) *op.Error { return nil }

@@ -193,6 +193,9 @@ func (r *Router) barred(rt route) *op.Error {
 }
 
 func (r *Router) prepare(p *payment, rt route) (*Offer, *op.Error) {
+	if err := r.blind(); err != nil {
+		return nil, err
+	}
 	plan, refusal := rt.plan(p.Flight.Request, r.channels.Height())
 	if refusal != nil {
 		return nil, refusal

@@ -99,6 +99,8 @@ type Channels interface {
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o Outcome)
 	Height() int32
+	// Blind says why Height cannot be taken for the present, or is empty if it can.
+	Blind() string
 }
 
 // Config is the same for all of a node's shards.
@@ -107,6 +109,8 @@ type Config struct {
 	Shards int
 	Chain  chainhash.Hash
 	Policy ln.Policy
+	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
+	FinalDelta uint32
 	// Feed, Meter, Observer and Log may be nil.
 	Feed     *feed.Feed
 	Meter    *meter.Meter
@@ -177,7 +181,7 @@ func (r *Router) Letter(_ group.Index, body any) bool {
 	case *naming:
 		r.env.Put(nameKey(letter.Place), codec.Marshal(letter))
 	case *part:
-		r.receive(letter)
+		r.receiveIfSeeing(letter)
 	case *resolution:
 		r.channels.Resolve(letter.HTLC.Channel, letter.HTLC.ID, letter.Outcome)
 	case *Reversal:

@@ -97,7 +97,10 @@ func (s *shard) act(e *entry, event any) {
 type links shard
 
 // Height implements router.Channels.
-func (l *links) Height() int32 { return max(l.shared.Height, l.Chain.Tip().Height) }
+func (l *links) Height() int32 { return l.follower.Tip() }
+
+// Blind implements router.Channels.
+func (l *links) Blind() string { return l.follower.Blind() }
 
 // Resolve implements router.Channels.
 func (l *links) Resolve(alias ln.ShortID, id uint64, o router.Outcome) {

@@ -84,6 +84,12 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	case *lnwire.Throttle:
 		r.allowed = advice{float64(m.Share) / lnwire.WholeShare, s.shared.Now}
 		return nil
+	case *lnwire.AskHeight:
+		s.tellHeight(r)
+		return nil
+	case *lnwire.Height:
+		s.heardHeight(r, m)
+		return nil
 	case *lnwire.Warning:
 		s.Log.Warn("warning from peer", "peer", r.id, "text", fmt.Sprintf("%.200q", m.Data))
 		return nil

@@ -49,6 +49,10 @@ type Config struct {
 	Accept channel.Acceptance
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.
 	HoldFor time.Duration
+	// Deadlines are what the node leaves itself in new channels and invoices.
+	Deadlines Deadlines
+	// AskHeights has the shard check its chain server against its peers.
+	AskHeights bool
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
 	Birth int32
 	// NoHistory leaves out the event log and the tables.
@@ -95,6 +99,7 @@ type shard struct {
 	vigils vigils
 	load   load
 	round  round
+	survey survey
 }
 
 // entry is a channel with the shard's notes on it.
@@ -122,8 +127,10 @@ func Start(cfg Config) group.Start {
 		s.shared = channel.Env{
 			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
-			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Started: cfg.Chain.Tip().Height,
+			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
 		}
+		s.shared.Tip = s.follower.Tip()
+		s.shared.Resume()
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)
 		}
@@ -131,7 +138,7 @@ func Start(cfg Config) group.Start {
 			s.meter = &cfg.Meters[env.Self()-group.Shard(0)]
 		}
 		s.router = router.New(env, s.box, (*links)(s), router.Config{
-			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, Observer: cfg.Observer, Log: cfg.Log,
+			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Feed: s.feed, Meter: s.meter,
 		})
 		s.loadPeers()
@@ -183,7 +190,8 @@ func (s *shard) touch(e *entry) {
 
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
-	s.shared.Now, s.shared.FeeRate, s.shared.Tip = s.env.Now(), s.Chain.FeeRate(), s.Chain.Tip().Height
+	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
+	s.lookAtChain()
 	caughtUp := s.follower.Deliver(events, s.handle)
 	s.read()
 	s.wakeDue()
@@ -193,6 +201,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.expireParked()
 		wake = mail.Sooner(s.router.Tick(), s.tickConnecting())
 	}
+	wake = mail.Sooner(wake, s.tickSight(caughtUp))
 	for len(s.ready) > 0 {
 		s.advance()
 	}
@@ -209,6 +218,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if s.shared.Ledger.Cluttered() {
 		s.sweep()
 	}
+	wake = mail.Sooner(wake, s.shared.Hearing.Wake())
 	return mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
 }
 
@@ -326,7 +336,7 @@ const feeUpdatesPerBlock = 64
 
 func (s *shard) block(b *chain.Block) {
 	s.checkReorg(b)
-	s.shared.Height = b.Height
+	s.shared.Pass(b.Height, s.follower.News(b))
 	changed := s.shared.Ledger.Connect(b)
 	feeUpdates := 0
 	for _, e := range s.channels {

@@ -66,8 +66,10 @@ type GetInfoResponse struct {
 	Hub                bool                   `protobuf:"varint,5,opt,name=hub,proto3" json:"hub,omitempty"`
 	Shards             int32                  `protobuf:"varint,6,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Where peers reach each machine.
-	Addresses     []string `protobuf:"bytes,7,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Policy        *Policy  `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	Addresses []string `protobuf:"bytes,7,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Policy    *Policy  `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Why this machine cannot see the chain, if it cannot. It then takes no new payment.
+	Blind         string `protobuf:"bytes,9,opt,name=blind,proto3" json:"blind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *GetInfoResponse) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *GetInfoResponse) GetBlind() string {
+	if x != nil {
+		return x.Blind
+	}
+	return ""
 }
 
 type GetBalanceRequest struct {
@@ -3525,7 +3534,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
 	"spliced.v1\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
-	"\x0eGetInfoRequest\"\x8f\x02\n" +
+	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -3534,7 +3543,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x03hub\x18\x05 \x01(\bR\x03hub\x12\x16\n" +
 	"\x06shards\x18\x06 \x01(\x05R\x06shards\x12\x1c\n" +
 	"\taddresses\x18\a \x03(\tR\taddresses\x12*\n" +
-	"\x06policy\x18\b \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\x13\n" +
+	"\x06policy\x18\b \x01(\v2\x12.spliced.v1.PolicyR\x06policy\x12\x14\n" +
+	"\x05blind\x18\t \x01(\tR\x05blind\"\x13\n" +
 	"\x11GetBalanceRequest\"\x7f\n" +
 	"\x12GetBalanceResponse\x126\n" +
 	"\bchannels\x18\x01 \x01(\v2\x1a.spliced.v1.ChannelBalanceR\bchannels\x121\n" +

@@ -1,0 +1,101 @@
+package chain
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// A group is starved once the server has refused its next block for failingFor, or has not given it
+	// for hangingFor. That is remembered for starvedLife after the group has gone to another machine, so
+	// that it is not sent straight back.
+	starvedLife = 30 * time.Second
+)
+
+// Wait is a group's wait for its next block. A nil Wait does nothing.
+type Wait struct {
+	lookout *Lookout
+	height  int32
+	// due is when the server was first seen to have the block.
+	due time.Time
+}
+
+// hunger is what a Lookout knows of the blocks that are waited for.
+type hunger struct {
+	waits map[*Wait]struct{}
+	// refusals holds the server's reasons, by the height that was wanted.
+	refusals map[int32]error
+	// starved is the last Wait that was found overdue, and at when.
+	starved *Wait
+	at      time.Time
+	reason  string
+}
+
+// Await says that a group needs the block at a height, until the Wait ends.
+func (l *Lookout) Await(height int32) *Wait {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hunger.waits == nil {
+		l.hunger.waits = map[*Wait]struct{}{}
+	}
+	w := &Wait{lookout: l, height: height}
+	l.hunger.waits[w] = struct{}{}
+	return w
+}
+
+// End says that the block has come, or else that the group has stopped.
+func (w *Wait) End(came bool) {
+	if w == nil {
+		return
+	}
+	w.lookout.mu.Lock()
+	defer w.lookout.mu.Unlock()
+	h := &w.lookout.hunger
+	delete(h.waits, w)
+	if came {
+		delete(h.refusals, w.height)
+	}
+	if came && h.starved != nil && w.height <= h.starved.height {
+		h.starved = nil
+	}
+}
+
+// Refused gives the server's reason for withholding the block at a height.
+func (l *Lookout) Refused(height int32, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hunger.refusals == nil {
+		l.hunger.refusals = map[int32]error{}
+	}
+	l.hunger.refusals[height] = err
+}
+
+// check looks for the lowest block that is overdue, on a server with the given tip.
+func (h *hunger) check(now, awake time.Time, tip int32) {
+	var worst *Wait
+	for w := range h.waits {
+		if w.height > tip {
+			continue
+		}
+		if w.due.IsZero() || w.due.Before(awake) {
+			w.due = now
+		}
+		waited := now.Sub(w.due)
+		overdue := waited >= hangingFor || waited >= failingFor && h.refusals[w.height] != nil
+		if overdue && (worst == nil || w.height < worst.height) {
+			worst = w
+		}
+	}
+	if worst == nil {
+		return
+	}
+	h.starved, h.at, h.reason = worst, now, fmt.Sprintf("the chain server does not give block %d", worst.height)
+	if err := h.refusals[worst.height]; err != nil {
+		h.reason += ": " + err.Error()
+	}
+}
+
+func (h *hunger) starving(now time.Time) bool { return h.starved != nil && now.Sub(h.at) < starvedLife }

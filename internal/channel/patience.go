@@ -1,0 +1,160 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/router"
+)
+
+// Two things make a channel wait for its peer before it goes on chain. After any gap in running, the peer
+// may have the answer ready, so it gets a Hearing. And a node that may have an old disk asks the peer
+// first. journal/deadlines-after-a-gap.md has the reasons.
+const (
+	// hearingTime is what both ends have to converge after a cut.
+	hearingTime = 60 * time.Second
+	// hearingShare is the part of the blocks before a deadline that a Hearing may use: a quarter.
+	hearingShare = 4
+	// lateHearing is the blocks that it may take when the deadline has passed during the gap.
+	lateHearing = 6
+
+	// askPatience is how many blocks a node that may have an old disk waits for its peer's word.
+	askPatience = 144
+	// askBriefly applies while waiting would lose an HTLC.
+	askBriefly = 2
+
+	// ample is the leeway of a wait that loses nothing.
+	ample = hearingShare * askPatience
+)
+
+// Hearing is the time that peers have to speak after a gap in our running.
+type Hearing struct {
+	// height is where the chain was when the gap ended.
+	height int32
+	until  time.Time
+	// skipped says that the gap held blocks.
+	skipped bool
+	// awaited says that a channel has put something off for it.
+	awaited bool
+}
+
+// Wake returns when the channels must Reconsider, or the zero time.
+func (h *Hearing) Wake() (wake time.Time) {
+	if h.awaited {
+		return h.until
+	}
+	return wake
+}
+
+// Resume begins a Hearing: the node has started, woken, or found that it is behind the chain.
+func (env *Env) Resume() {
+	env.Hearing.height, env.Hearing.until = env.Tip, env.Now.Add(hearingTime)
+}
+
+// HearingEnds reports whether the channels must Reconsider now.
+func (env *Env) HearingEnds() bool {
+	h := &env.Hearing
+	ends := h.awaited && !env.Now.Before(h.until)
+	if ends {
+		h.awaited = false
+	}
+	return ends
+}
+
+// Pass moves on to a block. news says that it was found while the node was running.
+func (env *Env) Pass(height int32, news bool) {
+	env.missed = 0
+	if news {
+		env.watched++
+	} else {
+		env.missed = max(0, height-env.Height)
+	}
+	// Blocks that keep coming in bunches must not put off for ever what is waiting already.
+	if env.missed > 0 || env.Tip > height && !env.Hearing.awaited {
+		env.Resume()
+		env.Hearing.skipped = true
+	}
+	env.Height = height
+}
+
+// Reconsider does what was put off for a Hearing, and reports whether the channel must be advanced.
+func (c *Channel) Reconsider() (touched bool) {
+	if c.Stage == active && len(c.htlcs) > 0 {
+		c.checkExpiries()
+		return true
+	}
+	return c.Stage == onChain
+}
+
+// hearsFirst reports whether going on chain must wait for the Hearing, given the leeway that there was
+// when it began. The blocks that we have not read yet may have settled the matter too.
+func (c *Channel) hearsFirst(leeway int64) bool {
+	env, h := c.env, &c.env.Hearing
+	blocks := leeway / hearingShare
+	if leeway <= 0 {
+		blocks = lateHearing
+	}
+	if env.Height < env.Tip && !env.Now.Before(h.until) {
+		env.Resume()
+	}
+	waits := env.Height < env.Tip || env.Now.Before(h.until) && int64(env.Height-h.height) < blocks
+	h.awaited = h.awaited || waits
+	return waits
+}
+
+// justResumed reports whether the peers have had no block and little time since a gap.
+func (c *Channel) justResumed() bool {
+	h := &c.env.Hearing
+	return c.env.Height < c.env.Tip || c.env.Height <= h.height && c.env.Now.Before(h.until)
+}
+
+// leeway returns the blocks from the start of the Hearing until an overdue HTLC costs us money.
+func (c *Channel) leeway(h *htlc) int64 {
+	left := int64(h.Expiry) - int64(c.env.Hearing.height)
+	switch {
+	case h.Incoming:
+		return left
+	case !router.IsForward(h.Origin):
+		return ample
+	}
+	// The close and the timeout must be mined before the incoming side expires.
+	left += int64(c.env.Policy.ExpiryDelta)
+	return min(left, max(1, left-claimAhead))
+}
+
+// urgent reports whether an HTLC is worth the risk of publishing a state that the peer has not
+// confirmed. A payment of our own loses nothing by waiting. A deadline that has passed is just what
+// an old disk would show, so it calls for no haste either.
+func (c *Channel) urgent(h *htlc) bool {
+	// An HTLC that looks urgent in the middle of a catch-up may have expired long ago.
+	switch left := int64(h.Expiry) - int64(max(c.env.Height, c.env.Tip)); {
+	case !c.overdue(h) || c.env.watched < askBriefly:
+		return false
+	case h.Incoming:
+		return left > 0
+	default:
+		return router.IsForward(h.Origin) && (left > -int64(c.env.Policy.ExpiryDelta) || c.env.watched >= askPatience)
+	}
+}
+
+// startAsking has our commitment wait for the rest of askPatience.
+func (c *Channel) startAsking() {
+	c.Closing.AskUntil = max(1, c.env.Height+askPatience-c.env.watched)
+}
+
+// extendAsking makes up for a block that the peer could not have used to answer.
+func (c *Channel) extendAsking() {
+	if c.Closing.AskUntil != 0 && c.env.missed > 0 {
+		c.Closing.AskUntil += c.env.missed
+		c.changed()
+	}
+}
+
+// askedEnough reports whether our commitment may go out without the peer's word.
+func (c *Channel) askedEnough() bool {
+	// Blocks that came in a bunch may have been old ones that gave no sign of it.
+	if c.env.Height >= c.Closing.AskUntil && !(c.env.Hearing.skipped && c.hearsFirst(ample)) {
+		return true
+	}
+	return slices.ContainsFunc(c.htlcs, func(h *htlc) bool { return c.urgent(h) && !c.hearsFirst(c.leeway(h)) })
+}

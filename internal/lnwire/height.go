@@ -1,0 +1,14 @@
+package lnwire
+
+// AskHeight asks the receiver for a Height.
+type AskHeight struct{ Extension }
+
+func (*AskHeight) layout(*Coder) {}
+
+// Height is the last block that the sender has read.
+type Height struct {
+	Height uint32
+	Extension
+}
+
+func (m *Height) layout(c *Coder) { c.U32(&m.Height) }

@@ -1,0 +1,27 @@
+package router
+
+import (
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A shard that cannot see the chain cannot tell whether an HTLC has expired, or its channel has closed. Each
+// shard that a new one passes asks for itself, since they may run on different machines. Those in flight go on.
+
+// blindFailure is what the payer's node reports as retryable.
+var blindFailure = onion.Failure{Code: onion.TemporaryNodeFailure}
+
+func (r *Router) blind() *op.Error {
+	if reason := r.channels.Blind(); reason != "" {
+		return op.Errorf(op.Unavailable, "the node cannot see the chain: %s", reason)
+	}
+	return nil
+}
+
+func (r *Router) receiveIfSeeing(p *part) {
+	if r.channels.Blind() != "" {
+		r.fail(p.From, blindFailure)
+		return
+	}
+	r.receive(p)
+}

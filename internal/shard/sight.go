@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/router"
+)
+
+// Deadlines are the blocks that a node leaves itself to act on chain.
+type Deadlines struct {
+	// Punish is how long a peer's commitment waits, and Claim the least left on a payment to us.
+	Punish uint16
+	Claim  uint32
+}
+
+// A server is always running. A phone may be opened once a day, or be left off for two weeks.
+var (
+	ServerDeadlines = Deadlines{Punish: channel.ServerDelay, Claim: router.DefaultFinalDelta}
+	PhoneDeadlines  = Deadlines{Punish: channel.PhoneDelay, Claim: 144}
+)
+
+// lookAtChain begins a Step with the chain as it is now.
+func (s *shard) lookAtChain() {
+	awake := s.follower.Awake()
+	s.follower.Look()
+	s.shared.Tip = s.follower.Tip()
+	if s.follower.Awake().After(awake) {
+		s.shared.Resume()
+	}
+}
+
+// tickSight returns when the shard's view of the chain next calls for a Step.
+func (s *shard) tickSight(flowing bool) (wake time.Time) {
+	if s.shared.HearingEnds() {
+		for _, e := range s.channels {
+			if e.Reconsider() {
+				s.touch(e)
+			}
+		}
+	}
+	if !flowing {
+		return s.follower.Retry()
+	}
+	return s.askHeights()
+}
