@@ -92,7 +92,7 @@ func (p *poller) add(t *tcp) error {
 	p.mu.Lock()
 	p.sockets[int32(t.fd)] = t
 	p.mu.Unlock()
-	const wanted = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	const wanted = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET
 	return unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, t.fd, &unix.EpollEvent{Events: wanted, Fd: int32(t.fd)})
 }
 

@@ -16,8 +16,9 @@ type tcp struct {
 	conn          Driven
 	poller        *poller
 	local, remote net.Addr
-	// ended says that the stream's end has arrived. No later event will tell of it.
-	ended atomic.Bool
+	// drain says that a short read may leave something behind, of which no later event will tell: the
+	// stream's end, or the bytes after an urgent mark, at which a read stops.
+	drain atomic.Bool
 	heard mark // the poller's own
 
 	// mu is held across each system call, so that none reaches a descriptor that has been reused.
@@ -77,7 +78,7 @@ func (t *tcp) Receive(p []byte) (n int, more bool, err error) {
 	if n, err = t.transfer("read", unix.SYS_RECVFROM, p, 0); n == 0 && err == nil {
 		err = io.EOF
 	}
-	return max(n, 0), n == len(p) || n > 0 && t.ended.Load(), err
+	return max(n, 0), n == len(p) || n > 0 && t.drain.Load(), err
 }
 
 func (t *tcp) Send(p []byte) (int, error) {
@@ -113,13 +114,13 @@ func (t *tcp) RemoteAddr() net.Addr { return t.remote }
 // signal passes on what the poller learnt.
 func (t *tcp) signal(events uint32) {
 	const failed = unix.EPOLLHUP | unix.EPOLLERR
-	if events&(unix.EPOLLRDHUP|failed) != 0 {
-		t.ended.Store(true)
+	if events&(unix.EPOLLRDHUP|unix.EPOLLPRI|failed) != 0 {
+		t.drain.Store(true)
 	}
 	if events&(unix.EPOLLOUT|failed) != 0 {
 		t.conn.Writable.Raise()
 	}
-	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|failed) != 0 {
+	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLPRI|failed) != 0 {
 		t.conn.Readable.Raise()
 	}
 }
