@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/bell"
+	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/socket"
 )
 
@@ -31,8 +32,6 @@ const (
 	MaxMessage = 128 << 20
 	// maxQueued is how much may wait for one machine before messages to it are dropped.
 	maxQueued = 64 << 20
-	// maxHandshakes bounds the connections that have not yet proved who they are.
-	maxHandshakes = 64
 
 	redialEvery = 100 * time.Millisecond
 	// The receiver sends a byte back this often. Without it, a link that was cut would come back
@@ -138,7 +137,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 func (m *Mesh) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := make(chan struct{}, descriptors.Ours().MeshHandshakes)
 	for {
 		raw, err := m.Listener.Accept()
 		if err != nil {

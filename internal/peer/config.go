@@ -5,12 +5,12 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -46,9 +46,9 @@ type Stream interface {
 
 // Limits bound what peers can make us hold or do. A zero field takes its default.
 type Limits struct {
-	// Sockets is the most connections before new ones are refused. The default is what the limit
-	// on open files allows, less a reserve for the disk.
-	Sockets int
+	// Sockets is the most connections before callers are refused, and Dials how many more our own
+	// calls may make. The defaults are the peers' shares of the limit on open files.
+	Sockets, Dials int
 	// Handshakes is the most accepted connections that have not yet sent init (1,024).
 	Handshakes int
 	// Handshake is how long a connection may take to send init (10 s). While others wait for its
@@ -80,8 +80,10 @@ type Limits struct {
 }
 
 func (l Limits) withDefaults() Limits {
+	files := descriptors.Ours()
 	return Limits{
-		Sockets:      cmp.Or(l.Sockets, socketsAllowed()),
+		Sockets:      cmp.Or(l.Sockets, files.Peers),
+		Dials:        cmp.Or(l.Dials, files.Dials),
 		Handshakes:   cmp.Or(l.Handshakes, 1024),
 		Handshake:    cmp.Or(l.Handshake, 10*time.Second),
 		Admissions:   cmp.Or(l.Admissions, 512),
@@ -95,14 +97,6 @@ func (l Limits) withDefaults() Limits {
 		UnreadInput:  cmp.Or(l.UnreadInput, 1<<20),
 		UnreadOutput: cmp.Or(l.UnreadOutput, 16<<20),
 	}
-}
-
-// socketsAllowed keeps some descriptors back, so that a crowd of peers cannot stop the log.
-func socketsAllowed() int {
-	limit := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
-	files := int(min(limit.Cur, 1<<30))
-	return files - min(files/4, 1024)
 }
 
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"slices"
 	"time"
@@ -89,17 +88,13 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 	deadline := c.began.Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	dialled, err := m.cfg.Dial(ctx, addr)
-	if err != nil {
+	most := m.cfg.Limits.Sockets // a relay is a caller's second socket
+	if peer != m.identity.Public() {
+		most += m.cfg.Limits.Dials
+	}
+	var err error
+	if c.socket, err = m.dialWithin(ctx, addr, most); err != nil {
 		return nil, err
-	}
-	c.socket = socket.Adopt(dialled)
-	most := math.MaxInt
-	if peer == m.identity.Public() {
-		most = m.cfg.Limits.Sockets // a relay is a caller's second socket
-	}
-	if !m.track(c.socket, most) {
-		return nil, net.ErrClosed
 	}
 	defer c.closeWith(ctx)()
 	if err = c.socket.SetDeadline(deadline); err == nil {

@@ -45,7 +45,7 @@ func (m *Manager) Serve(listener net.Listener) error {
 }
 
 func (m *Manager) admit(socket net.Conn) {
-	if !m.track(socket, m.cfg.Limits.Sockets) {
+	if !m.accept(socket) {
 		m.crowded.Do(func() {
 			m.cfg.Log.Warn("refusing peers: too many connections; add a machine, or raise the limit on open files", "limit", m.cfg.Limits.Sockets)
 		})

@@ -46,10 +46,11 @@ type Manager struct {
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
 
-	mu      sync.Mutex
-	sockets map[net.Conn]struct{}
-	links   map[ln.NodeID]*session
-	kept    map[ln.NodeID]*keeper
+	mu       sync.Mutex
+	sockets  map[net.Conn]struct{}
+	dialling int // sockets that are not yet connected
+	links    map[ln.NodeID]*session
+	kept     map[ln.NodeID]*keeper
 	// parted is the keeper that was last forgotten. A phone comes back to the same hub, and what it
 	// knew then saves it a redirect.
 	parted *keeper
@@ -90,35 +91,6 @@ func (m *Manager) Close() {
 	}
 	m.mu.Unlock()
 	m.running.Wait()
-}
-
-// Sockets returns how many are open, and from how many on callers are refused.
-func (m *Manager) Sockets() (open, most int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return len(m.sockets), m.cfg.Limits.Sockets
-}
-
-// track takes charge of a socket, or closes it if the Manager is closed or has most already.
-func (m *Manager) track(socket net.Conn, most int) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.ctx.Err() != nil || len(m.sockets) >= most {
-		socket.Close()
-		return false
-	}
-	m.sockets[socket] = struct{}{}
-	m.running.Add(1)
-	return true
-}
-
-// release closes a tracked socket, once there is no more to do with it.
-func (m *Manager) release(socket net.Conn) {
-	socket.Close()
-	m.mu.Lock()
-	delete(m.sockets, socket)
-	m.mu.Unlock()
-	m.running.Done()
 }
 
 // register makes s its peer's link, and returns the link that it displaces.

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/descriptors"
 )
 
 // DB is the checkpointed state of all groups. It is safe for concurrent use.
@@ -38,8 +40,7 @@ func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          cacheBytes,
 		MemTableSize:       uint64(cacheBytes / 4),
-		// Peers may take all but 1,024 of the process's descriptors.
-		MaxOpenFiles: 512,
+		MaxOpenFiles:       descriptors.Ours().Store,
 		// Every compaction costs flushes that the log would have to queue behind.
 		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 64,
