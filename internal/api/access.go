@@ -32,19 +32,20 @@ type grant struct {
 	digest [32]byte
 	allows func(method string) bool
 	pace   *rate.Limiter
+	quota  *quota
 }
 
 // access holds a grant for each token.
 type access []grant
 
 func newAccess(admin string) access {
-	of := func(scope config.Scope, perSecond int, allows func(string) bool) grant {
-		return grant{scope, sha256.Sum256([]byte(scope.Token(admin))), allows, rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+	of := func(scope config.Scope, perSecond int, q *quota, allows func(string) bool) grant {
+		return grant{scope, sha256.Sum256([]byte(scope.Token(admin))), allows, rate.NewLimiter(rate.Limit(perSecond), perSecond), q}
 	}
 	return access{
-		of(config.Admin, AdminRate, func(string) bool { return true }),
-		of(config.InvoiceOnly, ScopedRate, receives),
-		of(config.ReadOnly, ScopedRate, reads),
+		of(config.Admin, AdminRate, newQuota(MaxCalls, MaxBytes), func(string) bool { return true }),
+		of(config.InvoiceOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), receives),
+		of(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), reads),
 	}
 }
 
@@ -81,12 +82,16 @@ func (a access) admit(header http.Header, method string) *op.Error {
 	return nil
 }
 
-// gate runs before the body is read.
+// gate reads the body only of a call that it lets through.
 func (a access) gate(ctx context.Context, spec connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
 	if refusal := a.admit(header, path.Base(spec.Procedure)); refusal != nil {
 		return nil, wireError(refusal)
 	}
-	return ctx, nil
+	v := visitOf(ctx)
+	if !v.admitted || spec.StreamType != connect.StreamTypeUnary && !v.take(usage{streams: 1}) {
+		return nil, wireError(v.errNoRoom())
+	}
+	return ctx, v.readBody()
 }
 
 // Route is something that the API's port serves besides the API.
@@ -104,7 +109,11 @@ func (a access) protect(route Route) http.Handler {
 	}
 	statusOf := map[op.Code]int{Unauthenticated: http.StatusUnauthorized, Forbidden: http.StatusForbidden, op.Busy: http.StatusTooManyRequests}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if refusal := a.admit(r.Header, "Get "+r.URL.Path); refusal != nil {
+		v, refusal := visitOf(r.Context()), a.admit(r.Header, "Get "+r.URL.Path)
+		if refusal == nil && (!v.admitted || v.awaitTurn(r.Context(), route.Pattern) != nil) {
+			refusal = v.errNoRoom()
+		}
+		if refusal != nil {
 			http.Error(w, refusal.Error(), statusOf[refusal.Code])
 			return
 		}

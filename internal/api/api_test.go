@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -43,12 +42,22 @@ func serve(t *testing.T) (string, *node.Node) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	url, _ := listen(t.Context(), t, n)
+	return url, n
+}
+
+// listen serves n's API, with a public /healthz, until stop ends.
+func listen(stop context.Context, t *testing.T, n *node.Node, adjust ...func(*http.Server)) (string, *front) {
+	listener, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
-	server := NewServer(t.Context(), n, token, slog.New(slog.DiscardHandler))
+	health := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	server := NewServer(stop, n, token, slog.New(slog.DiscardHandler), Route{Pattern: "GET /healthz", Handler: health, Public: true})
+	for _, f := range adjust {
+		f(server)
+	}
 	go server.Serve(listener) //nolint:errcheck // It ends with Close.
 	t.Cleanup(func() { server.Close() })
-	return "http://" + listener.Addr().String(), n
+	return "http://" + listener.Addr().String(), server.Handler.(*front)
 }
 
 // post calls a method as curl would, over HTTP/1.1.
@@ -206,29 +215,6 @@ func TestFailedPaymentIsAFailedCall(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, pb.PaymentStatus_PAYMENT_STATUS_FAILED, found.Payment.Status)
 	require.Empty(t, found.Payment.Preimage)
-}
-
-func TestGuardBoundsCallsAndEndsThemAtAStop(t *testing.T) {
-	stop, stopNow := context.WithCancel(t.Context())
-	g := &guard{stop: stop, slots: make(chan struct{}, 1)}
-	entered := make(chan struct{})
-	call := g.intercept(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
-		close(entered)
-		<-ctx.Done()
-		return nil, ctx.Err()
-	})
-	first := make(chan error)
-	go func() {
-		_, err := call(t.Context(), connect.NewRequest(&pb.GetInfoRequest{}))
-		first <- err
-	}()
-	<-entered
-	_, err := call(t.Context(), connect.NewRequest(&pb.GetInfoRequest{}))
-	require.Equal(t, "busy", Detail(err).Code)
-	require.True(t, Detail(err).Retryable)
-	require.EqualValues(t, 1000, Detail(err).RetryAfterMs)
-	stopNow()
-	require.Equal(t, "no_answer", Detail(<-first).Code)
 }
 
 func TestEveryStatusHasItsEnumValue(t *testing.T) {

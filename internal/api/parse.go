@@ -137,9 +137,15 @@ func (p *parser) script(value string) []byte {
 		return nil
 	}
 	params := p.node.Params()
-	decoded, err := address.DecodeAddress(strings.TrimSpace(value), params)
+	value = strings.TrimSpace(value)
+	decoded, err := address.DecodeAddress(value, params)
 	if err != nil || !decoded.IsForNet(params) {
 		p.fail("address", "%q is not a %s address", clip(value), params.Name)
+		return nil
+	}
+	// The library drops the version of a 20-byte witness program, and takes a bare key for an address.
+	if again := decoded.EncodeAddress(); again != value && again != strings.ToLower(value) {
+		p.fail("address", "%q is not a standard address", clip(value))
 		return nil
 	}
 	script, err := txscript.PayToAddrScript(decoded)

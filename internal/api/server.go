@@ -5,17 +5,19 @@
 package api
 
 import (
-	"compress/gzip"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
@@ -25,8 +27,11 @@ import (
 const (
 	// MaxRequestBytes is the largest request, after decompression.
 	MaxRequestBytes = 1 << 20
-	// MaxCalls is how many calls a machine works on at once.
-	MaxCalls = 10_000
+	// MaxRequestValues is the most fields and list items in a request. Each takes far more memory than bytes.
+	MaxRequestValues = 8192
+	// RequestTimeout is how long a request may take to arrive, and AnswerTimeout its answer to be read.
+	RequestTimeout = 20 * time.Second
+	AnswerTimeout  = 30 * time.Second
 	// DefaultTimeout applies to a call that brings no deadline of its own.
 	DefaultTimeout = time.Minute
 	// MaxPageSize is the most items in one page.
@@ -39,17 +44,18 @@ type service struct{ node *node.Node }
 // NewServer returns a server for n that answers to token and those derived from it. Cancelling ctx
 // ends the calls that are waiting, so that Shutdown need not wait for a held payment.
 func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger, routes ...Route) *http.Server {
-	g := &guard{stop: ctx, slots: make(chan struct{}, MaxCalls), log: log}
+	g := &guard{stop: ctx, log: log}
 	mux, tokens := http.NewServeMux(), newAccess(token)
 	for _, route := range routes {
 		mux.Handle(route.Pattern, tokens.protect(route))
 	}
 	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n},
 		connect.WithRequestGate(tokens.gate),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), newStreamGuard(g)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), streamGuard{passCalls, g}),
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompressMinBytes(4096),
-		connect.WithCompression("gzip", func() connect.Decompressor { return &gzip.Reader{} }, quickGzip),
+		connect.WithCompression("gzip", func() connect.Decompressor { return &boundedGunzip{} }, quickGzip),
+		connect.WithCodec(binaryCodec{}),
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 	))
@@ -58,47 +64,35 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	conns := newConnections(MaxConnections)
+	conns := newConnections(descriptors.Ours().API)
 	return &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if tokens.find(r.Header) != nil {
-				conns.trust(r.Context())
-			}
-			mux.ServeHTTP(w, r)
-		}),
+		Handler:           &front{tokens: tokens, connections: conns, next: mux},
 		ConnContext:       conns.opened,
 		ConnState:         conns.changed,
 		Protocols:         protocols,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       RequestTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		// A connection holds a frame and a window before any token is seen. By default each is 1 MiB.
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
+			WriteByteTimeout: AnswerTimeout,
+		},
 	}
-}
-
-// quickGzip makes a page of hashes about as small as the default level does, in a third of the time.
-func quickGzip() connect.Compressor {
-	w, _ := gzip.NewWriterLevel(io.Discard, gzip.BestSpeed) // the level is valid
-	return w
 }
 
 // guard is what every call passes through.
 type guard struct {
-	stop  context.Context
-	slots chan struct{}
-	log   *slog.Logger
+	stop context.Context
+	log  *slog.Logger
 }
 
 func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := decodingError(request.Any().(proto.Message)); err != nil {
-			return nil, wireError(err)
-		}
-		select {
-		case g.slots <- struct{}{}:
-			defer func() { <-g.slots }()
-		default:
-			return nil, wireError(op.Errorf(op.Busy, "this machine is working on %d calls already", cap(g.slots)))
+		if err := accept(ctx, request.Any()); err != nil {
+			return nil, err
 		}
 		deadline, ok := ctx.Deadline()
 		if !ok {
@@ -108,12 +102,32 @@ func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		defer cancel()
 		defer context.AfterFunc(g.stop, cancel)()
 
+		if method := path.Base(request.Spec().Procedure); answersAtLength(method) {
+			if err := visitOf(ctx).awaitTurn(ctx, method); err != nil {
+				return nil, wireError(g.explain(request.Spec().Procedure, err))
+			}
+		}
 		response, err := next(ctx, request)
 		if err != nil {
 			return nil, wireError(g.explain(request.Spec().Procedure, err))
 		}
 		return response, nil
 	}
+}
+
+// accept takes a request from its codec.
+func accept(ctx context.Context, decoded any) error {
+	request := decoded.(proto.Message)
+	visitOf(ctx).decoded(proto.Size(request))
+	if fault := decodingError(request); fault != nil {
+		return wireError(fault)
+	}
+	return nil
+}
+
+// answersAtLength reports whether the memory behind a method's answer grows with the node.
+func answersAtLength(method string) bool {
+	return strings.HasPrefix(method, "List") || slices.Contains([]string{"GetBalance", "GetWallet", "GetSettlement", "GetCluster"}, method)
 }
 
 func (g *guard) explain(procedure string, err error) *op.Error {

@@ -63,7 +63,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if err != nil {
 		return nil, err
 	}
-	if d.listener, err = net.Listen("tcp", s.Config.API.Listen); err != nil {
+	if d.listener, err = api.Listen(s.Config.API.Listen); err != nil {
 		return nil, errors.Join(fmt.Errorf("api.listen: %w", err), d.Close())
 	}
 	if s.tls != nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,6 +34,8 @@ func Main(m *testing.M, program func()) {
 type Machine struct {
 	*World
 	Dir, ID string
+	// Files is the limit on open files from the next launch on, if it is not zero.
+	Files   int
 	process *exec.Cmd
 }
 
@@ -55,6 +58,10 @@ func (m *Machine) Launch() {
 	log, err := os.OpenFile(m.logPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(m, err)
 	m.process = m.command("run")
+	if m.Files != 0 {
+		m.process.Path = "/bin/sh"
+		m.process.Args = append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(m.Files)}, m.process.Args...)
+	}
 	m.process.Stderr = log
 	require.NoError(m, errors.Join(m.process.Start(), log.Close()))
 }

@@ -7,12 +7,10 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harborlane.example/spliced/internal/op"
-	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 // JSON writes every field, under the name that it has in the proto files and in errors.
@@ -25,23 +23,21 @@ func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(message any) ([]byte, error) { return JSON.Marshal(message.(proto.Message)) }
 
-// faultField is the unknown field in which Unmarshal leaves its complaint for decodingError.
-// Connect would flatten an error from a codec into one without a code or a field.
-const faultField = protowire.MaxValidNumber
-
 func (jsonCodec) Unmarshal(data []byte, into any) error {
 	message := into.(proto.Message)
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	if len(bytes.TrimSpace(data)) == 0 {
 		return nil
 	}
+	// No text that a request may hold is long enough for its commas to matter.
+	if bytes.Count(data, []byte(",")) >= MaxRequestValues {
+		return leaveFault(message, errTooManyValues())
+	}
 	err := protojson.Unmarshal(data, message)
 	if err == nil {
 		return nil
 	}
-	fault, err := proto.Marshal(errorMessage(blame(data, message.ProtoReflect(), err)))
-	message.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, faultField, protowire.BytesType), fault))
-	return err
+	return leaveFault(message, blame(data, message.ProtoReflect(), err))
 }
 
 // blame finds the field that protojson refused, by trying each alone.
@@ -65,21 +61,4 @@ func blame(data []byte, message protoreflect.Message, cause error) *op.Error {
 		}
 	}
 	return op.Errorf(op.Invalid, "%s", clip(cause.Error()))
-}
-
-// decodingError refuses a request that was not wholly understood. That includes a binary one from
-// a newer client, whose new field may be a limit that we would ignore.
-func decodingError(request proto.Message) *op.Error {
-	unknown := request.ProtoReflect().GetUnknown()
-	if len(unknown) == 0 {
-		return nil
-	}
-	number, _, n := protowire.ConsumeTag(unknown)
-	if number == faultField {
-		var fault pb.Error
-		if data, _ := protowire.ConsumeBytes(unknown[n:]); proto.Unmarshal(data, &fault) == nil {
-			return op.BadField(fault.Field, "%s", fault.Message)
-		}
-	}
-	return op.Errorf(op.Invalid, "%s has no field number %d", request.ProtoReflect().Descriptor().Name(), number)
 }

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"bufio"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// socketBuffer bounds what the kernel holds for a connection, each way.
+	socketBuffer = 128 << 10
+	// maxParsing is how many connections may be making requests of their input at once, and
+	// longestParse how long one counts as doing so.
+	maxParsing   = 16
+	longestParse = 20 * time.Millisecond
+)
+
+// Listen opens a TCP port for a server from NewServer.
+func Listen(addr string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return pacedListener{listener.(*net.TCPListener), make(chan struct{}, maxParsing)}, nil
+}
+
+type pacedListener struct {
+	*net.TCPListener
+	parsing chan struct{}
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	// These fail only on a connection that is over.
+	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
+	c := &pacedConn{TCPConn: conn, parsing: l.parsing, closed: make(chan struct{})}
+	c.input, c.overdue = bufio.NewReader(readFunc(c.fill)), time.AfterFunc(longestParse, c.endTurn)
+	return c, nil
+}
+
+type readFunc func([]byte) (int, error)
+
+func (f readFunc) Read(p []byte) (int, error) { return f(p) }
+
+// pacedConn keeps HTTP/2 from taking in more than it has dealt with. That queues an answer to each
+// ping of a caller who does not read, and starts a goroutine for each request, which no quota sees
+// until it runs. See journal/api-bounds.md.
+type pacedConn struct {
+	*net.TCPConn
+	input   *bufio.Reader
+	writing sync.Mutex
+
+	parsing chan struct{}
+	hasTurn atomic.Bool
+	overdue *time.Timer
+
+	closing atomic.Bool
+	closed  chan struct{}
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) { return c.input.Read(p) }
+
+// fill reads once the last input's requests have had the chance to run, and no write waits.
+func (c *pacedConn) fill(p []byte) (int, error) {
+	c.overdue.Stop()
+	if c.hasTurn.Load() {
+		runtime.Gosched()
+		c.endTurn()
+	}
+	c.writing.Lock()
+	c.writing.Unlock() //nolint:staticcheck // It only waits.
+	n, err := c.TCPConn.Read(p)
+	if n == 0 {
+		return 0, err
+	}
+	select {
+	case c.parsing <- struct{}{}:
+		c.hasTurn.Store(true)
+		c.overdue.Reset(longestParse)
+		return n, err
+	case <-c.closed:
+		return 0, net.ErrClosed
+	}
+}
+
+func (c *pacedConn) endTurn() {
+	if c.hasTurn.Swap(false) {
+		<-c.parsing
+	}
+}
+
+func (c *pacedConn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.TCPConn.Write(p)
+}
+
+func (c *pacedConn) Close() error {
+	if c.closing.Swap(true) {
+		return net.ErrClosed
+	}
+	close(c.closed)
+	return c.TCPConn.Close()
+}
