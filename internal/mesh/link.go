@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"harborlane.example/spliced/internal/bell"
@@ -22,6 +24,7 @@ type link struct {
 	addr    atomic.Pointer[string]
 	ready   bell.Bell
 	heard   atomic.Int64 // the mesh's age at the machine's last message
+	refused atomic.Bool  // of the last dial
 
 	mu         sync.Mutex
 	up         bool
@@ -86,6 +89,7 @@ func (l *link) connect(addr string) error {
 	defer silence.Stop()
 
 	dialled, err := m.Dial(ctx, addr)
+	l.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
 	if err != nil {
 		return err
 	}

@@ -113,6 +113,9 @@ func (m *Mesh) Connected(to int) bool {
 	return l.up
 }
 
+// Refuses reports whether a machine's host answers, but nothing listens there: its process has ended.
+func (m *Mesh) Refuses(machine int) bool { return m.link(machine).refused.Load() }
+
 // Silence returns the time since a machine's last message.
 func (m *Mesh) Silence(from int) time.Duration {
 	return time.Since(m.born) - time.Duration(m.link(from).heard.Load())

@@ -62,6 +62,8 @@ type door struct{ *Node }
 
 func (d door) Relist() { d.peers.Advertise(d.peerAddrs()) }
 
+func (d door) Relocate() { d.peers.Relocate() }
+
 func (d door) Connections() (open, most int) { return d.peers.Sockets() }
 
 // Cluster asks no group, so it answers when there is no majority, which is when it is needed.

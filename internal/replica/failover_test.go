@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -132,4 +133,33 @@ func TestTwoEmptyDisksWaitForTheOperator(t *testing.T) {
 	require.True(t, c.hosts[0].Override(shard(0)))
 	c.check(1, 20)
 	c.settled(1)
+}
+
+func TestOneMachineStaysDownWhileTheOthersRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, smallLog)
+	c.fill(0, 0, 50)
+	c.allSettled()
+	addr, _ := c.ports.Load("c")
+	c.stop(2)
+	c.ports.Store("c", addr) // The others are refused there.
+	eventually(t, "it is sidelined", func() bool {
+		return !slices.ContainsFunc(slices.Concat(c.settled(0), c.settled(1)), func(s replica.GroupStatus) bool { return s.Crew.Sidelined() != 2 })
+	})
+	c.fill(0, 50, 100)
+	c.stop(1)
+	c.wipe(1)
+	c.start(1)
+	c.check(1, 100)
+	c.settled(1)
+	c.stop(0)
+	c.stop(1)
+	c.start(0)
+	c.start(1)
+	c.fill(0, 100, 150)
+
+	c.start(2)
+	c.allSettled()
+	c.stop(0)
+	c.check(2, 150)
 }

@@ -1,43 +1,69 @@
 package replica
 
 import (
+	"fmt"
 	"sync/atomic"
+	"time"
 
 	"harborlane.example/spliced/internal/replica/core"
 )
 
-// fitness is what speaks against this machine as a leader.
+// fitness is what speaks against this machine as a leader. The workers pass it to their Cores at each turn.
 type fitness struct {
-	reason atomic.Pointer[string]
+	reason atomic.Pointer[string] // nil if none was given
+	// diskWait is what a cluster's machine last measured, in nanoseconds.
+	diskWait atomic.Int64
 }
 
 // SetUnfit says why this machine cannot serve peers well, or with no reason that it can again. While it
-// is unfit its leads go to machines that are not, and it is given none. Repeating a call costs nothing.
+// is unfit its leads go to machines that are not, and it is given none.
 func (h *Host) SetUnfit(reason string) {
-	was := h.fitness.reason.Swap(&reason)
-	if (was != nil && *was != "") == (reason != "") {
-		return
+	if reason == "" {
+		h.fitness.reason.Store(nil)
+	} else {
+		h.fitness.reason.Store(&reason)
 	}
-	for _, w := range h.workers {
-		w.Resume(core.Do(func(c *core.Core) { c.SetUnfit(h.givenReason() != "") }))
-	}
-}
-
-func (h *Host) givenReason() string {
-	if reason := h.fitness.reason.Load(); reason != nil {
-		return *reason
-	}
-	return ""
 }
 
 // Unfit says why a machine should not lead, by its own last word. It is empty for one that is fit, or
 // cannot be reached.
 func (h *Host) Unfit(machine int) string {
-	switch {
-	case machine == h.cfg.Self:
-		return h.givenReason()
-	case h.Linked(machine):
+	switch reason := h.fitness.reason.Load(); {
+	case !h.Linked(machine):
+	case machine != h.cfg.Self:
 		return h.heard(machine).Unfit
+	case h.DiskHung():
+		return fmt.Sprintf("its disk has not answered for %d s", h.diskWait()/time.Second)
+	case reason != nil:
+		return *reason
 	}
 	return ""
+}
+
+// DiskHung reports whether this machine's disk has been at one operation for seconds.
+func (h *Host) DiskHung() bool { return h.diskWait() >= core.HungAfter }
+
+func (h *Host) diskWait() time.Duration {
+	if h.cfg.clustered() {
+		return time.Duration(h.fitness.diskWait.Load())
+	}
+	return h.disk.Wait()
+}
+
+// measureDisk runs every watchEvery. It does not hold against the disk a time in which the process was frozen.
+func (h *Host) measureDisk() {
+	was := h.DiskHung()
+	h.fitness.diskWait.Store(int64(min(h.disk.Wait(), h.diskWait()+2*watchEvery)))
+	if !was && h.DiskHung() {
+		// The log's own file may be on that disk.
+		go h.cfg.Log.Warn("the disk does not answer", "directory", h.cfg.Dir)
+	}
+}
+
+// working reports whether a machine can be reached, and can store what it is sent.
+func (h *Host) working(machine int) bool {
+	if machine == h.cfg.Self {
+		return !h.DiskHung()
+	}
+	return h.Linked(machine) && !h.heard(machine).DiskHung
 }

@@ -1,9 +1,17 @@
 package replica_test
 
 import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica"
 )
 
 // leads counts the groups that a machine leads, as another sees it.
@@ -31,4 +39,66 @@ func TestAnUnfitMachineLeadsNothingUntilItRecovers(t *testing.T) {
 	c.hosts[0].SetUnfit("")
 	eventually(t, "it gets its share again", func() bool { return c.leads(0, 1) == 2 })
 	c.check(0, 8)
+}
+
+// relocations is a Door that counts.
+type relocations struct{ atomic.Int32 }
+
+func (*relocations) Connections() (open, most int) { return 0, 0 }
+func (*relocations) Relist()                       {}
+func (r *relocations) Relocate()                   { r.Add(1) }
+
+func TestAHungDiskCostsItsMachineItsLeads(t *testing.T) {
+	t.Parallel()
+	for name, hang := range map[string]struct {
+		suffix string
+		kinds  []errorfs.OpKind
+	}{
+		"the log's flush":    {".log", []errorfs.OpKind{errorfs.OpFileSyncData}},
+		"the store's writes": {".sst", []errorfs.OpKind{errorfs.OpFileWrite}},
+		"a read":             {".sst", []errorfs.OpKind{errorfs.OpFileReadAt}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var victim atomic.Int32
+			victim.Store(-1)
+			released := make(chan struct{})
+			c := newCluster(t, 3, 3, func(cfg *replica.Config) {
+				smallLog(cfg)
+				self := int32(cfg.Self)
+				cfg.CacheBytes = 1 << 20
+				cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if victim.Load() == self && strings.HasSuffix(op.Path, hang.suffix) && slices.Contains(hang.kinds, op.Kind) {
+						<-released
+					}
+					return nil
+				}))
+			})
+			release := sync.OnceFunc(func() { close(released) })
+			defer release()
+			c.fill(0, 0, 300)
+			c.allSettled()
+			eventually(t, "a checkpoint", func() bool { return len(segments(t, c.configs[0])) == 1 })
+			m := c.settled(0)[0].Leader
+			other, door := (m+1)%3, new(relocations)
+			c.hosts[m].Attach(door)
+
+			victim.Store(int32(m))
+			c.fill(other, 300, 400)
+			c.check(other, 400)
+			eventually(t, "its leads move", func() bool { return c.leads(m, other) == 0 })
+			eventually(t, "the others say why", func() bool { return strings.Contains(c.hosts[other].Unfit(m), "disk has not answered") })
+			require.Len(t, c.hosts[m].Status(), 3, "it still describes itself")
+			if name == "a read" {
+				require.Positive(t, door.Load(), "its peers are sent away")
+				_, known := c.hosts[m].Leader(shard(0))
+				require.False(t, known)
+			}
+			c.fill(other, 400, 420)
+
+			release()
+			eventually(t, "it leads again", func() bool { return c.leads(m, other) > 0 })
+			c.check(m, 420)
+		})
+	}
 }

@@ -40,10 +40,11 @@ type gossip struct {
 // report is what a machine tells the others in each round.
 type report struct {
 	// Roster is as it is on the disk.
-	Roster roster
-	Crowd  balance.Crowd
-	Unfit  string
-	Height int32
+	Roster   roster
+	Crowd    balance.Crowd
+	Unfit    string
+	Height   int32
+	DiskHung bool
 }
 
 // hearsay is another machine's last report.
@@ -58,6 +59,8 @@ type Door interface {
 	Connections() (open, most int)
 	// Relist says that Members may have changed.
 	Relist()
+	// Relocate says that Leader has changed for groups whose Apps cannot be stopped.
+	Relocate()
 }
 
 // Attach keeps a Door informed, and leads from going to a machine that has no room for their peers.
@@ -162,7 +165,8 @@ func (h *Host) spreadRoster() error {
 	if err != nil {
 		return err
 	}
-	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(report{h.roster(), h.crowd(), h.Unfit(h.cfg.Self), h.gossip.height.Load()})...)})
+	mine := report{Roster: h.roster(), Crowd: h.crowd(), Unfit: h.Unfit(h.cfg.Self), Height: h.gossip.height.Load(), DiskHung: h.DiskHung()}
+	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(mine)...)})
 	return nil
 }
 
@@ -186,7 +190,5 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 	if d := h.gossip.door.Load(); d != nil {
 		(*d).Relist()
 	}
-	for _, w := range h.workers {
-		w.Resume(core.Do(func(c *core.Core) { c.Grow(len(members)) }))
-	}
+	h.tellCores(func(c *core.Core) { c.Grow(len(members)) })
 }

@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/group"
@@ -34,6 +37,7 @@ type (
 // be called from an App.
 type Host struct {
 	cfg     Config
+	disk    *store.WatchedFS
 	dir     *store.Directory
 	db      *store.DB
 	log     *wal.Log
@@ -76,7 +80,7 @@ func Open(cfg Config) (*Host, error) {
 	h.running.Go(func() { h.until(h.rotated, h.checkpoint) })
 	if h.mesh != nil {
 		h.running.Go(h.steer)
-		h.running.Go(h.excuse)
+		h.running.Go(h.watch)
 	}
 	if !h.dir.Fresh {
 		h.rotated.Ring()
@@ -90,6 +94,8 @@ func (h *Host) open() (err error) {
 	if len(cfg.Machines) > 1 && cfg.Secret == [32]byte{} {
 		return errors.New("a cluster needs a secret")
 	}
+	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, vfs.Default)}
+	cfg.FS = h.disk
 	if h.dir, err = cfg.claim(false); err != nil {
 		return err
 	}
@@ -276,6 +282,9 @@ func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
 
 // Leader returns the machine that leads a group. It names this one only once the App runs.
 func (h *Host) Leader(id GroupID) (machine int, ok bool) {
+	if h.fitness.diskWait.Load() > 0 && h.worker(id).stuck() {
+		return 0, false
+	}
 	if known, found := h.leaders.Load(id); found && known != core.Nobody {
 		return known.(int), true
 	}
@@ -301,10 +310,7 @@ func (h *Host) Suspect(machine int) bool { return h.mesh.Silence(machine) > susp
 func (h *Host) Status() []GroupStatus {
 	var all []GroupStatus
 	for _, w := range h.workers {
-		var some []GroupStatus
-		if w.ask(func(c *core.Core) { some = c.Status() }) {
-			all = append(all, some...)
-		}
+		all = append(all, w.status()...)
 	}
 	slices.SortFunc(all, func(a, b GroupStatus) int { return a.ID.Compare(b.ID) })
 	return all

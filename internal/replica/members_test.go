@@ -246,6 +246,8 @@ func (d *crowded) Connections() (open, most int) { return int(d.open.Load()), 10
 
 func (*crowded) Relist() {}
 
+func (*crowded) Relocate() {}
+
 func TestAFullMachineIsReportedByTheOthers(t *testing.T) {
 	t.Parallel()
 	c, door := newCluster(t, 3, 1, nil), new(crowded)

@@ -36,7 +36,7 @@ func (h *Host) steer() {
 }
 
 func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
-	standings := seen.take(time.Now(), members, h.Linked)
+	standings := seen.take(time.Now(), members, h.working)
 	seen.holdBack(standings, h.Unfit)
 	if slices.IndexFunc(standings, balance.Standing.Present) != h.cfg.Self {
 		return

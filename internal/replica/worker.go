@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,8 @@ type worker struct {
 	// resting says that the worker's timer is set for its Apps' next turn.
 	resting atomic.Bool
 	// began is when the turn under way did, and nil between turns.
-	began atomic.Pointer[time.Time]
+	began      atomic.Pointer[time.Time]
+	lastStatus atomic.Pointer[[]GroupStatus]
 }
 
 func (w *worker) run() {
@@ -87,6 +89,8 @@ func (w *worker) run() {
 		for _, input := range inputs {
 			input.Enter(w.core)
 		}
+		w.core.SetUnfit(w.fitness.reason.Load() != nil)
+		w.core.SetDiskWait(time.Duration(w.fitness.diskWait.Load()))
 		now := time.Now()
 		switch wake := w.core.Run(now); {
 		case w.core.Err() != nil:
@@ -128,6 +132,39 @@ func (w *worker) Background(job func() error) { w.jobs.put(job) }
 func (w *worker) Send(machine int, packets [][]byte) { w.mesh.Send(machine, packets) }
 
 func (w *worker) SetLeader(id GroupID, machine int) { w.leaders.Store(id, machine) }
+
+func (h *Host) tellCores(do core.Do) {
+	for _, w := range h.workers {
+		w.Resume(do)
+	}
+}
+
+// status does not wait for a worker that is stuck, since that is when the operator needs it.
+func (w *worker) status() []GroupStatus {
+	answer := make(chan []GroupStatus, 1)
+	for asked := false; !w.stuck(); asked = true {
+		if !asked {
+			w.Resume(core.Do(func(c *core.Core) { answer <- c.Status() }))
+		}
+		select {
+		case groups := <-answer:
+			w.lastStatus.Store(&groups)
+			return groups
+		case <-time.After(watchEvery):
+		case <-w.stopping:
+			return nil
+		}
+	}
+	var groups []GroupStatus
+	if last := w.lastStatus.Load(); last != nil {
+		groups = slices.Clone(*last)
+	}
+	for i := range groups {
+		g := &groups[i]
+		g.Role, g.Leader, g.Reason = core.Waiting, core.Nobody, "this machine's disk does not answer"
+	}
+	return groups
+}
 
 // ask runs a function on the worker, and reports whether it did before the Host stopped.
 func (w *worker) ask(f func(*core.Core)) bool {

@@ -13,26 +13,25 @@ import (
 func (s *seat) member() bool { return s.crew.Has(s.core.Self) }
 
 // note takes a Crew that is known to be committed. The seat acts on it at the next adopt.
-func (s *seat) note(encoded []byte) error {
-	crew, err := decodeCrew(encoded)
+func (s *seat) note(crew Crew, err error) error {
 	if err == nil && crew.Epoch > s.newest.Epoch {
 		s.newest = crew
 	}
 	return err
 }
 
-func (s *seat) noteEntry(e *raftpb.Entry) error {
+func crewIn(e *raftpb.Entry) (Crew, error) {
 	step := new(raftpb.ConfChangeV2)
 	if err := proto.Unmarshal(e.Data, step); err != nil {
-		return err
+		return Crew{}, err
 	}
-	return s.note(step.Context)
+	return decodeCrew(step.Context)
 }
 
 // restore takes the Crew from a stored Change, before the seat does anything.
 func (s *seat) restore(encoded []byte) (err error) {
 	if encoded != nil {
-		err = s.note(encoded)
+		err = s.note(decodeCrew(encoded))
 	}
 	s.crew, s.storedEpoch = s.newest, s.newest.Epoch
 	return err
@@ -44,7 +43,8 @@ func (s *seat) adopt() {
 	if s.newest.Epoch == old.Epoch {
 		return
 	}
-	s.crew = s.newest
+	s.crew, s.proposed = s.newest, s.proposedCrew()
+	s.waived = s.waived && s.crew.Sidelined() != Nobody
 	s.storeCrew()
 	switch step := old.stepTo(s.crew); {
 	case !s.member():

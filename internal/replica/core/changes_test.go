@@ -105,19 +105,25 @@ func (u *upheaval) strike() {
 }
 
 func changeableWeather(t *testing.T, seed uint64) *world {
+	return upheave(newWorld(t, seed, 3+int(seed%4/3), 2), (*upheaval).strike, (*upheaval).ambush, true)
+}
+
+func upheave(w *world, strike func(*upheaval), ambush func(*upheaval, core.Crew), grows bool) *world {
 	const length = 30 * time.Second
-	w := newWorld(t, seed, 3+int(seed%4/3), 2)
+	t := w.t
 	w.retain = []int{0, 8 << 10, 1 << 20}[w.rand.IntN(3)]
 	require.True(t, w.run(10*time.Second, w.whole))
 	u := &upheaval{storm: storm{world: w}, raging: true, backups: map[*machine][]*vfs.MemFS{}}
-	w.onCrew = u.ambush
-	for range 1 + w.rand.IntN(3) {
-		w.after(w.upTo(5*time.Second), func() { w.add() })
+	w.onCrew = func(crew core.Crew) { ambush(u, crew) }
+	if grows {
+		for range 1 + w.rand.IntN(3) {
+			w.after(w.upTo(5*time.Second), func() { w.add() })
+		}
 	}
 	w.load(length, []int{10, 100, 1500}[w.rand.IntN(3)])
 	calm := time.Second + w.upTo(6*time.Second)
 	for at := w.upTo(calm); at < length; at += w.upTo(calm) {
-		w.after(at, u.strike)
+		w.after(at, func() { strike(u) })
 	}
 	for at := time.Duration(0); at < length; at += w.upTo(300 * time.Millisecond) {
 		w.after(at, u.wish)

@@ -89,11 +89,12 @@ const maxUnflushed = 32 << 20
 // Core runs some of a machine's groups. It is not safe for concurrent use.
 type Core struct {
 	Config
-	rand  *rand.ChaCha8
-	curve *curve.Batch
-	now   time.Time
-	err   error
-	known int // how many machines there are by now
+	rand    *rand.ChaCha8
+	curve   *curve.Batch
+	now     time.Time
+	err     error
+	known   int          // how many machines there are by now
+	stopped map[int]bool // by machine
 
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
@@ -123,7 +124,7 @@ type write struct {
 
 // New makes a Core. Replay must see the whole log before anything else is called.
 func New(cfg Config) *Core {
-	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}}
+	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}, stopped: map[int]bool{}}
 	c.curve = curve.NewBatchFrom(rand.NewChaCha8(sha256.Sum256(cfg.Seed[:])))
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
 	c.life, c.known = c.lastCall, cfg.Machines

@@ -25,6 +25,8 @@ type Crew struct {
 	In, Out int
 	// Joint says that In has caught up, and votes.
 	Joint bool
+	// sideline is one more than the place of the seat that is sidelined, or zero.
+	sideline uint8
 }
 
 // Rank is a founding machine's place in line for a group. The first three hold it when the cluster
@@ -51,6 +53,14 @@ func (c Crew) Has(machine int) bool { return machine == c.In || slices.Contains(
 
 func (c Crew) votes(machine int) bool { return c.Has(machine) && (c.Joint || machine != c.In) }
 
+// Sidelined returns the machine that has no say because it fell silent, or Nobody.
+func (c Crew) Sidelined() int {
+	if c.sideline == 0 {
+		return Nobody
+	}
+	return c.Seats[c.sideline-1]
+}
+
 // Members returns the seats, and then the newcomer.
 func (c Crew) Members() []int {
 	if c.Moving() {
@@ -73,10 +83,21 @@ func (c Crew) canMove(out, in int) bool {
 
 func (c Crew) learning() bool { return c.Moving() && !c.Joint }
 
-func (c Crew) begun(out, in int) Crew { return Crew{c.Epoch + 1, c.Seats, in, out, false} }
-func (c Crew) cancelled() Crew        { return Crew{c.Epoch + 1, c.Seats, Nobody, Nobody, false} }
-func (c Crew) promoted() Crew         { return Crew{c.Epoch + 1, c.Seats, c.In, c.Out, true} }
-func (c Crew) finished() Crew         { return Crew{c.Epoch + 1, c.Goal(), Nobody, Nobody, false} }
+func (c Crew) begun(out, in int) Crew { return Crew{c.Epoch + 1, c.Seats, in, out, false, c.sideline} }
+func (c Crew) cancelled() Crew        { return Crew{c.Epoch + 1, c.Seats, Nobody, Nobody, false, c.sideline} }
+func (c Crew) promoted() Crew         { return Crew{c.Epoch + 1, c.Seats, c.In, c.Out, true, c.sideline} }
+func (c Crew) recalled() Crew         { return c.sidelining(Nobody) }
+
+func (c Crew) finished() Crew {
+	if c.Sidelined() == c.Out {
+		c.sideline = 0
+	}
+	return Crew{c.Epoch + 1, c.Goal(), Nobody, Nobody, false, c.sideline}
+}
+
+func (c Crew) sidelining(machine int) Crew {
+	return Crew{c.Epoch + 1, c.Seats, c.In, c.Out, c.Joint, uint8(1 + slices.Index(c.Seats[:], machine))}
+}
 
 // stepTo says in Raft's terms how next follows from c. It returns nil if that is not one step.
 func (c Crew) stepTo(next Crew) *raftpb.ConfChangeV2 {
@@ -94,6 +115,8 @@ func (c Crew) stepTo(next Crew) *raftpb.ConfChangeV2 {
 		do(raftpb.ConfChangeAddNode, c.In)
 		do(raftpb.ConfChangeRemoveNode, c.Out)
 	case c.Joint && next == c.finished():
+	case !c.Joint && next.sideline != c.sideline && next == c.sidelining(next.Sidelined()):
+		do(raftpb.ConfChangeUpdateNode, c.Seats[0]) // Raft's voters stay as they are.
 	default:
 		return nil
 	}
@@ -124,10 +147,11 @@ func (c Crew) appendTo(data []byte) []byte {
 	for _, machine := range [...]int{c.Seats[0], c.Seats[1], c.Seats[2], c.In, c.Out} {
 		data = binary.BigEndian.AppendUint16(data, uint16(machine))
 	}
+	flags := c.sideline << 1
 	if c.Joint {
-		return append(data, 1)
+		flags |= 1
 	}
-	return append(data, 0)
+	return append(data, flags)
 }
 
 var errBadCrew = errors.New("malformed list of a group's machines")
@@ -137,13 +161,14 @@ func decodeCrew(data []byte) (Crew, error) {
 		return Crew{}, errBadCrew
 	}
 	at := func(i int) int { return int(int16(binary.BigEndian.Uint16(data[4+2*i:]))) }
-	c := Crew{binary.BigEndian.Uint32(data), [Replicas]int{at(0), at(1), at(2)}, at(3), at(4), data[crewBytes-1] != 0}
+	flags := data[crewBytes-1]
+	c := Crew{binary.BigEndian.Uint32(data), [Replicas]int{at(0), at(1), at(2)}, at(3), at(4), flags&1 != 0, flags >> 1}
 	for i, machine := range c.Seats {
 		if machine < 0 || machine >= MaxMachines || slices.Index(c.Seats[:], machine) != i {
 			return c, errBadCrew
 		}
 	}
-	if c.Moving() && !c.cancelled().canMove(c.Out, c.In) || !c.Moving() && (c.Out != Nobody || c.Joint) {
+	if c.sideline > Replicas || c.Moving() && !c.cancelled().canMove(c.Out, c.In) || !c.Moving() && (c.Out != Nobody || c.Joint) {
 		return c, errBadCrew
 	}
 	return c, nil

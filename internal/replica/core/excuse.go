@@ -11,7 +11,7 @@ func Excuse(id GroupID) []byte { return head(excusePacket, id, 0) }
 
 func (s *seat) onExcuse(from int) {
 	switch s.advance(); {
-	case s.node == nil:
+	case s.node == nil || s.sidelines(from):
 	case s.soft.RaftState == raft.StateLeader:
 		// Raft refuses this from a machine that is not in the group, which needs no excuse.
 		_ = s.node.Step(&raftpb.Message{

@@ -1,8 +1,12 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/codec"
 )
 
 func PackRaft(id GroupID, m *raftpb.Message) []byte { return packRaft(id, FirstCrew(id, 3), m) }
@@ -39,7 +43,7 @@ func SamplePackets(body []byte) [][]byte {
 		pack(answerPacket, id, &exchange{ID: 1, Body: body}),
 		stamp(pack(noticePacket, id, &notice{Term: 2, Floor: 1})),
 		stamp(pack(behindPacket, id, &behind{Term: 2, Base: position{Term: 2, Index: 9}})),
-		stamp(pack(pollPacket, id, &question{1})),
+		stamp(pack(pollPacket, id, &question{Nonce: 1})),
 		stamp(pack(reportPacket, id, &report{Nonce: 1, Term: 2})),
 		stamp(pack(fetchPacket, id, &fetch{Nonce: 1, Last: position{Term: 2, Index: 1}})),
 		stamp(pack(piecePacket, id, &piece{Nonce: 1, Entries: []entry{{Term: 2}}, Final: true})),
@@ -53,4 +57,18 @@ func ForcedVoteRequest(s Status, from, to int) []byte {
 		Type: raftpb.MsgVote.Enum(), From: new(raftID(from)), To: new(raftID(to)), Term: new(s.Term + 1),
 		LogTerm: &s.Term, Index: &s.Last, Context: []byte("CampaignTransfer"),
 	})
+}
+
+// BeforeTheSideline returns a packet as a release that had no sideline would send it.
+func BeforeTheSideline(packet []byte) []byte {
+	kind := packetKind(packet[0])
+	if kind != pollPacket && kind != reportPacket {
+		return packet
+	}
+	end := len(packet) - crewBytes
+	fields := *codec.Stored[map[string]any](packet[packetHead:end])
+	for _, name := range []string{"KnowsSideline", "DoubtsSideline", "Heard", "Condition"} {
+		delete(fields, name)
+	}
+	return slices.Concat(packet[:packetHead], codec.Marshal(fields), packet[end:])
 }

@@ -25,6 +25,8 @@ const (
 	// by its longest wait in the last diskMemoryTicks or twice that.
 	hungRatio       = 3
 	diskMemoryTicks = 100
+	// notableWait is the shortest that is worth telling the others of.
+	notableWait = 500 * time.Millisecond
 )
 
 // condition is what speaks against a machine as a leader. The zero value is nothing.
@@ -71,7 +73,7 @@ func (f *fitness) ailing() bool { return f.hung() || f.unfitFor >= yieldTicks }
 
 func (f *fitness) condition() condition {
 	c := condition{Unfit: f.unfit || f.unsteady > 0}
-	if wait := max(f.longestWaits[0], f.longestWaits[1]); wait*hungRatio*2 >= HungAfter {
+	if wait := max(f.longestWaits[0], f.longestWaits[1]); wait >= notableWait {
 		c.DiskWait = wait
 	}
 	return c
@@ -90,7 +92,8 @@ func (f *fitness) yieldsTo(other condition) bool {
 	if f.hung() {
 		return other.DiskWait*hungRatio < f.diskWait
 	}
-	return f.ailing() && !other.Unfit
+	mayBeHanging := other.DiskWait >= max(HungAfter/hungRatio, f.condition().DiskWait*hungRatio)
+	return f.ailing() && !other.Unfit && !mayBeHanging
 }
 
 // compare puts the better leader first.
@@ -107,9 +110,9 @@ func (c condition) compare(other condition) int {
 	return cmp.Compare(rank(c), rank(other))
 }
 
-// confess reports to the other members without being asked, if there is anything against this machine.
+// confess reports to the other members without being asked, if this machine is ailing or sidelined.
 func (s *seat) confess() {
-	if s.ticks%noticeTicks != 0 || !s.member() || s.core.fitness.condition() == (condition{}) {
+	if s.ticks%noticeTicks != 0 || !s.member() || s.core.fitness.condition() == (condition{}) && !s.sidelines(s.core.Self) {
 		return
 	}
 	for _, machine := range s.crew.Members() {
@@ -120,8 +123,8 @@ func (s *seat) confess() {
 }
 
 func (s *seat) conditionOf(machine int) condition {
-	if c := s.contact(machine); s.ticks < c.conditionUntil {
-		return c.condition
+	if r := s.lastReport(machine, conditionTicks); r != nil {
+		return r.Condition
 	}
 	return condition{}
 }

@@ -70,3 +70,56 @@ func TestAnUnfitMachineIsElectedOnlyIfNoFitOneCanBe(t *testing.T) {
 		require.Equal(t, 2, w.seen["reigns"], "seed %d", seed)
 	}
 }
+
+// watchDisks tells each Core how long its flush has lasted, as a Host does, for some time.
+func (w *world) watchDisks(d time.Duration) {
+	const every = 200 * time.Millisecond
+	for _, m := range w.machines {
+		for at := w.upTo(every); at < d; at += every {
+			w.after(at, func() {
+				var wait time.Duration
+				if m.life.flushing {
+					wait = w.now.Sub(m.life.flushBegan)
+				}
+				m.life.core.SetDiskWait(wait)
+			})
+		}
+	}
+}
+
+func TestAHungDiskGivesUpItsLeadsAfterOneWrite(t *testing.T) {
+	for _, othersUnfit := range []bool{false, true} {
+		w := running(t, 1, 6)
+		w.watchDisks(time.Minute)
+		w.machines[1].setUnfit(othersUnfit)
+		w.machines[2].setUnfit(othersUnfit)
+		w.machines[0].flush = time.Hour
+		w.put(0)
+		require.True(t, w.run(core.HungAfter+time.Second, func() bool { return w.machines[0].leads() == 0 }))
+		w.load(20*time.Second, 100)
+		w.run(30*time.Second, nil)
+		require.Equal(t, 2, w.seen["handing over"])
+		require.Greater(t, w.seen["answers"], 1000)
+	}
+}
+
+func TestSlowDisksMoveNoLead(t *testing.T) {
+	for _, flushes := range [][3]time.Duration{
+		{400 * time.Millisecond, time.Millisecond, time.Millisecond},
+		{5 * time.Second, 5 * time.Second, 5 * time.Second},
+		{4 * time.Second, 3 * time.Second, 6 * time.Second},
+		{time.Hour, time.Hour, time.Hour},
+	} {
+		for seed := range uint64(3) {
+			w := running(t, seed, 3)
+			w.watchDisks(30 * time.Second)
+			for i, m := range w.machines {
+				m.flush = flushes[i]
+			}
+			w.load(30*time.Second, 10)
+			w.run(30*time.Second, nil)
+			require.Zero(t, w.seen["handing over"], "%v, seed %d", flushes, seed)
+			require.Equal(t, 3, w.seen["reigns"], "%v, seed %d", flushes, seed)
+		}
+	}
+}

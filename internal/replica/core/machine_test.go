@@ -35,6 +35,7 @@ type life struct {
 	wake          time.Time
 	jobs          []func() error
 	flushing      bool
+	flushBegan    time.Time
 	checkpointing bool
 }
 
@@ -62,6 +63,9 @@ func (m *machine) start() {
 	}
 	l.core = core.New(cfg)
 	l.core.Grow(len(m.machines))
+	for other := range 8 {
+		l.core.SetStopped(other, m.hasty)
+	}
 	l.log, err = wal.Open(m.disk, l.dir.Log, 16<<10, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		require.NoError(m.t, err)
@@ -143,7 +147,7 @@ func (l *life) Append(records [][]byte, flushed func()) {
 	if l.flushing {
 		return
 	}
-	l.flushing = true
+	l.flushing, l.flushBegan = true, l.now
 	l.after(l.flush/2+l.upTo(l.flush/2), func() {
 		l.flushing = false
 		segment := l.log.Segment()

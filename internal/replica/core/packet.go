@@ -128,6 +128,7 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		return handle(from, body, r.onAnswer)
 	case excusePacket:
 		if r.seat != nil {
+			r.seat.noteHeard(from)
 			r.seat.onExcuse(from)
 		}
 		return nil
@@ -136,6 +137,7 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 	if r.seat == nil || end < 0 {
 		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
 	}
+	r.seat.noteHeard(from)
 	if err := r.seat.hear(body[end:]); err != nil {
 		return err
 	}
@@ -148,7 +150,7 @@ func (s *seat) hear(stamp []byte) error {
 		return nil
 	}
 	s.advance()
-	err := s.note(stamp)
+	err := s.note(decodeCrew(stamp))
 	s.adopt()
 	return err
 }

@@ -18,6 +18,7 @@ type reign struct {
 	*store.Draft
 	replica *replica
 	term    uint64
+	since   int // the tick at which it began
 	// begun says that all earlier leaders' entries are applied. From then on the App is ready for
 	// Steps, except during a handover.
 	begun, ready bool
@@ -45,6 +46,8 @@ func (r *replica) lead() {
 	r.reign = &reign{Draft: store.NewDraft(r.data), replica: r, term: r.term}
 	if r.core.alone() {
 		r.reign.begin()
+	} else {
+		r.reign.since = r.seat.ticks
 	}
 	r.follow(r.core.Self, r.term)
 }

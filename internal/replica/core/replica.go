@@ -216,7 +216,7 @@ func (r *replica) applyTo(index uint64) {
 func (r *replica) apply(e *raftpb.Entry) error {
 	if r.seat != nil {
 		if r.seat.written += len(e.Data); changesCrew(e) {
-			return r.seat.noteEntry(e)
+			return r.seat.note(crewIn(e))
 		}
 	}
 	return r.data.Apply(e.Data)

@@ -11,7 +11,7 @@ import (
 // whether its own has. But whatever it once acknowledged or voted for, it did to another member of
 // the Crew, who still knows. So it stays out of Raft until all have reported, takes the best log and
 // the highest term, and counts that term's vote as spent. If a report shows a newer Crew, it asks
-// that one instead.
+// that one instead. It need not wait for a member that is sidelined.
 //
 // A newcomer cannot wait for all, since it may be there to replace a dead machine. It need only be
 // sure that it has not had a vote yet, which a settled leader with a majority behind it can say.
@@ -30,6 +30,8 @@ const (
 type question struct {
 	// Nonce keeps out answers from before the restart.
 	Nonce uint64
+	// KnowsSideline is always set, except by a release from before there was one.
+	KnowsSideline bool
 }
 
 type report struct {
@@ -46,6 +48,10 @@ type report struct {
 	// Settled says that the sender leads, and that no change of Crew is under way in its log.
 	Settled   bool
 	Condition condition
+	// Heard has the seats that the sender has heard lately.
+	Heard []int
+	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
+	DoubtsSideline, KnowsSideline bool
 }
 
 type polling struct {
@@ -64,7 +70,7 @@ func (s *seat) poll() {
 func (s *seat) ask() {
 	for _, machine := range s.crew.Members() {
 		if machine != s.core.Self {
-			s.tell(machine, pollPacket, &question{s.polling.nonce})
+			s.tell(machine, pollPacket, &question{Nonce: s.polling.nonce, KnowsSideline: true})
 		}
 	}
 }
@@ -74,17 +80,19 @@ func (s *seat) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
+		Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true,
 	}
 }
 
 func (s *seat) onQuestion(from int, q *question) error {
+	s.contact(from).predatesSideline = !q.KnowsSideline
 	s.tell(from, reportPacket, s.report(q.Nonce))
 	return nil
 }
 
 func (s *seat) onReport(from int, r *report) error {
 	c := s.contact(from)
-	c.condition, c.conditionUntil = r.Condition, s.ticks+conditionTicks
+	c.report, c.reported, c.predatesSideline = r, s.ticks, !r.KnowsSideline
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
 		p.reports[from] = r
 		s.decide()
@@ -104,7 +112,11 @@ func (s *seat) obstacle() string {
 		floor = max(floor, r.Floor)
 	}
 	var silent, bad []int
+	excused := s.excused()
 	for _, machine := range s.crew.Members() {
+		if machine == excused {
+			continue
+		}
 		if r := p.reports[machine]; r == nil {
 			silent = append(silent, machine)
 		} else if s.crew.votes(machine) && (r.Blank || !r.Joined && r.Last.Index < floor) {
@@ -140,6 +152,9 @@ func (s *seat) decide() {
 	p := s.polling
 	if s.replacing || s.obstacle() != "" && (!p.overridden || p.ticks < overrideTicks) {
 		return
+	}
+	if excused := s.excused(); excused != Nobody && p.reports[excused] == nil {
+		s.core.Log.Info("going on without a sidelined machine", "group", s.id, "machine", excused)
 	}
 	// A term above zero is what marks a disk as no longer blank.
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
@@ -206,15 +221,22 @@ func (s *seat) contradicts(m *raftpb.Message) bool {
 	return term > s.log.at(s.applied).Term
 }
 
-// Override lets a group that waits on the restart rule go on with the replicas that answer. It
+// Override lets a group that waits on the restart rule, or for want of a sidelined machine's say, go on with the replicas that answer. It
 // reports whether the group was waiting. If this disk is old, confirmed records can be lost.
 func (c *Core) Override(id GroupID) bool {
 	r := c.groups[id]
-	if r == nil || r.seat == nil || r.seat.polling == nil || !r.seat.crew.votes(c.Self) {
+	if r == nil || r.seat == nil || !r.seat.crew.votes(c.Self) {
 		return false
 	}
-	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.seat.obstacle())
-	r.seat.poll()
-	r.seat.polling.overridden = true
+	s := r.seat
+	if s.advance(); s.polling == nil && (s.node == nil || s.stranded() == "") {
+		return false
+	}
+	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)
+	s.waived = s.crew.Sidelined() != Nobody || s.proposedCrew().Sidelined() != Nobody
+	if s.polling != nil {
+		s.poll()
+		s.polling.overridden = true
+	}
 	return true
 }

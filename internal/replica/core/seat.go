@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -47,6 +48,10 @@ type seat struct {
 
 	crew, newest Crew
 	storedEpoch  uint32 // of the Crew that is in the log
+	// proposed is proposedCrew, for as long as the seat is in Raft.
+	proposed Crew
+	// waived says that the operator has given the sidelined machine its say again.
+	waived bool
 
 	soft     raft.SoftState
 	timeout  int // the silence at which it campaigns
@@ -66,9 +71,11 @@ type seat struct {
 type contact struct {
 	probe      bool
 	heardUntil int // the tick from which it counts as absent
-	// condition is its last word on itself, which holds until a tick.
-	condition      condition
-	conditionUntil int
+	// missedFrom is missTicks after its last packet of any kind, and reported the tick of its last report.
+	missedFrom, reported int
+	report               *report
+	// predatesSideline says that it runs a release which could not read a Crew that has one.
+	predatesSideline bool
 }
 
 func (s *seat) contact(machine int) *contact {
@@ -76,6 +83,14 @@ func (s *seat) contact(machine int) *contact {
 		s.contacts = append(s.contacts, contact{})
 	}
 	return &s.contacts[machine]
+}
+
+// lastReport returns a machine's, unless that is older than some ticks.
+func (s *seat) lastReport(machine, ticks int) *report {
+	if c := s.contact(machine); s.ticks-c.reported < ticks {
+		return c.report
+	}
+	return nil
 }
 
 // join enters Raft, once the log and the term are durable. An eager replica campaigns at once.
@@ -102,8 +117,9 @@ func (s *seat) join(eager bool) {
 		return
 	}
 	s.node, s.trusted, s.soft, s.waited = node, true, raft.SoftState{}, 0
+	s.proposed = s.proposedCrew()
 	s.rewind(electionTicks)
-	if eager {
+	if eager && s.mayLead() {
 		s.campaign()
 	}
 }
@@ -139,6 +155,8 @@ func (s *seat) rewind(ticks int) {
 }
 
 func (s *seat) hearLeader() { s.silence, s.timeout = 0, max(s.timeout, electionTicks) }
+
+func (s *seat) mayLead() bool { return s.crew.votes(s.core.Self) && !s.sidelines(s.core.Self) }
 
 func (s *seat) campaign() {
 	s.check(s.node.Campaign())
@@ -180,7 +198,7 @@ func (s *seat) tick() {
 		}
 		s.advance()
 		s.steer()
-	case s.silence >= s.timeout+s.core.fitness.reluctance() && s.crew.votes(s.core.Self):
+	case s.silence >= s.timeout+s.core.fitness.reluctance() && s.mayLead():
 		s.campaign()
 	case s.silence >= leaseTicks:
 		s.check(s.node.ForgetLeader())
@@ -198,6 +216,12 @@ func (s *seat) onRaft(from int, body []byte) error {
 		return err
 	}
 	kind := m.GetType()
+	if kind == raftpb.MsgTimeoutNow {
+		s.advance() // The append before it may sideline this machine.
+	}
+	if s.node == nil || s.sidelines(from) && raft.IsResponseMsg(kind) {
+		return nil
+	}
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= s.term {
 		s.hearLeader()
 	}
@@ -205,7 +229,7 @@ func (s *seat) onRaft(from int, body []byte) error {
 		s.contact(from).heardUntil = s.ticks + absentTicks
 	}
 	switch {
-	case kind == raftpb.MsgTimeoutNow && s.retiring:
+	case kind == raftpb.MsgTimeoutNow && (s.retiring || s.sidelines(s.core.Self)):
 		return nil
 	case kind == raftpb.MsgApp && m.GetTerm() >= s.term && s.contradicts(m):
 		s.core.fail(s.id, errDiverged)
@@ -284,6 +308,9 @@ func (s *seat) changeRole(soft *raft.SoftState) {
 func (s *seat) store(m *raftpb.Message, newTerm bool) {
 	if len(m.Entries) > 0 {
 		s.append(m.Entries[0].GetIndex()-1, m.Entries, s.applied)
+		if s.proposed.Epoch > s.crew.Epoch || slices.ContainsFunc(m.Entries, changesCrew) {
+			s.proposed = s.proposedCrew()
+		}
 	} else if newTerm {
 		s.append(s.log.lastIndex(), nil, s.applied)
 	}

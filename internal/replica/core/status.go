@@ -35,6 +35,9 @@ type Status struct {
 	Load   int
 	// Reason says what the group waits for on this machine. It is empty if all is well.
 	Reason string
+	// Blocked says that the group has no leader, and that this machine knows no safe way to one without
+	// a machine that is silent, or the operator.
+	Blocked bool
 }
 
 func (c *Core) sortedIDs() []GroupID { return slices.SortedFunc(maps.Keys(c.groups), GroupID.Compare) }
@@ -70,8 +73,13 @@ func (r *replica) status() Status {
 		status.Role = Elsewhere
 	case s.polling != nil:
 		status.Role, status.Reason = Waiting, s.waiting()
+		status.Blocked = r.leader == Nobody && s.waited > sidelineGraceTicks
 	case s.node == nil:
 		status.Role, status.Reason = Copying, s.waiting()
+	case s.stranded() != "":
+		status.Reason, status.Blocked = s.stranded(), s.lacksPartner()
+	case s.sidelines(r.core.Self):
+		status.Reason = "this machine was silent, and has no say until the others recall it"
 	}
 	return status
 }

@@ -91,6 +91,9 @@ func (s *seat) steer() {
 	case s.crew.Moving() && s.inStep(s.crew.In):
 		s.change(s.crew.promoted())
 	}
+	if s.settled() && !s.crew.Joint {
+		s.mindSideline()
+	}
 }
 
 // matched is the last entry that a member has flushed, as far as this leader knows.

@@ -26,6 +26,8 @@ type world struct {
 	founders int
 	groups   []*truth
 	retain   int
+	// hasty has every machine take all others for stopped, so that a second's silence sidelines one.
+	hasty bool
 
 	cut  map[[2]int]bool
 	loss float64 // also the share of packets that are repeated, and of those that are very late

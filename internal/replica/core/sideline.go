@@ -1,0 +1,172 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The sideline. The restart rule waits for every member, since a record may be on only the absent disk and
+// the doubtful one. So when a member falls silent, the others commit a Crew that sidelines it. Raft keeps
+// its three voters, but whoever has that change in its log takes no vote or acknowledgement from the
+// sidelined machine, and that one does not campaign. The change, every record after it, and the change
+// that ends it are therefore flushed by both others before they count. Either can vouch for the other,
+// unless it holds such an end.
+//
+// The price is that the sidelined machine cannot stand in for one of the two, so it is recalled as soon as
+// it is heard. journal/one-down-another-restarts.md shows that no rule can allow both.
+
+const (
+	// SidelineAfter is how long a member may be silent. It is long, because one that is only cut off could
+	// have come back to make a majority.
+	SidelineAfter = 10 * time.Second
+	// sidelineStoppedAfter is for one whose process has ended, which could not: it has to hear from all first.
+	sidelineStoppedAfter = time.Second
+	// missTicks is the silence after which a member no longer says that it hears another.
+	missTicks = 16
+	// sidelineGraceTicks is how long two that have both restarted still listen for the sidelined one, who
+	// may know that both their disks are old.
+	sidelineGraceTicks = 60
+)
+
+// SetStopped says whether another machine's process seems to have ended. It affects only how soon
+// that machine is sidelined.
+func (c *Core) SetStopped(machine int, stopped bool) { c.stopped[machine] = stopped }
+
+// proposedCrew returns the last Crew in the log, committed or not.
+func (s *seat) proposedCrew() Crew {
+	for _, e := range slices.Backward(s.log.after(s.applied)) {
+		if !changesCrew(e) {
+			continue
+		}
+		if crew, err := crewIn(e); err == nil && crew.Epoch > s.newest.Epoch {
+			return crew
+		}
+	}
+	return s.newest
+}
+
+// sidelines reports whether a machine has no say here.
+func (s *seat) sidelines(machine int) bool {
+	return !s.waived && (s.crew.Sidelined() == machine || s.proposed.Sidelined() == machine)
+}
+
+// doubtsSideline reports whether, for all that this replica knows, the sidelined machine has a say again.
+func (s *seat) doubtsSideline() bool {
+	sidelined := s.crew.Sidelined()
+	if sidelined == Nobody {
+		return false
+	}
+	next := s.proposedCrew()
+	return s.waived || next.Has(sidelined) && next.Sidelined() != sidelined
+}
+
+// excused returns the member whose report the restart rule can do without, or Nobody.
+func (s *seat) excused() int {
+	sidelined, vouched := s.crew.Sidelined(), false
+	for machine, r := range s.polling.reports {
+		if machine == sidelined {
+			continue
+		}
+		if r.DoubtsSideline {
+			return Nobody
+		}
+		vouched = vouched || r.Joined && slices.Contains(s.crew.Seats[:], machine)
+	}
+	if sidelined == s.core.Self || !vouched && s.polling.reports[sidelined] == nil && s.polling.ticks < sidelineGraceTicks {
+		return Nobody
+	}
+	return sidelined
+}
+
+func (s *seat) noteHeard(machine int) { s.contact(machine).missedFrom = s.ticks + missTicks }
+
+func (s *seat) silentTicks(machine int) int {
+	return s.ticks + missTicks - s.contact(machine).missedFrom
+}
+
+// heard lists the other seats that this replica has heard lately.
+func (s *seat) heard() []int {
+	return slices.DeleteFunc(slices.Clone(s.crew.Seats[:]), func(m int) bool { return s.silentTicks(m) >= missTicks })
+}
+
+// mindSideline is a settled leader's watch over the sideline, at each tick.
+func (s *seat) mindSideline() {
+	if sidelined := s.crew.Sidelined(); sidelined != Nobody {
+		s.considerRecall(sidelined)
+		return
+	}
+	for _, machine := range s.crew.Seats {
+		patience := SidelineAfter
+		if s.core.stopped[machine] {
+			patience = sidelineStoppedAfter
+		}
+		silence := time.Duration(min(s.silentTicks(machine), s.ticks-s.reign.since)) * tickEvery
+		if machine != s.core.Self && silence >= patience && !s.contact(machine).predatesSideline {
+			s.considerSideline(machine)
+			return
+		}
+	}
+}
+
+// considerSideline sidelines a silent machine, if the third misses it too and the two can do without it.
+func (s *seat) considerSideline(absent int) {
+	partner := s.partner(absent)
+	r := s.enquire(partner)
+	if r == nil || !r.KnowsSideline || slices.Contains(r.Heard, absent) || !s.inStep(partner) || s.core.fitness.hung() || r.Condition.DiskWait >= HungAfter {
+		return
+	}
+	s.core.Log.Warn("sidelined a silent machine", "group", s.id, "machine", absent)
+	s.change(s.crew.sidelining(absent))
+}
+
+// considerRecall ends the sideline once either of the two hears the machine. It need not have caught up:
+// Raft elects nobody who is behind, and one that has restarted stays out until it has met the rule.
+func (s *seat) considerRecall(sidelined int) {
+	partner := s.partner(sidelined)
+	r := s.enquire(partner)
+	heard := s.silentTicks(sidelined) < absentTicks || r != nil && slices.Contains(r.Heard, sidelined)
+	// A recall that the partner never gets would make its restart wait.
+	if s.waived || heard && s.ticks < s.contact(partner).heardUntil {
+		s.core.Log.Info("recalled a machine", "group", s.id, "machine", sidelined)
+		s.change(s.crew.recalled())
+	}
+}
+
+// partner returns the seat that is neither this one nor another.
+func (s *seat) partner(other int) int {
+	return s.crew.Seats[slices.IndexFunc(s.crew.Seats[:], func(m int) bool { return m != other && m != s.core.Self })]
+}
+
+// enquire keeps asking a member for its report, and returns the last one while that is fresh.
+func (s *seat) enquire(machine int) *report {
+	if s.ticks%noticeTicks == 0 {
+		s.tell(machine, pollPacket, &question{KnowsSideline: true})
+	}
+	return s.lastReport(machine, 2*noticeTicks)
+}
+
+// withoutSay returns the machine that has no say here, or Nobody.
+func (s *seat) withoutSay() int {
+	if i := slices.IndexFunc(s.crew.Seats[:], s.sidelines); i >= 0 {
+		return s.crew.Seats[i]
+	}
+	return Nobody
+}
+
+// stranded says why a group has no leader, if the sideline may be the cause.
+func (s *seat) stranded() string {
+	sidelined := s.withoutSay()
+	if sidelined == Nobody || s.leader != Nobody {
+		return ""
+	}
+	others := slices.DeleteFunc(slices.Clone(s.crew.Seats[:]), func(m int) bool { return m == sidelined })
+	return fmt.Sprintf("no leader: machine %d was sidelined, so both of machines %v must be running and reach each other", sidelined, others)
+}
+
+// lacksPartner reports whether a seat that is not sidelined has long been silent.
+func (s *seat) lacksPartner() bool {
+	return slices.ContainsFunc(s.crew.Seats[:], func(m int) bool {
+		return m != s.core.Self && !s.sidelines(m) && s.silentTicks(m) > sidelineGraceTicks
+	})
+}
