@@ -87,7 +87,7 @@ func (c *Channel) advanceAttempt() (wake time.Time) {
 	if s.called != nil {
 		wake = c.answerCall()
 	}
-	if p != nil && p.Step == settlement.Commit && !s.pause.on() && c.candidate(p.Draft) == nil {
+	if p != nil && p.Step >= settlement.Commit && p.checked && !s.pause.on() && c.candidate(p.Draft) == nil {
 		if ok, at := c.rested(); !ok {
 			return at
 		}
@@ -97,7 +97,7 @@ func (c *Channel) advanceAttempt() (wake time.Time) {
 		}
 		p.tries++
 		c.startAttempt(s.lastAttempt + 1)
-		c.send(&lnwire.AttemptStart{On: c.on(), Attempt: s.lastAttempt, Spends: c.Funding.OutPoint.Hash, TxID: p.Draft})
+		c.request(&lnwire.AttemptStart{On: c.on(), Attempt: s.lastAttempt, Spends: c.Funding.OutPoint.Hash, TxID: p.Draft})
 	}
 	// Drained: the last commitment that we signed holds every update. No revocation is waited for.
 	a := s.attempt
@@ -152,7 +152,9 @@ func (c *Channel) receiveAttemptSigned(m *lnwire.AttemptSigned) error {
 func (c *Channel) finishAttempt() {
 	if k := c.session.attempt.candidate; k.Sent && k.Got {
 		c.resume()
-		c.report(&settlement.Report{})
+		if c.Part.Step == settlement.Commit {
+			c.report(&settlement.Report{})
+		}
 	}
 }
 
@@ -195,7 +197,13 @@ func (c *Channel) endAttempt(number uint32, reason string) {
 	if running {
 		c.resume()
 	}
-	if current && !retry {
+	switch {
+	case !current || retry:
+	case c.isHub() && p.tries < maxAttempts && (running && reason == outOfTime || !running && c.env.Now.Before(p.Until)):
+		// It may be suspended, or have been. Its answer to the draft will show that it runs again.
+		p.sent, p.checked = false, false
+		c.reportAbsent(reason)
+	default:
 		c.refuse(reason, false)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
 )
 
 // stage is where a channel is in its life.
@@ -70,6 +71,12 @@ type book struct {
 	Purse   purse    `cbor:",omitzero"`
 	Part    *part    `cbor:",omitzero"`
 	Closing closing  `cbor:",omitzero"`
+	// PeerRequest and Missed are a hub's notes on the member.
+	PeerRequest *peerRequest `cbor:",omitzero"`
+	Missed      missed       `cbor:",omitzero"`
+	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
+	Schedule    settlement.Schedule `cbor:",omitzero"`
+	NoticeUntil uint64              `cbor:",omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
 	Risks []*op.Loss `cbor:",omitempty"`
 }
@@ -100,8 +107,10 @@ type session struct {
 	lastAttempt uint32
 	// called is the attempt that a member has not answered yet.
 	called *lnwire.AttemptStart
-	// request is the member's waiting request, as the hub has been told of it.
+	// request is the last that the member has sent on this connection.
 	request uint64
+	// noticed says that the hub has sent settlement_notice, and inRound that a member expects more of a round.
+	noticed, inRound bool
 
 	shutdownSent, shutdownGot bool
 	closeOffer                ln.Sat
@@ -136,6 +145,7 @@ type Channel struct {
 	bump *bump
 	// checking says that a CheckInputs is unanswered.
 	checking bool
+	reminder *reminder
 	// resumed is when the last pause ended.
 	resumed time.Time
 	unsaved unsaved
@@ -300,16 +310,19 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Stage == active {
 		c.announceFates()
 		c.endOverduePause()
-		wake = c.expireSettlement()
+		wake = mail.Sooner(c.expireSettlement(), c.remind())
 	}
 	if c.Stage == active && c.Online() {
 		c.announcePolicy()
+		c.announceSchedule()
+		c.pursue()
 		c.answerRoll()
 		c.sendUpdates()
 		wake = mail.Sooner(wake, mail.Sooner(c.advanceAttempt(), c.advanceStandard()))
 		// Ending a pause releases the removals that it held.
 		wake = mail.Sooner(wake, c.sendUpdates())
 		c.noteSynced()
+		wake = mail.Sooner(wake, c.noteSilence())
 		wake = mail.Sooner(wake, c.session.pause.deadline())
 	}
 	if c.Stage == confirming || c.Stage == active {

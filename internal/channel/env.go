@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -31,6 +32,8 @@ type Env struct {
 	Accept Acceptance
 	// Coordinator says that this node runs settlements.
 	Coordinator bool
+	// Schedule says when.
+	Schedule settlement.Schedule
 	// Alone says that no other replica can tell whether the store is current.
 	Alone bool
 	// Delay is the blocks that a new channel leaves us to punish the peer. Zero means ServerDelay.

@@ -266,9 +266,10 @@ func (c *Channel) adopt(k *candidate) {
 	c.unsaved.round, c.unsaved.sigs = true, true
 	c.changed()
 
-	if c.Part != nil && c.session != nil && c.Part.PeerRequest == c.session.request {
-		c.session.request = 0
+	if c.Part != nil {
+		c.withdraw(c.Part.PeerRequest)
 	}
+	c.setInRound(false)
 	c.Part = nil
 	if r := c.Request; r != nil && r.ID == k.Request {
 		r.Fee, r.TxID = k.Fee, k.OutPoint.Hash

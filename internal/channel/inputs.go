@@ -58,6 +58,7 @@ func (c *Channel) receiveMemberSignatures(k *candidate, m *lnwire.TxSignatures) 
 	if !c.signable(k) || !k.Asked || k.Signed {
 		return nil
 	}
+	c.memberHeard()
 	p := c.Part
 	at, _ := c.layout().Locate(c.env.Ledger.Tx(m.TxID))
 	if err := c.verifyShared(m, at.Input); err != nil {

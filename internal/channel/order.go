@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
@@ -16,11 +17,9 @@ import (
 // Report follows. A draft's transaction must be in the Ledger.
 func (c *Channel) Obey(o *settlement.Order) {
 	if o.Step == settlement.Call && c.Waiting() {
-		p := c.join(o.Roll, o.FeeRate)
-		p.Step, p.PeerRequest = o.Step, c.session.request
-		if r := c.settling(); r != nil {
-			p.Request = r.ID
-		}
+		c.join(o.Roll, o.FeeRate)
+		c.callAgain()
+		c.step(o)
 		return
 	}
 	p := c.partOf(o.Roll)
@@ -38,11 +37,15 @@ func (c *Channel) Obey(o *settlement.Order) {
 		c.abortAttempt(why)
 		c.abortUnasked(func(k *candidate) bool { return k.OutPoint.Hash == o.TxID }, why)
 	case settlement.Sent:
+		p.Held, p.raw = false, nil
 		if c.Online() {
 			c.send(&lnwire.CandidateSent{On: c.on(), TxID: o.TxID})
 		}
 	case settlement.End:
 		p.Step = 0
+		if o.Missed {
+			c.Missed = missed{Count: c.Missed.Count + 1, Since: cmp.Or(c.Missed.Since, c.env.Now)}
+		}
 		c.leave(o.Reason, true)
 	default:
 		c.step(o)
@@ -54,26 +57,31 @@ func Refusal(o *settlement.Order, alias ln.ShortID, reason string) *settlement.R
 	return &settlement.Report{Step: o.Step, Roll: o.Roll, Channel: alias, TxID: o.TxID, Refusal: reason, Offline: true}
 }
 
+// step takes on an order that is reported on. Advance carries it out, now or once the member is back.
 func (c *Channel) step(o *settlement.Order) {
-	p, k := c.Part, c.candidate(o.TxID)
+	p := c.Part
 	switch {
-	case !c.Online():
-		c.raise(Refusal(o, c.Alias, "its peer is offline"))
-	case o.Step == settlement.Call && p.Agreed: // the roll is called again after a failover
-		p.Step = o.Step
-		c.report(&settlement.Report{Part: c.layout()})
 	case c.Closing.Wanted:
 		c.raise(Refusal(o, c.Alias, "it is closing"))
-	case o.Step == settlement.Draft && p.Agreed && c.inDraft(o.TxID):
-		p.Step, p.Draft, p.checked = o.Step, o.TxID, false
-		c.send(&lnwire.Draft{On: c.on(), Settlement: p.Roll, Tx: o.Tx})
-	case o.Step == settlement.Commit && p.Step == settlement.Draft && p.Draft == o.TxID:
-		p.Step, p.tries = o.Step, 0
-	case o.Step == settlement.Ask && p.Step == settlement.Commit && k != nil && k.Sent && k.Got:
-		p.Step, k.Asked = o.Step, true
-		c.send(&lnwire.AskSignatures{On: c.on(), TxID: o.TxID})
-	default:
+		return
+	case o.Step == settlement.Draft:
+		p.Draft, p.raw, p.sent, p.checked, p.tries = o.TxID, o.Tx, false, false, 0
+	case o.Step != settlement.Call && (p.Step != o.Step-1 || p.Draft != o.TxID):
 		c.raise(Refusal(o, c.Alias, "it lost its place in the round"))
+		return
+	}
+	p.Step, p.Held, p.Until = o.Step, true, o.Until
+	c.noteLeftOut("")
+	wasAbsent := p.absent
+	p.absent = false
+	switch {
+	case !c.Online():
+		p.lapsed = true
+		c.reportAbsent(peerOffline)
+	case wasAbsent:
+		c.reportAbsent(peerSilent)
+	case o.Step == settlement.Call && p.Agreed:
+		c.report(&settlement.Report{Part: c.layout()})
 	}
 }
 
@@ -89,7 +97,8 @@ func (c *Channel) report(r *settlement.Report) {
 	if p := c.Part; p != nil && p.Step != 0 {
 		r.Step, r.Roll, r.Channel, r.TxID = p.Step, p.Roll, c.Alias, p.Draft
 		c.raise(r)
-		if r.Refusal != "" || r.Step == settlement.Ask {
+		p.answerDue = time.Time{}
+		if r.Refusal != "" || r.Witnesses != nil {
 			p.Step = 0
 			c.changed()
 		}
@@ -103,15 +112,14 @@ func (c *Channel) refuse(reason string, offline bool) {
 // receiveSettlement handles our extension's messages. Those that are out of date are ignored, since
 // an abort or a dismissal can always cross them.
 func (c *Channel) receiveSettlement(m lnwire.Message) error {
+	c.memberHeard()
 	switch m := m.(type) {
 	case *lnwire.AttemptSigned:
 		return c.receiveAttemptSigned(m)
 	case *lnwire.AttemptAbort:
 		c.endAttempt(m.Attempt, "the peer aborted: "+peerText(m.Reason))
 	case *lnwire.RollEnd:
-		if c.partOf(m.Settlement) != nil {
-			c.leave(peerText(m.Reason), false)
-		}
+		c.receiveRollEnd(m)
 	case *lnwire.CandidateDead:
 		if k := c.candidate(m.TxID); k != nil && k.Standard == nil && !k.DeadGot {
 			k.DeadGot = true
@@ -127,21 +135,47 @@ func (c *Channel) receiveSettlement(m lnwire.Message) error {
 	return nil
 }
 
+func (c *Channel) receiveRollEnd(m *lnwire.RollEnd) {
+	p := c.partOf(m.Settlement)
+	if p == nil {
+		return
+	}
+	if c.isHub() && !p.Agreed && c.declined() {
+		c.callAgain()
+		return
+	}
+	reason := peerText(m.Reason)
+	c.leave(reason, false)
+	if c.isMember() && reason != "" {
+		c.explain("the settlement went on without it: " + reason)
+	}
+}
+
+func (c *Channel) receiveDraftAck(m *lnwire.DraftAck) {
+	p := c.Part
+	if p == nil || p.Step <= settlement.Call || p.Draft != m.TxID || p.checked || !p.Agreed || !c.inDraft(m.TxID) {
+		return
+	}
+	p.checked = true
+	if p.Step == settlement.Draft || m.Refusal != "" {
+		c.report(&settlement.Report{Objection: peerText(m.Refusal)})
+	}
+	if p.Step > settlement.Draft && m.Refusal != "" {
+		p.Step = 0 // it was catching up, and another round follows
+		c.changed()
+	}
+}
+
 func (c *Channel) receiveFromMember(m lnwire.Message) error {
 	switch m := m.(type) {
 	case *lnwire.SpliceRequest:
-		c.session.request = m.Request
+		c.receiveRequest(m)
 	case *lnwire.SpliceCancel:
-		if c.session.request == m.Request {
-			c.session.request = 0
-		}
+		c.withdraw(m.Request)
 	case *lnwire.RollAnswer:
 		c.receiveRollAnswer(m)
 	case *lnwire.DraftAck:
-		if p := c.Part; p != nil && p.Step == settlement.Draft && p.Draft == m.TxID && !p.checked {
-			p.checked = true
-			c.report(&settlement.Report{Objection: peerText(m.Refusal)})
-		}
+		c.receiveDraftAck(m)
 	case *lnwire.AttemptQuiet:
 		if a := c.running(); a != nil && a.number == m.Attempt {
 			c.session.pause.peerQuiet = true
@@ -162,7 +196,10 @@ func (c *Channel) receiveFromHub(m lnwire.Message) error {
 		return c.receiveAttemptStart(m)
 	case *lnwire.AskSignatures:
 		c.receiveAsk(m)
-	case *lnwire.CandidateSent: // only our own view of the chain counts
+	case *lnwire.SettlementNotice:
+		c.receiveNotice(m)
+	case *lnwire.CandidateSent:
+		c.setInRound(false) // whether it confirms, only our own view of the chain can say
 	default:
 		return fmt.Errorf("%v from the hub", m.Type())
 	}

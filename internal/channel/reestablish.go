@@ -82,8 +82,11 @@ func (c *Channel) forgetSession() {
 		k.attempt = 0
 	}
 	if p := c.Part; p != nil {
-		c.refuse("its peer is offline", true)
-		p.checked, p.expires = false, time.Time{}
+		p.checked, p.sent, p.lapsed, p.expires = false, false, true, time.Time{}
+		if p.Held {
+			p.expires = c.env.Now.Add(partTimeout)
+		}
+		c.reportAbsent(peerOffline)
 	}
 }
 
@@ -129,6 +132,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		return nil
 	}
 	s.live, c.unsaved.view = true, true
+	c.memberHeard()
 	if c.Opening.ReadySent && c.Held.Number == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
 		c.sendReady()
 	}

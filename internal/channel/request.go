@@ -7,7 +7,6 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 
@@ -129,12 +128,11 @@ func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if c.carries(func(k *candidate) bool { return k.Signed || k.Asked || k.Standard != nil }) {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", c.Alias)
 	}
-	const why = "the request was cancelled"
 	if s := c.session; s != nil && s.negotiation != nil && s.negotiation.request == c.Request.ID {
-		c.abortNegotiation(why)
+		c.abortNegotiation(requestCancelled)
 	}
 	if c.Part != nil && c.Part.Request == c.Request.ID {
-		c.leave(why, true)
+		c.leave(requestCancelled, true)
 	}
 	return c.finishRequest(op.SpliceCancelled, ""), nil
 }
@@ -167,17 +165,10 @@ func (c *Channel) settling() *request {
 	return nil
 }
 
-// announceRequest keeps the hub's idea of our request current. The hub does not store it, because
-// only a connected member can take part.
-func (c *Channel) announceRequest() {
-	s, r := c.session, c.settling()
-	switch {
-	case !c.isMember() || !c.Online():
-	case r != nil && s.request != r.ID:
-		s.request = r.ID
-		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit})
-	case r == nil && s.request != 0:
-		c.send(&lnwire.SpliceCancel{On: c.on(), Request: s.request})
-		s.request = 0
+// explain says why the request, though it has a candidate, is not in the hub's newest transaction.
+func (c *Channel) explain(reason string) {
+	if c.carries(anyCandidate) && c.Request.Reason != reason {
+		c.Request.Reason = reason
+		c.changed()
 	}
 }

@@ -35,6 +35,11 @@ type part struct {
 	Draft           chainhash.Hash
 	// Step is the coordinator's last order, while it counts on this channel. Hub only.
 	Step settlement.Step
+	// Held says that the coordinator may order more, so the part outlives a connection. Until is how
+	// long it waits for the member to be woken.
+	Held  bool      `cbor:",omitzero"`
+	Until time.Time `cbor:",omitzero"`
+	pursuit
 
 	// checked says that the member has accepted Draft or, on the hub, that it has answered it.
 	checked bool
@@ -64,7 +69,7 @@ func (c *Channel) free() string {
 	switch {
 	case c.Status() != op.ChannelOpen:
 		return "it is closing"
-	case len(c.Candidates) > 0 || c.session.pause.on():
+	case len(c.Candidates) > 0 || c.session != nil && c.session.pause.on():
 		return "it has another splice open"
 	}
 	return ""
@@ -73,11 +78,6 @@ func (c *Channel) free() string {
 // Splicing reports whether a splice has begun, and has neither locked nor been given up.
 func (c *Channel) Splicing() bool {
 	return c.Stage < onChain && (c.Part != nil || len(c.Candidates) > 0)
-}
-
-// Waiting reports whether the hub should call this channel to its next settlement.
-func (c *Channel) Waiting() bool {
-	return c.isHub() && c.Online() && c.Part == nil && (c.session.request != 0 || c.settling() != nil) && c.free() == ""
 }
 
 func (c *Channel) join(roll uint64, rate ln.FeeRate) *part {
@@ -117,7 +117,7 @@ func (c *Channel) answerRoll() {
 	fresh.Stake, fresh.RemoteKey = p.Stake, p.RemoteKey
 	p.funding, *c.ownShare(), p.Planned = fresh, share, true
 	if c.isHub() {
-		c.send(&lnwire.RollCall{On: c.on(), Settlement: p.Roll, FeeRate: p.Rate, Request: p.PeerRequest, HubDelta: share.Delta, FundingKey: p.LocalKey})
+		c.request(&lnwire.RollCall{On: c.on(), Settlement: p.Roll, FeeRate: p.Rate, Request: p.PeerRequest, HubDelta: share.Delta, FundingKey: p.LocalKey})
 		return
 	}
 	c.agree()
@@ -154,7 +154,7 @@ func (c *Channel) agree() {
 func (c *Channel) receiveRollCall(m *lnwire.RollCall) {
 	refusal := c.free()
 	if r := c.settling(); m.Request != 0 && (r == nil || r.ID != m.Request) {
-		refusal = "the request was cancelled"
+		refusal = requestCancelled
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = "the roll call has a bad key or fee rate"
 	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta); err != nil {
@@ -166,6 +166,7 @@ func (c *Channel) receiveRollCall(m *lnwire.RollCall) {
 	}
 	p := c.join(m.Settlement, m.FeeRate)
 	p.Request, p.RemoteKey, p.Stake.RemoteDelta = m.Request, m.FundingKey, m.HubDelta
+	c.setInRound(true)
 }
 
 func (c *Channel) receiveRollAnswer(m *lnwire.RollAnswer) {
@@ -178,6 +179,7 @@ func (c *Channel) receiveRollAnswer(m *lnwire.RollAnswer) {
 		return
 	}
 	c.agree()
+	p.sent = true // no draft so far holds this answer
 	c.report(&settlement.Report{Part: c.layout()})
 }
 
@@ -243,6 +245,8 @@ func (c *Channel) receiveDraft(m *lnwire.Draft) error {
 	// Watching starts before the look-up, so that no spend of an input can fall between the two.
 	p.Draft, p.checked = c.env.Ledger.Watch(tx), false
 	c.changed()
+	c.setInRound(true)
+	c.explain("")
 	c.checkInputs()
 	return nil
 }
@@ -282,6 +286,12 @@ func (c *Channel) InputsChecked(id chainhash.Hash, outputs []chain.Output) {
 // leave takes the channel out of the settlement's remaining rounds. What is signed stays.
 func (c *Channel) leave(reason string, tellPeer bool) {
 	p := c.Part
+	p.Held = false
+	c.changed()
+	c.setInRound(false)
+	if reason != "" {
+		c.noteLeftOut(reason)
+	}
 	c.refuse(reason, false)
 	c.abortAttempt(reason)
 	c.abortUnasked(anyCandidate, reason)
@@ -290,7 +300,6 @@ func (c *Channel) leave(reason string, tellPeer bool) {
 	}
 	if p.expires = (time.Time{}); len(c.Candidates) == 0 {
 		c.Part = nil
-		c.changed()
 		if p.Request != 0 {
 			c.requeue(reason)
 		}
@@ -310,6 +319,11 @@ func (c *Channel) expireSettlement() (wake time.Time) {
 				wake = mail.Sooner(wake, k.made.Add(askTimeout))
 			}
 		}
+	}
+	if !c.env.Now.Before(p.expires) {
+		c.setInRound(false)
+	} else if c.session != nil && c.session.inRound {
+		wake = mail.Sooner(wake, p.expires)
 	}
 	switch {
 	case len(c.Candidates) > 0 || c.running() != nil:

@@ -13,6 +13,7 @@ func (c *Channel) View() *op.Channel {
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.htlcs), Settled: c.settled(), LocalNumber: c.Held.Number, RemoteNumber: c.latest().Number,
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(),
+		Needed: c.needed(), PeerSplice: c.peerSplice(),
 	}
 	now := c.view(c.Next)
 	v.Local, v.Remote, v.CommitFeeRate = now.ours, now.theirs, now.rate
@@ -21,6 +22,7 @@ func (c *Channel) View() *op.Channel {
 		v.Synced, v.Paused = c.session.synced, c.session.pause.on()
 	}
 	if v.Status == op.ChannelOpen {
+		v.NextSettlement = c.nextSettlement()
 		r := c.room(c.Rate)
 		v.Spendable, v.Receivable = max(0, r.send), max(0, r.receive)
 	}

@@ -32,8 +32,10 @@ type Config struct {
 	Coordinator bool
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
-	MaxMembers  int
-	Fees        settlement.Fees
+	// SettleWait is how long a settlement waits for a member that has to be woken. With zero, none is.
+	SettleWait time.Duration
+	MaxMembers int
+	Fees       settlement.Fees
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
 	// Birth is the height to scan from. Zero means the tip at the first start.
@@ -66,7 +68,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Resume(c.follower.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
-			Every: cfg.SettleEvery, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
+			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
 			Height: c.follower.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.abandonOldOpens()

@@ -75,6 +75,21 @@ func (m *SpliceCancel) layout(c *Coder) {
 	c.U64(&m.Request)
 }
 
+// SettlementNotice says which request of the member's the hub holds, or 0. The hub settles at Unix
+// time Offset and every Period from it, both in nanoseconds, or only on command if Period is 0.
+type SettlementNotice struct {
+	On
+	Request, Period, Offset uint64
+	Extension
+}
+
+func (m *SettlementNotice) layout(c *Coder) {
+	m.code(c)
+	c.U64(&m.Request)
+	c.U64(&m.Period)
+	c.U64(&m.Offset)
+}
+
 // RollCall invites a channel into a settlement.
 type RollCall struct {
 	On

@@ -61,6 +61,7 @@ const (
 	TypeUpdateAddShort          Type = 41032
 	TypeThrottle                Type = 41033
 	TypeAddresses               Type = 41035
+	TypeSettlementNotice        Type = 41037
 	TypePaidHTLCs               Type = 41051
 	TypeAskHeight               Type = 41071
 	TypeHeight                  Type = 41073
@@ -126,6 +127,7 @@ var kinds = map[Type]struct {
 	TypeHeight:                  {"height", func() Message { return new(Height) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
+	TypeSettlementNotice:        {"settlement_notice", func() Message { return new(SettlementNotice) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 }
 
@@ -198,3 +200,4 @@ func (*AskHeight) Type() Type               { return TypeAskHeight }
 func (*Height) Type() Type                  { return TypeHeight }
 func (*Throttle) Type() Type                { return TypeThrottle }
 func (*Addresses) Type() Type               { return TypeAddresses }
+func (*SettlementNotice) Type() Type        { return TypeSettlementNotice }

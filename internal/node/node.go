@@ -49,6 +49,9 @@ type Config struct {
 	Coordinator bool
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
+	// SettleWait is how long a settlement waits for a member that has to be woken. Zero means
+	// DefaultHold, and a negative time that none is.
+	SettleWait time.Duration
 	// MaxMembers is the most channels in one settlement. Zero means the default.
 	MaxMembers int
 	// Fees is what a hub spends on settlements, and Accept which of its peers' requests the node takes.
@@ -131,14 +134,15 @@ func Start(cfg Config) (*Node, error) {
 	})
 	cfg.Host.Add(n.groupID(group.Control), control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
-		SettleEvery: cfg.SettleEvery, MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
+		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
+		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
 		Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
-		Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil,
+		SettleEvery: cfg.SettleEvery, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
 		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)

@@ -1,6 +1,8 @@
 package op
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -72,6 +74,8 @@ type ListChannels struct {
 	Limit int
 	// Live leaves out the archive of closed channels, whose scan walks every recent write of the shard.
 	Live bool
+	// Requesting leaves out all but the open channels that have a PeerSplice.
+	Requesting bool `cbor:",omitzero"`
 }
 
 // Channels answers ListChannels.
@@ -117,6 +121,13 @@ type Channel struct {
 	Candidates                []Candidate
 	// Hint is how a payer reaches us over this channel. Its Channel is zero until the peer has told us.
 	Hint ln.Hop
+
+	// NextSettlement is when the hub's timer next fires, if it has one.
+	NextSettlement time.Time `cbor:",omitzero"`
+	// Needed says that a splice would have to wait for this node if it stopped now. A hub never sets it.
+	Needed bool `cbor:",omitzero"`
+	// PeerSplice is the member's request, on a hub.
+	PeerSplice *PeerSplice `cbor:",omitzero"`
 
 	ClosingTx   chainhash.Hash
 	CloseReason string

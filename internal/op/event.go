@@ -49,6 +49,8 @@ const (
 	WakeHTLC
 	// WakeSettlement is a settlement or its replacement, which goes ahead without the peer at Until.
 	WakeSettlement
+	// WakeLock is a splice that the chain has decided, and that stays pending until the peer says so too.
+	WakeLock
 )
 
-func (r WakeReason) String() string { return [...]string{"payment", "htlc", "settlement"}[r] }
+func (r WakeReason) String() string { return [...]string{"payment", "htlc", "settlement", "lock"}[r] }

@@ -110,6 +110,19 @@ type Splice struct {
 	Created time.Time
 }
 
+// PeerSplice is a member's request as its hub holds it.
+type PeerSplice struct {
+	Amount, FeeLimit ln.Sat
+	Received         time.Time
+	Status           SpliceStatus
+	// Settlement is the one that called it, unless it is queued.
+	Settlement uint64
+	// LeftOut says why its last settlement or replacement went on without it.
+	LeftOut string
+	// Missed counts the settlements that the member has slept through since it was last heard.
+	Missed int
+}
+
 // Settle asks the control group to settle every waiting request, and answers with the Settlements
 // that it began.
 type Settle struct {
@@ -156,6 +169,8 @@ type Settlements struct {
 	Settlements []Settlement
 	// Waiting counts the channels with a request that no settlement holds.
 	Waiting int
+	// Next is when the timer next fires, if there is one.
+	Next time.Time `cbor:",omitzero"`
 	// More says that the page is not the last.
 	More bool
 }

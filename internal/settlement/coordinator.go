@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -25,7 +26,9 @@ type Config struct {
 	Chain  chain.Source
 	Shards int
 	// Every is the time between settlements. Zero settles only on command.
-	Every      time.Duration
+	Every time.Duration
+	// Wait is how long a step waits for a member that has to be woken. With zero, none is.
+	Wait       time.Duration
 	MaxMembers int
 	Fees       Fees
 	// Height returns the last block that the group has seen.
@@ -51,6 +54,8 @@ type head struct {
 	LastID uint64
 	// Due is when the timer next fires. It is stored so that a failover does not put it off.
 	Due time.Time
+	// Forewarned is the last Due ahead of which members were woken.
+	Forewarned time.Time `cbor:",omitzero"`
 	// Mustering says that the timer has fired and its muster has not ended.
 	Mustering bool
 	// Waiting counts each shard's waiting channels.
@@ -163,7 +168,7 @@ func (c *Coordinator) bump(r *op.BumpSettlement) any {
 const pageMembers = 10_000
 
 func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
-	list := &op.Settlements{Waiting: c.waiting()}
+	list := c.listing()
 	if r.ID != 0 {
 		if v := c.view(r.ID); v != nil && (!r.OpenOnly || c.find(r.ID) != nil) {
 			list.Settlements = append(list.Settlements, *v)
@@ -185,6 +190,10 @@ func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 		list.Settlements, members = append(list.Settlements, *v), members+len(v.Members)
 	}
 	return list
+}
+
+func (c *Coordinator) listing() *op.Settlements {
+	return &op.Settlements{Waiting: c.waiting(), Next: Every(c.Every).Next(c.Env.Now())}
 }
 
 func (c *Coordinator) waiting() (n int) {
@@ -216,7 +225,7 @@ func (c *Coordinator) Tick() (wake time.Time) {
 	wake = mail.Sooner(wake, c.admit())
 	for _, s := range c.open {
 		s.save()
-		wake = mail.Sooner(wake, s.deadline)
+		wake = mail.Sooner(wake, cmp.Or(s.stepEnd, s.deadline))
 	}
 	c.open = slices.DeleteFunc(c.open, func(s *settlement) bool { return s.Phase == finished })
 	return wake
@@ -227,7 +236,7 @@ func (c *Coordinator) tickTimer() time.Time {
 		return time.Time{}
 	}
 	now := c.Env.Now()
-	next := now.Truncate(c.Every).Add(c.Every)
+	next := Every(c.Every).Next(now)
 	if !c.head.Due.Equal(next) {
 		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
 			c.head.Mustering = true
@@ -236,7 +245,7 @@ func (c *Coordinator) tickTimer() time.Time {
 		c.head.Due = next
 		c.saveHead()
 	}
-	return next
+	return mail.Sooner(next, c.forewarn())
 }
 
 // order mails a step to the shards of the given members, one letter to each shard.

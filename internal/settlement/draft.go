@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -84,7 +85,7 @@ func (s *settlement) draft() {
 	s.Draft = d
 	s.Rounds++
 	for _, m := range present {
-		m.Done, m.Witnesses, m.Objection = Call, nil, ""
+		m.Done, m.Witnesses, m.Objection, m.Recalled = Call, nil, "", false
 		s.saveMember(m)
 	}
 	s.enter(drafting)
@@ -115,7 +116,8 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		tx.AddTxOut(wire.NewTxOut(int64(s.AnchorCoin), s.Change))
 	}
 	weight += ln.Weight(s.Anchors+pieces) * commit.OutputWeight(s.Change)
-	fee := max(s.FeeRate.Fee(weight), paid)
+	rate := cmp.Or(s.RoundRate, s.FeeRate)
+	fee := max(rate.Fee(weight), paid)
 	for _, old := range s.Released {
 		if old.Fate.ConflictAt == 0 {
 			// It may be smaller than the one that it replaces, but must still pay more than that and its child.
@@ -131,7 +133,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		tx.AddTxOut(wire.NewTxOut(int64(piece), s.Change))
 		change -= piece
 	}
-	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: s.FeeRate, Fee: fee, HubFee: fee - paid, Weight: weight, tx: tx}, 0
+	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: rate, Fee: fee, HubFee: fee - paid, Weight: weight, tx: tx}, 0
 }
 
 func (s *settlement) poolShort(coins []op.Coin) int {

@@ -31,6 +31,8 @@ type harbor struct {
 	*rig.World
 	hub    *rig.Node
 	phones []*rig.End
+	// pushed counts the hub's events that push has read.
+	pushed int
 }
 
 func newHarbor(t *testing.T, phones int, o rig.Options) *harbor {

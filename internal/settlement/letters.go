@@ -1,6 +1,8 @@
 package settlement
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -9,7 +11,14 @@ import (
 )
 
 // Muster asks a shard which of its channels could join a settlement now.
-type Muster struct{ ID uint64 }
+type Muster struct {
+	ID uint64
+	// Sleepers includes those that are offline, which the roll call wakes.
+	Sleepers bool `cbor:",omitempty"`
+}
+
+// Forewarn has a shard wake the members that wait for the timer's next settlement.
+type Forewarn struct{ Until time.Time }
 
 // Mustered answers Muster.
 type Mustered struct {
@@ -17,10 +26,12 @@ type Mustered struct {
 	Channels []Waiter
 }
 
-// Waiter is a connected channel with a request.
+// Waiter is a channel with a request.
 type Waiter struct {
 	Channel ln.ShortID
 	Peer    ln.NodeID
+	// Asleep says that it was offline at the muster.
+	Asleep bool `cbor:",omitempty"`
 }
 
 // Waiting tells the coordinator how many Waiters a shard has.
@@ -57,6 +68,10 @@ type Order struct {
 	TxID     chainhash.Hash `cbor:",omitzero"`
 	Tx       []byte         `cbor:",omitempty"`
 	Reason   string         `cbor:",omitempty"`
+	// Until is how long the step waits for a member that has to be woken.
+	Until time.Time `cbor:",omitzero"`
+	// Missed goes with End, for a member that did not come.
+	Missed bool `cbor:",omitempty"`
 }
 
 // Report says that a channel has taken a step, and that this is durable; or that it cannot go on.
@@ -65,17 +80,21 @@ type Report struct {
 	Roll    uint64
 	Channel ln.ShortID
 	TxID    chainhash.Hash `cbor:",omitzero"`
-	// Part answers Call.
+	// Part answers Call, or a later step if the member had to be called again.
 	Part *Part `cbor:",omitempty"`
 	// Witnesses answer Ask: the funding's, then one for each of Part.Coins.
 	Witnesses []wire.TxWitness `cbor:",omitempty"`
 	// Refusal says why the channel is out of this round. If it is only Offline, it may be in a later one.
 	Refusal string `cbor:",omitempty"`
 	Offline bool   `cbor:",omitempty"`
+	// Absent says that the member is offline or silent, and that the channel takes the step once it is back.
+	Absent bool `cbor:",omitempty"`
 	// Failover says that it may be offline only because its shard has just changed leader.
 	Failover bool `cbor:",omitempty"`
 	// Objection answers Draft when the member's chain shows a bad input, which may be anyone's.
 	Objection string `cbor:",omitempty"`
 }
 
-func init() { codec.Register(400, &Muster{}, &Mustered{}, &Waiting{}, &Order{}, &Report{}) }
+func init() {
+	codec.Register(400, &Muster{}, &Mustered{}, &Waiting{}, &Order{}, &Report{}, &Forewarn{})
+}

@@ -69,7 +69,7 @@ func (c *Coordinator) tickMusters() (wake time.Time) {
 		if !m.asked && late {
 			m.asked, m.deadline = true, now.Add(musterTimeout)
 			for shard := range c.Shards {
-				c.Box.Send(group.Shard(shard), &Muster{ID: m.id})
+				c.Box.Send(group.Shard(shard), &Muster{ID: m.id, Sleepers: c.Wait > 0})
 			}
 		} else if late || m.answers == c.Shards {
 			c.finishMuster(m)
@@ -86,10 +86,13 @@ func (c *Coordinator) finishMuster(m *muster) {
 	waiters := slices.DeleteFunc(m.waiters, func(w Waiter) bool {
 		return slices.ContainsFunc(c.open, func(s *settlement) bool {
 			m := s.byChannel[w.Channel]
-			return s.Phase <= calling && m != nil && (m.LeftOut == "" || m.Failover)
+			return s.Phase <= calling && m != nil && m.LeftOut == ""
 		})
 	})
 	slices.SortFunc(waiters, func(a, b Waiter) int { return cmp.Compare(a.Channel, b.Channel) })
+	// Sleepers go last, so that as few settlements as possible wait for them.
+	waiters = append(slices.DeleteFunc(slices.Clone(waiters), func(w Waiter) bool { return w.Asleep }),
+		slices.DeleteFunc(waiters, func(w Waiter) bool { return !w.Asleep })...)
 	ids := []uint64{}
 	for batch := range slices.Chunk(waiters, c.MaxMembers) {
 		members := make([]*member, len(batch))
@@ -115,7 +118,7 @@ func (c *Coordinator) finishMuster(m *muster) {
 }
 
 func (c *Coordinator) views(ids []uint64) *op.Settlements {
-	list := &op.Settlements{Waiting: c.waiting()}
+	list := c.listing()
 	for _, id := range ids {
 		list.Settlements = append(list.Settlements, *c.view(id))
 	}

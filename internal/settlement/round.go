@@ -10,9 +10,6 @@ const (
 	// A busy hub keeps reporting, so only a member that is slower than all the others is dropped.
 	patience = 3 * time.Second
 	maxWait  = 12 * time.Second
-	// A round waits regroupWait for members to find a shard's new leader, up to maxRegroups times.
-	regroupWait = 2 * time.Second
-	maxRegroups = 3
 	// splitAfter failed rounds, a batch that has released nothing is halved.
 	splitAfter = 3
 	// A member that objects to inputs that look good to us is dropped at the maxObjections'th time.
@@ -47,15 +44,19 @@ func (s *settlement) startWaiting() {
 
 func (s *settlement) report(r *Report) {
 	m, step := s.byChannel[r.Channel], stepOf(s.Phase)
-	if step == 0 || m.LeftOut != "" || m.Done == Ask || step != Call && r.TxID != s.Draft.TxID {
+	if step == 0 || m.LeftOut != "" || m.Done == Ask && !m.Recalled || step != Call && r.TxID != s.Draft.TxID {
 		return
 	}
 	switch {
+	case r.Absent:
+		s.noteAbsence(m, r)
+		return
 	case r.Refusal != "":
-		m.Failover = r.Failover
 		s.leaveOut(m, r.Refusal, r.Offline)
+	case r.Part != nil && step != Call:
+		s.recall(m, r.Part)
 	case r.Step == step:
-		m.Done, m.Witnesses, m.Objection = step, r.Witnesses, r.Objection
+		m.Done, m.Witnesses, m.Objection, m.Missed = step, r.Witnesses, r.Objection, false
 		if step == Call {
 			m.Part = r.Part
 		}
@@ -68,10 +69,14 @@ func (s *settlement) report(r *Report) {
 	}
 }
 
-func (s *settlement) leaveOut(m *member, reason string, offline bool) {
+func (s *settlement) markOut(m *member, reason string, offline bool) {
 	s.c.Log.Info("member left out of a settlement", "settlement", s.ID, "channel", m.Channel, "reason", reason)
 	m.LeftOut, m.Offline, s.dirty = reason, offline, true
 	s.saveMember(m)
+}
+
+func (s *settlement) leaveOut(m *member, reason string, offline bool) {
+	s.markOut(m, reason, offline)
 	if !offline || !m.Released {
 		s.dismiss([]*member{m}, reason)
 	}
@@ -82,22 +87,22 @@ func (s *settlement) leaveOut(m *member, reason string, offline bool) {
 func (s *settlement) collect() {
 	step := stepOf(s.Phase)
 	late := s.where(func(m *member) bool { return m.LeftOut == "" && m.Done != step })
-	if len(late) > 0 && s.c.Env.Now().Before(s.deadline) {
+	s.stepEnd = time.Time{}
+	for _, m := range late {
+		s.stepEnd = latest(s.stepEnd, s.timeUp(m))
+	}
+	if s.c.Env.Now().Before(s.stepEnd) {
 		return
 	}
 	for _, m := range late {
-		s.leaveOut(m, "it did not answer in time", false)
+		s.goWithout(m)
 	}
 	switch {
-	case s.Regroups < maxRegroups && slices.ContainsFunc(s.members, func(m *member) bool { return m.Failover }):
-		s.Regroups++
-		s.abortRound()
-		s.enter(regrouping)
 	case step == Call && len(s.present()) == 0:
 		s.giveUp("no member is left")
 	case step == Call:
 		s.enter(checking)
-	case len(s.where(func(m *member) bool { return m.LeftOut == "" && m.Objection == "" })) < s.Draft.Members:
+	case len(s.where(func(m *member) bool { return m.LeftOut == "" && m.Objection == "" && !m.Recalled })) < s.Draft.Members:
 		s.redo()
 	case step == Draft:
 		s.enter(committing)
@@ -107,22 +112,6 @@ func (s *settlement) collect() {
 	default:
 		s.release()
 	}
-}
-
-// regroup gives members that a failover cut off time to reconnect, and calls the roll again. To go on
-// without them would make a third of the hub's members wait an hour for its own fault.
-func (s *settlement) regroup() {
-	if s.deadline.IsZero() {
-		s.deadline = s.c.Env.Now().Add(regroupWait)
-	}
-	if s.c.Env.Now().Before(s.deadline) {
-		return
-	}
-	for _, m := range s.where(func(m *member) bool { return m.LeftOut == "" || m.Failover }) {
-		m.LeftOut, m.Offline, m.Failover, m.Done = "", false, false, 0
-		s.saveMember(m)
-	}
-	s.enter(calling)
 }
 
 // abortRound drops the draft. Members that have been asked keep it until it dies on chain.
@@ -183,14 +172,10 @@ func (s *settlement) release() {
 		s.c.Wallet.Publish(tx)
 		s.order(Sent, present)
 	}
-	for _, m := range s.where(func(m *member) bool { return m.Failover }) {
-		m.Failover = false
-		s.saveMember(m)
-	}
 	if len(s.Released) == 0 {
 		s.ReleasedAt = s.c.Chain.Tip().Height
 	}
-	d.At, s.Regroups = s.c.Env.Now(), 0
+	d.At, s.RoundRate = s.c.Env.Now(), 0
 	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""
 	s.ChildDue = s.ChildRate > d.FeeRate
 	s.c.Log.Info("settlement released", "settlement", s.ID, "txid", d.TxID, "members", d.Members, "fee_sat", d.Fee)

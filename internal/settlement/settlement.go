@@ -21,7 +21,7 @@ type phase uint8
 const (
 	funding    phase = iota // a hub coin
 	queued                  // its turn for a round
-	regrouping              // members that a failover cut off
+	regrouping              // nothing; only format 4 stores it
 	calling                 // Parts
 	checking                // our own look at the inputs
 	drafting                // the members' look at the draft
@@ -38,6 +38,8 @@ type record struct {
 	Phase    phase
 	// Quoted is the members' rate. FeeRate is the highest that has been ordered.
 	Quoted, FeeRate ln.FeeRate
+	// RoundRate is that of the replacement under way. A later bump gets a transaction of its own.
+	RoundRate ln.FeeRate `cbor:",omitzero"`
 	// Coins are the hub's. Every round spends them all, so every round conflicts with every other.
 	Coins  []wallet.Coin
 	Change []byte
@@ -58,8 +60,8 @@ type record struct {
 	FundingSince int32
 	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
 	Rounds, Failures uint32
-	// Regroups counts the waits for cut-off members since the last release.
-	Regroups int
+	// WaitUntil ends this step's wait for sleepers, and WaitsEnd all those before the next release.
+	WaitUntil, WaitsEnd time.Time `cbor:",omitzero"`
 	// Asked is set once any member may hold a signed candidate.
 	Asked    bool
 	Draft    *draft
@@ -94,8 +96,12 @@ type member struct {
 	// LeftOut says why it is not in this round. It comes back for a later bump if it was only Offline.
 	LeftOut string
 	Offline bool
-	// Failover says that the hub itself may have cut it off, so it is worth waiting for.
-	Failover bool
+	Absence *absence `cbor:",omitzero"`
+	// Missed says that it was waited for in vain, and has taken no step since.
+	Missed bool `cbor:",omitzero"`
+	// Recalled says that Part is newer than the draft. Recalls counts the rounds in which it was.
+	Recalled bool `cbor:",omitzero"`
+	Recalls  int  `cbor:",omitzero"`
 	// Objection is its complaint about this draft. Objections counts those that we could not confirm.
 	Objection  string
 	Objections int
@@ -111,8 +117,10 @@ type settlement struct {
 
 	// deadline ends the wait for members that have not reported, and limit bounds its extensions.
 	deadline, limit time.Time
-	check           *inputsChecked
-	dirty, seeking  bool
+	// stepEnd is when the last of them has had its time, sleepers included.
+	stepEnd        time.Time
+	check          *inputsChecked
+	dirty, seeking bool
 }
 
 // fundingBlocks is how long a settlement waits for the hub to have a free coin.
@@ -150,7 +158,7 @@ func (s *settlement) present() []*member {
 }
 
 func (s *settlement) order(step Step, members []*member) {
-	o := Order{Step: step, Roll: s.Roll}
+	o := Order{Step: step, Roll: s.Roll, Until: s.WaitUntil}
 	if step == Call {
 		o.FeeRate = s.Quoted
 	} else {
@@ -230,7 +238,7 @@ func (s *settlement) advance() {
 			s.fund()
 		case s.Phase == queued:
 		case s.Phase == regrouping:
-			s.regroup()
+			s.enter(calling)
 		case s.Phase == checking:
 			s.checkInputs()
 		case s.Phase == watching:
@@ -245,9 +253,10 @@ func (s *settlement) advance() {
 }
 
 func (s *settlement) enter(p phase) {
-	s.Phase, s.dirty, s.check, s.deadline = p, true, nil, time.Time{}
+	s.Phase, s.dirty, s.check, s.deadline, s.stepEnd = p, true, nil, time.Time{}, time.Time{}
 	if step := stepOf(p); step != 0 {
 		s.startWaiting()
+		s.expectAll()
 		s.order(step, s.present())
 	}
 }
@@ -305,6 +314,7 @@ func (s *settlement) replace() {
 			s.saveMember(m)
 		}
 	}
+	s.RoundRate = s.FeeRate
 	s.enter(queued)
 }
 
@@ -315,7 +325,7 @@ func (s *settlement) giveUp(reason string) {
 		return
 	}
 	s.c.Log.Warn("settlement was not replaced", "settlement", s.ID, "reason", reason)
-	s.FeeRate, s.Reason = s.newest().FeeRate, "not replaced: "+reason
+	s.FeeRate, s.RoundRate, s.Reason = s.newest().FeeRate, 0, "not replaced: "+reason
 	s.enter(watching)
 }
 

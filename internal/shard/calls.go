@@ -83,11 +83,11 @@ func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
 		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
 			break
 		}
-		if e.Listed() && match(e.Alias, e.ID, e.Peer) {
+		if e.Listed() && match(e.Alias, e.ID, e.Peer) && (!r.Requesting || e.PeerRequest != nil && e.Status() == op.ChannelOpen) {
 			list = append(list, *e.View())
 		}
 	}
-	if !r.Live && (r.Alias == 0 || len(list) == 0) {
+	if !r.Live && !r.Requesting && (r.Alias == 0 || len(list) == 0) {
 		live := len(list)
 		for v := range channel.Closed(s.env, max(r.After, r.Alias)) {
 			if r.Limit > 0 && len(list)-live == r.Limit || r.Alias != 0 && v.Alias != r.Alias {

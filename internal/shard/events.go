@@ -55,6 +55,8 @@ func (s *shard) act(e *entry, event any) {
 		s.observe(ev)
 	case *op.Splice, *op.Resized:
 		s.report(ev)
+	case *op.Wake:
+		s.wake(e, *ev)
 	case *op.Loss:
 		s.feed.File(ev)
 	case *settlement.Report:

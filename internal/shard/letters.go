@@ -36,6 +36,13 @@ func (s *shard) letter(from group.Index, body any) {
 		}
 	case *settlement.Muster:
 		s.muster(m)
+	case *settlement.Forewarn:
+		for _, e := range s.channels {
+			// Connected ones too: any may have been suspended.
+			if e.Waiting() && e.WorthWaking() {
+				s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: m.Until})
+			}
+		}
 	case *settlement.Order:
 		s.obey(m)
 	default:
@@ -59,8 +66,8 @@ func (s *shard) propose(m *control.Propose) {
 func (s *shard) muster(m *settlement.Muster) {
 	answer := &settlement.Mustered{ID: m.ID}
 	for _, e := range s.channels {
-		if e.Waiting() {
-			answer.Channels = append(answer.Channels, settlement.Waiter{Channel: e.Alias, Peer: e.Peer})
+		if e.Waiting() && (e.Online() || m.Sleepers && e.WorthWaitingFor()) {
+			answer.Channels = append(answer.Channels, settlement.Waiter{Channel: e.Alias, Peer: e.Peer, Asleep: !e.Online()})
 		}
 	}
 	s.box.Send(group.Control, answer)

@@ -43,6 +43,8 @@ type Config struct {
 	Learn func(ln.NodeID, []string)
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
+	// SettleEvery is the period of their timer, if it has one.
+	SettleEvery time.Duration
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
 	Alone  bool
 	Policy ln.Policy
@@ -131,6 +133,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.shared.Tip = s.follower.Tip()
 		s.shared.Resume()
+		s.shared.Schedule = settlement.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)
 		}

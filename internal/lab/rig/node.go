@@ -33,6 +33,7 @@ type Options struct {
 	// Hub makes it coordinate settlements.
 	Hub         bool
 	SettleEvery time.Duration
+	SettleWait  time.Duration
 	MaxMembers  int
 	HoldFor     time.Duration
 	Fees        settlement.Fees
@@ -92,11 +93,12 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
-		Learn: func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved,
+		SettleEvery: o.SettleEvery,
+		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
-			Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery,
+			Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
 			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Observer: n.observe, Log: log,
 		})(env)
 	}))
