@@ -82,7 +82,7 @@ func (c *Channel) forgetSession() {
 		k.attempt = 0
 	}
 	if p := c.Part; p != nil {
-		p.checked, p.sent, p.lapsed, p.expires = false, false, true, time.Time{}
+		p.checked, p.sent, p.absent, p.lapsed, p.expires = false, false, false, true, time.Time{}
 		if p.Held {
 			p.expires = c.env.Now.Add(partTimeout)
 		}
