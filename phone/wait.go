@@ -11,6 +11,9 @@ import (
 // poll is short beside a block, and each look stays in this process.
 const poll = 200 * time.Millisecond
 
+// hubsTurn is the time for a hub to say what it wants of a phone that has just connected.
+const hubsTurn = 2 * time.Second
+
 // WaitOpen waits until a channel can carry payments, which it cannot just after a start either. It
 // fails if the channel is closing or closed.
 func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, error) {
@@ -43,6 +46,27 @@ func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, 
 		}
 		return nil, err
 	})
+}
+
+// WaitUnneeded waits until no splice would be held up if the node stopped. An app that the hub has woken
+// calls it before Close. It first waits for the channel to be online.
+func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
+	var free time.Time
+	_, err := await(ctx, func() (*pb.Channel, error) {
+		answer, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel})
+		switch c := answer.GetChannel(); {
+		case err != nil || c.Status != pb.ChannelStatus_CHANNEL_STATUS_OPEN:
+			return c, err
+		case c.Needed || !c.Online:
+			free = time.Time{}
+		case free.IsZero():
+			free = time.Now()
+		case time.Since(free) >= hubsTurn:
+			return c, nil
+		}
+		return nil, nil
+	})
+	return err
 }
 
 func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice, error) {

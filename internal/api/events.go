@@ -50,7 +50,7 @@ func wakeView(w *op.Wake) *pb.Wake {
 		NodeId: w.Peer.String(), Channel: w.Channel.String(), AmountMsat: int64(w.Amount), Until: timestamp(w.Until),
 		Reason: status[pb.WakeReason](w.Reason.String()), ExpiryHeight: w.Expiry,
 	}
-	if w.Reason != op.WakeSettlement {
+	if w.Reason == op.WakePayment || w.Reason == op.WakeHTLC {
 		view.PaymentHash = w.Hash.String()
 	}
 	return view

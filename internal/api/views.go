@@ -99,6 +99,7 @@ func channelView(c *op.Channel) *pb.Channel {
 		Htlcs: int32(c.HTLCs), LocalCommitmentNumber: c.LocalNumber, RemoteCommitmentNumber: c.RemoteNumber,
 		CommitmentFeeRateSatPerVbyte: c.CommitFeeRate.SatPerVByte(), Candidates: each(c.Candidates, candidateView),
 		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason), RecoveringSat: int64(c.Recovering), Alarm: text(c.Alarm),
+		NextSettlementAt: timestamp(c.NextSettlement), Needed: c.Needed, QueuedSat: int64(c.Queued),
 	}
 	if c.Hint.Channel != 0 {
 		view.Hint = &pb.Hint{NodeId: c.Hint.Node.String(), Alias: c.Hint.Channel.String(), Policy: policyView(c.Hint.Policy)}

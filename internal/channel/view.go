@@ -22,6 +22,9 @@ func (c *Channel) View() *op.Channel {
 		v.Synced, v.Paused = c.session.synced, c.session.pause.on()
 	}
 	if v.Status == op.ChannelOpen {
+		if r := c.Request; r != nil && !c.carries(anyCandidate) {
+			v.Queued = r.Amount
+		}
 		v.NextSettlement = c.nextSettlement()
 		r := c.room(c.Rate)
 		v.Spendable, v.Receivable = max(0, r.send), max(0, r.receive)

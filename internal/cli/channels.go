@@ -163,6 +163,12 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 	p.field("Spendable", msat(c.SpendableMsat))
 	p.field("Receivable", msat(c.ReceivableMsat))
 	p.field("Pending", change(c.PendingSat))
+	if c.QueuedSat != 0 {
+		p.field("Queued", change(c.QueuedSat))
+	}
+	if c.NextSettlementAt != nil {
+		p.field("Next settlement", c.NextSettlementAt)
+	}
 	p.field("Closing transaction", c.ClosingTxid)
 	p.field("Close reason", c.CloseReason)
 	if c.RecoveringSat > 0 {

@@ -50,6 +50,8 @@ func (a *app) balanceCommand() *cobra.Command {
 			p.row("  payments in flight", msat(c.GetInFlightMsat()))
 			p.row("  splicing in", sat(c.GetPendingInSat()))
 			p.row("  splicing out", sat(c.GetPendingOutSat()))
+			p.row("  queued to splice in", sat(c.GetQueuedInSat()))
+			p.row("  queued to splice out", sat(c.GetQueuedOutSat()))
 			p.row("  opening", msat(c.GetOpeningMsat()))
 			p.row("  closing", msat(c.GetClosingMsat()))
 			showWalletBalance(p, b.Wallet)

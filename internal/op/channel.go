@@ -113,7 +113,9 @@ type Channel struct {
 	Spendable, Receivable ln.Msat
 	// Pending is what the newest candidate will add to Local when it locks; negative for a splice-out.
 	Pending ln.Sat
-	HTLCs   int
+	// Queued is the same for our request while it has no candidate.
+	Queued ln.Sat `cbor:",omitzero"`
+	HTLCs  int
 	// Settled means that both commitments hold every update and no revocation is awaited.
 	Settled                   bool
 	LocalNumber, RemoteNumber uint64

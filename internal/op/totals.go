@@ -13,6 +13,8 @@ type Totals struct {
 	InFlight ln.Msat
 	// PendingIn and PendingOut are what splices will add to and take from Local when they lock.
 	PendingIn, PendingOut ln.Sat
+	// QueuedIn and QueuedOut are the same for requests that have no candidate yet.
+	QueuedIn, QueuedOut ln.Sat
 	// Opening and Closing are our share of the channels that are not yet, or no longer, open.
 	Opening, Closing ln.Msat
 }
@@ -28,6 +30,8 @@ func (t *Totals) Count(c *Channel) {
 		t.Receivable += c.Receivable
 		t.PendingIn += max(c.Pending, 0)
 		t.PendingOut += max(-c.Pending, 0)
+		t.QueuedIn += max(c.Queued, 0)
+		t.QueuedOut += max(-c.Queued, 0)
 	case ChannelClosing, ChannelForceClosing:
 		t.Closing += c.Recovering.Msat()
 		return
@@ -45,6 +49,8 @@ func (t *Totals) Add(o *Totals) {
 	t.InFlight += o.InFlight
 	t.PendingIn += o.PendingIn
 	t.PendingOut += o.PendingOut
+	t.QueuedIn += o.QueuedIn
+	t.QueuedOut += o.QueuedOut
 	t.Opening += o.Opening
 	t.Closing += o.Closing
 }

@@ -389,6 +389,8 @@ const (
 	WakeReason_WAKE_REASON_HTLC WakeReason = 2
 	// A settlement, or its replacement.
 	WakeReason_WAKE_REASON_SETTLEMENT WakeReason = 3
+	// A splice that the chain has decided, and that stays pending until the peer says so too.
+	WakeReason_WAKE_REASON_LOCK WakeReason = 4
 )
 
 // Enum value maps for WakeReason.
@@ -398,12 +400,14 @@ var (
 		1: "WAKE_REASON_PAYMENT",
 		2: "WAKE_REASON_HTLC",
 		3: "WAKE_REASON_SETTLEMENT",
+		4: "WAKE_REASON_LOCK",
 	}
 	WakeReason_value = map[string]int32{
 		"WAKE_REASON_UNSPECIFIED": 0,
 		"WAKE_REASON_PAYMENT":     1,
 		"WAKE_REASON_HTLC":        2,
 		"WAKE_REASON_SETTLEMENT":  3,
+		"WAKE_REASON_LOCK":        4,
 	}
 )
 
@@ -533,7 +537,10 @@ type ChannelBalance struct {
 	// Our share of the channels that are not open yet.
 	OpeningMsat int64 `protobuf:"varint,7,opt,name=opening_msat,json=openingMsat,proto3" json:"opening_msat,omitempty"`
 	// Our share of the channels that are closing.
-	ClosingMsat   int64 `protobuf:"varint,8,opt,name=closing_msat,json=closingMsat,proto3" json:"closing_msat,omitempty"`
+	ClosingMsat int64 `protobuf:"varint,8,opt,name=closing_msat,json=closingMsat,proto3" json:"closing_msat,omitempty"`
+	// What splice requests that have no candidate yet will add to, and take from, local_msat.
+	QueuedInSat   int64 `protobuf:"varint,9,opt,name=queued_in_sat,json=queuedInSat,proto3" json:"queued_in_sat,omitempty"`
+	QueuedOutSat  int64 `protobuf:"varint,10,opt,name=queued_out_sat,json=queuedOutSat,proto3" json:"queued_out_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +627,20 @@ func (x *ChannelBalance) GetOpeningMsat() int64 {
 func (x *ChannelBalance) GetClosingMsat() int64 {
 	if x != nil {
 		return x.ClosingMsat
+	}
+	return 0
+}
+
+func (x *ChannelBalance) GetQueuedInSat() int64 {
+	if x != nil {
+		return x.QueuedInSat
+	}
+	return 0
+}
+
+func (x *ChannelBalance) GetQueuedOutSat() int64 {
+	if x != nil {
+		return x.QueuedOutSat
 	}
 	return 0
 }
@@ -997,7 +1018,14 @@ type Channel struct {
 	// What a closing channel has yet to bring to the wallet, before fees.
 	RecoveringSat int64 `protobuf:"varint,24,opt,name=recovering_sat,json=recoveringSat,proto3" json:"recovering_sat,omitempty"`
 	// What needs the operator's attention, or empty.
-	Alarm         string `protobuf:"bytes,25,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	Alarm string `protobuf:"bytes,25,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// When the hub's timer next fires. Absent if it settles only on command, or the channel has no hub.
+	NextSettlementAt *timestamppb.Timestamp `protobuf:"bytes,26,opt,name=next_settlement_at,json=nextSettlementAt,proto3" json:"next_settlement_at,omitempty"`
+	// Whether a splice would have to wait for this node if it stopped now. An app should run until this is false.
+	Needed bool `protobuf:"varint,27,opt,name=needed,proto3" json:"needed,omitempty"`
+	// What our splice request will add to local_msat, while it has no candidate yet. Negative for a
+	// splice-out, whose amount and likely fee are already left out of spendable_msat.
+	QueuedSat     int64 `protobuf:"varint,28,opt,name=queued_sat,json=queuedSat,proto3" json:"queued_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1235,149 @@ func (x *Channel) GetAlarm() string {
 	return ""
 }
 
+func (x *Channel) GetNextSettlementAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NextSettlementAt
+	}
+	return nil
+}
+
+func (x *Channel) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
+}
+
+func (x *Channel) GetQueuedSat() int64 {
+	if x != nil {
+		return x.QueuedSat
+	}
+	return 0
+}
+
+// SpliceRequest is a member's request as its hub holds it.
+type SpliceRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	NodeId  string                 `protobuf:"bytes,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Queued, negotiating or pending.
+	Status SpliceStatus `protobuf:"varint,3,opt,name=status,proto3,enum=spliced.v1.SpliceStatus" json:"status,omitempty"`
+	// Negative for a splice-out.
+	AmountSat   int64                  `protobuf:"varint,4,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	FeeLimitSat int64                  `protobuf:"varint,5,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	ReceivedAt  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
+	Online      bool                   `protobuf:"varint,7,opt,name=online,proto3" json:"online,omitempty"`
+	// The one that called it, unless it is queued.
+	SettlementId uint64 `protobuf:"varint,8,opt,name=settlement_id,json=settlementId,proto3" json:"settlement_id,omitempty"`
+	// Why its last settlement, or replacement, went on without it.
+	LeftOut string `protobuf:"bytes,9,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The settlements that the member has slept through since it was last heard.
+	Missed        int32 `protobuf:"varint,10,opt,name=missed,proto3" json:"missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpliceRequest) Reset() {
+	*x = SpliceRequest{}
+	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpliceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpliceRequest) ProtoMessage() {}
+
+func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpliceRequest.ProtoReflect.Descriptor instead.
+func (*SpliceRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SpliceRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *SpliceRequest) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *SpliceRequest) GetStatus() SpliceStatus {
+	if x != nil {
+		return x.Status
+	}
+	return SpliceStatus_SPLICE_STATUS_UNSPECIFIED
+}
+
+func (x *SpliceRequest) GetAmountSat() int64 {
+	if x != nil {
+		return x.AmountSat
+	}
+	return 0
+}
+
+func (x *SpliceRequest) GetFeeLimitSat() int64 {
+	if x != nil {
+		return x.FeeLimitSat
+	}
+	return 0
+}
+
+func (x *SpliceRequest) GetReceivedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReceivedAt
+	}
+	return nil
+}
+
+func (x *SpliceRequest) GetOnline() bool {
+	if x != nil {
+		return x.Online
+	}
+	return false
+}
+
+func (x *SpliceRequest) GetSettlementId() uint64 {
+	if x != nil {
+		return x.SettlementId
+	}
+	return 0
+}
+
+func (x *SpliceRequest) GetLeftOut() string {
+	if x != nil {
+		return x.LeftOut
+	}
+	return ""
+}
+
+func (x *SpliceRequest) GetMissed() int32 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
 // Candidate is a funding output that may replace a channel's current one.
 type Candidate struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1229,7 +1400,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	mi := &file_spliced_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1412,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	mi := &file_spliced_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1425,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Candidate) GetFundingOutpoint() string {
@@ -1348,7 +1519,7 @@ type Invoice struct {
 
 func (x *Invoice) Reset() {
 	*x = Invoice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[9]
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1531,7 @@ func (x *Invoice) String() string {
 func (*Invoice) ProtoMessage() {}
 
 func (x *Invoice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[9]
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1544,7 @@ func (x *Invoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invoice.ProtoReflect.Descriptor instead.
 func (*Invoice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Invoice) GetText() string {
@@ -1467,7 +1638,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1650,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1663,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Payment) GetIdempotencyKey() string {
@@ -1587,7 +1758,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1770,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1783,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Splice) GetIdempotencyKey() string {
@@ -1704,7 +1875,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1887,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1900,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settlement) GetSettlementId() uint64 {
@@ -1822,7 +1993,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2005,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2018,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetChannel() string {
@@ -1891,7 +2062,7 @@ type SettlementTransaction struct {
 
 func (x *SettlementTransaction) Reset() {
 	*x = SettlementTransaction{}
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2074,7 @@ func (x *SettlementTransaction) String() string {
 func (*SettlementTransaction) ProtoMessage() {}
 
 func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2087,7 @@ func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementTransaction.ProtoReflect.Descriptor instead.
 func (*SettlementTransaction) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettlementTransaction) GetTxid() string {
@@ -2004,7 +2175,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2187,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2200,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetAt() *timestamppb.Timestamp {
@@ -2170,7 +2341,7 @@ type Resized struct {
 
 func (x *Resized) Reset() {
 	*x = Resized{}
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2353,7 @@ func (x *Resized) String() string {
 func (*Resized) ProtoMessage() {}
 
 func (x *Resized) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2366,7 @@ func (x *Resized) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resized.ProtoReflect.Descriptor instead.
 func (*Resized) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resized) GetChannel() string {
@@ -2245,10 +2416,10 @@ type Wake struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeId  string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Channel string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	// Empty for a settlement.
+	// Empty for a settlement or a lock.
 	PaymentHash string `protobuf:"bytes,3,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
 	AmountMsat  int64  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
-	// If the peer has not come by then, the payment is refused or the settlement goes on without it. Absent for an HTLC.
+	// If the peer has not come by then, the payment is refused or the settlement goes on without it. Absent for an HTLC or a lock.
 	Until  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	Reason WakeReason             `protobuf:"varint,6,opt,name=reason,proto3,enum=spliced.v1.WakeReason" json:"reason,omitempty"`
 	// The block at which an HTLC expires.
@@ -2259,7 +2430,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2442,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2455,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Wake) GetNodeId() string {
@@ -2347,7 +2518,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x04 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\"\xb9\x02\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\"\x83\x03\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +
 	"local_msat\x18\x01 \x01(\x03R\tlocalMsat\x12%\n" +
@@ -2357,7 +2528,10 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x0epending_in_sat\x18\x05 \x01(\x03R\fpendingInSat\x12&\n" +
 	"\x0fpending_out_sat\x18\x06 \x01(\x03R\rpendingOutSat\x12!\n" +
 	"\fopening_msat\x18\a \x01(\x03R\vopeningMsat\x12!\n" +
-	"\fclosing_msat\x18\b \x01(\x03R\vclosingMsat\"\xa6\x01\n" +
+	"\fclosing_msat\x18\b \x01(\x03R\vclosingMsat\x12\"\n" +
+	"\rqueued_in_sat\x18\t \x01(\x03R\vqueuedInSat\x12$\n" +
+	"\x0equeued_out_sat\x18\n" +
+	" \x01(\x03R\fqueuedOutSat\"\xa6\x01\n" +
 	"\rWalletBalance\x12#\n" +
 	"\rspendable_sat\x18\x01 \x01(\x03R\fspendableSat\x12\x1f\n" +
 	"\vpending_sat\x18\x02 \x01(\x03R\n" +
@@ -2383,7 +2557,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xa8\a\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xa9\b\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -2416,7 +2590,25 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\fclosing_txid\x18\x16 \x01(\tR\vclosingTxid\x12!\n" +
 	"\fclose_reason\x18\x17 \x01(\tR\vcloseReason\x12%\n" +
 	"\x0erecovering_sat\x18\x18 \x01(\x03R\rrecoveringSat\x12\x14\n" +
-	"\x05alarm\x18\x19 \x01(\tR\x05alarm\"\xe8\x02\n" +
+	"\x05alarm\x18\x19 \x01(\tR\x05alarm\x12H\n" +
+	"\x12next_settlement_at\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x10nextSettlementAt\x12\x16\n" +
+	"\x06needed\x18\x1b \x01(\bR\x06needed\x12\x1d\n" +
+	"\n" +
+	"queued_sat\x18\x1c \x01(\x03R\tqueuedSat\"\xe4\x02\n" +
+	"\rSpliceRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x120\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x18.spliced.v1.SpliceStatusR\x06status\x12\x1d\n" +
+	"\n" +
+	"amount_sat\x18\x04 \x01(\x03R\tamountSat\x12\"\n" +
+	"\rfee_limit_sat\x18\x05 \x01(\x03R\vfeeLimitSat\x12;\n" +
+	"\vreceived_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"receivedAt\x12\x16\n" +
+	"\x06online\x18\a \x01(\bR\x06online\x12#\n" +
+	"\rsettlement_id\x18\b \x01(\x04R\fsettlementId\x12\x19\n" +
+	"\bleft_out\x18\t \x01(\tR\aleftOut\x12\x16\n" +
+	"\x06missed\x18\n" +
+	" \x01(\x05R\x06missed\"\xe8\x02\n" +
 	"\tCandidate\x12)\n" +
 	"\x10funding_outpoint\x18\x01 \x01(\tR\x0ffundingOutpoint\x12!\n" +
 	"\fcapacity_sat\x18\x02 \x01(\x03R\vcapacitySat\x12(\n" +
@@ -2571,13 +2763,14 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x19SETTLEMENT_STATUS_SIGNING\x10\x04\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_BROADCAST\x10\x05\x12\x1c\n" +
 	"\x18SETTLEMENT_STATUS_LOCKED\x10\x06\x12\x1f\n" +
-	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a*t\n" +
+	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a*\x8a\x01\n" +
 	"\n" +
 	"WakeReason\x12\x1b\n" +
 	"\x17WAKE_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13WAKE_REASON_PAYMENT\x10\x01\x12\x14\n" +
 	"\x10WAKE_REASON_HTLC\x10\x02\x12\x1a\n" +
-	"\x16WAKE_REASON_SETTLEMENT\x10\x03B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x16WAKE_REASON_SETTLEMENT\x10\x03\x12\x14\n" +
+	"\x10WAKE_REASON_LOCK\x10\x04B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_types_proto_rawDescOnce sync.Once
@@ -2592,7 +2785,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -2609,51 +2802,55 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*Policy)(nil),                // 12: spliced.v1.Policy
 	(*Hint)(nil),                  // 13: spliced.v1.Hint
 	(*Channel)(nil),               // 14: spliced.v1.Channel
-	(*Candidate)(nil),             // 15: spliced.v1.Candidate
-	(*Invoice)(nil),               // 16: spliced.v1.Invoice
-	(*Payment)(nil),               // 17: spliced.v1.Payment
-	(*Splice)(nil),                // 18: spliced.v1.Splice
-	(*Settlement)(nil),            // 19: spliced.v1.Settlement
-	(*Member)(nil),                // 20: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 21: spliced.v1.SettlementTransaction
-	(*Event)(nil),                 // 22: spliced.v1.Event
-	(*Resized)(nil),               // 23: spliced.v1.Resized
-	(*Wake)(nil),                  // 24: spliced.v1.Wake
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*SpliceRequest)(nil),         // 15: spliced.v1.SpliceRequest
+	(*Candidate)(nil),             // 16: spliced.v1.Candidate
+	(*Invoice)(nil),               // 17: spliced.v1.Invoice
+	(*Payment)(nil),               // 18: spliced.v1.Payment
+	(*Splice)(nil),                // 19: spliced.v1.Splice
+	(*Settlement)(nil),            // 20: spliced.v1.Settlement
+	(*Member)(nil),                // 21: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 22: spliced.v1.SettlementTransaction
+	(*Event)(nil),                 // 23: spliced.v1.Event
+	(*Resized)(nil),               // 24: spliced.v1.Resized
+	(*Wake)(nil),                  // 25: spliced.v1.Wake
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
 	12, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 1: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	15, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	16, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
 	13, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	1,  // 4: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	25, // 5: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	25, // 6: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 7: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 8: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	25, // 9: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 10: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	25, // 11: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 12: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	20, // 13: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	21, // 14: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	25, // 15: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	25, // 16: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	25, // 17: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	14, // 18: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	18, // 19: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	19, // 20: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	16, // 21: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	17, // 22: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	23, // 23: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	24, // 24: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	25, // 25: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 26: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 4: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	4,  // 5: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	26, // 6: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 7: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	26, // 8: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	26, // 9: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 10: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 11: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	26, // 12: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 13: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	26, // 14: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 15: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	21, // 16: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	22, // 17: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	26, // 18: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	26, // 19: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	26, // 20: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	14, // 21: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	19, // 22: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	20, // 23: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	17, // 24: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	18, // 25: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	24, // 26: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	25, // 27: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	26, // 28: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 29: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -2661,7 +2858,7 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
-	file_spliced_v1_types_proto_msgTypes[15].OneofWrappers = []any{
+	file_spliced_v1_types_proto_msgTypes[16].OneofWrappers = []any{
 		(*Event_Channel)(nil),
 		(*Event_Splice)(nil),
 		(*Event_Settlement)(nil),
@@ -2676,7 +2873,7 @@ func file_spliced_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
