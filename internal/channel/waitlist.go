@@ -58,6 +58,19 @@ func (c *Channel) receiveRequest(m *lnwire.SpliceRequest) {
 		c.PeerRequest = &peerRequest{ID: m.Request, Amount: m.Amount, FeeLimit: m.FeeLimit, Received: c.env.Now}
 		c.changed()
 	}
+	if c.objection() != "" {
+		c.sendNotice()
+	}
+}
+
+// objection says why the hub's settings rule out the member's request, or returns "".
+func (c *Channel) objection() string {
+	if r := c.PeerRequest; r != nil && c.Part == nil && len(c.Candidates) == 0 && c.Request == nil {
+		if err := c.env.Accept.checkSize(c.Funding.Capacity+r.Amount, r.Amount); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 // withdraw forgets the member's request, if it is that one.
@@ -102,7 +115,7 @@ func (c *Channel) declined() (again bool) {
 func (c *Channel) sendNotice() {
 	m := &lnwire.SettlementNotice{On: c.on(), Period: uint64(c.env.Schedule.Period), Offset: uint64(c.env.Schedule.Offset)}
 	if c.PeerRequest != nil {
-		m.Request = c.PeerRequest.ID
+		m.Request, m.Refusal = c.PeerRequest.ID, c.objection()
 	}
 	c.session.noticed = true
 	c.send(m)
@@ -133,8 +146,12 @@ func (c *Channel) receiveNotice(m *lnwire.SettlementNotice) {
 		c.Schedule = schedule
 		c.changed()
 	}
-	if r := c.settling(); m.Request != 0 && (r == nil || r.ID != m.Request) {
+	switch r := c.settling(); {
+	case m.Request == 0:
+	case r == nil || r.ID != m.Request:
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: m.Request})
+	case m.Refusal != "" && c.Part == nil:
+		c.finishRequest(op.SpliceFailed, "the hub refuses it: "+peerText(m.Refusal))
 	}
 }
 

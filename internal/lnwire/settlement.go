@@ -80,6 +80,8 @@ func (m *SpliceCancel) layout(c *Coder) {
 type SettlementNotice struct {
 	On
 	Request, Period, Offset uint64
+	// Refusal, if not empty, says why the hub would never carry out the request.
+	Refusal string
 	Extension
 }
 
@@ -88,6 +90,7 @@ func (m *SettlementNotice) layout(c *Coder) {
 	c.U64(&m.Request)
 	c.U64(&m.Period)
 	c.U64(&m.Offset)
+	c.Text(&m.Refusal)
 }
 
 // RollCall invites a channel into a settlement.
