@@ -320,6 +320,14 @@ func (l *life) timedSettlement() {
 
 	s := l.waitForTransaction(1)
 	l.Broadcast(s.Transactions[0].Txid)
+	var requested []int64
+	for _, r := range clitest.Answer[pb.ListSpliceRequestsResponse](l.anyHub(), "settlement", "requests").Requests {
+		require.Equal(l, pb.SpliceStatus_SPLICE_STATUS_PENDING, r.Status)
+		requested = append(requested, r.AmountSat)
+	}
+	require.ElementsMatch(l, []int64{100_000, -150_000}, requested)
+	require.Contains(l, l.anyHub().Text("settlement", "requests"), alice.ID)
+	require.Contains(l, alice.Text("channel", alice.channelID), "Next settlement")
 	id := fmt.Sprint(s.SettlementId)
 	require.Equal(l, "fee_budget_sat", l.anyHub().Refusal("settlement", "bump", id, "--sat-per-vbyte", "9000").Field)
 	require.Equal(l, "fee_budget_sat", l.anyHub().Refusal("settlement", "bump", id, "--sat-per-vbyte", "20", "--fee-budget", "2000sat").Field)

@@ -15,7 +15,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	url, _ := serve(t)
 	invoices := []string{"CreateInvoice", "SettleInvoice", "CancelInvoice"}
 	both := []string{"GetInfo", "GetInvoice"}
-	reading := []string{"GetBalance", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements"}
+	reading := []string{"GetBalance", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests"}
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",

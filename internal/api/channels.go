@@ -50,29 +50,29 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
 	p := s.parser()
-	size := p.pageSize(r.PageSize)
-	// One more than the page shows whether another follows.
-	request := &op.ListChannels{Limit: size + 1}
+	request := &op.ListChannels{}
 	if r.NodeId != "" {
 		request.Peer = p.nodeID("node_id", r.NodeId)
 	}
-	if r.PageToken != "" {
-		request.After = p.alias("page_token", r.PageToken)
+	channels, next, err := s.channelPage(ctx, p, request, r.PageSize, r.PageToken)
+	return &pb.ListChannelsResponse{Channels: each(channels, channelView), NextPageToken: next}, err
+}
+
+func (s *service) channelPage(ctx context.Context, p *parser, r *op.ListChannels, pageSize int32, token string) (_ []op.Channel, next string, _ error) {
+	size := p.pageSize(pageSize)
+	// One more than the page shows whether another follows.
+	r.Limit = size + 1
+	if token != "" {
+		r.After = p.alias("page_token", token)
 	}
 	if p.err != nil {
-		return nil, p.err
+		return nil, "", p.err
 	}
-	channels, err := s.node.ListChannels(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.ListChannelsResponse{}
+	channels, err := s.node.ListChannels(ctx, r)
 	if len(channels) > size {
-		channels = channels[:size]
-		response.NextPageToken = channels[size-1].Alias.String()
+		return channels[:size], channels[size-1].Alias.String(), err
 	}
-	response.Channels = each(channels, channelView)
-	return response, nil
+	return channels, "", err
 }
 
 func (s *service) GetChannel(ctx context.Context, r *pb.GetChannelRequest) (*pb.GetChannelResponse, error) {

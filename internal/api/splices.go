@@ -91,7 +91,7 @@ func (s *service) CancelSplice(ctx context.Context, r *pb.CancelSpliceRequest) (
 
 func (s *service) BumpSplice(ctx context.Context, r *pb.BumpSpliceRequest) (*pb.BumpSpliceResponse, error) {
 	p := s.parser()
-	request := &op.BumpSplice{FeeRate: p.feeRate(r.FeeRateSatPerVbyte), Channel: p.channel(ctx, r.Channel)}
+	request := &op.BumpSplice{FeeRate: p.feeRate(r.FeeRateSatPerVbyte), FeeLimit: ln.Sat(r.FeeLimitSat), Channel: p.channel(ctx, r.Channel)}
 	channel, err := ask(ctx, p, s.node.BumpSplice, request, channelView)
 	return &pb.BumpSpliceResponse{Channel: channel}, err
 }
@@ -132,6 +132,7 @@ func (s *service) ListSettlements(ctx context.Context, r *pb.ListSettlementsRequ
 	request := &op.ListSettlements{OpenOnly: r.OpenOnly, After: after, Limit: p.pageSize(r.PageSize)}
 	return ask(ctx, p, s.node.ListSettlements, request, func(page *op.Settlements) *pb.ListSettlementsResponse {
 		response := &pb.ListSettlementsResponse{Settlements: each(page.Settlements, settlementSummary), Waiting: int32(page.Waiting)}
+		response.NextSettlementAt = timestamp(page.Next)
 		if page.More {
 			response.NextPageToken = strconv.FormatUint(page.Settlements[len(page.Settlements)-1].ID, 10)
 		}
@@ -152,4 +153,9 @@ func (s *service) GetSettlement(ctx context.Context, r *pb.GetSettlementRequest)
 		return nil, &op.Error{Code: op.NotFound, Field: "settlement_id", Message: message}
 	}
 	return &pb.GetSettlementResponse{Settlement: settlementView(&found.Settlements[0])}, nil
+}
+
+func (s *service) ListSpliceRequests(ctx context.Context, r *pb.ListSpliceRequestsRequest) (*pb.ListSpliceRequestsResponse, error) {
+	channels, next, err := s.channelPage(ctx, s.parser(), &op.ListChannels{Requesting: true}, r.PageSize, r.PageToken)
+	return &pb.ListSpliceRequestsResponse{Requests: each(channels, spliceRequestView), NextPageToken: next}, err
 }

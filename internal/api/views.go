@@ -144,6 +144,15 @@ func spliceView(s *op.Splice) *pb.Splice {
 	}
 }
 
+func spliceRequestView(c *op.Channel) *pb.SpliceRequest {
+	s := c.PeerSplice
+	return &pb.SpliceRequest{
+		Channel: c.Alias.String(), NodeId: c.Peer.String(), Online: c.Online, Status: status[pb.SpliceStatus](s.Status),
+		AmountSat: int64(s.Amount), FeeLimitSat: int64(s.FeeLimit), ReceivedAt: timestamp(s.Received),
+		SettlementId: s.Settlement, LeftOut: text(s.LeftOut), Missed: int32(s.Missed),
+	}
+}
+
 // settlementSummary leaves out the members, of which a listing would have hundreds per row.
 func settlementSummary(s *op.Settlement) *pb.Settlement {
 	return &pb.Settlement{

@@ -21,7 +21,7 @@ func (c *Channel) lastStandard() *candidate {
 }
 
 // Bump orders a replacement, and Bumped follows. It returns done if one at that rate is signed already.
-func (c *Channel) Bump(rate ln.FeeRate) (done bool, err *op.Error) {
+func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Error) {
 	last := c.lastStandard()
 	switch {
 	case last == nil || c.Stage != active:
@@ -37,6 +37,10 @@ func (c *Channel) Bump(rate ln.FeeRate) (done bool, err *op.Error) {
 	}
 	if least := splice.ReplacingFeeRate(last.Standard.FeeRate); rate < least {
 		return false, op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
+	}
+	if r := c.direct(); r != nil && feeLimit != 0 {
+		r.FeeLimit = feeLimit
+		c.changed()
 	}
 	c.bump = &bump{rate: rate}
 	return false, nil

@@ -44,7 +44,17 @@ func (a *app) settlementCommand() *cobra.Command {
 		remote(a, list, func(ctx context.Context, node api.Client, _ []string) (*pb.ListSettlementsResponse, error) {
 			request := &pb.ListSettlementsRequest{OpenOnly: *openOnly}
 			return allPages(ctx, node.ListSettlements, request, &request.PageToken)
-		}, showSettlements),
+		}, func(p *page, answer *pb.ListSettlementsResponse) {
+			showSettlements(p, answer)
+			if answer.NextSettlementAt != nil {
+				p.row("Next settlement:", answer.NextSettlementAt)
+			}
+		}),
+		remote(a, command("requests", "List the members' unfinished splice requests"),
+			func(ctx context.Context, node api.Client, _ []string) (*pb.ListSpliceRequestsResponse, error) {
+				request := &pb.ListSpliceRequestsRequest{}
+				return allPages(ctx, node.ListSpliceRequests, request, &request.PageToken)
+			}, showSpliceRequests),
 		remote(a, command("show ID", "Show a settlement's transactions and members"),
 			func(ctx context.Context, node api.Client, args []string) (*pb.GetSettlementResponse, error) {
 				id, err := settlementID(args[0])
@@ -88,6 +98,13 @@ func showSettlements[A settlementList](p *page, answer A) {
 	})
 	p.gap()
 	p.row(fmt.Sprintf("Channels waiting for the next: %d", answer.GetWaiting()))
+}
+
+func showSpliceRequests(p *page, answer *pb.ListSpliceRequestsResponse) {
+	heading := []any{"RECEIVED", "CHANNEL", "PEER", "ONLINE", "STATUS", "AMOUNT", "MISSED", "LEFT OUT"}
+	table(p, answer.Requests, "No requests.", heading, func(r *pb.SpliceRequest) []any {
+		return []any{r.ReceivedAt, r.Channel, r.NodeId, r.Online, r.Status, change(r.AmountSat), r.Missed, r.LeftOut}
+	})
 }
 
 func showSettlement[A interface{ GetSettlement() *pb.Settlement }](p *page, answer A) {

@@ -68,7 +68,7 @@ type spliceFlags struct {
 
 func addSpliceFlags(c *cobra.Command) *spliceFlags {
 	f := &spliceFlags{modeFlag: modeFlag{name: "auto"}, rate: addFeeRate(c)}
-	c.Flags().StringVar(&f.feeLimit, "fee-limit", "", "the largest `amount` to pay in fees (default: the node's)")
+	c.Flags().StringVar(&f.feeLimit, "fee-limit", "", "the largest `amount` to pay in fees (default: by the splice's amount)")
 	c.Flags().Var(&f.modeFlag, "mode",
 		"auto: in the hub's next settlement, or now if there is no hub\nnow: in a transaction of its own\njoin: in the peer's next splice or bump")
 	// It fails only for a flag that does not exist.
@@ -141,9 +141,12 @@ func (a *app) spliceQuoteCommand() *cobra.Command {
 func (a *app) spliceBumpCommand() *cobra.Command {
 	c := command("bump CHANNEL", "Replace a standard splice with one at a higher fee rate")
 	rate := requireFeeRate(c)
+	limit := c.Flags().String("fee-limit", "", "the largest `amount` to pay in fees (default: the request's)")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.BumpSpliceResponse, error) {
-			return node.BumpSplice(ctx, &pb.BumpSpliceRequest{Channel: args[0], FeeRateSatPerVbyte: *rate})
+			var parse amounts
+			request := &pb.BumpSpliceRequest{Channel: args[0], FeeRateSatPerVbyte: *rate, FeeLimitSat: parse.sat("--fee-limit", parse.limit(*limit))}
+			return send(ctx, parse, node.BumpSplice, request)
 		}, showChannel)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
+	"harborlane.example/spliced/internal/settlement"
 )
 
 const (
@@ -111,16 +112,19 @@ func (w Wallet) check() error {
 	)
 }
 
-func (f Forwarding) checkHold() error {
-	const key = "forwarding.hold_for"
-	if f.HoldFor == Never {
+func (f Forwarding) checkHold() error { return f.HoldFor.checkWait("forwarding.hold_for", maxHold) }
+
+// checkWait allows Never, or from a second to most.
+func (p Period) checkWait(key string, most time.Duration) error {
+	if p == Never {
 		return nil
 	}
-	return cmp.Or(f.HoldFor.check(key, time.Second), expect(f.Hold() <= maxHold, key, "is %q, but must be at most %v", f.HoldFor, maxHold))
+	return cmp.Or(p.check(key, time.Second), expect(p.Duration() <= most, key, "is %q, but must be at most %v", p, most))
 }
 
 func (s Settlement) check() error {
 	err := cmp.Or(
+		s.WaitFor.checkWait("settlement.wait_for", settlement.MaxWait),
 		within("settlement.max_members", s.MaxMembers, 1, maxMembers),
 		within("settlement.fee_budget_sat", s.FeeBudgetSat, minFeeBudget, int64(ln.MaxMoney)),
 		within("settlement.deadline_blocks", s.DeadlineBlocks, 0, 1008),

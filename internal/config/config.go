@@ -82,10 +82,14 @@ func (f Forwarding) Hold() time.Duration { return cmp.Or(f.HoldFor.Duration(), -
 // Settlement says when a hub settles, and how much at once.
 type Settlement struct {
 	Every          Period `toml:"every"`
+	WaitFor        Period `toml:"wait_for"`
 	MaxMembers     int    `toml:"max_members"`
 	FeeBudgetSat   int64  `toml:"fee_budget_sat"`
 	DeadlineBlocks int    `toml:"deadline_blocks"`
 }
+
+// Wait returns WaitFor as node.Config takes it, which is negative for Never.
+func (s Settlement) Wait() time.Duration { return cmp.Or(s.WaitFor.Duration(), -1) }
 
 // Period is a length of time with its unit, such as "90s". It is kept as text so that a bare
 // number is refused by name, not read as nanoseconds.
@@ -109,7 +113,7 @@ func Default(role Role) *Config {
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
-		Settlement: Settlement{Every: "1h", MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
+		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 	}
 	if role == Hub {
 		c.Shards, c.Peer.Listen = 48, "127.0.0.1:9735"
@@ -144,6 +148,7 @@ func (c *Config) Trim() {
 	values := []*string{
 		&c.Network, &c.LogLevel, &c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees,
 		(*string)(&c.Role), (*string)(&c.Peer.Onions), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
+		(*string)(&c.Settlement.WaitFor),
 	}
 	values = append(values, (*string)(&c.Chain.MaxTipAge))
 	for i := range c.Chain.Fallbacks {

@@ -87,6 +87,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		`chain.url = "http://u:hunter2@h:1"`:     "chain.url: ",
 		"chain.password = hunter2":               "line 2",
 		`forwarding.hold_for = "20"`:             "forwarding.hold_for: ",
+		`settlement.wait_for = "26s"`:            "at most 25s",
 		`forwarding.hold_for = "1h"`:             "at most 10m",
 		`chain.fees = "NaN"`:                     "chain.fees: ",
 		"forwarding.expiry_delta_blocks = 6":     "forwarding.expiry_delta_blocks: ",

@@ -133,6 +133,7 @@ func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
+		cfg.SettleWait = c.Settlement.Wait()
 	}
 	return cfg
 }

@@ -96,7 +96,7 @@ func (n *Node) CancelSplice(ctx context.Context, request *op.CancelSplice) (*op.
 // BumpSplice replaces a channel's standard splice with one at a higher fee rate.
 func (n *Node) BumpSplice(ctx context.Context, request *op.BumpSplice) (*op.Channel, error) {
 	r := *request
-	if err := settleFeeRate(&r.FeeRate, true); err != nil {
+	if err := cmp.Or(settleFeeRate(&r.FeeRate, true), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
 		return nil, err
 	}
 	return callChannel[op.Channel](ctx, n, r.Channel, &r)

@@ -33,7 +33,7 @@ type RequestSplice struct {
 	Amount ln.Sat
 	// Script is a new address of our wallet if empty.
 	Script []byte
-	// FeeLimit is the most that we pay. Zero means the node's default.
+	// FeeLimit is the most that we pay. Zero means a default that follows the amount.
 	FeeLimit ln.Sat
 	// FeeRate, for SpliceNow, is the market's if zero.
 	FeeRate ln.FeeRate
@@ -74,6 +74,8 @@ type CancelSplice struct {
 type BumpSplice struct {
 	Channel ln.ShortID
 	FeeRate ln.FeeRate
+	// FeeLimit, if set, replaces that of our request.
+	FeeLimit ln.Sat `cbor:",omitzero"`
 }
 
 // ListSplices asks one shard for its Splices, the finished ones first. A zero Channel matches all.

@@ -49,7 +49,7 @@ func (s *shard) call(call *group.Call) {
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice(r.Key) })
 	case *op.BumpSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
-			done, err := e.Bump(r.FeeRate)
+			done, err := e.Bump(r.FeeRate, r.FeeLimit)
 			if done || err != nil {
 				return e.View(), err
 			}

@@ -9,6 +9,7 @@ package splicedv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -2416,8 +2417,10 @@ type BumpSpliceRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Channel            string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, it replaces the fee limit of our request.
+	FeeLimitSat   int64 `protobuf:"varint,3,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BumpSpliceRequest) Reset() {
@@ -2460,6 +2463,13 @@ func (x *BumpSpliceRequest) GetChannel() string {
 func (x *BumpSpliceRequest) GetFeeRateSatPerVbyte() float64 {
 	if x != nil {
 		return x.FeeRateSatPerVbyte
+	}
+	return 0
+}
+
+func (x *BumpSpliceRequest) GetFeeLimitSat() int64 {
+	if x != nil {
+		return x.FeeLimitSat
 	}
 	return 0
 }
@@ -2916,8 +2926,10 @@ type ListSettlementsResponse struct {
 	// Channels with a request that no settlement holds.
 	Waiting       int32  `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the timer next fires. Absent if the hub settles only on command.
+	NextSettlementAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=next_settlement_at,json=nextSettlementAt,proto3" json:"next_settlement_at,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListSettlementsResponse) Reset() {
@@ -2971,6 +2983,117 @@ func (x *ListSettlementsResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListSettlementsResponse) GetNextSettlementAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NextSettlementAt
+	}
+	return nil
+}
+
+type ListSpliceRequestsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSpliceRequestsRequest) Reset() {
+	*x = ListSpliceRequestsRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSpliceRequestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSpliceRequestsRequest) ProtoMessage() {}
+
+func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSpliceRequestsRequest.ProtoReflect.Descriptor instead.
+func (*ListSpliceRequestsRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ListSpliceRequestsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListSpliceRequestsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListSpliceRequestsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*SpliceRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSpliceRequestsResponse) Reset() {
+	*x = ListSpliceRequestsResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSpliceRequestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSpliceRequestsResponse) ProtoMessage() {}
+
+func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSpliceRequestsResponse.ProtoReflect.Descriptor instead.
+func (*ListSpliceRequestsResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ListSpliceRequestsResponse) GetRequests() []*SpliceRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *ListSpliceRequestsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type GetSettlementRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SettlementId  uint64                 `protobuf:"varint,1,opt,name=settlement_id,json=settlementId,proto3" json:"settlement_id,omitempty"`
@@ -2980,7 +3103,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3115,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3128,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3024,7 +3147,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3159,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3172,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3069,7 +3192,7 @@ type ListInvoicesRequest struct {
 
 func (x *ListInvoicesRequest) Reset() {
 	*x = ListInvoicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3204,7 @@ func (x *ListInvoicesRequest) String() string {
 func (*ListInvoicesRequest) ProtoMessage() {}
 
 func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3217,7 @@ func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListInvoicesRequest) GetPageSize() int32 {
@@ -3121,7 +3244,7 @@ type ListInvoicesResponse struct {
 
 func (x *ListInvoicesResponse) Reset() {
 	*x = ListInvoicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3256,7 @@ func (x *ListInvoicesResponse) String() string {
 func (*ListInvoicesResponse) ProtoMessage() {}
 
 func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3269,7 @@ func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
@@ -3173,7 +3296,7 @@ type ListPaymentsRequest struct {
 
 func (x *ListPaymentsRequest) Reset() {
 	*x = ListPaymentsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3308,7 @@ func (x *ListPaymentsRequest) String() string {
 func (*ListPaymentsRequest) ProtoMessage() {}
 
 func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3321,7 @@ func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListPaymentsRequest) GetPageSize() int32 {
@@ -3225,7 +3348,7 @@ type ListPaymentsResponse struct {
 
 func (x *ListPaymentsResponse) Reset() {
 	*x = ListPaymentsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3360,7 @@ func (x *ListPaymentsResponse) String() string {
 func (*ListPaymentsResponse) ProtoMessage() {}
 
 func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3373,7 @@ func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListPaymentsResponse) GetPayments() []*Payment {
@@ -3280,7 +3403,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3415,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3428,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -3364,7 +3487,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3499,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3512,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -3432,7 +3555,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3567,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3580,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -3486,7 +3609,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3621,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3634,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -3533,7 +3656,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -3681,10 +3804,11 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"splice_key\x18\x02 \x01(\tR\tspliceKey\"B\n" +
 	"\x14CancelSpliceResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"a\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\x85\x01\n" +
 	"\x11BumpSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x122\n" +
-	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"C\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12\"\n" +
+	"\rfee_limit_sat\x18\x03 \x01(\x03R\vfeeLimitSat\"C\n" +
 	"\x12BumpSpliceResponse\x12-\n" +
 	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"j\n" +
 	"\x12ListSplicesRequest\x12\x18\n" +
@@ -3715,11 +3839,19 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\topen_only\x18\x01 \x01(\bR\bopenOnly\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\x95\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xdf\x01\n" +
 	"\x17ListSettlementsResponse\x128\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x16.spliced.v1.SettlementR\vsettlements\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x05R\awaiting\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\";\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12H\n" +
+	"\x12next_settlement_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x10nextSettlementAt\"W\n" +
+	"\x19ListSpliceRequestsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"{\n" +
+	"\x1aListSpliceRequestsResponse\x125\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.spliced.v1.SpliceRequestR\brequests\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\";\n" +
 	"\x14GetSettlementRequest\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\"O\n" +
 	"\x15GetSettlementResponse\x126\n" +
@@ -3756,7 +3888,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xb3\x17\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\x98\x18\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -3803,7 +3935,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rRunSettlement\x12 .spliced.v1.RunSettlementRequest\x1a!.spliced.v1.RunSettlementResponse\x12W\n" +
 	"\x0eBumpSettlement\x12!.spliced.v1.BumpSettlementRequest\x1a\".spliced.v1.BumpSettlementResponse\x12Z\n" +
 	"\x0fListSettlements\x12\".spliced.v1.ListSettlementsRequest\x1a#.spliced.v1.ListSettlementsResponse\x12T\n" +
-	"\rGetSettlement\x12 .spliced.v1.GetSettlementRequest\x1a!.spliced.v1.GetSettlementResponseB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\rGetSettlement\x12 .spliced.v1.GetSettlementRequest\x1a!.spliced.v1.GetSettlementResponse\x12c\n" +
+	"\x12ListSpliceRequests\x12%.spliced.v1.ListSpliceRequestsRequest\x1a&.spliced.v1.ListSpliceRequestsResponseB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_service_proto_rawDescOnce sync.Once
@@ -3817,211 +3950,219 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_spliced_v1_service_proto_goTypes = []any{
-	(*GetInfoRequest)(nil),          // 0: spliced.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),         // 1: spliced.v1.GetInfoResponse
-	(*GetBalanceRequest)(nil),       // 2: spliced.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),      // 3: spliced.v1.GetBalanceResponse
-	(*ConnectPeerRequest)(nil),      // 4: spliced.v1.ConnectPeerRequest
-	(*ConnectPeerResponse)(nil),     // 5: spliced.v1.ConnectPeerResponse
-	(*DisconnectPeerRequest)(nil),   // 6: spliced.v1.DisconnectPeerRequest
-	(*DisconnectPeerResponse)(nil),  // 7: spliced.v1.DisconnectPeerResponse
-	(*ListPeersRequest)(nil),        // 8: spliced.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),       // 9: spliced.v1.ListPeersResponse
-	(*NewAddressRequest)(nil),       // 10: spliced.v1.NewAddressRequest
-	(*NewAddressResponse)(nil),      // 11: spliced.v1.NewAddressResponse
-	(*GetWalletRequest)(nil),        // 12: spliced.v1.GetWalletRequest
-	(*GetWalletResponse)(nil),       // 13: spliced.v1.GetWalletResponse
-	(*WithdrawRequest)(nil),         // 14: spliced.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),        // 15: spliced.v1.WithdrawResponse
-	(*OpenChannelsRequest)(nil),     // 16: spliced.v1.OpenChannelsRequest
-	(*NewChannel)(nil),              // 17: spliced.v1.NewChannel
-	(*OpenChannelsResponse)(nil),    // 18: spliced.v1.OpenChannelsResponse
-	(*ListChannelsRequest)(nil),     // 19: spliced.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),    // 20: spliced.v1.ListChannelsResponse
-	(*GetChannelRequest)(nil),       // 21: spliced.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),      // 22: spliced.v1.GetChannelResponse
-	(*CloseChannelRequest)(nil),     // 23: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),    // 24: spliced.v1.CloseChannelResponse
-	(*CreateInvoiceRequest)(nil),    // 25: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),   // 26: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),    // 27: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),   // 28: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),    // 29: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),   // 30: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),       // 31: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),      // 32: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),       // 33: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),      // 34: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),          // 35: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),         // 36: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),       // 37: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),      // 38: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),         // 39: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),        // 40: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),        // 41: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),       // 42: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),     // 43: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),    // 44: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),       // 45: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),      // 46: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),      // 47: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),     // 48: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),    // 49: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),   // 50: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),   // 51: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),  // 52: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),  // 53: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil), // 54: spliced.v1.ListSettlementsResponse
-	(*GetSettlementRequest)(nil),    // 55: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),   // 56: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),     // 57: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),    // 58: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),     // 59: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),    // 60: spliced.v1.ListPaymentsResponse
-	(*QuoteSpliceRequest)(nil),      // 61: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),     // 62: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),  // 63: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil), // 64: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                  // 65: spliced.v1.Policy
-	(*ChannelBalance)(nil),          // 66: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),           // 67: spliced.v1.WalletBalance
-	(*Peer)(nil),                    // 68: spliced.v1.Peer
-	(*Coin)(nil),                    // 69: spliced.v1.Coin
-	(*Channel)(nil),                 // 70: spliced.v1.Channel
-	(*Invoice)(nil),                 // 71: spliced.v1.Invoice
-	(*Payment)(nil),                 // 72: spliced.v1.Payment
-	(*Hint)(nil),                    // 73: spliced.v1.Hint
-	(SpliceMode)(0),                 // 74: spliced.v1.SpliceMode
-	(*Splice)(nil),                  // 75: spliced.v1.Splice
-	(*Settlement)(nil),              // 76: spliced.v1.Settlement
-	(*Event)(nil),                   // 77: spliced.v1.Event
-	(*GetClusterRequest)(nil),       // 78: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),       // 79: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),     // 80: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),  // 81: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),      // 82: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),      // 83: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),      // 84: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),    // 85: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil), // 86: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),     // 87: spliced.v1.ExportBooksResponse
+	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
+	(*GetBalanceRequest)(nil),          // 2: spliced.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),         // 3: spliced.v1.GetBalanceResponse
+	(*ConnectPeerRequest)(nil),         // 4: spliced.v1.ConnectPeerRequest
+	(*ConnectPeerResponse)(nil),        // 5: spliced.v1.ConnectPeerResponse
+	(*DisconnectPeerRequest)(nil),      // 6: spliced.v1.DisconnectPeerRequest
+	(*DisconnectPeerResponse)(nil),     // 7: spliced.v1.DisconnectPeerResponse
+	(*ListPeersRequest)(nil),           // 8: spliced.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),          // 9: spliced.v1.ListPeersResponse
+	(*NewAddressRequest)(nil),          // 10: spliced.v1.NewAddressRequest
+	(*NewAddressResponse)(nil),         // 11: spliced.v1.NewAddressResponse
+	(*GetWalletRequest)(nil),           // 12: spliced.v1.GetWalletRequest
+	(*GetWalletResponse)(nil),          // 13: spliced.v1.GetWalletResponse
+	(*WithdrawRequest)(nil),            // 14: spliced.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),           // 15: spliced.v1.WithdrawResponse
+	(*OpenChannelsRequest)(nil),        // 16: spliced.v1.OpenChannelsRequest
+	(*NewChannel)(nil),                 // 17: spliced.v1.NewChannel
+	(*OpenChannelsResponse)(nil),       // 18: spliced.v1.OpenChannelsResponse
+	(*ListChannelsRequest)(nil),        // 19: spliced.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),       // 20: spliced.v1.ListChannelsResponse
+	(*GetChannelRequest)(nil),          // 21: spliced.v1.GetChannelRequest
+	(*GetChannelResponse)(nil),         // 22: spliced.v1.GetChannelResponse
+	(*CloseChannelRequest)(nil),        // 23: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),       // 24: spliced.v1.CloseChannelResponse
+	(*CreateInvoiceRequest)(nil),       // 25: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),      // 26: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),       // 27: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),      // 28: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),       // 29: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),      // 30: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),          // 31: spliced.v1.GetInvoiceRequest
+	(*GetInvoiceResponse)(nil),         // 32: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),          // 33: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),         // 34: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),             // 35: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),            // 36: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),          // 37: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),         // 38: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),            // 39: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),           // 40: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),           // 41: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),          // 42: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),        // 43: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),       // 44: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),          // 45: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),         // 46: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),         // 47: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),        // 48: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),       // 49: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),      // 50: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),      // 51: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),     // 52: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),     // 53: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),    // 54: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),  // 55: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil), // 56: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),       // 57: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),      // 58: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),        // 59: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),       // 60: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),        // 61: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),       // 62: spliced.v1.ListPaymentsResponse
+	(*QuoteSpliceRequest)(nil),         // 63: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 64: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 65: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 66: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 67: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 68: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 69: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 70: spliced.v1.Peer
+	(*Coin)(nil),                       // 71: spliced.v1.Coin
+	(*Channel)(nil),                    // 72: spliced.v1.Channel
+	(*Invoice)(nil),                    // 73: spliced.v1.Invoice
+	(*Payment)(nil),                    // 74: spliced.v1.Payment
+	(*Hint)(nil),                       // 75: spliced.v1.Hint
+	(SpliceMode)(0),                    // 76: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 77: spliced.v1.Splice
+	(*Settlement)(nil),                 // 78: spliced.v1.Settlement
+	(*timestamppb.Timestamp)(nil),      // 79: google.protobuf.Timestamp
+	(*SpliceRequest)(nil),              // 80: spliced.v1.SpliceRequest
+	(*Event)(nil),                      // 81: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 82: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 83: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 84: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 85: spliced.v1.OverrideRestartRequest
+	(*ExportBooksRequest)(nil),         // 86: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 87: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 88: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 89: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 90: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),        // 91: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	65, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	66, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	67, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	68, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	67, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	69, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	67, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	68, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	69, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	70, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	69, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	71, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
 	17, // 6: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	70, // 7: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	70, // 8: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	70, // 9: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	71, // 10: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	71, // 11: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	71, // 12: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	71, // 13: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	72, // 14: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	73, // 15: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	72, // 16: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	72, // 17: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	74, // 18: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	75, // 19: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	74, // 20: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	75, // 21: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	75, // 22: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	70, // 23: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	75, // 24: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	76, // 25: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	76, // 26: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	76, // 27: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	76, // 28: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	71, // 29: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	72, // 30: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	39, // 31: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	41, // 32: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	77, // 33: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,  // 34: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	78, // 35: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	79, // 36: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	80, // 37: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	81, // 38: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,  // 39: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	63, // 40: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	82, // 41: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,  // 42: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,  // 43: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,  // 44: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10, // 45: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12, // 46: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14, // 47: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16, // 48: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	19, // 49: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	21, // 50: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	23, // 51: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	25, // 52: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	27, // 53: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	29, // 54: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	31, // 55: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	57, // 56: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	33, // 57: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	35, // 58: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	37, // 59: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	59, // 60: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	61, // 61: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	39, // 62: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	41, // 63: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	43, // 64: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	45, // 65: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	47, // 66: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	49, // 67: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	51, // 68: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	53, // 69: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	55, // 70: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	1,  // 71: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	83, // 72: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	84, // 73: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	85, // 74: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	86, // 75: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,  // 76: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	64, // 77: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	87, // 78: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,  // 79: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,  // 80: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,  // 81: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11, // 82: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13, // 83: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15, // 84: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	18, // 85: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	20, // 86: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	22, // 87: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	24, // 88: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	26, // 89: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	28, // 90: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	30, // 91: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	32, // 92: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	58, // 93: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	34, // 94: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	36, // 95: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	38, // 96: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	60, // 97: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	62, // 98: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	40, // 99: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	42, // 100: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	44, // 101: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	46, // 102: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	48, // 103: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	50, // 104: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	52, // 105: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	54, // 106: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	56, // 107: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	71, // [71:108] is the sub-list for method output_type
-	34, // [34:71] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	72, // 7: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	72, // 8: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	72, // 9: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	73, // 10: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	73, // 11: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	73, // 12: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	73, // 13: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	74, // 14: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	75, // 15: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	74, // 16: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	74, // 17: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	76, // 18: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	77, // 19: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	76, // 20: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	77, // 21: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	77, // 22: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	72, // 23: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	77, // 24: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	78, // 25: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	78, // 26: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	78, // 27: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	79, // 28: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	80, // 29: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	78, // 30: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	73, // 31: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	74, // 32: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	39, // 33: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	41, // 34: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	81, // 35: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,  // 36: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	82, // 37: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	83, // 38: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	84, // 39: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	85, // 40: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,  // 41: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	65, // 42: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	86, // 43: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,  // 44: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,  // 45: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,  // 46: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10, // 47: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12, // 48: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14, // 49: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16, // 50: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	19, // 51: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	21, // 52: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	23, // 53: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	25, // 54: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	27, // 55: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	29, // 56: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	31, // 57: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	59, // 58: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	33, // 59: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	35, // 60: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	37, // 61: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	61, // 62: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	63, // 63: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	39, // 64: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	41, // 65: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	43, // 66: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	45, // 67: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	47, // 68: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	49, // 69: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	51, // 70: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	53, // 71: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	57, // 72: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	55, // 73: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,  // 74: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	87, // 75: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	88, // 76: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	89, // 77: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	90, // 78: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,  // 79: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	66, // 80: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	91, // 81: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,  // 82: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,  // 83: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,  // 84: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11, // 85: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13, // 86: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15, // 87: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	18, // 88: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	20, // 89: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	22, // 90: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	24, // 91: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	26, // 92: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	28, // 93: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	30, // 94: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	32, // 95: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	60, // 96: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	34, // 97: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	36, // 98: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	38, // 99: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	62, // 100: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	64, // 101: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	40, // 102: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	42, // 103: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	44, // 104: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	46, // 105: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	48, // 106: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	50, // 107: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	52, // 108: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	54, // 109: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	58, // 110: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	56, // 111: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	74, // [74:112] is the sub-list for method output_type
+	36, // [36:74] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -4032,7 +4173,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[61].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[63].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -4042,7 +4183,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

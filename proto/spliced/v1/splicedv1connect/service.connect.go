@@ -124,6 +124,9 @@ const (
 	// NodeServiceGetSettlementProcedure is the fully-qualified name of the NodeService's GetSettlement
 	// RPC.
 	NodeServiceGetSettlementProcedure = "/spliced.v1.NodeService/GetSettlement"
+	// NodeServiceListSpliceRequestsProcedure is the fully-qualified name of the NodeService's
+	// ListSpliceRequests RPC.
+	NodeServiceListSpliceRequestsProcedure = "/spliced.v1.NodeService/ListSpliceRequests"
 )
 
 // NodeServiceClient is a client for the spliced.v1.NodeService service.
@@ -198,6 +201,8 @@ type NodeServiceClient interface {
 	// ListSettlements lists oldest first, without the members.
 	ListSettlements(context.Context, *v1.ListSettlementsRequest) (*v1.ListSettlementsResponse, error)
 	GetSettlement(context.Context, *v1.GetSettlementRequest) (*v1.GetSettlementResponse, error)
+	// ListSpliceRequests lists the unfinished requests of a hub's members, by channel.
+	ListSpliceRequests(context.Context, *v1.ListSpliceRequestsRequest) (*v1.ListSpliceRequestsResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the spliced.v1.NodeService service. By default, it
@@ -433,48 +438,55 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("GetSettlement")),
 			connect.WithClientOptions(opts...),
 		),
+		listSpliceRequests: connect.NewClient[v1.ListSpliceRequestsRequest, v1.ListSpliceRequestsResponse](
+			httpClient,
+			baseURL+NodeServiceListSpliceRequestsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListSpliceRequests")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	getInfo         *connect.Client[v1.GetInfoRequest, v1.GetInfoResponse]
-	getCluster      *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
-	addMachine      *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
-	drainMachine    *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
-	overrideRestart *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
-	getBalance      *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
-	subscribeEvents *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
-	exportBooks     *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
-	connectPeer     *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
-	disconnectPeer  *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
-	listPeers       *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
-	newAddress      *connect.Client[v1.NewAddressRequest, v1.NewAddressResponse]
-	getWallet       *connect.Client[v1.GetWalletRequest, v1.GetWalletResponse]
-	withdraw        *connect.Client[v1.WithdrawRequest, v1.WithdrawResponse]
-	openChannels    *connect.Client[v1.OpenChannelsRequest, v1.OpenChannelsResponse]
-	listChannels    *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
-	getChannel      *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
-	closeChannel    *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
-	createInvoice   *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
-	settleInvoice   *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
-	cancelInvoice   *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
-	getInvoice      *connect.Client[v1.GetInvoiceRequest, v1.GetInvoiceResponse]
-	listInvoices    *connect.Client[v1.ListInvoicesRequest, v1.ListInvoicesResponse]
-	payInvoice      *connect.Client[v1.PayInvoiceRequest, v1.PayInvoiceResponse]
-	keysend         *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
-	getPayment      *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
-	listPayments    *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
-	quoteSplice     *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
-	spliceIn        *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
-	spliceOut       *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
-	cancelSplice    *connect.Client[v1.CancelSpliceRequest, v1.CancelSpliceResponse]
-	bumpSplice      *connect.Client[v1.BumpSpliceRequest, v1.BumpSpliceResponse]
-	listSplices     *connect.Client[v1.ListSplicesRequest, v1.ListSplicesResponse]
-	runSettlement   *connect.Client[v1.RunSettlementRequest, v1.RunSettlementResponse]
-	bumpSettlement  *connect.Client[v1.BumpSettlementRequest, v1.BumpSettlementResponse]
-	listSettlements *connect.Client[v1.ListSettlementsRequest, v1.ListSettlementsResponse]
-	getSettlement   *connect.Client[v1.GetSettlementRequest, v1.GetSettlementResponse]
+	getInfo            *connect.Client[v1.GetInfoRequest, v1.GetInfoResponse]
+	getCluster         *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
+	addMachine         *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
+	drainMachine       *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
+	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
+	getBalance         *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	subscribeEvents    *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
+	exportBooks        *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
+	connectPeer        *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
+	disconnectPeer     *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
+	listPeers          *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
+	newAddress         *connect.Client[v1.NewAddressRequest, v1.NewAddressResponse]
+	getWallet          *connect.Client[v1.GetWalletRequest, v1.GetWalletResponse]
+	withdraw           *connect.Client[v1.WithdrawRequest, v1.WithdrawResponse]
+	openChannels       *connect.Client[v1.OpenChannelsRequest, v1.OpenChannelsResponse]
+	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	getChannel         *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
+	closeChannel       *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
+	createInvoice      *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
+	settleInvoice      *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
+	cancelInvoice      *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
+	getInvoice         *connect.Client[v1.GetInvoiceRequest, v1.GetInvoiceResponse]
+	listInvoices       *connect.Client[v1.ListInvoicesRequest, v1.ListInvoicesResponse]
+	payInvoice         *connect.Client[v1.PayInvoiceRequest, v1.PayInvoiceResponse]
+	keysend            *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
+	getPayment         *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
+	listPayments       *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	quoteSplice        *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
+	spliceIn           *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
+	spliceOut          *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
+	cancelSplice       *connect.Client[v1.CancelSpliceRequest, v1.CancelSpliceResponse]
+	bumpSplice         *connect.Client[v1.BumpSpliceRequest, v1.BumpSpliceResponse]
+	listSplices        *connect.Client[v1.ListSplicesRequest, v1.ListSplicesResponse]
+	runSettlement      *connect.Client[v1.RunSettlementRequest, v1.RunSettlementResponse]
+	bumpSettlement     *connect.Client[v1.BumpSettlementRequest, v1.BumpSettlementResponse]
+	listSettlements    *connect.Client[v1.ListSettlementsRequest, v1.ListSettlementsResponse]
+	getSettlement      *connect.Client[v1.GetSettlementRequest, v1.GetSettlementResponse]
+	listSpliceRequests *connect.Client[v1.ListSpliceRequestsRequest, v1.ListSpliceRequestsResponse]
 }
 
 // GetInfo calls spliced.v1.NodeService.GetInfo.
@@ -802,6 +814,15 @@ func (c *nodeServiceClient) GetSettlement(ctx context.Context, req *v1.GetSettle
 	return nil, err
 }
 
+// ListSpliceRequests calls spliced.v1.NodeService.ListSpliceRequests.
+func (c *nodeServiceClient) ListSpliceRequests(ctx context.Context, req *v1.ListSpliceRequestsRequest) (*v1.ListSpliceRequestsResponse, error) {
+	response, err := c.listSpliceRequests.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the spliced.v1.NodeService service.
 type NodeServiceHandler interface {
 	// GetInfo answers from this machine alone.
@@ -874,6 +895,8 @@ type NodeServiceHandler interface {
 	// ListSettlements lists oldest first, without the members.
 	ListSettlements(context.Context, *v1.ListSettlementsRequest) (*v1.ListSettlementsResponse, error)
 	GetSettlement(context.Context, *v1.GetSettlementRequest) (*v1.GetSettlementResponse, error)
+	// ListSpliceRequests lists the unfinished requests of a hub's members, by channel.
+	ListSpliceRequests(context.Context, *v1.ListSpliceRequestsRequest) (*v1.ListSpliceRequestsResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1105,6 +1128,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("GetSettlement")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceListSpliceRequestsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListSpliceRequestsProcedure,
+		svc.ListSpliceRequests,
+		connect.WithSchema(nodeServiceMethods.ByName("ListSpliceRequests")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/spliced.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceGetInfoProcedure:
@@ -1181,6 +1210,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceListSettlementsHandler.ServeHTTP(w, r)
 		case NodeServiceGetSettlementProcedure:
 			nodeServiceGetSettlementHandler.ServeHTTP(w, r)
+		case NodeServiceListSpliceRequestsProcedure:
+			nodeServiceListSpliceRequestsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1336,4 +1367,8 @@ func (UnimplementedNodeServiceHandler) ListSettlements(context.Context, *v1.List
 
 func (UnimplementedNodeServiceHandler) GetSettlement(context.Context, *v1.GetSettlementRequest) (*v1.GetSettlementResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetSettlement is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListSpliceRequests(context.Context, *v1.ListSpliceRequestsRequest) (*v1.ListSpliceRequestsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListSpliceRequests is not implemented"))
 }
