@@ -42,9 +42,12 @@ type town struct {
 func newTown(t *testing.T) *town { return newTownOf(t, rig.Options{}) }
 
 // newTownOf gives the phones the options.
-func newTownOf(t *testing.T, phone rig.Options) *town {
+func newTownOf(t *testing.T, phone rig.Options) *town { return newTownWith(t, rig.Options{}, phone) }
+
+func newTownWith(t *testing.T, hub, phone rig.Options) *town {
+	hub.Hub, hub.Shards, hub.AnchorReserve = true, 2, anchorReserve
 	w := &town{World: rig.New(t, 1), t: t, opening: map[*rig.Node]ln.Sat{}}
-	w.hub = w.Node("hub", rig.Options{Hub: true, Shards: 2, AnchorReserve: anchorReserve})
+	w.hub = w.Node("hub", hub)
 	phones := []*rig.Node{w.Node("payer", phone), w.Node("payee", phone)}
 	w.Fund([]*rig.Node{w.hub}, 3*rig.Capacity, rig.Coin, rig.Coin, rig.Coin, rig.Coin)
 	w.Fund(phones, rig.Coin, rig.Coin, rig.Coin)

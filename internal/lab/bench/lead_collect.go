@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// closeDelay is the blocks that a node waits for its share of its own commitment.
-	closeDelay = 720
+	// closeDelay is the blocks that a hub waits for its share of its own commitment. A phone waits less.
+	closeDelay = 2016
 	// closeRounds of a few blocks each are allowed before that wait, and again after it.
 	closeRounds = 6
 )

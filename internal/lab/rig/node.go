@@ -41,6 +41,9 @@ type Options struct {
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
+	// Watchful has it judge its chain server, and ask its peers where the chain is.
+	Watchful  bool
+	Deadlines shard.Deadlines
 	// Features is what its peers see in init. The default is all that the node offers.
 	Features lnwire.Features
 }
@@ -89,12 +92,16 @@ func (w *World) Node(name string, o Options) *Node {
 	n := &Node{Options: o, Name: name, ID: ring.NodeID(), Ring: ring, Mail: w.Sim.NewNode(), world: w, wires: map[ln.NodeID]*Wire{}}
 	n.Preferred, n.Learned = map[ln.NodeID]bool{}, map[ln.NodeID][]string{}
 	n.view = &view{Source: w.Chain.Source(), node: n}
+	if o.Watchful {
+		n.view.lookout = &chain.Lookout{Quorum: map[bool]int{true: 2}[o.Hub]}
+	}
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery,
 		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved,
+		AskHeights: o.Watchful, Deadlines: o.Deadlines,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
@@ -302,6 +309,8 @@ type view struct {
 	node    *Node
 	blindAt *chain.Cursor
 	held    []func()
+	lookout *chain.Lookout
+	server  Server
 }
 
 // Blind keeps new blocks, and the answers to look-ups, from the node until See.
@@ -320,25 +329,27 @@ func (v *view) whenSeeing(deliver func()) {
 	if v.blindAt == nil {
 		deliver()
 	} else {
-		v.held = append(v.held, deliver)
+		v.held = append(v.held, func() { v.whenSeeing(deliver) })
 	}
 }
 
 func (v *view) Tip() chain.Cursor {
-	if v.blindAt != nil {
+	if v.blindAt != nil && !v.is(Pruned) {
 		return *v.blindAt
 	}
 	return v.Source.Tip()
 }
 
 func (v *view) Next(after chain.Cursor, deliver func(*chain.Block)) {
-	v.Source.Next(after, func(b *chain.Block) {
-		if v.blindAt != nil && b.Height <= v.blindAt.Height {
-			deliver(b) // a restarted group catches up with what the node had seen
-		} else {
-			v.whenSeeing(func() { deliver(b) })
-		}
-	})
+	v.Source.Next(after, func(b *chain.Block) { v.pass(b, deliver) })
+}
+
+func (v *view) pass(b *chain.Block, deliver func(*chain.Block)) {
+	if v.blindAt == nil || b.Height <= v.blindAt.Height {
+		deliver(b) // a restarted group catches up with what the node had seen
+	} else {
+		v.held = append(v.held, func() { v.pass(b, deliver) })
+	}
 }
 
 func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {

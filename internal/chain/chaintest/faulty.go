@@ -1,0 +1,91 @@
+package chaintest
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// Fault is what is wrong with a Faulty server. The zero value is nothing.
+type Fault struct {
+	Down, Hung, WarmingUp bool
+	// Pruned refuses every block.
+	Pruned bool
+	// StuckAt, if set, is its tip. With Syncing it admits to the headers past that.
+	StuckAt chain.Cursor
+	Syncing bool
+}
+
+// Faulty stands in front of a chain server, and goes wrong when told.
+type Faulty struct {
+	URL   string
+	fault atomic.Pointer[Fault]
+	real  http.Handler
+}
+
+// NewFaulty serves until the test ends.
+func NewFaulty(t *testing.T, server string) *Faulty {
+	target, err := url.Parse(server)
+	require.NoError(t, err)
+	f := &Faulty{real: httputil.NewSingleHostReverseProxy(target)}
+	f.Set(Fault{})
+	s := httptest.NewServer(f)
+	t.Cleanup(s.Close)
+	f.URL = s.URL
+	return f
+}
+
+// Set applies to the calls that come from now on.
+func (f *Faulty) Set(fault Fault) { f.fault.Store(&fault) }
+
+func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	fault := f.fault.Load()
+	if fault.Hung {
+		<-r.Context().Done()
+	}
+	if fault.Hung || fault.Down {
+		panic(http.ErrAbortHandler)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	answer := httptest.NewRecorder()
+	f.real.ServeHTTP(answer, r)
+	var calls []struct{ Method string }
+	var replies []map[string]any
+	if json.Unmarshal(body, &calls) != nil || json.Unmarshal(answer.Body.Bytes(), &replies) != nil {
+		w.WriteHeader(answer.Code)
+		return
+	}
+	for i, reply := range replies {
+		fault.spoil(calls[i].Method, reply)
+	}
+	_ = json.NewEncoder(w).Encode(replies) // the caller may have gone
+}
+
+func (f *Fault) spoil(method string, reply map[string]any) {
+	switch {
+	case f.WarmingUp:
+		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeWarmingUp, Message: "Loading block index…"}
+	case f.Pruned && method == "getblock":
+		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "Block not available (pruned data)"}
+	case f.StuckAt.Height == 0:
+	case method == "getbestblockhash":
+		reply["result"] = f.StuckAt.Hash
+	case method == "getblockchaininfo":
+		info := reply["result"].(map[string]any)
+		info["blocks"], info["bestblockhash"], info["initialblockdownload"] = f.StuckAt.Height, f.StuckAt.Hash, f.Syncing
+		if !f.Syncing {
+			info["headers"] = f.StuckAt.Height
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package chain_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// watch is a Lookout with a clock and a server.
+type watch struct {
+	*chain.Lookout
+	now    time.Time
+	report chain.Report
+}
+
+func newWatch(l *chain.Lookout) *watch {
+	w := &watch{l, epoch, chain.Report{Height: 100, Stamp: epoch}}
+	w.poll(0)
+	return w
+}
+
+func (w *watch) poll(after time.Duration) {
+	w.now = w.now.Add(after)
+	w.Asked(w.now)
+	w.Answered(w.now, w.report)
+}
+
+func (w *watch) mine(blocks int32, after time.Duration) {
+	w.report.Height, w.report.Stamp = w.report.Height+blocks, w.now.Add(after)
+	w.poll(after)
+}
+
+func (w *watch) blind() chain.Blindness { return w.Sight(w.now).Blind }
+
+func TestAServerIsSilentOnlyAfterAWhile(t *testing.T) {
+	w := newWatch(&chain.Lookout{})
+	w.Asked(w.now)
+	require.Empty(t, w.Sight(w.now.Add(9*time.Second)).Blind)
+	require.Equal(t, chain.Silent, w.Sight(w.now.Add(10*time.Second)).Blind)
+	w.Failed(errors.New("refused"))
+	require.Empty(t, w.Sight(w.now.Add(time.Second)).Blind)
+	require.Equal(t, chain.Silent, w.Sight(w.now.Add(2*time.Second)).Blind)
+	w.mine(7, time.Minute)
+	require.Equal(t, chain.Sight{Missed: 107}, w.Sight(w.now))
+}
+
+func TestAnIdleTestChainIsNotBlind(t *testing.T) {
+	w := newWatch(&chain.Lookout{Paced: true})
+	w.report.Initial = true
+	w.poll(0)
+	require.Equal(t, chain.Syncing, w.blind())
+	w.poll(48 * time.Hour)
+	require.Empty(t, w.blind(), "bitcoind calls any start on an old tip an initial download")
+
+	w = newWatch(&chain.Lookout{MaxTipAge: 2 * time.Hour})
+	w.poll(2 * time.Hour)
+	require.Empty(t, w.blind())
+	w.poll(time.Second)
+	require.Equal(t, chain.Stale, w.blind())
+}
+
+func TestAChainThatKeptAPaceMayNotStop(t *testing.T) {
+	w := newWatch(&chain.Lookout{Paced: true})
+	for range 40 {
+		w.mine(1, 3*time.Second)
+	}
+	w.poll(70 * time.Second)
+	require.Empty(t, w.blind())
+	w.poll(5 * time.Second)
+	require.Equal(t, chain.Stale, w.blind())
+
+	// One block shows that it was the chain that stopped, and then its pace is forgotten.
+	w.mine(1, time.Second)
+	w.poll(time.Hour)
+	require.Empty(t, w.blind())
+}
+
+func TestBlocksOnCommandSetNoPace(t *testing.T) {
+	for name, mine := range map[string]func(w *watch, i int){
+		"in a loop":     func(w *watch, _ int) { w.mine(1, 250*time.Millisecond) },
+		"in bunches":    func(w *watch, _ int) { w.mine(3, 5*time.Second) },
+		"now and again": func(w *watch, i int) { w.mine(1, time.Second+time.Duration(i%20/19)*time.Minute) },
+	} {
+		w := newWatch(&chain.Lookout{Paced: true})
+		for i := range 200 {
+			mine(w, i)
+		}
+		w.poll(time.Hour)
+		require.Empty(t, w.blind(), name)
+	}
+}
+
+func TestBlocksAtRandomAreNoStall(t *testing.T) {
+	w, random := newWatch(&chain.Lookout{Paced: true}), rand.New(rand.NewPCG(1, 1))
+	for range 100_000 { // two years
+		w.poll(time.Duration(random.ExpFloat64() * float64(10*time.Minute)))
+		require.Empty(t, w.blind())
+		w.mine(1, 0)
+	}
+}
+
+func TestAServerMayTrailAWitnessButNotStop(t *testing.T) {
+	w := newWatch(&chain.Lookout{})
+	for range 100 {
+		w.Witness(w.now, "machine 1", w.report.Height+10)
+		w.mine(5, 250*time.Millisecond)
+		require.Empty(t, w.blind())
+	}
+	w.poll(3 * time.Second)
+	require.Equal(t, "the chain server is at block 600, and machine 1 at 605", w.Sight(w.now).Reason)
+	w.mine(3, time.Second)
+	require.Empty(t, w.blind())
+}
+
+func TestPeersAreBelievedOnlyTogetherAndNotForLong(t *testing.T) {
+	w := newWatch(&chain.Lookout{Quorum: 2})
+	say := func(peer byte, height int32) chain.Blindness {
+		w.Hearsay(w.now, ln.NodeID{peer}, height)
+		w.poll(3 * time.Second)
+		return w.blind()
+	}
+	require.Empty(t, say(1, 900))
+	require.Empty(t, say(2, 100))
+	require.Empty(t, say(3, 0))
+	require.Empty(t, say(4, 900), "half are not most")
+	require.Equal(t, chain.Behind, say(3, 110))
+	require.Contains(t, w.Sight(w.now).Reason, "at 110")
+	w.poll(time.Minute)
+	require.Empty(t, w.blind())
+}
+
+func TestAnAnswerFromBeforeASuspensionIsNotThePresent(t *testing.T) {
+	w := newWatch(&chain.Lookout{Period: time.Second})
+	w.Beat(w.now)
+	asked := w.now
+	w.now = w.now.Add(time.Hour)
+	require.Equal(t, chain.Sight{Waking: true, Awake: w.now}, w.Sight(w.now), "before any goroutine has run")
+	w.Answered(asked, w.report)
+	require.True(t, w.Sight(w.now).Waking)
+	w.mine(6, 0)
+	require.Equal(t, chain.Sight{Missed: 106, Awake: w.now}, w.Sight(w.now))
+}

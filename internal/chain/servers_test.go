@@ -1,0 +1,113 @@
+package chain_test
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+)
+
+func (r *rig) mine(n int) {
+	for range n {
+		r.Mine(epoch)
+	}
+}
+
+func sees(t *testing.T, c *chain.Client, want chain.Blindness) (s chain.Sight) {
+	t.Helper()
+	require.Eventually(t, func() bool { s = c.Lookout().Sight(time.Now()); return s.Blind == want }, patience, time.Millisecond)
+	return s
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(p []byte) (int, error) { f(p); return len(p), nil }
+
+func TestDialWaitsOutAWarmUp(t *testing.T) {
+	r := newRig(t, 1)
+	f := chaintest.NewFaulty(t, r.url)
+	f.Set(chaintest.Fault{WarmingUp: true})
+	warned := false
+	log := slog.New(slog.NewTextHandler(writerFunc(func([]byte) { warned = true; f.Set(chaintest.Fault{}) }), nil))
+	require.Equal(t, r.Tip(), dial(t, chain.Config{URL: f.URL, Log: log}).Tip())
+	require.True(t, warned)
+}
+
+func TestAWarmUpMayComeAsAnHTTPError(t *testing.T) {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"result":null,"error":{"code":-28,"message":"Verifying blocks"},"id":null}`, http.StatusInternalServerError)
+	}))
+	defer s.Close()
+	require.True(t, chain.HasCode(chain.NewRPC(s.URL, "", "").Call(t.Context(), nil, "getblockcount"), chain.CodeWarmingUp))
+}
+
+func TestTheClientNoticesWhatIsWrongWithItsServer(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault        chaintest.Fault
+		want         chain.Blindness
+		wantInReason string
+	}{
+		"down":       {chaintest.Fault{Down: true}, chain.Silent, "fails"},
+		"warming up": {chaintest.Fault{WarmingUp: true}, chain.Silent, "Loading block index"},
+		"syncing":    {chaintest.Fault{Syncing: true}, chain.Syncing, "syncing"},
+		"pruned":     {chaintest.Fault{Pruned: true}, chain.Starved, "pruned data"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			f, old := chaintest.NewFaulty(t, r.url), r.Tip()
+			c := dial(t, chain.Config{URL: f.URL})
+			if test.fault.Syncing {
+				test.fault.StuckAt = old
+			}
+			f.Set(test.fault)
+			r.mine(10)
+			wait := c.Lookout().Await(old.Height + 1)
+			c.Next(old, func(*chain.Block) { wait.End(true) })
+			require.Contains(t, sees(t, c, test.want).Reason, test.wantInReason)
+			f.Set(chaintest.Fault{})
+			sees(t, c, "")
+			require.Equal(t, r.Tip(), c.Tip())
+		})
+	}
+}
+
+func TestAFallbackTakesOver(t *testing.T) {
+	for name, fault := range map[string]func(tip chain.Cursor) chaintest.Fault{
+		"down":    func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Down: true} },
+		"hung":    func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Hung: true} },
+		"pruned":  func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Pruned: true} },
+		"stalled": func(tip chain.Cursor) chaintest.Fault { return chaintest.Fault{StuckAt: tip} },
+		"syncing": func(tip chain.Cursor) chaintest.Fault { return chaintest.Fault{StuckAt: tip, Syncing: true} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			first, second, at := chaintest.NewFaulty(t, r.url), chaintest.NewFaulty(t, r.url), r.Tip()
+			c := dial(t, chain.Config{URL: first.URL, Fallbacks: []chain.Server{{URL: second.URL}}})
+			// And back again.
+			for _, failing := range []*chaintest.Faulty{first, second} {
+				failing.Set(fault(at))
+				for r.mine(5); at != r.Tip(); {
+					at = next(t, c, at).Cursor
+				}
+				sees(t, c, "")
+				failing.Set(chaintest.Fault{})
+			}
+			require.NoError(t, broadcast(t, c, chaintest.Spend(r.coins, worth/2)))
+		})
+	}
+}
+
+func TestDialNeedsOnlyOneServer(t *testing.T) {
+	r := newRig(t, 1)
+	first := chaintest.NewFaulty(t, r.url)
+	first.Set(chaintest.Fault{Down: true})
+	require.Equal(t, r.Tip(), dial(t, chain.Config{URL: first.URL, Fallbacks: []chain.Server{{URL: r.url}}}).Tip())
+}
