@@ -106,8 +106,8 @@ func (v *village) rest() {
 	})
 }
 
-func invoiceFrom(m *clitest.Machine, flags ...string) *pb.Invoice {
-	return clitest.Answer[pb.CreateInvoiceResponse](m, append([]string{"invoice", "create", "200000sat"}, flags...)...).Invoice
+func invoiceFrom(m *clitest.Machine) *pb.Invoice {
+	return clitest.Answer[pb.CreateInvoiceResponse](m, "invoice", "create", "200000sat").Invoice
 }
 
 func TestAHubThatCannotSeeTheChainForwardsNothing(t *testing.T) {
@@ -158,7 +158,7 @@ func TestASuspendedPayerKeepsItsChannel(t *testing.T) {
 	t.Parallel()
 	v := newVillage(t)
 	v.open()
-	held := invoiceFrom(v.bob, "--hold", strings.Repeat("ab", 32))
+	held := clitest.Answer[pb.CreateInvoiceResponse](v.bob, "invoice", "hold", strings.Repeat("ab", 32), "200000sat").Invoice
 	paying := v.alice.Background("pay", held.Text)
 	v.Until("the payment is held", func() bool { return strings.Contains(v.bob.Text("invoice", "show", held.PaymentHash), "held") })
 	require.NoError(t, syscall.Kill(v.alice.PID(), syscall.SIGSTOP))

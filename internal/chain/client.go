@@ -22,10 +22,10 @@ type Config struct {
 	URL, User, Password string
 	// Fallbacks take over from a server that fails or falls behind.
 	Fallbacks []Server
-	// MaxTipAge, Paced and Quorum are the Lookout's.
+	// MaxTipAge and Quorum are the Lookout's. Paced has the tip's age judged by the chain's own Pace.
 	MaxTipAge time.Duration
-	Paced     bool
 	Quorum    int
+	Paced     bool
 	// Fees is "estimatesmartfee" (bitcoind's call, and the default), "estimatefee" (btcd's), or a
 	// fixed rate in sat/vB.
 	Fees string
@@ -44,6 +44,7 @@ type Client struct {
 	rpc     *servers
 	log     *slog.Logger
 	poll    time.Duration
+	paced   bool
 	fees    feeSource
 	genesis chainhash.Hash
 	lookout *Lookout
@@ -55,7 +56,7 @@ type Client struct {
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
 	feesRead time.Time
-	stamp    time.Time
+	dates    dates
 	refusing bool
 	// Only the broadcasting goroutine uses this.
 	cheap cheapTxs
@@ -88,8 +89,8 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		rpc: rpc, log: log, poll: poll, fees: fees, feeRate: fees.initial,
-		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Paced: cfg.Paced, Quorum: cfg.Quorum, Period: min(poll, maxBeat)},
+		rpc: rpc, log: log, poll: poll, paced: cfg.Paced, fees: fees, feeRate: fees.initial,
+		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Quorum: cfg.Quorum, Period: min(poll, maxBeat)},
 		asked:   bell.New(), posted: bell.New(), peeked: bell.New(),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},

@@ -108,8 +108,12 @@ func (c *Client) moveTip(ctx context.Context) error {
 	if err := c.adopt(ctx, hash); err != nil {
 		return err
 	}
+	if err := c.readPace(ctx); err != nil {
+		return err
+	}
 	c.lookout.Answered(asked, Report{
-		Height: c.tip.Height, Stamp: c.stamp, Headers: max(info.Headers, info.Blocks), Initial: info.InitialBlockDownload,
+		Height: c.tip.Height, Stamp: c.dates.stamp, Pace: c.dates.pace,
+		Headers: max(info.Headers, info.Blocks), Initial: info.InitialBlockDownload,
 	})
 	return nil
 }
@@ -146,7 +150,7 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	if !extends {
 		clear(c.best)
 	}
-	c.tip, c.stamp = tip, time.Unix(header.Time, 0)
+	c.tip, c.dates = tip, dates{stamp: time.Unix(header.Time, 0)}
 	c.noteBest(tip)
 	return nil
 }

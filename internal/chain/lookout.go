@@ -33,10 +33,8 @@ const (
 // Lookout weighs all that is known about how current a Source's tip is. It has no clock of its own,
 // and is safe for concurrent use. A nil Lookout always sees.
 type Lookout struct {
-	// MaxTipAge is zero on a chain whose blocks come on command.
+	// MaxTipAge, if set, is how old the newest block may be.
 	MaxTipAge time.Duration
-	// Paced has it learn the pace of a chain that keeps one, and take a long silence of that for a stall.
-	Paced bool
 	// Period is the time between calls of Beat. If it is zero, only Woke tells of a suspension.
 	Period time.Duration
 	// Quorum is the fewest peers whose word counts.
@@ -50,7 +48,6 @@ type Lookout struct {
 	// moved is when the tip last rose.
 	moved, beat, awake time.Time
 	waking             bool
-	pace               pace
 
 	hunger hunger
 	missed int32
@@ -128,7 +125,6 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 		l.missed = max(l.missed, r.Height, r.Headers)
 	}
 	if r.Height > l.report.Height {
-		l.pace.add(asked.Sub(l.moved), r.Height-l.report.Height, l.moved.After(l.awake))
 		l.moved = asked
 	}
 	l.report = r
@@ -233,8 +229,9 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Behind, fmt.Sprintf("the chain server is at block %d, and %s at %d", r.Height, l.doubt.who, l.doubt.height)
 	case l.MaxTipAge > 0 && age > l.MaxTipAge:
 		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
-	case l.Paced && l.pace.broken(now.Sub(l.moved)):
-		return Stale, fmt.Sprintf("the chain server had a block every %v, and has had none since %d", l.pace.mean().Round(time.Second), r.Height)
+	case r.stalled(now):
+		return Stale, fmt.Sprintf("the chain server had a block every %v, but its newest, %d, is dated %s",
+			r.Pace.Round(time.Second), r.Height, r.Stamp.UTC().Format(time.RFC3339))
 	}
 	return "", ""
 }

@@ -51,7 +51,7 @@ func TestAServerIsSilentOnlyAfterAWhile(t *testing.T) {
 }
 
 func TestAnIdleTestChainIsNotBlind(t *testing.T) {
-	w := newWatch(&chain.Lookout{Paced: true})
+	w := newWatch(&chain.Lookout{})
 	w.report.Initial = true
 	w.poll(0)
 	require.Equal(t, chain.Syncing, w.blind())
@@ -65,44 +65,40 @@ func TestAnIdleTestChainIsNotBlind(t *testing.T) {
 	require.Equal(t, chain.Stale, w.blind())
 }
 
-func TestAChainThatKeptAPaceMayNotStop(t *testing.T) {
-	w := newWatch(&chain.Lookout{Paced: true})
-	for range 40 {
-		w.mine(1, 3*time.Second)
+// dated returns the dates of n blocks.
+func dated(n int, gap func(i int) time.Duration) []time.Time {
+	stamps := []time.Time{epoch}
+	for i := range n - 1 {
+		stamps = append(stamps, stamps[i].Add(gap(i)))
 	}
-	w.poll(70 * time.Second)
-	require.Empty(t, w.blind())
-	w.poll(5 * time.Second)
-	require.Equal(t, chain.Stale, w.blind())
-
-	// One block shows that it was the chain that stopped, and then its pace is forgotten.
-	w.mine(1, time.Second)
-	w.poll(time.Hour)
-	require.Empty(t, w.blind())
+	return stamps
 }
 
 func TestBlocksOnCommandSetNoPace(t *testing.T) {
-	for name, mine := range map[string]func(w *watch, i int){
-		"in a loop":     func(w *watch, _ int) { w.mine(1, 250*time.Millisecond) },
-		"in bunches":    func(w *watch, _ int) { w.mine(3, 5*time.Second) },
-		"now and again": func(w *watch, i int) { w.mine(1, time.Second+time.Duration(i%20/19)*time.Minute) },
+	require.Equal(t, 3*time.Second, chain.Pace(dated(40, func(int) time.Duration { return 3 * time.Second })))
+	for name, gap := range map[string]func(i int) time.Duration{
+		"in a loop":      func(int) time.Duration { return 250 * time.Millisecond },
+		"now and again":  func(i int) time.Duration { return time.Duration(i%20/19) * time.Minute },
+		"after one stop": func(i int) time.Duration { return 3*time.Second + time.Duration(i/98)*time.Minute },
 	} {
-		w := newWatch(&chain.Lookout{Paced: true})
-		for i := range 200 {
-			mine(w, i)
-		}
-		w.poll(time.Hour)
-		require.Empty(t, w.blind(), name)
+		require.Zero(t, chain.Pace(dated(100, gap)), name)
 	}
 }
 
 func TestBlocksAtRandomAreNoStall(t *testing.T) {
-	w, random := newWatch(&chain.Lookout{Paced: true}), rand.New(rand.NewPCG(1, 1))
-	for range 100_000 { // two years
-		w.poll(time.Duration(random.ExpFloat64() * float64(10*time.Minute)))
+	random := rand.New(rand.NewPCG(1, 1))
+	stamps := dated(105_000, func(int) time.Duration { return time.Duration(random.ExpFloat64() * float64(10*time.Minute)) }) // two years
+	w, paced := newWatch(&chain.Lookout{}), 0
+	for i := 1; i < len(stamps); i++ {
+		w.report.Stamp, w.report.Pace, w.now = stamps[i-1], chain.Pace(stamps[:i]), stamps[i]
+		w.poll(0)
 		require.Empty(t, w.blind())
-		w.mine(1, 0)
+		if w.report.Pace > 0 {
+			paced++
+		}
 	}
+	t.Logf("%d of %d blocks follow a pace", paced, len(stamps))
+	require.Greater(t, paced, len(stamps)*9/10)
 }
 
 func TestAServerMayTrailAWitnessButNotStop(t *testing.T) {

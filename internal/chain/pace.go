@@ -1,54 +1,82 @@
 package chain
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
 )
 
+// A test chain may have a block every few seconds, or only on command, so no one age suits its tip. The
+// dates of its last blocks tell which kind it is. journal/seeing-the-chain.md has the other ways tried.
 const (
-	// A chain keeps a pace once steadyGaps gaps in a row have been seen, with none over irregular times
-	// their mean and that at least minPace. Blocks that come on command, in bursts, never look so.
+	// A chain keeps a pace if none of its last steadyGaps gaps is over irregular times their mean, and that
+	// is at least minPace. Blocks that are made in bursts never look so.
 	steadyGaps = 32
 	irregular  = 8
 	minPace    = 900 * time.Millisecond
-	// stallGaps without a block is a stall. Blocks that come at random leave such a gap once in 10^10,
-	// and it is less than the 34 that a forward has in hand at the least.
+	// stallGaps without a block is a stall. That is less than the 34 that a forward has in hand at the least.
 	stallGaps = 24
+	// minStall allows for clocks that differ.
+	minStall = time.Minute
 )
 
-// pace holds the latest times between blocks, by our own clock.
-type pace struct {
-	gaps  [steadyGaps]time.Duration
-	count int
-}
-
-// add takes the time in which the tip rose by some blocks. watched says that we ran for all of it.
-func (p *pace) add(took time.Duration, blocks int32, watched bool) {
-	switch {
-	case !watched:
-	case p.broken(took / time.Duration(blocks)):
-		*p = pace{} // the chain itself had stopped, so it does not keep a pace
-	case blocks <= maxLag || p.steady():
-		p.gaps[p.count%steadyGaps] = took / time.Duration(blocks)
-		p.count++
-	default:
-		*p = pace{}
+// Pace returns the mean time between blocks with the given dates, or zero if they keep no pace.
+func Pace(stamps []time.Time) time.Duration {
+	if len(stamps) <= steadyGaps {
+		return 0
 	}
-}
-
-func (p *pace) mean() (sum time.Duration) {
-	for _, gap := range p.gaps {
-		sum += gap
+	stamps = stamps[len(stamps)-1-steadyGaps:]
+	gaps := make([]time.Duration, steadyGaps)
+	for i := range gaps {
+		gaps[i] = stamps[i+1].Sub(stamps[i])
 	}
-	return sum / steadyGaps
+	mean := stamps[steadyGaps].Sub(stamps[0]) / steadyGaps
+	if mean < minPace || slices.Max(gaps) > irregular*mean {
+		return 0
+	}
+	return mean
 }
 
-func (p *pace) steady() bool {
-	mean := p.mean()
-	return p.count >= steadyGaps && mean >= minPace && slices.Max(p.gaps[:]) <= irregular*mean
+// stalled reports whether the tip is too old for the pace of the blocks before it.
+func (r Report) stalled(now time.Time) bool {
+	return r.Pace > 0 && now.Sub(r.Stamp) > max(minStall, stallGaps*r.Pace)
 }
 
-// broken reports whether a steady chain has been quiet for too long.
-func (p *pace) broken(quiet time.Duration) bool {
-	return quiet > stallGaps*minPace && p.steady() && quiet > stallGaps*p.mean()
+// dates is what the Client knows of when its tip, and the blocks before, were made.
+type dates struct {
+	stamp time.Time
+	pace  time.Duration
+	// read says that pace is known.
+	read bool
+}
+
+// readPace does so once for a tip, when that is old enough for it to matter. One that is older than idleTip
+// when first seen belongs to a test chain that has been put aside, or whose dates are made up.
+func (c *Client) readPace(ctx context.Context) error {
+	age := time.Since(c.dates.stamp)
+	if !c.paced || c.dates.read || age < minStall || age > idleTip || c.tip.Height <= steadyGaps {
+		return nil
+	}
+	hashes, headers := make([]chainhash.Hash, steadyGaps+1), make([]struct{ Time int64 }, steadyGaps+1)
+	var byHeight, byHash []*call
+	for i := range hashes {
+		byHeight = append(byHeight, newCall(&hashes[i], "getblockhash", c.tip.Height-steadyGaps+int32(i)))
+		byHash = append(byHash, newCall(&headers[i], "getblockheader", &hashes[i], true))
+	}
+	for _, calls := range [][]*call{byHeight, byHash} {
+		if err := c.atTip(ctx, calls...); errors.Is(err, errTipMoved) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	stamps := make([]time.Time, len(headers))
+	for i, h := range headers {
+		stamps[i] = time.Unix(h.Time, 0)
+	}
+	c.dates.pace, c.dates.read = Pace(stamps), true
+	return nil
 }

@@ -111,3 +111,17 @@ func TestDialNeedsOnlyOneServer(t *testing.T) {
 	first.Set(chaintest.Fault{Down: true})
 	require.Equal(t, r.Tip(), dial(t, chain.Config{URL: first.URL, Fallbacks: []chain.Server{{URL: r.url}}}).Tip())
 }
+
+// All that a stalled server says is true of some moment, also to a node that has only just started.
+func TestAChainThatKeptAPaceMayNotStop(t *testing.T) {
+	for stopped, want := range map[time.Duration]chain.Blindness{0: "", 2 * time.Minute: chain.Stale, 48 * time.Hour: ""} {
+		r := newRig(t, 1)
+		for i := range 40 {
+			r.Mine(time.Now().Add(time.Duration(i-39)*3*time.Second - stopped))
+		}
+		c := dial(t, chain.Config{URL: r.url, Paced: true})
+		require.Equal(t, want, c.Lookout().Sight(time.Now()).Blind, stopped)
+		r.Mine(time.Now())
+		sees(t, c, "")
+	}
+}

@@ -42,6 +42,8 @@ type Report struct {
 	// Height and Stamp are those of its tip.
 	Height int32
 	Stamp  time.Time
+	// Pace, if set, is that of the blocks before it.
+	Pace time.Duration
 	// Headers is the best height that it has heard of.
 	Headers int32
 	// Initial is bitcoind's initialblockdownload.

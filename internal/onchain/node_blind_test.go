@@ -113,6 +113,21 @@ func TestOnePeerCannotBlindAHub(t *testing.T) {
 	}
 }
 
+// Its blocks come at the right pace, but are old ones.
+func TestAServerThatTrailsTheChainIsFoundOut(t *testing.T) {
+	t.Parallel()
+	w := newWatchfulTown(t)
+	w.hub.Lose(rig.Stalled)
+	w.Mine(85)
+	for i := range 30 {
+		w.Mine(1)
+		w.hub.Reveal()
+		if w.Advance(3 * time.Second); i >= 5 {
+			require.Equal(t, chain.Behind, w.hub.Sight().Blind)
+		}
+	}
+}
+
 func TestHeightsThatWereNotAskedForCountForNothing(t *testing.T) {
 	t.Parallel()
 	w := newWatchfulTown(t)
@@ -123,6 +138,6 @@ func TestHeightsThatWereNotAskedForCountForNothing(t *testing.T) {
 		w.Advance(3 * time.Second)
 		require.Empty(t, w.hub.Sight().Blind)
 	}
-	require.Empty(t, rig.Sent[*lnwire.AskHeight](w.payer.Far.Out), "nobody is asked while blocks come")
+	require.Len(t, rig.Sent[*lnwire.AskHeight](w.payer.Far.Out), 2, "little is asked while blocks come")
 	require.Empty(t, rig.Sent[*lnwire.AskHeight](w.payer.Out))
 }

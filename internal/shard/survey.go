@@ -4,27 +4,35 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 )
 
-// A chain server that has lost its own peers looks like a chain with no new block. So while no block comes,
-// a node asks some of its peers where they are. It chooses whom to ask, among those that have money in a
-// channel, so a peer gains no weight by talking or by making up node ids.
+// A chain server that has lost its own peers looks like a chain with no new block. So a node asks some of
+// its peers where they are. It chooses whom to ask, among those that have money in a channel, so a peer gains
+// no weight by talking or by making up node ids.
 const (
-	// A hub asks more often than its peers, of whom there are thousands.
-	hubAsksEvery  = 4 * time.Second
-	peerAsksEvery = 20 * time.Second
 	// surveySize is about how many peers a node asks each time, over all its shards.
 	surveySize = 32
 	// surveyReach bounds the channels that a shard looks through for them.
 	surveyReach = 1024
 )
 
+// rhythm is the time between questions: in doubt, which is while no block comes, and otherwise.
+type rhythm struct{ inDoubt, otherwise time.Duration }
+
+// A hub asks more often than its peers, of whom there are thousands.
+var (
+	hubRhythm  = rhythm{4 * time.Second, 12 * time.Second}
+	peerRhythm = rhythm{20 * time.Second, 10 * time.Minute}
+)
+
 // survey is a shard's latest question to its peers.
 type survey struct {
-	// tip is where the chain was when the shard last asked or saw it move, at that time.
-	tip int32
-	at  time.Time
+	asked time.Time
+	// moved is when the shard first saw this tip.
+	tip   int32
+	moved time.Time
 	// open holds the peers that have yet to answer.
 	open map[*remote]bool
 }
@@ -34,18 +42,26 @@ func (s *shard) askHeights() (wake time.Time) {
 	if !s.AskHeights || len(s.channels) == 0 {
 		return wake
 	}
-	now, every := s.shared.Now, peerAsksEvery
+	v, now, every := &s.survey, s.shared.Now, peerRhythm
 	if s.Coordinator {
-		every = hubAsksEvery
+		every = hubRhythm
 	}
-	if s.survey.tip != s.shared.Tip {
-		s.survey.tip, s.survey.at = s.shared.Tip, now
+	if v.tip != s.shared.Tip {
+		v.tip, v.moved = s.shared.Tip, now
 	}
-	if now.Sub(s.survey.at).Abs() >= every {
-		s.survey.at, s.survey.open = now, map[*remote]bool{}
-		s.askSome()
+	if v.asked.IsZero() || v.asked.After(now) {
+		v.asked = now
 	}
-	return s.survey.at.Add(every)
+	due := v.asked.Add(every.inDoubt)
+	if v.moved.After(v.asked) && s.follower.Blind() == "" {
+		due = mail.Sooner(v.moved.Add(every.inDoubt), v.asked.Add(every.otherwise))
+	}
+	if now.Before(due) {
+		return due
+	}
+	v.asked, v.open = now, map[*remote]bool{}
+	s.askSome()
+	return now.Add(every.inDoubt)
 }
 
 func (s *shard) askSome() {
