@@ -40,7 +40,7 @@ func duties(w *workload.Workload) (all []duty) {
 		}
 		until := w.Duration + w.Limits.Converge
 		if i+1 < len(w.Splices) {
-			until = w.Splices[i+1].At - workload.RequestWindow
+			until = w.Splices[i+1].FirstAsk()
 		}
 		for at := s.At + followUpEvery; at < until; at += followUpEvery {
 			all = append(all, duty{at, record.FollowUp, 0})
@@ -151,14 +151,38 @@ func (s *shift) bump(ctx context.Context, key string, d duty, market ln.FeeRate)
 		if err != nil || k.Wave != d.wave || !isOpen(k) || k.Confirmations > 0 {
 			continue
 		}
-		// Below 4 sat/vB, a quarter more is less than mempools ask of a replacement.
-		rate := max(market, (5*k.FeeRate+3)/4, splice.ReplacingFeeRate(k.FeeRate))
-		err = s.give(ctx, order{Key: key, Order: record.Order{Wave: d.wave, Round: d.round, FeeRate: rate, Settlements: []uint64{k.ID}}}, func(o *order) error {
-			_, err := ask(ctx, s.node, hub.BumpSettlement, &op.BumpSettlement{ID: k.ID, FeeRate: o.FeeRate})
-			return err
-		})
+		o := record.Order{Wave: d.wave, Round: d.round, FeeRate: max(market, above(k.FeeRate)), Settlements: []uint64{k.ID}}
+		err = s.give(ctx, order{Key: key, Order: o}, func(o *order) error { return s.insist(ctx, k, o) })
 	}
 	return err
+}
+
+// above is a quarter more. Below 4 sat/vB that is less than mempools ask of a replacement.
+func above(last ln.FeeRate) ln.FeeRate { return max((5*last+3)/4, splice.ReplacingFeeRate(last)) }
+
+// insist orders a bump. It outbids an automatic one that came first, and brings twice the budget if
+// the hub asks for more.
+func (s *shift) insist(ctx context.Context, k *record.Settlement, o *order) error {
+	for request := (op.BumpSettlement{ID: k.ID}); ; {
+		request.FeeRate = o.FeeRate
+		_, err := ask(ctx, s.node, hub.BumpSettlement, &request)
+		refusal, refused := errors.AsType[*op.Error](err)
+		if !refused {
+			return err
+		}
+		if err := s.look(ctx, true); err != nil {
+			return err
+		}
+		switch budget := max(request.FeeBudget, k.FeeBudget); {
+		case refusal.Field == "fee_budget_sat" && 0 < budget && budget < feeCoin/2:
+			request.FeeBudget = 2 * budget
+			s.say("the operator raises the budget of settlement %d to %d sat", k.ID, request.FeeBudget)
+		case refusal.Code == op.Invalid && above(k.FeeRate) > o.FeeRate:
+			o.FeeRate = above(k.FeeRate)
+		default:
+			return err
+		}
+	}
 }
 
 // give makes and records a call. If an earlier shift began it, that one's time and rate stand. A refusal
