@@ -67,6 +67,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&options.Lead, "lead", "", "the `HOST:PORT` at which every host reaches the lead")
 	flags.StringVar(&options.Listen, "listen", "", "the `HOST:PORT` at which the others reach the lead's chain, or this hub machine, which also takes the next port")
 	flags.BoolVar(&options.Outside, "outside", false, "hub hosts will be failed from outside: record their outages as faults")
+	flags.BoolVar(&options.FullOnions, "full-onions", false, "pay with the standard onion, not the short one")
 	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
@@ -165,7 +166,8 @@ func summarise(w io.Writer, r *audit.Result) {
 	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB; ran %.0f s and waited %.0f s for a core\n",
 		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)
 	fmt.Fprintf(w, "peers        %.0f us of CPU per payment; their channels took %.1f s to open\n", r.PeerCPUPerPayment, r.Opening)
-	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet\n", r.Scheduled, r.CommitmentsChecked)
+	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet: %s\n", r.Scheduled, r.CommitmentsChecked, r.Balances)
+	fmt.Fprintf(w, "events       %d from the hub's stream, %d of them wakes; %d suspensions of a phone\n", r.Events, r.Wakes, r.Suspensions)
 	if r.Faults+r.Misbehaviours+r.Reorgs > 0 {
 		fmt.Fprintf(w, "faults       %d, with %d misbehaviours and %d reorgs; %d unflushed bytes lost; %d restarts and %d reconnections of a channel checked\n",
 			r.Faults, r.Misbehaviours, r.Reorgs, r.UnflushedBytes, r.Recounts, r.Reconnections)

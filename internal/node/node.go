@@ -80,7 +80,11 @@ type Config struct {
 	// Dial reaches a peer. It is plain TCP if nil.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Tap, if set, wraps the decrypted messages of each connection.
-	Tap      func(ln.NodeID, peer.Stream) peer.Stream
+	Tap func(ln.NodeID, peer.Stream) peer.Stream
+	// TapGroup, if set, wraps each state machine, and TapTimer may hold up the timers of links. With
+	// both, a test can suspend one node among the many of a process.
+	TapGroup func(group.Start) group.Start
+	TapTimer func()
 	Observer op.Observer
 	Log      *slog.Logger
 }
@@ -130,9 +134,9 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
-		Locate: n.locate, Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, Log: cfg.Log,
+		Locate: n.locate, Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
-	cfg.Host.Add(n.groupID(group.Control), control.Start(control.Config{
+	n.add(group.Control, control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
@@ -145,7 +149,7 @@ func Start(cfg Config) (*Node, error) {
 		SettleEvery: cfg.SettleEvery, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {
-		cfg.Host.Add(n.groupID(group.Shard(i)), startShard)
+		n.add(group.Shard(i), startShard)
 	}
 	running, stop := context.WithCancel(context.Background())
 	n.stop = stop
@@ -157,6 +161,13 @@ func Start(cfg Config) (*Node, error) {
 		go n.serve()
 	}
 	return n, nil
+}
+
+func (n *Node) add(index group.Index, start group.Start) {
+	if n.cfg.TapGroup != nil {
+		start = n.cfg.TapGroup(start)
+	}
+	n.cfg.Host.Add(n.groupID(index), start)
 }
 
 func (n *Node) serve() {

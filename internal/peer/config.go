@@ -32,6 +32,8 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Tap, if set, wraps each link's messages from after init.
 	Tap func(ln.NodeID, Stream) Stream
+	// TapTimer, if set, is called before a link's timer acts, and may block.
+	TapTimer func()
 }
 
 // Stream is a connection's decrypted messages. One goroutine reads while another writes.

@@ -124,6 +124,9 @@ func (s *session) checkBy(t time.Time) {
 
 // check pings, gives up, or sets the time to look again.
 func (s *session) check() {
+	if s.m.cfg.TapTimer != nil {
+		s.m.cfg.TapTimer()
+	}
 	here, _ := s.m.cfg.Locate(s.peer)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -34,6 +34,8 @@ type auditor struct {
 	fundings map[wire.OutPoint]bool
 	sleeps   map[int][]span
 	episodes map[int][]span
+	// suspensions has those of the sleeps in which the phone did not run.
+	suspensions map[int][]record.Sleep
 	// amounts has each scheduled splice, by wave and channel.
 	amounts map[[2]int]ln.Sat
 	// windows are the fault windows, and recoveries has for each the time from which convergence counts.
@@ -64,6 +66,8 @@ type channel struct {
 	backlogs  []span
 	// peerGain and hubGain are what settled payments moved.
 	peerGain, hubGain ln.Msat
+	// These are what the payments without an outcome may have moved.
+	peerLeeway, hubLeeway leeway
 }
 
 // Judge audits a run and measures it. It reads the payments once, in order, and keeps none.
@@ -170,9 +174,13 @@ func (a *auditor) sort() {
 			a.amounts[[2]int{i, m.Channel}] = m.Amount
 		}
 	}
-	a.sleeps, a.episodes = map[int][]span{}, map[int][]span{}
+	a.sleeps, a.episodes, a.suspensions = map[int][]span{}, map[int][]span{}, map[int][]record.Sleep{}
 	for _, s := range a.run.Sleeps {
 		a.sleeps[s.Peer] = append(a.sleeps[s.Peer], s.Span)
+		if s.Suspended {
+			a.suspensions[s.Peer] = append(a.suspensions[s.Peer], s)
+			a.result.Suspensions++
+		}
 	}
 	for _, e := range a.run.Episodes {
 		if a.episodes[e.Peer] = append(a.episodes[e.Peer], e.Span); e.Act != record.Dropped {

@@ -23,6 +23,21 @@ type books struct {
 // checkBalances starts from the faucet, applies the settled payments, the locked splices and the fees
 // that the chain collected, and compares the result with every channel and wallet.
 func (a *auditor) checkBalances() {
+	r, before := a.result, len(a.breaches)
+	a.balanceBooks()
+	switch {
+	case len(a.breaches) > before:
+		r.Balances = Wrong
+	case r.UnfinishedChannels+r.UnfinishedWallets > 0:
+		r.Balances = Unfinished
+		a.fail("No balance is wrong, but for want of a drain %d channels were checked only to within what was under way on them, and %d wallets not at all",
+			r.UnfinishedChannels, r.UnfinishedWallets)
+	default:
+		r.Balances = Exact
+	}
+}
+
+func (a *auditor) balanceBooks() {
 	b := &books{ledger: a.ledger, hub: a.run.Funds.Hub, peers: map[int]ln.Sat{}, claimed: map[wire.OutPoint]bool{}}
 	for peer, sat := range a.run.Funds.Peers {
 		b.peers[peer] = sat
@@ -43,6 +58,7 @@ func (a *auditor) checkBalances() {
 		}
 	}
 	var gain ln.Msat
+	splicing := map[int]bool{}
 	for i := range a.channels {
 		c := &a.channels[i]
 		b.hub -= 2 * c.Opening
@@ -51,19 +67,29 @@ func (a *auditor) checkBalances() {
 			continue
 		}
 		a.checkChannel(c, b)
+		if a.isSplicing(c) {
+			splicing[c.Peer] = true
+		}
 		gain += c.hub.Local - c.Opening.Msat()
 	}
-	if want := ln.Msat(a.result.HubForwardingIncome); gain != want {
+	if want := ln.Msat(a.result.HubForwardingIncome); gain != want && a.result.UnfinishedChannels == 0 {
 		a.fail("The hub gained %d msat by forwarding, but its fees come to %d", gain, want)
 	}
 
-	a.checkWallet("the hub", a.run.HubWallet, b.hub, b)
+	a.result.UnfinishedWallets = len(splicing)
+	if len(splicing) > 0 || a.isSettling() {
+		a.result.UnfinishedWallets++
+	} else {
+		a.checkWallet("the hub", a.run.HubWallet, b.hub, b)
+	}
 	wallets := make([]op.Wallet, len(a.plan.Peers))
 	for _, w := range a.run.Wallets {
 		wallets[w.Peer] = w.Wallet
 	}
 	for peer, w := range wallets {
-		a.checkWallet(fmt.Sprint("peer ", peer), w, b.peers[peer], b)
+		if !splicing[peer] {
+			a.checkWallet(fmt.Sprint("peer ", peer), w, b.peers[peer], b)
+		}
 	}
 }
 
@@ -96,6 +122,10 @@ func (a *auditor) checkChannel(c *channel, b *books) {
 		b.peers[c.Peer] -= delta + fee
 		b.hub += fee
 		fundedBy = s.Stored.TxID
+	}
+	if a.isMoving(c) {
+		a.checkMoving(c, atPeer, atHub)
+		return
 	}
 
 	for _, end := range []struct {

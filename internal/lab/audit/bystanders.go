@@ -14,7 +14,7 @@ const besideOutage = 5 * time.Second
 const intoOutage = time.Second
 
 // bystanders has the latencies of payments around an outage of one machine, by whether it hit their channels.
-// They are reported and not judged, since those after it are disturbed.
+// Those after it are disturbed, so only hit_p99_ms judges any.
 type bystanders struct {
 	at time.Duration
 	// spared is by channel.
@@ -58,5 +58,9 @@ func (a *auditor) reportBystanders() {
 		o := &a.result.Outages[b.outage]
 		o.SparedBefore, o.SparedAfter = b.before.percentile(99), b.after.percentile(99)
 		o.HitP50, o.HitP99 = b.hit.percentile(50), b.hit.percentile(99)
+		limit := Millis(a.plan.Limits.HitP99)
+		if o.Kind != workload.Wipe && o.Kind != workload.Rollback && b.hit.count >= leastJudged && o.HitP99 > limit {
+			a.fail("The p99 latency of the payments that the %s at %.1f s hit is %v, over the limit of %v", o.Kind, o.Start, o.HitP99, limit)
+		}
 	}
 }

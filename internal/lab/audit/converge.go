@@ -177,6 +177,11 @@ func (a *auditor) measureConvergence() {
 	for i, w := range a.windows {
 		a.result.Outages[i].Converge = (w.End - grace - a.recoveries[i]).Seconds()
 	}
+	for _, f := range a.run.Faults {
+		if f.Kind.Cripples() {
+			a.windows = append(a.windows, span{Start: f.Start, End: f.Start + grace})
+		}
+	}
 	for peer, episodes := range a.episodes {
 		channels := a.plan.Peers[peer].Channels
 		for _, e := range episodes {
@@ -247,7 +252,8 @@ func (a *auditor) measurePauses() {
 	for i := range a.channels {
 		c := &a.channels[i]
 		pauses := slices.DeleteFunc(append(c.joinPauses(false), c.joinPauses(true)...), func(p span) bool {
-			return anyOverlaps(a.windows, p) || anyOverlaps(a.episodes[c.Peer], p)
+			return anyOverlaps(a.windows, p) || anyOverlaps(a.episodes[c.Peer], p) ||
+				slices.ContainsFunc(a.suspensions[c.Peer], func(s record.Sleep) bool { return s.Overlaps(p) })
 		})
 		slices.SortFunc(pauses, func(x, y span) int { return cmp.Compare(x.Start, y.Start) })
 		for n, p := range pauses {
@@ -267,5 +273,5 @@ func (a *auditor) measurePauses() {
 	for _, length := range lengths {
 		all.add(length)
 	}
-	a.result.MaxPause, a.result.P99Pause = all.percentile(100), all.percentile(99)
+	a.result.Pauses, a.result.MaxPause, a.result.P99Pause = len(lengths), all.percentile(100), all.percentile(99)
 }

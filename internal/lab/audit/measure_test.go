@@ -34,7 +34,7 @@ type scene struct {
 func newScene() *scene {
 	s := &scene{}
 	s.plan.Workload = &workload.Workload{Duration: sec(100), Limits: workload.Limits{
-		P99: sec(1), SlowP99: sec(6), Pause: sec(2), Converge: sec(60), SettledShare: 0.999,
+		P99: sec(1), SlowP99: sec(6), Pause: sec(2), Converge: sec(60), SettledShare: 0.999, HitP99: workload.Forever,
 	}}
 	s.run.Rig.HubCores, s.run.Drained = 2, sec(160)
 	for n := range 4 {
@@ -274,4 +274,67 @@ func TestOutageReportsThePaymentsThatItHit(t *testing.T) {
 	r, _ := s.judge()
 	require.Equal(t, Millis(sec(2)), r.Outages[0].HitP50)
 	require.Equal(t, Millis(sec(2)), r.Outages[0].HitP99)
+}
+
+func TestSuspensionsAndTheirClocks(t *testing.T) {
+	abrupt := func(peer int, start, end float64) record.Sleep {
+		return record.Sleep{Peer: peer, Span: during(start, end), Suspended: true, Abrupt: true}
+	}
+	for name, c := range map[string]struct {
+		sleeps       []record.Sleep
+		end, latency float64
+		class        Class
+	}{
+		"caught at the payee":        {[]record.Sleep{abrupt(1, 11, 61)}, 89, 79, Disturbed},
+		"caught, and then too slow":  {[]record.Sleep{abrupt(0, 11, 61)}, 91, -1, Disturbed},
+		"both ends, counted once":    {[]record.Sleep{abrupt(0, 11, 51), abrupt(1, 21, 61)}, 91, -1, Disturbed},
+		"later, so waking":           {[]record.Sleep{abrupt(1, 9, 14)}, 15, 1, Waking},
+		"later, and never woken":     {[]record.Sleep{abrupt(1, 9, 50)}, 51, -1, Waking},
+		"already out of time":        {[]record.Sleep{abrupt(0, 41, 50)}, 51, -1, Clear},
+		"an idle phone excuses none": {[]record.Sleep{{Peer: 1, Span: during(11, 61), Suspended: true}}, 62, -1, Clear},
+	} {
+		s := newScene()
+		s.run.Sleeps = c.sleeps
+		s.pay(10, c.end)
+		r, _ := s.judge()
+		want := sec(c.latency)
+		if c.latency < 0 {
+			want = workload.Forever
+		}
+		require.Equal(t, map[Class]Millis{c.class: Millis(want)}, r.P99, name)
+	}
+}
+
+func TestASuspensionExcusesOnlyItsOwnPause(t *testing.T) {
+	s := newScene()
+	s.run.Sleeps = []record.Sleep{{Peer: 1, Span: during(11, 30), Suspended: true}, {Peer: 2, Span: during(11, 30)}}
+	s.pause(1, false, 10, 30)
+	s.pause(2, true, 10, 13)
+	r, failures := s.judge()
+	require.Equal(t, Millis(sec(3)), r.MaxPause)
+	require.Contains(t, failures, "Channel 2 paused")
+}
+
+func TestAMachineThatGoesBadExcusesTenSecondsAtMost(t *testing.T) {
+	for kind, disturbed := range map[workload.FaultKind]int{workload.HungDisk: 1, workload.SlowCPU: 1, workload.SlowLink: 1, workload.Blind: 0} {
+		s := newScene()
+		s.run.Faults = []record.Fault{{Kind: kind, Machine: 1, Span: during(10, 60)}}
+		s.pay(19.9, 21)
+		s.pay(20.1, 21)
+		r, _ := s.judge()
+		require.Equal(t, []int{disturbed, 2 - disturbed}, []int{r.ClassPayments[Disturbed], r.ClassPayments[Clear]}, kind)
+	}
+}
+
+func TestPaymentsThatAnOutageHitAreHeldToTheirLimit(t *testing.T) {
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Pause, Machine: 1, Span: during(10, 20)}}
+	for range leastJudged {
+		s.pay(10.5, 13)
+	}
+	_, failures := s.judge()
+	require.NotContains(t, failures, " hit ")
+	s.plan.Limits.HitP99 = sec(2)
+	_, failures = s.judge()
+	require.Contains(t, failures, "the pause at 10.0 s hit is 2")
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"iter"
 	"regexp"
 	"slices"
@@ -131,6 +132,8 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 		from.peerGain, from.hubGain = from.peerGain-amount-fee, from.hubGain+amount+fee
 		to.peerGain, to.hubGain = to.peerGain+amount, to.hubGain-amount
 		a.result.HubForwardingIncome += int64(fee)
+	} else if last.Code == record.Undecided {
+		a.doubt(from, to, amount, fee)
 	}
 	if !last.Code.Retryable() && slices.ContainsFunc(from.pauses, func(p record.Pause) bool {
 		return !p.Hub && p.Start < last.Start && last.End < p.End
@@ -138,6 +141,26 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 		a.fail("Payment %d was sent during a pause of channel %d, and not refused as retryable", n, pay.From)
 	}
 	return paid && !pay.Reject || rejected
+}
+
+// suspendedFor reports whether the end of a period online caught the payment unfinished, with time left, on
+// one of its channels. The duration is for how much of the rest of its life an end was then suspended.
+func (a *auditor) suspendedFor(pay *workload.Payment, end time.Duration) (lost time.Duration, caught bool) {
+	if len(a.suspensions) == 0 {
+		return 0, false
+	}
+	both := slices.Concat(a.suspensions[a.channels[pay.From].Peer], a.suspensions[a.channels[pay.To].Peer])
+	slices.SortFunc(both, func(x, y record.Sleep) int { return cmp.Compare(x.Start, y.Start) })
+	var counted time.Duration
+	for _, s := range both {
+		if s.Start < pay.At || s.Start >= min(end, pay.Deadline()+lost) || !caught && !s.Abrupt {
+			continue
+		}
+		from := max(s.Start, counted)
+		counted = max(counted, min(s.End, end))
+		lost, caught = lost+max(0, counted-from), true
+	}
+	return lost, caught
 }
 
 // classify returns a payment's class and when its clock starts.
@@ -184,8 +207,12 @@ var names = regexp.MustCompile(`\w*\d\w*`)
 
 func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answered bool) {
 	end := sent.Attempts[len(sent.Attempts)-1].End
-	succeeded := answered && end <= pay.Deadline()
 	class, start := a.classify(pay, sent.Attempts)
+	lost, caught := a.suspendedFor(pay, end)
+	if caught {
+		class, start = Disturbed, pay.At
+	}
+	succeeded := answered && end <= pay.Deadline()+lost
 
 	a.result.Retries += len(sent.Attempts) - 1
 	for _, attempt := range sent.Attempts {

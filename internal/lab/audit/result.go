@@ -62,6 +62,7 @@ type Result struct {
 
 	MaxPause           Millis  `json:"max_pause_ms"`
 	P99Pause           Millis  `json:"p99_pause_ms"`
+	Pauses             int     `json:"pauses_judged"`
 	MaxConverge        float64 `json:"max_converge_s"`
 	Drain              float64 `json:"drain_s"`
 	Settlements        int     `json:"settlements"`
@@ -71,9 +72,14 @@ type Result struct {
 	Misbehaviours      int     `json:"misbehaviours"`
 	CommitmentsChecked int     `json:"commitments_checked"`
 
-	Scrapes int `json:"scrapes"`
-	Events  int `json:"events"`
-	Wakes   int `json:"wakes"`
+	Balances           Balances `json:"balances,omitzero"`
+	UnfinishedChannels int      `json:"unfinished_channels"`
+	UnfinishedWallets  int      `json:"unfinished_wallets"`
+
+	Suspensions int `json:"suspensions"`
+	Scrapes     int `json:"scrapes"`
+	Events      int `json:"events"`
+	Wakes       int `json:"wakes"`
 
 	Faults         int   `json:"faults"`
 	Reorgs         int   `json:"reorgs"`

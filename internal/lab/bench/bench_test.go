@@ -86,13 +86,46 @@ func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
 
 	var honest bytes.Buffer
 	require.NoError(t, gob.NewEncoder(&honest).Encode(b.Record))
-	for _, d := range doctorings {
+	judge := func(doctor func(*record.Run)) *audit.Result {
 		var run record.Run
 		require.NoError(t, gob.NewDecoder(bytes.NewReader(honest.Bytes())).Decode(&run))
-		d.doctor(&run)
-		result := audit.Judge(b.Plan, &run, slices.Values([]record.Page{run.Page}))
+		doctor(&run)
+		return audit.Judge(b.Plan, &run, slices.Values([]record.Page{run.Page}))
+	}
+	require.Equal(t, audit.Exact, result.Balances)
+	checkUndrained(t, judge)
+	for _, d := range doctorings {
+		result := judge(d.doctor)
 		require.False(t, result.Pass, d.want)
 		require.Contains(t, strings.Join(result.Failures, "\n"), d.want)
+	}
+}
+
+// checkUndrained sees the audit tell money that was still moving from money that is wrong.
+func checkUndrained(t *testing.T, judge func(func(*record.Run)) *audit.Result) {
+	// unanswer takes the answer from a payment that went through, and returns its payee's end.
+	unanswer := func(r *record.Run) *op.Channel {
+		s := paid(r)
+		r.Unfinished, lastAttempt(s).Code = "1 payment", record.Undecided
+		return &find(r.Finals, func(f record.Snapshot) bool { return !f.Hub && f.Channel.ID == r.Channels[r.Scheduled[s.Number].To].ID }).Channel
+	}
+	unlock := func(r *record.Run) {
+		r.Unfinished, r.Splices[0].Changes, r.Splices[0].Stored.Status = "1 splice", nil, op.SpliceQueued
+	}
+	for i, c := range []struct {
+		want   audit.Balances
+		doctor func(*record.Run)
+	}{
+		{audit.Unfinished, func(r *record.Run) { unanswer(r) }},
+		{audit.Unfinished, unlock},
+		{audit.Wrong, func(r *record.Run) { unanswer(r).Local++ }},
+		{audit.Wrong, func(r *record.Run) { unanswer(r); r.HubWallet.Spendable-- }},
+		{audit.Wrong, func(r *record.Run) { unanswer(r); r.Unfinished = "" }},
+		{audit.Wrong, func(r *record.Run) { r.Unfinished = "1 fault"; r.Finals[0].Channel.Local-- }},
+	} {
+		result := judge(c.doctor)
+		require.False(t, result.Pass)
+		require.Equal(t, c.want, result.Balances, "case %d: %q", i, result.Failures)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
 )
 
@@ -32,6 +33,7 @@ type crowd struct {
 	hands []*hand
 	// holders has each peer's hand, or nil if another host runs it.
 	holders  []*hand
+	byID     map[ln.NodeID]*hand
 	channels []record.Channel
 	// onDuty ends with the drain.
 	onDuty  context.Context
@@ -41,7 +43,7 @@ type crowd struct {
 }
 
 func newCrowd(b *Bench, index int) *crowd {
-	c := &crowd{host: newHost(b, fmt.Sprint("peers-host-", index)), index: index, holders: make([]*hand, len(b.Plan.Peers))}
+	c := &crowd{host: newHost(b, fmt.Sprint("peers-host-", index)), index: index, byID: map[ln.NodeID]*hand{}, holders: make([]*hand, len(b.Plan.Peers))}
 	own, lone := share(len(c.holders), index, b.PeerHosts), share(b.LonePeers, index, b.PeerHosts)
 	shared := cmp.Or(share(b.PeerProcesses, index, b.PeerHosts), max(ceilDiv(len(b.peerCPUs), 4), ceilDiv(own-lone, peersPerProcess)))
 	shared = min(shared, own-lone)
@@ -137,11 +139,15 @@ func (c *crowd) startPeers(ctx context.Context) error {
 		return err
 	}
 	access, err := chainAt.Await(ctx, c.board, only)
-	if err == nil && c.LonePeers > 0 {
-		access, err = access.Relay(c.whole)
-	}
 	if err != nil {
 		return err
+	}
+	if c.LonePeers > 0 {
+		relay, err := access.Relay(c.whole)
+		if err != nil {
+			return err
+		}
+		access = relay.Access
 	}
 	err = inParallel(ctx, len(c.hands), callsAtOnce, func(_ context.Context, i int) (err error) {
 		h := c.hands[i]
@@ -153,7 +159,10 @@ func (c *crowd) startPeers(ctx context.Context) error {
 		return err
 	}
 	parts, err := askEach(ctx, c.hands, peers.Start, func(h *hand) peers.Config {
-		return peers.Config{Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access, TapAll: c.Outside || len(c.file.Faults) > 0}
+		return peers.Config{
+			Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access,
+			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions,
+		}
 	})
 	if err != nil {
 		return err
@@ -161,6 +170,9 @@ func (c *crowd) startPeers(ctx context.Context) error {
 	all := map[int]peers.Identity{}
 	for _, part := range parts {
 		maps.Copy(all, part)
+	}
+	for peer, identity := range all {
+		c.byID[identity.ID] = c.holders[peer]
 	}
 	return identities.Post(ctx, c.board, c.index, all)
 }
@@ -235,6 +247,9 @@ func (c *crowd) brief(ctx context.Context) (err error) {
 		c.spawn(c.profile)
 		c.duty(c.keepTally)
 		c.duty(c.readSamples)
+		if c.file.HeedsWakes() {
+			c.duty(c.notify)
+		}
 		c.playFaults()
 		return nil
 	})
@@ -265,6 +280,26 @@ func (c *crowd) keepTally(ctx context.Context) error {
 		}
 		n++
 		return false, tallies.Post(ctx, c.board, fmt.Sprint(c.index, n), t)
+	})
+}
+
+// notify passes the hub's wake events on to this host's phones.
+func (c *crowd) notify(ctx context.Context) error {
+	return pushes.Follow(ctx, c.board, func(p push) error {
+		own := map[*hand][]peers.Wake{}
+		for _, w := range p.Wakes {
+			if h := c.byID[w.Peer]; h != nil {
+				own[h] = append(own[h], w)
+			}
+		}
+		// One slow process must not hold up the phones of the others.
+		for h, wakes := range own {
+			c.duty(func(ctx context.Context) error {
+				_, err := peers.Notify.Call(ctx, h.child, wakes)
+				return err
+			})
+		}
+		return nil
 	})
 }
 

@@ -189,8 +189,7 @@ const (
 // push is what the hub's event stream has brought since the last, up to Cursor.
 type push struct {
 	Events int
-	// Wakes has the peer of each wake event.
-	Wakes  []ln.NodeID
+	Wakes  []peers.Wake
 	Cursor string
 }
 

@@ -103,6 +103,9 @@ func (l *lead) gather(ctx context.Context) (err error) {
 		Hosts: 1, LonePeers: l.LonePeers, Replicas: min(3, l.HubMachines), OnionBytes: onion.ShortSize,
 		FileSystem: kinds(func(h hubHost) string { return h.FileSystem }), Curve: kinds(func(h hubHost) string { return h.Curve }),
 	}
+	if l.FullOnions {
+		l.run.Rig.OnionBytes = onion.PaymentSize
+	}
 	if l.Role == Lead {
 		l.run.Rig.Hosts += l.HubMachines + l.PeerHosts
 	}

@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
 )
 
 // machine is a hub host: one part of the hub, across the lives of its process.
@@ -40,8 +41,8 @@ type machine struct {
 	access                 hub.Access
 	started, paused, leads bool
 	// Faults can overlap, so these count or list the ones in force.
-	off, partitions, shut int
-	flushes               []time.Duration
+	off, shut   int
+	afflictions []fault
 	// abandoned says that a fault has taken some machine for good.
 	abandoned bool
 	// office is nil unless the operator works here, and ends when that is no longer so.
@@ -112,6 +113,7 @@ func (m *machine) join(ctx context.Context) (err error) {
 		return err
 	}
 	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers}
+	m.config.MayLag, m.config.MayStall = m.file.Has(workload.SlowLink), m.file.Has(workload.Blind)
 	for _, h := range hubs {
 		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)
 	}
@@ -136,7 +138,12 @@ func (m *machine) setUpClock(ctx context.Context) (err error) {
 }
 
 // usable reports whether the machine can answer for the hub. It needs mu.
-func (m *machine) usable() bool { return m.started && !m.paused && m.partitions == 0 }
+func (m *machine) usable() bool { return m.started && !m.paused && !m.suffers(workload.Partition) }
+
+// suffers needs mu.
+func (m *machine) suffers(kind workload.FaultKind) bool {
+	return slices.ContainsFunc(m.afflictions, func(f fault) bool { return f.Kind == kind })
+}
 
 // alter changes the machine's fields.
 func (m *machine) alter(change func()) {
@@ -166,7 +173,14 @@ func (m *machine) condition(ctx context.Context, change func()) error {
 	var c hub.Conditions
 	m.alter(func() {
 		change()
-		c = hub.Conditions{Flush: slices.Max(append(m.flushes, 0)), Partitioned: m.partitions > 0, Shut: m.shut > 0}
+		c = hub.Conditions{Partitioned: m.suffers(workload.Partition), Hung: m.suffers(workload.HungDisk), Blind: m.suffers(workload.Blind), Shut: m.shut > 0}
+		for _, f := range m.afflictions {
+			if f.Kind == workload.SlowDisk {
+				c.Flush = max(c.Flush, f.Write)
+			} else if f.Kind == workload.SlowLink {
+				c.Lag = max(c.Lag, f.Delay)
+			}
+		}
 	})
 	child := m.awake()
 	if child == nil {

@@ -20,6 +20,7 @@ const (
 	// rollbackAge is how old a disk is that has been rolled back, give or take imageEvery.
 	rollbackAge = 30 * time.Second
 	imageEvery  = 500 * time.Millisecond
+	cpuSlice    = 20 * time.Millisecond
 	// recountPoll is how often a machine whose door is shut looks whether it may open.
 	recountPoll = 20 * time.Millisecond
 )
@@ -64,6 +65,9 @@ func (m *machine) playFault(ctx context.Context, f fault) error {
 	if err := strikes.Of(f.number).Post(ctx, m.board, m.name, did); err != nil || f.For == workload.Forever {
 		return err
 	}
+	if f.Kind == workload.SlowCPU {
+		m.starve(ctx, f)
+	}
 	switch err := m.awaitEnd(ctx, f); {
 	case err != nil:
 		return err
@@ -84,22 +88,33 @@ func (m *machine) change(ctx context.Context, change func()) error {
 // afflict starts or ends a fault that leaves the process its memory.
 func (m *machine) afflict(ctx context.Context, f fault, on bool) error {
 	return m.change(ctx, func() {
-		switch {
-		case f.Kind == workload.SlowDisk && on:
-			m.flushes = append(m.flushes, f.Write)
-		case f.Kind == workload.SlowDisk:
-			i := slices.Index(m.flushes, f.Write)
-			m.flushes = slices.Delete(m.flushes, i, i+1)
-		case f.Kind == workload.Partition && on:
-			m.partitions++
-		case f.Kind == workload.Partition:
-			m.partitions--
-		case m.child != nil:
+		if m.afflictions = slices.DeleteFunc(m.afflictions, func(o fault) bool { return o.number == f.number }); on {
+			m.afflictions = append(m.afflictions, f)
+		}
+		if f.Kind == workload.Pause && m.child != nil {
 			m.child.Freeze(on)
 			m.paused = on
 		}
-		m.leads = m.leads && f.Kind == workload.SlowDisk
+		m.leads = m.leads && f.Kind != workload.Pause && f.Kind != workload.Partition
 	})
+}
+
+// starve lets the process run for only the fault's share of each cpuSlice, until the fault ends.
+func (m *machine) starve(ctx context.Context, f fault) {
+	freeze := func(frozen bool) {
+		m.locked(func() {
+			if m.child != nil && !m.paused {
+				m.child.Freeze(frozen)
+			}
+		})
+	}
+	defer freeze(false)
+	runs := time.Duration(f.Share * float64(cpuSlice))
+	for at := m.clock.Now(); at+runs < f.span.End && m.clock.Until(ctx, at+runs); at = m.clock.Now() {
+		freeze(true)
+		m.clock.Until(ctx, min(at+cpuSlice, f.span.End))
+		freeze(false)
+	}
 }
 
 // powerOff ends the process, and leaves it the disk that the kind of fault calls for. It returns how
@@ -209,7 +224,7 @@ func (m *machine) forgetImages() (err error) {
 
 // keepImages notes what is on the disk, if the workload has a rollback. The first is of a started node.
 func (m *machine) keepImages(ctx context.Context) error {
-	if !slices.ContainsFunc(m.file.Faults, func(f workload.Fault) bool { return f.Kind == workload.Rollback }) {
+	if !m.file.Has(workload.Rollback) {
 		return nil
 	}
 	return poll(ctx, imageEvery, func() (bool, error) {

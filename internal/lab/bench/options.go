@@ -37,6 +37,8 @@ type Shape struct {
 	Close int
 	// Outside says that hub hosts will be failed from outside, so the lab is to record their outages as faults.
 	Outside bool
+	// FullOnions has the peers pay with the standard onion.
+	FullOnions bool
 }
 
 // Options is what is chosen at run time.

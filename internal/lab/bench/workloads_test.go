@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 )
@@ -48,8 +49,12 @@ func TestWorkloads(t *testing.T) {
 			require.Equal(t, 8, result.Closed)
 			require.Equal(t, len(b.Plan.Faults), result.Faults)
 			require.Positive(t, result.Reconnections)
-			if name == "quick.toml" {
+			switch name {
+			case "quick.toml":
+				require.GreaterOrEqual(t, result.Pauses, len(b.Plan.Waves[0].Members)-1)
 				return
+			case "pocketed.toml":
+				checkPocketed(t, b, result)
 			}
 			// A misbehaviour whose step never came, or a reorg with nothing to swap, would prove nothing.
 			bad := 0
@@ -63,6 +68,29 @@ func TestWorkloads(t *testing.T) {
 			}
 		})
 	}
+}
+
+// checkPocketed sees that the run had phones which nothing but the hub's events can have woken.
+func checkPocketed(t *testing.T, b *Bench, result *audit.Result) {
+	asleep := map[int]bool{}
+	for _, m := range b.Plan.Waves[0].Members {
+		asleep[b.Plan.Channels[m.Channel].Peer] = m.Asleep
+	}
+	var fromSuspension, fromSleep int
+	for _, s := range b.Record.Sleeps {
+		if s.End < b.Plan.Waves[0].At || s.End >= b.Plan.Duration || b.Plan.Peers[s.Peer].InSession(s.End) {
+			continue
+		}
+		if s.Suspended {
+			fromSuspension++
+		} else if asleep[s.Peer] {
+			fromSleep++
+		}
+	}
+	require.Positive(t, fromSuspension)
+	require.Positive(t, fromSleep)
+	require.LessOrEqual(t, fromSuspension+fromSleep, result.Wakes)
+	require.Equal(t, len(b.Plan.Waves[0].Members), result.LargestSettlement)
 }
 
 func TestWorkloadsCoverTheFormat(t *testing.T) {
@@ -86,7 +114,7 @@ func TestWorkloadsCoverTheFormat(t *testing.T) {
 			}
 		}
 	}
-	want := strings.Split("kill,pause,partition,slow_disk,wipe,rollback,drop,one,settler,all,for ever true,reorg 1,reorg 2,"+
+	want := strings.Split("kill,pause,partition,slow_disk,wipe,rollback,drop,slow_cpu,slow_link,hung_disk,blind,one,settler,all,for ever true,reorg 1,reorg 2,"+
 		"pick again,pick busiest,winner newest true,winner oldest true,winner random true", ",")
 	for step := range strings.FieldsSeq("quiesce build commit_sig input_sig broadcast locked") {
 		want = append(want, "false "+step, "stall "+step, "vanish "+step)

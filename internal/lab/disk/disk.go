@@ -34,6 +34,8 @@ type Disk struct {
 	// flushing lets a slow disk do one flush at a time.
 	flushing  sync.Mutex
 	flushTime atomic.Int64
+	// hung is nil unless flushes wait for it to be closed.
+	hung atomic.Pointer[chan struct{}]
 
 	mu sync.Mutex
 	// named is what the program sees, and durable what a power cut would leave.
@@ -76,6 +78,15 @@ func (d *Disk) track(path string, size int64) (*inode, error) {
 // Slow makes every flush take at least that long, one at a time. Zero ends it.
 func (d *Disk) Slow(flush time.Duration) { d.flushTime.Store(int64(flush)) }
 
+// Hang keeps every flush from completing or failing, or lets them go on.
+func (d *Disk) Hang(hung bool) {
+	if hung {
+		d.hung.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if over := d.hung.Swap(nil); over != nil {
+		close(*over)
+	}
+}
+
 // flush runs the real one, and then marks what it has made durable. Without power it never returns.
 func (d *Disk) flush(real, mark func() error) error {
 	var due time.Time
@@ -88,6 +99,9 @@ func (d *Disk) flush(real, mark func() error) error {
 		return err
 	}
 	time.Sleep(time.Until(due))
+	if over := d.hung.Load(); over != nil {
+		<-*over
+	}
 	d.mu.Lock()
 	if d.off {
 		d.mu.Unlock()

@@ -162,3 +162,15 @@ func TestOverwritingIsRefused(t *testing.T) {
 	_, err = f.Write([]byte("x"))
 	require.ErrorIs(t, err, errOverwrite)
 }
+
+func TestAHungFlushWaitsForTheDisk(t *testing.T) {
+	b := newBed(t)
+	f := b.flushed("log", "a")
+	b.Hang(true)
+	b.write(f, "b")
+	done := make(chan error, 1)
+	go func() { done <- f.SyncData() }()
+	require.Never(t, func() bool { return len(done) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
+	b.Hang(false)
+	require.NoError(t, <-done)
+}

@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/disk"
+	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
@@ -33,6 +34,10 @@ type Conditions struct {
 	Flush time.Duration
 	// Partitioned cuts it off from the other machines, and Shut keeps new peers waiting.
 	Partitioned, Shut bool
+	// Lag is added each way to its traffic with the other machines.
+	Lag time.Duration
+	// Hung keeps its flushes from ending, and Blind its chain server from learning of blocks.
+	Hung, Blind bool
 }
 
 // Sight is a machine as it is now, and its events since it was last looked at.
@@ -55,7 +60,10 @@ type machine struct {
 	setup      daemon.Setup
 	disk       *disk.Disk
 	mesh, door wan.Gate
-	watcher    record.Watcher
+	lag        wan.Lag
+	// relay is nil unless its chain server may stall.
+	relay   *miner.Relay
+	watcher record.Watcher
 	// host is nil until the node has started.
 	host atomic.Pointer[replica.Host]
 }
@@ -101,7 +109,12 @@ func Register(s *proc.Server) {
 		m.disk.Slow(c.Flush)
 		m.mesh.Set(c.Partitioned)
 		m.door.Set(c.Shut)
-		return proc.None{}, nil
+		m.lag.Set(c.Lag)
+		m.disk.Hang(c.Hung)
+		if m.relay == nil {
+			return proc.None{}, nil
+		}
+		return proc.None{}, m.relay.Stall(c.Blind)
 	})
 	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
 	Cut.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Cut() })
@@ -156,7 +169,7 @@ func behind(host *replica.Host) string {
 
 // mount makes the machine's directory as `spliced init` would, or reads the one that is there, and puts
 // the lab's disk under its data.
-func (m *machine) mount(_ context.Context, cfg Config) (_ proc.None, err error) {
+func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error) {
 	if cfg.Format {
 		if err := cmp.Or(os.RemoveAll(string(cfg.Dir)), cfg.Dir.Create(cfg.settings(), cfg.secrets())); err != nil {
 			return proc.None{}, err
@@ -164,6 +177,12 @@ func (m *machine) mount(_ context.Context, cfg Config) (_ proc.None, err error) 
 	}
 	if m.setup, err = daemon.Load(cfg.Dir); err != nil {
 		return proc.None{}, err
+	}
+	if cfg.MayStall {
+		if m.relay, err = cfg.Chain.Relay(ctx); err != nil {
+			return proc.None{}, err
+		}
+		m.relay.Configure(m.setup.Config)
 	}
 	m.config, m.watcher.Machine = cfg, cfg.Self
 	m.disk, err = disk.Mount(cfg.Dir.Data())
@@ -182,6 +201,9 @@ func (m *machine) start(ctx context.Context) (*daemon.Daemon, error) {
 			return nil, err
 		}
 		hw.Mesh = m.mesh.Listener(listener)
+		if cfg.MayLag {
+			hw.Mesh, hw.DialMesh = m.lag.Listener(hw.Mesh), m.lag.Dialer(hw.DialMesh)
+		}
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: setup.Config.Level()}))
 	d, err := setup.Start(ctx, log, m.watcher.Observe)

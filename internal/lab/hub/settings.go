@@ -21,6 +21,8 @@ type Config struct {
 	// Workers is zero for the default.
 	Shards, Workers int
 	Chain           miner.Access
+	// MayLag and MayStall put in the way what those conditions need, which costs a run that has neither.
+	MayLag, MayStall bool
 }
 
 // settings are those of `spliced init --hub`, but for where things are. docs/lab.md lists the overrides.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,11 +17,14 @@ const (
 	maxBody   = 64 << 20
 )
 
-// relay passes calls on to the chain, and fetches each block once.
-type relay struct {
-	url    string
-	client http.Client
-	blocks sync.Map // a request to the function that returns its reply
+// Relay passes calls on to the chain, and fetches each block once.
+type Relay struct {
+	// Access is the way to the relay.
+	Access
+	stalled atomic.Pointer[tips]
+	url     string
+	client  http.Client
+	blocks  sync.Map // a request to the function that returns its reply
 }
 
 type reply struct {
@@ -30,23 +34,23 @@ type reply struct {
 
 // Relay serves the chain on loopback until the context ends. Without it, each of a host's many
 // processes would fetch every block over the network.
-func (a Access) Relay(ctx context.Context) (Access, error) {
+func (a Access) Relay(ctx context.Context) (*Relay, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return a, err
+		return nil, err
 	}
-	r := &relay{url: a.URL, client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}, Timeout: time.Minute}}
+	r := &Relay{Access: a, url: a.URL, client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}, Timeout: time.Minute}}
+	r.URL = "http://" + listener.Addr().String()
 	server := &http.Server{Handler: r}
 	go server.Serve(listener) //nolint:errcheck // it ends by Close, and the nodes would report any other end
 	context.AfterFunc(ctx, func() {
 		server.Close()
 		r.client.CloseIdleConnections()
 	})
-	a.URL = "http://" + listener.Addr().String()
-	return a, nil
+	return r, nil
 }
 
-func (r *relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+func (r *Relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxBody))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -68,11 +72,14 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		fetch = shared.(func() reply)
 	}
 	got := fetch()
+	if old := r.stalled.Load(); old != nil {
+		got.body = old.rewrite(body, got.body)
+	}
 	w.WriteHeader(got.status)
 	_, _ = w.Write(got.body) // a node that has gone asks again
 }
 
-func (r *relay) forward(password string, body []byte) reply {
+func (r *Relay) forward(password string, body []byte) reply {
 	request, err := http.NewRequest(http.MethodPost, r.url, bytes.NewReader(body))
 	if err != nil {
 		return reply{status: http.StatusBadGateway}

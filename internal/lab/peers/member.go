@@ -3,6 +3,7 @@ package peers
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
@@ -22,6 +23,8 @@ type member struct {
 	status op.SpliceStatus
 	// acted says that it has misbehaved as the schedule told it to.
 	acted bool
+	// lodged says that it is to sleep, and that the hub has its request.
+	lodged bool
 	// earlier and later are the same channel's neighbouring requests, if it has any.
 	earlier, later *member
 	// offered is what it last put up for a settlement.
@@ -44,6 +47,14 @@ func spliceKey(s *record.Splice) string {
 
 func (m *member) finished() bool {
 	return m.status == op.SpliceLocked || m.status == op.SpliceCancelled || m.status == op.SpliceFailed
+}
+
+// connectAt is when its user opens the app.
+func (m *member) connectAt() time.Duration {
+	if m.plan.Asleep {
+		return m.plan.AskAt - memberLead
+	}
+	return m.wave.At - memberLead
 }
 
 func (p *peer) splicesIn() bool {
@@ -74,11 +85,37 @@ func (p *peer) ask(m *member) {
 		})
 		return err
 	})
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if m.Asked = asked; asked.Code != "" {
-		m.status = op.SpliceFailed
+	p.locked(func() {
+		if m.Asked = asked; asked.Code != "" {
+			m.status = op.SpliceFailed
+		}
+	})
+	if m.plan.Asleep {
+		p.must("see its request reach the hub", func() error { return p.lodge(m) })
 	}
+}
+
+// lodge lets a member go to sleep once its request has left on a live link.
+func (p *peer) lodge(m *member) error {
+	for ; ; p.clock().Until(p.ctx, p.clock().Now()+recheck) {
+		channels, err := p.node().ListChannels(p.ctx, &op.ListChannels{})
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(channels, func(c op.Channel) bool { return c.ID == p.channel(m.Channel).ID && c.Online && c.Synced }) {
+			break
+		}
+	}
+	p.clock().Until(p.ctx, p.clock().Now()+p.RTT+recheck)
+	p.locked(func() { m.lodged = true })
+	p.poke()
+	return nil
+}
+
+// sawCandidate lets a member go back to sleep. It needs mu.
+func (p *peer) sawCandidate() {
+	p.summons.until = 0
+	p.poke()
 }
 
 func (p *peer) spliceChanged(e *op.Splice) {

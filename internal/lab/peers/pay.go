@@ -106,15 +106,18 @@ func (p *peer) pay(pay *workload.Payment) {
 	request := &op.Pay{
 		Key: strconv.Itoa(pay.Number), Payee: to.Peer, Amount: pay.Amount.Msat(),
 		Hash: record.Preimage(p.plan.Seed, pay.Number).Hash(), Secret: record.Derive(p.plan.Seed, "secret", pay.Number),
-		Hints: [][]ln.Hop{{to.Hint}}, ShortOnion: true, FeeLimit: to.Hint.Policy.Fee(pay.Amount.Msat()),
+		Hints: [][]ln.Hop{{to.Hint}}, ShortOnion: !p.fullOnions, FeeLimit: to.Hint.Policy.Fee(pay.Amount.Msat()),
 		Channel:    p.channel(int(pay.From)).PeerAlias,
 		FinalDelta: uint32((p.plan.Duration+p.plan.Limits.Converge-pay.At)/p.plan.Chain.BlockEvery) + spareBlocks,
 	}
 	sent := record.Sent{Number: pay.Number, Attempts: make([]record.Call, 0, 1)}
-	outcome := &p.unpaid
+	outcome, lostBefore := &p.unpaid, p.freezer.lostSoFar()
+	// deadline waits for the phone to run, and allows for the time that it did not.
+	deadline := func() time.Duration { return pay.Deadline() + p.freezer.wait(p.ctx.Done()) - lostBefore }
 	for wait := firstRetry; ; wait = min(2*wait, longestRetry) {
 		attempt, err := p.clock().Time(func() error {
 			answer, err := p.node().Pay(p.ctx, request)
+			p.freezer.wait(p.ctx.Done())
 			if err != nil {
 				return err
 			}
@@ -130,7 +133,7 @@ func (p *peer) pay(pay *workload.Payment) {
 			break
 		}
 		next := attempt.End + time.Duration(float64(wait)*(1+retryJitter*(2*rand.Float64()-1)))
-		if !attempt.Code.Retryable() || next > pay.Deadline() || !p.clock().Until(p.ctx, next) || p.now() > pay.Deadline() {
+		if !attempt.Code.Retryable() || next > deadline() || !p.clock().Until(p.ctx, next) || deadline() < p.now() {
 			sent.Reason = err.Error()
 			break
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,10 +19,6 @@ import (
 )
 
 const (
-	// wokenFor is how long a phone that was woken stays once it is idle.
-	wokenFor = 5 * time.Second
-	// memberLead is how long before its wave a member connects.
-	memberLead = 10 * time.Second
 	// recheck is how often to look for something that raises no event.
 	recheck = 100 * time.Millisecond
 	// maxErrors bounds the errors that one process reports.
@@ -39,6 +34,7 @@ type peer struct {
 	running atomic.Pointer[node.Node]
 	members []*member
 	poked   bell.Bell
+	freezer freezer
 
 	mu sync.Mutex
 	// due holds the unfinished payments to and from the peer, from a little before their time.
@@ -54,6 +50,7 @@ type peer struct {
 	stalled, gone time.Duration
 	// vanished says that its node has yet to restart.
 	vanished bool
+	summons  summons
 	// heard is what has passed on each channel, if the peer is tapped.
 	heard map[ln.ChannelID]*transcript
 }
@@ -129,6 +126,8 @@ func (p *peer) observe(event any) {
 }
 
 func (p *peer) dial(ctx context.Context, addr string) (net.Conn, error) {
+	// A dial that a suspension cuts across finds its time gone.
+	p.freezer.wait(p.ctx.Done())
 	var conn *wan.Conn
 	conn, err := wan.Dial(ctx, addr, p.RTT, func() {
 		p.mu.Lock()
@@ -144,6 +143,9 @@ func (p *peer) dial(ctx context.Context, addr string) (net.Conn, error) {
 	p.connections.Add(1)
 	p.mu.Lock()
 	p.conns[conn] = p.now()
+	if p.freezer.frozen() {
+		conn.Freeze()
+	}
 	gone := p.now() < p.gone
 	p.mu.Unlock()
 	if gone {
@@ -151,104 +153,4 @@ func (p *peer) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, errors.New("the peer has no network")
 	}
 	return conn, nil
-}
-
-// poke makes attend look again.
-func (p *peer) poke() { p.poked.Ring() }
-
-// outlook is whether a peer has a reason to be online.
-type outlook struct {
-	now time.Duration
-	// It connects if it is called or woken. Once online it also stays while it is busy.
-	called, woken, busy bool
-	gone, vanished      bool
-	// until is when any of that may next change by itself.
-	until time.Duration
-}
-
-// reached reports whether t has come, and otherwise looks again then.
-func (o *outlook) reached(t time.Duration) bool {
-	if t > o.now {
-		o.until = min(o.until, t)
-	}
-	return t <= o.now
-}
-
-// look weighs the peer's reasons to be online. wasWoken says that it last connected for a payment.
-func (p *peer) look(wasWoken bool) outlook {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	o := outlook{now: p.now(), until: workload.Forever}
-	o.gone, o.vanished = !o.reached(p.gone), p.vanished
-	o.called = o.reached(p.plan.Duration)
-	for _, s := range p.Sessions {
-		o.called = o.reached(s.Start) && !o.reached(s.End) || o.called
-	}
-	for _, m := range p.members {
-		o.called = !m.finished() && o.reached(m.wave.At-memberLead) || o.called
-	}
-	if o.called {
-		return o
-	}
-	for _, pay := range p.due {
-		if o.reached(pay.At) && !o.reached(pay.Deadline()) {
-			o.busy = true
-			o.woken = o.reached(pay.At+pay.Wake) || o.woken
-		}
-	}
-	// A peer that returns from a stall or an absence stays long enough to be seen converging.
-	away := max(p.stalled, p.gone)
-	o.busy = o.busy || away > 0 && !o.reached(away+wokenFor) || wasWoken && !o.reached(p.lastBusy+wokenFor)
-	return o
-}
-
-// attend connects and disconnects the peer. It alone does, so those calls are in order.
-func (p *peer) attend() {
-	awake, dialling, wasWoken := true, true, false
-	var left time.Duration
-	timer := time.NewTimer(0)
-	for {
-		o := p.look(wasWoken)
-		switch {
-		case !awake && (o.called || o.woken):
-			awake, wasWoken = true, !o.called
-			p.note(func() {
-				p.log.Sleeps = append(p.log.Sleeps, record.Sleep{Peer: p.number, Span: workload.Span{Start: left, End: o.now}})
-			})
-		case awake && !o.called && !o.busy:
-			if !p.atRest() {
-				o.until = p.clock().Now() + recheck
-			} else if o = p.look(wasWoken); !o.called && !o.busy {
-				awake, left = false, o.now
-			}
-		}
-		if o.vanished {
-			p.locked(func() { p.vanished = false })
-			p.must("restart", p.restart)
-		}
-		if want := awake && !o.gone; want != dialling {
-			dialling = want
-			p.must("connect or disconnect", func() error {
-				if want {
-					return p.node().Connect(p.ctx, &op.Connect{Peer: p.hub.ID, Addrs: p.hub.Addrs})
-				}
-				return p.node().Disconnect(p.ctx, &op.Disconnect{Peer: p.hub.ID})
-			})
-		}
-		timer.Reset(o.until - p.clock().Now())
-		select {
-		case <-timer.C:
-		case <-p.poked:
-		case <-p.ctx.Done():
-			return
-		}
-	}
-}
-
-// atRest reports whether the peer's last payment has left both commitments.
-func (p *peer) atRest() bool {
-	channels, err := p.node().ListChannels(p.ctx, &op.ListChannels{})
-	return err == nil && !slices.ContainsFunc(channels, func(c op.Channel) bool {
-		return c.HTLCs > 0 || !c.Settled || len(c.Candidates) > 0
-	})
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Chain         miner.Access
 	// TapAll has the messages of every peer followed, and not only those of members.
 	TapAll bool
+	// FullOnions has them pay with the standard onion.
+	FullOnions bool
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -108,6 +110,8 @@ const (
 	Brief proc.Method[map[int]*record.Channel, proc.None] = "brief"
 	// Begin starts to follow the schedule.
 	Begin proc.Method[record.Clock, proc.None] = "begin"
+	// Notify passes on wake events of the hub.
+	Notify proc.Method[[]Wake, proc.None] = "notify"
 	// Poll answers at once.
 	Poll proc.Method[proc.None, Progress] = "poll"
 	// Took counts the members that have taken a step.
@@ -147,12 +151,14 @@ type process struct {
 	// peers is by their numbers, and owners by those of their channels.
 	peers, owners map[int]*peer
 	// members has the peers that are in a wave.
-	members  []*peer
-	watcher  record.Watcher
-	hub      Hub
-	miners   *simchain.Control
-	tapAll   bool
-	channels map[int]*record.Channel
+	members []*peer
+	// pocketed has those that are ever woken by the hub's events.
+	pocketed           map[ln.NodeID]*peer
+	watcher            record.Watcher
+	hub                Hub
+	miners             *simchain.Control
+	tapAll, fullOnions bool
+	channels           map[int]*record.Channel
 	// begun is nil until the run begins.
 	begun atomic.Pointer[record.Clock]
 	// ctx ends when the run is collected, and tasks counts the goroutines that it ends.
@@ -169,7 +175,8 @@ type process struct {
 
 // Register sets up the process.
 func Register(s *proc.Server) {
-	p := &process{peers: map[int]*peer{}, owners: map[int]*peer{}, pages: map[int]*record.Packed{}, watcher: record.Watcher{Machine: record.AtPeer}}
+	p := &process{peers: map[int]*peer{}, owners: map[int]*peer{}, pocketed: map[ln.NodeID]*peer{},
+		pages: map[int]*record.Packed{}, watcher: record.Watcher{Machine: record.AtPeer}}
 	p.log.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	Start.Handle(s, p.start)
@@ -178,6 +185,7 @@ func Register(s *proc.Server) {
 	ListChannels.Handle(s, p.listChannels)
 	Brief.Handle(s, p.brief)
 	Begin.Handle(s, p.begin)
+	Notify.Handle(s, p.wake)
 	Poll.Handle(s, p.poll)
 	Snapshots.Handle(s, p.snapshots)
 	TakePage.Handle(s, p.takePage)
@@ -195,7 +203,7 @@ func Register(s *proc.Server) {
 }
 
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
-	p.plan, p.payments, p.tapAll = cfg.Part, cfg.Payments, cfg.TapAll
+	p.plan, p.payments, p.tapAll, p.fullOnions = cfg.Part, cfg.Payments, cfg.TapAll, cfg.FullOnions
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	settings := config.Default(config.Phone)
 	if cfg.Chain.Configure(settings); len(p.plan.Peers) == 1 {
@@ -220,6 +228,9 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 		c := &peer.config
 		c.Host, c.Tenant, c.Chain, c.NoHistory = host, uint32(tenant), source, true
 		c.Dial, c.Tap, c.Observer, c.Log = peer.dial, peer.tap, peer.observe, log.With("peer", n)
+		if peer.Suspends() {
+			peer.freezer.fit(c)
+		}
 		p.peers[n] = peer
 		for _, channel := range peer.Channels {
 			p.owners[channel] = peer
@@ -251,7 +262,12 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 			}
 			identity.Script = address.Script
 		}
-		p.note(func() { identities[peer.number] = identity })
+		p.note(func() {
+			identities[peer.number] = identity
+			if peer.Suspends() || slices.ContainsFunc(peer.members, func(m *member) bool { return m.plan.Asleep }) {
+				p.pocketed[identity.ID] = peer
+			}
+		})
 		return nil
 	})
 }

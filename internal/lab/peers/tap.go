@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -192,7 +193,10 @@ func (t *tapped) passed(from side, data []byte) {
 		case *lnwire.SpliceLocked:
 			step.TxID = m.TxID
 		case *lnwire.CandidateSent:
-			step.TxID = m.TxID
+			// News of an earlier candidate is not what the phone has come for.
+			if step.TxID = m.TxID; slices.Contains(slices.Collect(maps.Values(t.attempts)), m.TxID) {
+				t.peer.sawCandidate()
+			}
 		}
 	})
 	t.peer.note(func() {

@@ -194,7 +194,11 @@ func (h *history) addSplices() {
 
 func (h *history) addDisturbances() {
 	for _, s := range h.run.Sleeps {
-		h.add(Call{Span: s.Span}, peerName(s.Peer), "sleep", func() (_, _ fields) { return nil, nil })
+		call := "sleep"
+		if s.Suspended {
+			call = "suspend"
+		}
+		h.add(Call{Span: s.Span}, peerName(s.Peer), call, func() (_, _ fields) { return nil, nil })
 	}
 	for _, e := range h.run.Episodes {
 		h.add(Call{Span: e.Span}, peerName(e.Peer), string(e.Act), func() (_, _ fields) { return fields{"step": e.Step}, nil })

@@ -179,10 +179,13 @@ type Step struct {
 	Reconnecting bool
 }
 
-// Sleep runs from when a phone left, because of its sessions, until it started to connect again.
+// Sleep runs from when a phone left, because of its sessions, until it started to connect or to run again.
 type Sleep struct {
 	Peer int
 	workload.Span
+	// Suspended says that it stopped running with its socket open, and Abrupt that it did so at the end of
+	// a period online, whatever was unfinished.
+	Suspended, Abrupt bool
 }
 
 // Dropped is the Act of a phone that lost the network.

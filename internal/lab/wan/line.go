@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// line is one direction: a queue whose bytes can be taken a fixed time after they were put.
+// line is one direction: a queue whose bytes can be taken some time after they were put.
 type line struct {
-	delay time.Duration
+	delay func() time.Duration
 	// arrived is called when data or the line's end falls due, and drained when a full line has room again.
 	arrived, drained func()
 
@@ -38,7 +38,7 @@ func (l *line) full() bool {
 // put copies data to the line.
 func (l *line) put(data []byte) error {
 	l.mu.Lock()
-	due, err := after(l.delay), l.err
+	due, err := after(l.delay()), l.err
 	if err != nil || len(data) == 0 {
 		l.mu.Unlock()
 		return err
@@ -86,7 +86,7 @@ func (l *line) unlock() {
 // finish ends the line behind the data that is on its way.
 func (l *line) finish(err error) {
 	l.mu.Lock()
-	due := after(l.delay)
+	due := after(l.delay())
 	if l.err == nil {
 		l.err, l.errDue = err, due
 	}

@@ -37,13 +37,17 @@ func Dial(ctx context.Context, addr string, rtt time.Duration, closed func()) (*
 	if err != nil {
 		return nil, err
 	}
+	return delay(tcp, func() time.Duration { return rtt / 2 }, closed), nil
+}
+
+func delay(tcp net.Conn, oneWay func() time.Duration, closed func()) *Conn {
 	c := new(Conn)
 	p := &c.path
 	c.Wire, p.tcp, p.closed, p.receiver = p, socket.Adopt(tcp), closed, p.receive
-	p.in = line{delay: rtt / 2, arrived: c.Readable.Raise, drained: p.listen}
-	p.out = line{delay: rtt / 2, arrived: p.send, drained: c.Writable.Raise}
+	p.in = line{delay: oneWay, arrived: c.Readable.Raise, drained: p.listen}
+	p.out = line{delay: oneWay, arrived: p.send, drained: c.Writable.Raise}
 	p.listen()
-	return c, nil
+	return c
 }
 
 // Vanish closes the connection without notice: the other side hears nothing, not even that it has
@@ -64,6 +68,10 @@ type path struct {
 	sends atomic.Int32
 	// silentUntil, if set, is when the other side may learn that this one has gone.
 	silentUntil atomic.Pointer[time.Time]
+	// frost guards closing, and changes of frozen.
+	frost   sync.Mutex
+	frozen  atomic.Bool
+	closing bool
 }
 
 func (p *path) listen() { p.tcp.OnReadable(p.receiver) }
@@ -130,10 +138,15 @@ func (p *path) hangUp(err error) {
 	p.tcp.Close()
 }
 
-func (p *path) Receive(data []byte) (int, bool, error) { return p.in.get(data) }
+func (p *path) Receive(data []byte) (int, bool, error) {
+	if p.frozen.Load() {
+		return 0, false, nil
+	}
+	return p.in.get(data)
+}
 
 func (p *path) Send(data []byte) (int, error) {
-	if p.out.full() {
+	if p.frozen.Load() || p.out.full() {
 		return 0, nil
 	}
 	if err := p.out.put(data); err != nil {
@@ -143,6 +156,9 @@ func (p *path) Send(data []byte) (int, error) {
 }
 
 func (p *path) Close() error {
+	if p.noteClosing() {
+		return nil
+	}
 	p.once.Do(func() {
 		p.in.cut(net.ErrClosed)
 		p.out.finish(net.ErrClosed)

@@ -3,6 +3,7 @@ package wan
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -113,4 +114,58 @@ func TestShutGatePassesNothingUntilItOpens(t *testing.T) {
 	require.NoError(t, far.SetReadDeadline(time.Time{}))
 	_, err = far.Read(make([]byte, 1))
 	require.Error(t, err)
+}
+
+func TestAFrozenConnIsOpenAndSilent(t *testing.T) {
+	near, far := connect(t)
+	silent := func(c net.Conn) {
+		require.NoError(t, c.SetReadDeadline(time.Now().Add(2*rtt)))
+		_, err := c.Read(make([]byte, 1))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NoError(t, c.SetReadDeadline(time.Time{}))
+	}
+	hears := func(c net.Conn, want string) {
+		got := make([]byte, len(want))
+		_, err := io.ReadFull(c, got)
+		require.NoError(t, err)
+		require.Equal(t, want, string(got))
+	}
+	fmt.Fprint(near, "before")
+	near.Freeze()
+	hears(far, "before")
+	go fmt.Fprint(near, "after")
+	fmt.Fprint(far, "ping")
+	silent(far)
+	silent(near)
+	near.Thaw()
+	hears(far, "after")
+	hears(near, "ping")
+
+	near.Freeze()
+	near.Close()
+	silent(far)
+	near.Thaw()
+	_, err := far.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestALagAppliesToConnectionsThatAreOpen(t *testing.T) {
+	var lag Lag
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer near.Close()
+	far, err := lag.Listener(listener).Accept()
+	require.NoError(t, err)
+	defer far.Close()
+	lag.Set(rtt)
+	for _, ends := range [][2]net.Conn{{near, far}, {far, near}} {
+		start := time.Now()
+		fmt.Fprint(ends[0], "ping")
+		_, err = io.ReadFull(ends[1], make([]byte, 4))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(start), rtt)
+	}
 }

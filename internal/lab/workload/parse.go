@@ -89,6 +89,7 @@ func parsePhones(t *table) Population {
 	})
 	p.On, p.Off = seconds(means[0]), seconds(means[1])
 	p.WakeSeconds = t.spread("wake_s", 2, anyTime)
+	p.SuspendShare = t.number("suspend_share", 0, fraction)
 	return p
 }
 
@@ -110,15 +111,16 @@ func parseFlow(t *table) Flow {
 func parseSplice(t *table) Splice {
 	t.require("at_s")
 	s := Splice{
-		At:        t.seconds("at_s", 0, anyTime),
-		Requests:  t.integer("requests", PerSettlement, someCount),
-		Pick:      choice(t, "pick", PickRandom, PickRandom, PickBusiest, PickAgain),
-		InShare:   t.number("in_share", 0.5, fraction),
-		AmountSat: t.spread("amount_sat", 200_000, anyAmount),
-		Bumps:     read(t, "bumps_s", nil, "a list of rising times "+anyTime.String(), risingTimes),
-		Mine:      t.seconds("mine_s", 0, anyTime),
-		Winner:    choice(t, "winner", WinnerNewest, WinnerNewest, WinnerOldest, WinnerRandom),
-		Bad:       each(t, "bad", parseBad),
+		At:          t.seconds("at_s", 0, anyTime),
+		Requests:    t.integer("requests", PerSettlement, someCount),
+		Pick:        choice(t, "pick", PickRandom, PickRandom, PickBusiest, PickAgain),
+		InShare:     t.number("in_share", 0.5, fraction),
+		AmountSat:   t.spread("amount_sat", 200_000, anyAmount),
+		Bumps:       read(t, "bumps_s", nil, "a list of rising times "+anyTime.String(), risingTimes),
+		Mine:        t.seconds("mine_s", 0, anyTime),
+		Winner:      choice(t, "winner", WinnerNewest, WinnerNewest, WinnerOldest, WinnerRandom),
+		AsleepShare: t.number("asleep_share", 0, fraction),
+		Bad:         each(t, "bad", parseBad),
 	}
 	if s.AmountSat.Max < minSpliceSat {
 		t.fail("amount_sat", "must be at least %d", minSpliceSat)
@@ -176,9 +178,10 @@ func parseFault(t *table) Fault {
 	f := Fault{
 		At:      t.seconds("at_s", 0, anyTime),
 		Step:    choice(t, "step", "", steps...),
-		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop),
+		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, Blind),
 		Target:  choice(t, "target", TargetOne, TargetOne, TargetSettler, TargetAll),
 		Write:   t.millis("write_ms", 40),
+		Delay:   t.millis("delay_ms", 60),
 		Backlog: t.integer("backlog", 0, anyCount),
 		Share:   t.number("share", 0.1, fraction),
 	}
@@ -200,8 +203,12 @@ func parseFault(t *table) Fault {
 
 func parseLimits(t *table) Limits {
 	return Limits{
-		P99:          t.millis("p99_ms", 1000),
-		SlowP99:      t.millis("slow_p99_ms", 6000),
+		P99:     t.millis("p99_ms", 1000),
+		SlowP99: t.millis("slow_p99_ms", 6000),
+		HitP99: read(t, "hit_p99_ms", Forever, "a number "+anyMillis.String(), func(v any) (time.Duration, bool) {
+			ms, ok := anyMillis.holds(v)
+			return seconds(ms / 1000), ok
+		}),
 		Pause:        t.millis("pause_ms", 2000),
 		Converge:     t.seconds("converge_s", 60, anyTime),
 		SettledShare: t.number("settled_share", 0.999, fraction),
@@ -256,6 +263,8 @@ func (w *Workload) evenNeeds(f Flow) string {
 		return "one channel per peer"
 	case phones && w.Phones.On > 0:
 		return "no sessions"
+	case phones && w.hasSleepers():
+		return "no members asleep"
 	}
 	return ""
 }

@@ -47,8 +47,8 @@ func TestDefaults(t *testing.T) {
 			Bad: []Bad{{Count: 1, Act: Stall, Step: StepBuild, For: 20 * time.Second}},
 		}},
 		Chain:  Chain{BlockEvery: 3 * time.Second, FeeRate: Curve{{0, 5}}},
-		Faults: []Fault{{At: time.Second, Kind: Kill, Target: TargetOne, For: 10 * time.Second, Write: 40 * time.Millisecond, Share: 0.1}},
-		Limits: Limits{P99: time.Second, SlowP99: 6 * time.Second, Pause: 2 * time.Second, Converge: time.Minute, SettledShare: 0.999, LockedShare: 1},
+		Faults: []Fault{{At: time.Second, Kind: Kill, Target: TargetOne, For: 10 * time.Second, Write: 40 * time.Millisecond, Delay: 60 * time.Millisecond, Share: 0.1}},
+		Limits: Limits{P99: time.Second, SlowP99: 6 * time.Second, Pause: 2 * time.Second, Converge: time.Minute, HitP99: Forever, SettledShare: 0.999, LockedShare: 1},
 	}, w)
 }
 
@@ -111,7 +111,7 @@ func TestBadFilesAreRefusedByKey(t *testing.T) {
 }
 
 func TestSharedWorkloadsArePlanned(t *testing.T) {
-	for name, scale := range map[string]float64{"harbor": 0.01, "restart-storm": 0.01, "slow-disk": 0.01, "saturate": 0.0004, "three-candidates": 0.0004} {
+	for name, scale := range map[string]float64{"harbor": 0.01, "pockets": 0.01, "gray": 0.01, "restart-storm": 0.01, "slow-disk": 0.01, "saturate": 0.0004, "three-candidates": 0.0004} {
 		plan, err := parse(t, string(sharedtest.Read(t, "workloads/"+name+".toml"))).Plan(scale, 1)
 		require.NoError(t, err, name)
 		var want float64

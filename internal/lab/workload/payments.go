@@ -118,7 +118,7 @@ func (s *Schedule) drawPayments(yield func(Payment) bool) error {
 			At: at, From: int32(from), To: int32(to),
 			Amount: max(1, ln.Sat(math.Round(a.AmountSat.draw(a.rand)))),
 			Hold:   seconds(a.HoldSeconds.draw(a.rand)),
-			Wake:   seconds(s.Phones.WakeSeconds.draw(a.rand)),
+			Wake:   s.Phones.DrawWake(a.rand),
 			Reject: a.rand.Float64() < a.RejectShare,
 		}) {
 			return nil

@@ -51,18 +51,30 @@ type Peer struct {
 	Phone bool
 	RTT   time.Duration
 	// Sessions lists its periods online, in order.
-	Sessions []Span
+	Sessions []Session
 	Channels []int
+}
+
+// Session is a period online.
+type Session struct {
+	Span
+	// Suspends says that at its end the phone stops running, with its socket open.
+	Suspends bool
 }
 
 // InSession reports whether t is in one of the peer's periods online.
 func (p *Peer) InSession(t time.Duration) bool {
-	next, _ := slices.BinarySearchFunc(p.Sessions, t+1, func(s Span, t time.Duration) int { return cmp.Compare(s.Start, t) })
+	next, _ := slices.BinarySearchFunc(p.Sessions, t+1, func(s Session, t time.Duration) int { return cmp.Compare(s.Start, t) })
 	return next > 0 && t < p.Sessions[next-1].End
 }
 
+// Suspends reports whether any of the peer's periods online ends by suspension.
+func (p *Peer) Suspends() bool {
+	return slices.ContainsFunc(p.Sessions, func(s Session) bool { return s.Suspends })
+}
+
 // AlwaysOn reports whether the peer is online throughout.
-func (p *Peer) AlwaysOn() bool { return len(p.Sessions) > 0 && p.Sessions[0] == Span{0, Forever} }
+func (p *Peer) AlwaysOn() bool { return len(p.Sessions) > 0 && p.Sessions[0].Span == Span{0, Forever} }
 
 // Channel joins a peer to the hub.
 type Channel struct {
@@ -70,8 +82,8 @@ type Channel struct {
 	// Opening is what each end starts with.
 	Opening ln.Sat
 
-	payments  int
-	sent, got ln.Sat
+	payments              int
+	sent, got, splicedOut ln.Sat
 }
 
 // Payment goes from the peer of channel From to the peer of channel To.
@@ -102,11 +114,17 @@ const (
 	streamFlows
 	streamWaves
 	streamBacklogs
+	streamSuspensions
+	streamSleepers
+	streamWakes
 )
 
-func (s *Schedule) stream(id int) *rand.Rand {
-	return rand.New(rand.NewPCG(uint64(s.Seed), uint64(id)*0x9e3779b97f4a7c15))
+func (w *Workload) stream(id int) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(w.Seed), uint64(id)*0x9e3779b97f4a7c15))
 }
+
+// WakeStream is for how long a phone takes to come after each of the hub's wake events.
+func (w *Workload) WakeStream(peer int) *rand.Rand { return w.stream(streamWakes + peer) }
 
 // Plan makes the schedule.
 func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
@@ -118,18 +136,15 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 	s.phones = len(s.Peers)
 	s.populate(w.Merchants, false, s.stream(streamPeers+1))
 
-	for fault := range s.Faults {
-		s.drawBacklog(fault)
-	}
-	err := s.drawPayments(func(p Payment) bool {
-		from, to := &s.Channels[p.From], &s.Channels[p.To]
-		from.payments, from.sent = from.payments+1, from.sent+p.Amount
-		to.payments, to.got = to.payments+1, to.got+p.Amount
-		s.Count++
-		return true
-	})
+	s.drawSuspensions()
+
+	err := s.countPayments()
 	if err == nil {
 		err = s.drawWaves()
+	}
+	// The waves need the payments, to find the busiest, and a member that sleeps pays nobody.
+	if err == nil && s.drawSleepers() {
+		err = s.countPayments()
 	}
 	if err != nil {
 		return nil, err
@@ -137,12 +152,31 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 	var total ln.Sat
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		c.Opening = max(c.Opening, (5*max(c.sent, c.got)+3)/4+200_000)
+		c.Opening = max(c.Opening, (5*max(c.sent+c.splicedOut, c.got)+3)/4+200_000)
 		if total += 2 * c.Opening; total > ln.MaxMoney {
 			return nil, fmt.Errorf("at scale %g and load %g the channels need more bitcoin than exists", scale, load)
 		}
 	}
 	return s, nil
+}
+
+// countPayments draws the payments from the sessions as they are now, and adds them up.
+func (s *Schedule) countPayments() error {
+	s.Count, s.Backlogs = 0, nil
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		c.payments, c.sent, c.got = 0, 0, 0
+	}
+	for fault := range s.Faults {
+		s.drawBacklog(fault)
+	}
+	return s.drawPayments(func(p Payment) bool {
+		from, to := &s.Channels[p.From], &s.Channels[p.To]
+		from.payments, from.sent = from.payments+1, from.sent+p.Amount
+		to.payments, to.got = to.payments+1, to.got+p.Amount
+		s.Count++
+		return true
+	})
 }
 
 func scaled(n int, scale float64) int { return int(math.Round(float64(n) * scale)) }
@@ -195,22 +229,32 @@ func (s *Schedule) populate(p Population, phones bool, r *rand.Rand) {
 	}
 }
 
-func drawSessions(p Population, until time.Duration, r *rand.Rand) []Span {
+func drawSessions(p Population, until time.Duration, r *rand.Rand) []Session {
 	if p.On == 0 {
-		return []Span{{0, Forever}}
+		return []Session{{Span: Span{0, Forever}}}
 	}
 	length := func(mean time.Duration) time.Duration { return seconds(r.ExpFloat64() * mean.Seconds()) }
-	var sessions []Span
+	var sessions []Session
 	var t time.Duration
 	if r.Float64()*float64(p.On+p.Off) >= float64(p.On) {
 		t = length(p.Off)
 	}
 	for t < until {
 		end := t + length(p.On)
-		sessions = append(sessions, Span{t, end})
+		sessions = append(sessions, Session{Span: Span{t, end}})
 		t = end + length(p.Off)
 	}
 	return sessions
+}
+
+func (s *Schedule) drawSuspensions() {
+	r := s.stream(streamSuspensions)
+	for _, phone := range s.Peers[:s.phones] {
+		for i := range phone.Sessions {
+			session := &phone.Sessions[i]
+			session.Suspends = r.Float64() < s.Phones.SuspendShare && session.End < s.Duration
+		}
+	}
 }
 
 // Payments draws the payments, in time order.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func checkPlan(t *testing.T, s *Schedule) {
 	for _, w := range s.Waves {
 		for _, m := range w.Members {
 			sent[m.Channel] -= min(0, m.Amount)
-			require.True(t, m.AskAt >= w.At-RequestWindow && m.AskAt <= w.At)
+			require.True(t, m.Asleep && m.AskAt == max(0, w.At-time.Minute) || m.AskAt >= w.At-RequestWindow && m.AskAt <= w.At)
 		}
 	}
 	for i, c := range s.Channels {
@@ -179,4 +180,46 @@ func TestImpossibleSizesAreRefusedAtOnce(t *testing.T) {
 		_, err := w.Plan(factors[0], factors[1])
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestSuspensionsMoveNothingElse(t *testing.T) {
+	const sessions = "count = 400\nsession_s = [10, 20]"
+	plain, pocketed := plan(t, edited("count = 40", sessions), 1, 1), plan(t, edited("count = 40", sessions+"\nsuspend_share = 0.7"), 1, 1)
+	require.Equal(t, payments(plain), payments(pocketed))
+	var ended, suspended float64
+	for n, p := range pocketed.Peers {
+		require.False(t, plain.Peers[n].Suspends())
+		for i, s := range p.Sessions {
+			require.Equal(t, plain.Peers[n].Sessions[i].Span, s.Span)
+			if s.End < pocketed.Duration {
+				ended++
+			}
+			if s.Suspends {
+				suspended++
+			}
+		}
+	}
+	require.InDelta(t, 0.7, suspended/ended, 0.07)
+}
+
+func TestSleepersAreWellBehavedPhonesThatAskEarlyAndPayNoMore(t *testing.T) {
+	file := edited("count = 40", "count = 40\nsession_s = [30, 5]") +
+		"[[splice]]\nat_s = 70\nrequests = 30\nasleep_share = 0.5\nbad = [{count = 4, act = 'stall', step = 'build'}]\n"
+	s := plan(t, regexp.MustCompile(`duration_s = \d+`).ReplaceAllString(file, "duration_s = 100"), 1, 1)
+	phones, asleep := 0, map[int32]bool{}
+	for _, m := range s.Waves[0].Members {
+		if s.Peers[s.Channels[m.Channel].Peer].Phone {
+			phones++
+		} else {
+			require.False(t, m.Asleep)
+		}
+		if m.Asleep {
+			asleep[int32(m.Channel)] = true
+			require.Nil(t, m.Bad)
+			require.Equal(t, 10*time.Second, m.AskAt)
+		}
+	}
+	require.Len(t, asleep, (phones+1)/2)
+	require.True(t, slices.ContainsFunc(payments(s), func(p Payment) bool { return asleep[p.From] }))
+	require.False(t, slices.ContainsFunc(payments(s), func(p Payment) bool { return asleep[p.From] && p.At >= 10*time.Second }))
 }

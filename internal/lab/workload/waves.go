@@ -25,6 +25,8 @@ type Member struct {
 	AskAt  time.Duration
 	// Bad is nil for a member that behaves.
 	Bad *Bad
+	// Asleep says that it goes offline after its request, and comes only when the hub wakes it.
+	Asleep bool
 }
 
 // Settlements is how many transactions the wave needs.
@@ -56,7 +58,7 @@ func (s *Schedule) drawWaves() error {
 				AskAt:   max(0, splice.At-RequestWindow+time.Duration(r.Int64N(int64(askSpan)))),
 			}
 			if n >= ins {
-				s.Channels[c].sent += m.Amount
+				s.Channels[c].splicedOut += m.Amount
 				m.Amount = -m.Amount
 			}
 			used[c] = true
@@ -105,4 +107,39 @@ func (w *Wave) drawBad(r *rand.Rand) error {
 		}
 	}
 	return nil
+}
+
+// drawSleepers puts each wave's share of members to sleep, and reports whether there are any. A phone
+// sleeps whole, so it takes all its members of the wave with it, and none of them may be bad.
+func (s *Schedule) drawSleepers() (some bool) {
+	for i, w := range s.Waves {
+		phones, byPeer := 0, map[int][]*Member{}
+		for n := range w.Members {
+			if peer := s.Channels[w.Members[n].Channel].Peer; s.Peers[peer].Phone {
+				phones, byPeer[peer] = phones+1, append(byPeer[peer], &w.Members[n])
+			}
+		}
+		need := scaled(phones, w.AsleepShare)
+		for _, n := range s.stream(streamSleepers + i).Perm(len(w.Members)) {
+			peer := s.Channels[w.Members[n].Channel].Peer
+			members := byPeer[peer]
+			if need <= 0 || len(members) == 0 || slices.ContainsFunc(members, func(m *Member) bool { return m.Bad != nil || m.Asleep }) {
+				continue
+			}
+			for _, m := range members {
+				m.Asleep, m.AskAt = true, w.FirstAsk()
+			}
+			s.Peers[peer].endSessions(w.FirstAsk())
+			need, some = need-len(members), true
+		}
+	}
+	return some
+}
+
+// endSessions leaves the peer no period online from t on.
+func (p *Peer) endSessions(t time.Duration) {
+	p.Sessions = slices.DeleteFunc(p.Sessions, func(s Session) bool { return s.Start >= t })
+	if last := len(p.Sessions) - 1; last >= 0 && p.Sessions[last].End > t {
+		p.Sessions[last] = Session{Span: Span{p.Sessions[last].Start, t}}
+	}
 }

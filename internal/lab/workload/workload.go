@@ -3,7 +3,11 @@
 // every host of a run computes it for itself.
 package workload
 
-import "time"
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
 
 // Workload is a file as written, with its defaults filled in.
 type Workload struct {
@@ -19,6 +23,18 @@ type Workload struct {
 	Limits            Limits
 }
 
+// Has reports whether the file has a fault of the kind.
+func (w *Workload) Has(kind FaultKind) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == kind })
+}
+
+// HeedsWakes reports whether any phone depends on the hub's wake events.
+func (w *Workload) HeedsWakes() bool { return w.Phones.SuspendShare > 0 || w.hasSleepers() }
+
+func (w *Workload) hasSleepers() bool {
+	return slices.ContainsFunc(w.Splices, func(s Splice) bool { return s.AsleepShare > 0 })
+}
+
 // Population describes the phones or the merchants.
 type Population struct {
 	Count, Channels int
@@ -27,7 +43,12 @@ type Population struct {
 	// On and Off are the mean lengths of a session and of the gap after it. Zero means always on.
 	On, Off     time.Duration
 	WakeSeconds Spread
+	// SuspendShare of the sessions end by suspension.
+	SuspendShare float64
 }
+
+// DrawWake draws how long a phone takes to come.
+func (p Population) DrawWake(r *rand.Rand) time.Duration { return seconds(p.WakeSeconds.draw(r)) }
 
 // Group names a set of peers.
 type Group string
@@ -80,7 +101,17 @@ type Splice struct {
 	Bumps     []time.Duration
 	Mine      time.Duration
 	Winner    Winner
-	Bad       []Bad
+	// AsleepShare of the phones among the members ask early, and then come only when the hub wakes them.
+	AsleepShare float64
+	Bad         []Bad
+}
+
+// FirstAsk is the earliest time at which a member asks.
+func (s Splice) FirstAsk() time.Duration {
+	if s.AsleepShare > 0 {
+		return max(0, s.At-AsleepLead)
+	}
+	return max(0, s.At-RequestWindow)
 }
 
 // Act is a way for a member to misbehave.
@@ -137,6 +168,10 @@ const (
 	Wipe      FaultKind = "wipe"
 	Rollback  FaultKind = "rollback"
 	Drop      FaultKind = "drop"
+	SlowCPU   FaultKind = "slow_cpu"
+	SlowLink  FaultKind = "slow_link"
+	HungDisk  FaultKind = "hung_disk"
+	Blind     FaultKind = "blind"
 )
 
 // Sigkill ends a machine's process and, unlike Kill, leaves it the writes that it had not flushed.
@@ -144,7 +179,12 @@ const (
 const Sigkill FaultKind = "sigkill"
 
 // OpensWindow reports whether payments are excused while the hub recovers from the fault.
-func (k FaultKind) OpensWindow() bool { return k != SlowDisk && k != Drop }
+func (k FaultKind) OpensWindow() bool {
+	return k != SlowDisk && k != Drop && k != Blind && !k.Cripples()
+}
+
+// Cripples reports whether payments are excused for a fixed time, in which the hub is to get round the machine.
+func (k FaultKind) Cripples() bool { return k == SlowCPU || k == SlowLink || k == HungDisk }
 
 // Target says which machines a fault hits.
 type Target string
@@ -161,21 +201,23 @@ const Forever = time.Duration(1) << 61
 
 // Fault describes one failure of the hub or the network. Step is empty if it waits for none.
 type Fault struct {
-	At      time.Duration
-	Step    Step
-	Kind    FaultKind
-	Target  Target
-	For     time.Duration
-	Write   time.Duration
-	Backlog int
-	Share   float64
+	At           time.Duration
+	Step         Step
+	Kind         FaultKind
+	Target       Target
+	For          time.Duration
+	Write, Delay time.Duration
+	Backlog      int
+	Share        float64
 }
 
 // Limits says what counts as a pass.
 type Limits struct {
 	P99, SlowP99, Pause, Converge time.Duration
-	SettledShare, LockedShare     float64
-	ExtraTxs                      int
+	// HitP99 is Forever if there is no such limit.
+	HitP99                    time.Duration
+	SettledShare, LockedShare float64
+	ExtraTxs                  int
 }
 
 // Figures that the format fixes.
@@ -186,6 +228,8 @@ const (
 	Patience = 30 * time.Second
 	// RequestWindow is how long before its wave a member may ask.
 	RequestWindow = 5 * time.Second
+	// AsleepLead is how long before its wave a member asks that is to sleep.
+	AsleepLead = time.Minute
 	// DustLimitSat is the least amount that has an output of its own on a commitment.
 	DustLimitSat = 354
 
