@@ -33,6 +33,7 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 			// Its numbers say only that it has not counted a later revocation of ours, which may still
 			// have been sent. It can publish its own commitment, so ours need not take the risk.
 			c.unsure, c.Closing.LeftToPeer = true, true
+			c.changed()
 		}
 		c.Disconnect()
 		c.failIfFunded(reason)

@@ -143,3 +143,22 @@ func TestOldPhoneLeavesTheCloseToAPeerThatIgnoredItsRevocation(t *testing.T) {
 	require.Equal(t, op.ChannelForceClosing, phone.View().Status)
 	require.Empty(t, phone.Broadcast)
 }
+
+func TestPhoneStoresThatItLeavesAnUnfundedChannelToItsPeer(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{}), w.Node("phone", rig.Options{Alone: true})
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	wire := w.Connect(hub, phone)
+	hub.Mute = true
+	hub.Call(&op.Open{Key: "open", Channels: []op.NewChannel{{Peer: phone.ID, Capacity: rig.Capacity}}})
+	w.Run()
+	id := phone.Channels()[0].ID
+	// The first error makes it give the channel up, so the second changes nothing else.
+	wire.From(hub).Inject(&lnwire.Error{On: lnwire.On{ID: id}})
+	w.Run()
+	phone.Crash()
+	wire.Connect()
+	wire.From(hub).Inject(&lnwire.Error{On: lnwire.On{ID: id}})
+	w.Run() // the rig compares its store with its memory
+	require.Empty(t, phone.Channels())
+}
