@@ -35,12 +35,22 @@ func Payout(env *Env, peer ln.NodeID) []byte {
 
 // Sweeps reports whether the channel claims what the peer's commitment on that funding pays us.
 func (c *Channel) Sweeps(at wire.OutPoint) bool {
-	return c.Closing.Progress.Kind == onchain.Lost || slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint == at })
+	return c.Closing.Progress.Kind == onchain.Lost || c.HasFunding(at)
 }
 
-// Rescan gives a channel that Recovers the block after Closing.Rescan.
-func (c *Channel) Rescan(b *chain.Block) {
+// HasFunding reports whether the output is, was or may become the channel's funding.
+func (c *Channel) HasFunding(at wire.OutPoint) bool {
+	return slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint == at })
+}
+
+// Rescan gives a channel that Recovers the block after Closing.Rescan. It leaves a commitment on a known
+// funding to that channel, whose books would otherwise lose the money.
+func (c *Channel) Rescan(b *chain.Block, known func(funding wire.OutPoint) bool) {
 	c.closer.Connect(b)
+	c.closer.Leave(func(at wire.OutPoint) bool {
+		tx := b.Tx(at.Hash)
+		return tx != nil && known(tx.TxIn[0].PreviousOutPoint)
+	})
 	*c.Closing.Rescan, c.unsaved.book = b.Cursor, true
 }
 

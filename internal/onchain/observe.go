@@ -59,6 +59,11 @@ func (c *Closer) watch(tx *chain.Tx, index int, height int32, r role) *output {
 	return &c.state.Outputs[len(c.state.Outputs)-1]
 }
 
+// Leave stops watching the outputs that someone else claims.
+func (c *Closer) Leave(claimed func(wire.OutPoint) bool) {
+	c.state.Outputs = slices.DeleteFunc(c.state.Outputs, func(o output) bool { return claimed(o.OutPoint) })
+}
+
 // Claimed lists the transactions that have outputs to resolve: the commitment, and any second stages.
 func (c *Closer) Claimed() (ids []chainhash.Hash) {
 	for i := range c.state.Outputs {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
@@ -92,6 +94,8 @@ func (s *shard) rescan(e *entry) {
 
 func (s *shard) rescanned(ev *rescanned) {
 	s.touch(ev.entry)
-	ev.entry.Rescan(ev.block)
+	ev.entry.Rescan(ev.block, func(funding wire.OutPoint) bool {
+		return slices.ContainsFunc(ev.entry.remote.channels, func(e *entry) bool { return e.HasFunding(funding) })
+	})
 	s.rescan(ev.entry)
 }
