@@ -6,10 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/store"
 )
 
 const identityVersion = 1
@@ -47,22 +50,28 @@ func (d Dir) writeIdentity(id identity) error {
 // over an empty one only in a cluster, where the other machines can refill it.
 func (d Dir) Claim(c *Config, seed keys.Seed) error {
 	want := identityOf(c, seed)
-	if records, err := os.ReadDir(d.records()); want.Machines == 1 && len(records) == 0 {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	labelled, err := store.Labelled(vfs.Default, d.records())
+	if err != nil {
+		return err
+	}
+	if records, _ := os.ReadDir(d.records()); want.Machines == 1 && !labelled && !slices.ContainsFunc(records, fs.DirEntry.IsDir) {
 		return fmt.Errorf("%s holds no records: this node's data is gone or its disk is not mounted, and it will not start afresh; if it is gone, see spliced init --restore", d.Data())
 	}
 	text, err := os.ReadFile(d.identityPath())
 	if errors.Is(err, fs.ErrNotExist) && want.Machines > 1 {
 		return d.claimEmpty(want)
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.lostIdentity(want, errors.New("is missing"))
+	} else if err != nil {
 		return err
 	}
 	var have identity
 	if err := decodeTOML(text, &have); err != nil {
-		return fmt.Errorf("%s: %w", d.identityPath(), err)
+		return d.lostIdentity(want, fmt.Errorf("is unreadable (%w)", err))
+	}
+	if have.Version == 0 || have.Version == identityVersion && have.Machines == 0 {
+		return d.lostIdentity(want, errors.New("is cut short"))
 	}
 	if have.Version != identityVersion {
 		return fmt.Errorf("%s has version %d, but this program reads version %d", d.identityPath(), have.Version, identityVersion)
@@ -85,6 +94,14 @@ func (d Dir) Claim(c *Config, seed keys.Seed) error {
 	return nil
 }
 
+func (d Dir) lostIdentity(want identity, how error) error {
+	remedy := "put it back, or copy the one that spliced init --restore makes in another directory from the same seed and settings"
+	if want.Machines > 1 {
+		remedy = fmt.Sprintf("empty %s to refill it from the other machines", d.Data())
+	}
+	return fmt.Errorf("%s %w, so nothing says whose data this is; %s", d.identityPath(), how, remedy)
+}
+
 func (d Dir) claimEmpty(id identity) error {
 	if err := os.MkdirAll(d.Data(), 0o700); err != nil {
 		return err
@@ -96,7 +113,7 @@ func (d Dir) claimEmpty(id identity) error {
 	for _, e := range entries {
 		// A fresh file system comes with lost+found, and a crash just here leaves a dot file.
 		if e.Name() != "lost+found" && e.Name()[0] != '.' {
-			return fmt.Errorf("%s is missing, so nothing says whose data this is; empty %s to refill it from the other machines", d.identityPath(), d.Data())
+			return d.lostIdentity(id, errors.New("is missing"))
 		}
 	}
 	return d.writeIdentity(id)

@@ -155,7 +155,9 @@ func (s *severable) Write(b []byte) (int, error) {
 	return s.Conn.Write(b)
 }
 
-func (c *cluster) start(m int) {
+func (c *cluster) start(m int) { require.NoError(c.t, c.tryStart(m)) }
+
+func (c *cluster) tryStart(m int) error {
 	cfg := c.configs[m]
 	var err error
 	if len(c.hosts) > 1 {
@@ -163,11 +165,13 @@ func (c *cluster) start(m int) {
 		require.NoError(c.t, err)
 		c.ports.Store(cfg.Machines[m], cfg.Listener.Addr().String())
 	}
-	c.hosts[m], err = replica.Open(cfg)
-	require.NoError(c.t, err)
+	if c.hosts[m], err = replica.Open(cfg); err != nil {
+		return err
+	}
 	for g := range c.groups {
 		c.hosts[m].Add(shard(g), startDictionary)
 	}
+	return nil
 }
 
 func (c *cluster) stop(m int) {

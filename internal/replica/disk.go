@@ -66,6 +66,9 @@ func (h *Host) checkpoint() error {
 			return nil
 		}
 	}
+	if err := h.db.SetLogStart(segment); err != nil {
+		return err
+	}
 	if err := h.db.Sync(); err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func Open(cfg Config) (*Host, error) {
 		if h.cfg.Listener != nil {
 			h.cfg.Listener.Close()
 		}
-		return nil, errors.Join(err, h.closeFiles())
+		return nil, errors.Join(h.explain(err), h.closeFiles())
 	}
 	for _, w := range h.workers {
 		h.running.Go(w.run)
@@ -99,6 +99,9 @@ func (h *Host) open() (err error) {
 	if h.dir, err = cfg.claim(false); err != nil {
 		return err
 	}
+	if err := h.dir.Verify(); err != nil {
+		return err
+	}
 	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)
 	if err != nil {
 		return err
@@ -115,7 +118,7 @@ func (h *Host) open() (err error) {
 		w.core = core.New(c)
 		h.workers = append(h.workers, w)
 	}
-	if h.log, err = wal.Open(cfg.FS, h.dir.Log, cfg.SegmentBytes, h.replay); err != nil || !cfg.clustered() {
+	if err := h.openLog(); err != nil || !cfg.clustered() {
 		return err
 	}
 	if err := h.loadRoster(); err != nil {
@@ -131,14 +134,6 @@ func (h *Host) open() (err error) {
 		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Log: cfg.Log,
 	})
 	return err
-}
-
-func (h *Host) replay(record []byte) error {
-	change, err := core.DecodeChange(record)
-	if err != nil {
-		return err
-	}
-	return h.worker(change.Group()).core.Replay(change)
 }
 
 func (h *Host) receive(from int, packet []byte) {

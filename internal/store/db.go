@@ -33,9 +33,14 @@ type DB struct {
 
 // Open opens or creates the DB, with a block cache that may grow to cacheBytes.
 func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
+	return openDB(fs, dir, cacheBytes, false)
+}
+
+func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error) {
 	db := &DB{dir: dir, broken: make(chan struct{})}
 	options := &pebble.Options{
 		FS:                 fs,
+		ReadOnly:           readOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          cacheBytes,

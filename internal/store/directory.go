@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +32,20 @@ type Label struct {
 	Founder bool `json:"founder"`
 }
 
+// use is the part of the label that says what the directory must hold. It is zero in one that was last
+// opened by a release from before it.
+type use struct {
+	// New says that no record has been written.
+	New bool `json:"new,omitempty"`
+	// LogStart is where the log began when it was first opened, and holds until the state says otherwise.
+	LogStart uint64 `json:"log_start,omitempty"`
+}
+
+type labelFile struct {
+	Label
+	use
+}
+
 // Directory is a data directory that this process has to itself.
 type Directory struct {
 	Label
@@ -38,6 +53,7 @@ type Directory struct {
 	Fresh bool
 	// Log and State are the folders of the write-ahead log and of the DB.
 	Log, State string
+	use        use
 	lock       io.Closer
 	files      vfs.FS
 	path       string
@@ -61,13 +77,15 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 }
 
 func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
-	err := d.Load(labelName, &d.Label)
+	var stored labelFile
+	err := d.Load(labelName, &stored)
+	d.Label, d.use = stored.Label, stored.use
 	if errors.Is(err, fs.ErrNotExist) {
-		if held, _ := files.List(d.Log); len(held) > 0 {
-			return fmt.Errorf("it holds a log, but its %s file is missing", labelName)
+		if held, _ := files.List(path); slices.Contains(held, logName) || slices.Contains(held, stateName) {
+			return fmt.Errorf("%w: its %s file is gone", wal.ErrCorrupt, labelName)
 		}
-		d.Label, d.Fresh = want, true
-		err = errors.Join(d.Save(labelName, d.Label), wal.SyncDir(files, files.PathDir(path)))
+		d.Label, d.Fresh, d.use.New = want, true, true
+		err = errors.Join(d.saveLabel(), wal.SyncDir(files, files.PathDir(path)))
 	}
 	switch {
 	case err != nil:
@@ -78,7 +96,21 @@ func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
 		return fmt.Errorf("it belongs to machine %d of %d, and this is machine %d of %d",
 			d.Machine, d.Machines, want.Machine, want.Machines)
 	}
+	if _, err := files.Stat(d.Log); !d.use.New && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s is gone", wal.ErrCorrupt, d.Log)
+	}
 	return errors.Join(files.MkdirAll(d.Log, 0o700), files.MkdirAll(d.State, 0o700), wal.SyncDir(files, path))
+}
+
+func (d *Directory) saveLabel() error { return d.Save(labelName, labelFile{d.Label, d.use}) }
+
+// Labelled reports whether a directory has been claimed before, as far as its label goes.
+func Labelled(files vfs.FS, path string) (bool, error) {
+	_, err := files.Stat(files.PathJoin(path, labelName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Load reads a small file that Save wrote.
@@ -89,7 +121,7 @@ func (d *Directory) Load(name string, into any) error {
 	}
 	defer f.Close()
 	if err := json.NewDecoder(io.LimitReader(f, 1<<20)).Decode(into); err != nil {
-		return fmt.Errorf("its %s file is unreadable: %w", name, err)
+		return fmt.Errorf("%w: its %s file is unreadable: %w", wal.ErrCorrupt, name, err)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 //
 //	'd' group generation key  ->  value
 //	'm' group                 ->  generation, and the caller's mark of how far the data has come
+//	'l'                       ->  the first segment of the log that is still needed
 //
 // A copy from another machine is built under the next generation, and one write switches to it.
 type space struct {

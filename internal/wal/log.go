@@ -3,9 +3,11 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +41,10 @@ type Log struct {
 	file   vfs.File
 	offset int64
 	failed error
+
+	receipts   vfs.File
+	receipt    [receiptSize]byte
+	everyFlush bool
 }
 
 // batch is one frame in the making, and those who wait for it.
@@ -64,7 +70,53 @@ func (l *Log) path(number uint64) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf("%016x%s", number, suffix))
 }
 
-func (l *Log) list() ([]uint64, error) {
+// Extent returns the numbers of the first and last segments in a directory, or zeros if it has none.
+func Extent(fs vfs.FS, dir string) (first, last uint64, err error) {
+	l := &Log{fs: fs, dir: dir}
+	numbers, err := l.list(suffix)
+	if err != nil || len(numbers) == 0 {
+		return 0, 0, err
+	}
+	first, last = numbers[0], numbers[len(numbers)-1]
+	if begun, err := l.begun(last); begun || err != nil {
+		return first, last, err
+	}
+	if first == last {
+		return 0, 0, nil
+	}
+	return first, last - 1, nil
+}
+
+// begun is false for a segment whose header may have been torn. It holds no record, and is made again.
+func (l *Log) begun(number uint64) (bool, error) {
+	s, err := l.openSegment(number)
+	if err != nil {
+		return false, err
+	}
+	defer s.file.Close()
+	if s.size != headerSize {
+		return s.size > headerSize, nil
+	}
+	if err := s.readHeader(); !errors.Is(err, ErrCorrupt) {
+		return true, err
+	}
+	return false, nil
+}
+
+func (l *Log) openSegment(number uint64) (s *segment, err error) {
+	s = &segment{path: l.path(number), number: number}
+	if s.file, err = l.fs.Open(s.path); err != nil {
+		return nil, err
+	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	s.size = info.Size()
+	return s, nil
+}
+
+func (l *Log) list(suffix string) ([]uint64, error) {
 	names, err := l.fs.List(l.dir)
 	var numbers []uint64
 	for _, name := range names {
@@ -78,28 +130,21 @@ func (l *Log) list() ([]uint64, error) {
 }
 
 func (l *Log) recover(visit func([]byte) error) error {
-	numbers, err := l.list()
+	first, last, err := Extent(l.fs, l.dir)
 	if err != nil {
 		return err
 	}
+	l.oldest = max(first, 1)
+	l.current.Store(last)
 	var segments []*segment
-	for i, number := range numbers {
-		if number != numbers[0]+uint64(i) {
-			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.path(numbers[0]+uint64(i)))
-		}
-		s := &segment{path: l.path(number), number: number}
-		if s.file, err = l.fs.Open(s.path); err != nil {
+	for number := l.oldest; number <= last; number++ {
+		s, err := l.openSegment(number)
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.path(number))
+		} else if err != nil {
 			return err
 		}
 		defer s.file.Close()
-		info, err := s.file.Stat()
-		if err != nil {
-			return err
-		}
-		s.size = info.Size()
-		if s.size <= headerSize && i == len(numbers)-1 {
-			break // It holds no record and its header may be torn, so it is made again.
-		}
 		if s.size < headerSize {
 			return s.corrupt(s.size)
 		}
@@ -108,10 +153,6 @@ func (l *Log) recover(visit func([]byte) error) error {
 		}
 		segments = append(segments, s)
 	}
-	if len(numbers) > 0 {
-		l.oldest = numbers[0]
-	}
-	l.current.Store(l.oldest + uint64(len(segments)) - 1)
 
 	for i, s := range segments {
 		if i == len(segments)-1 {
@@ -126,14 +167,14 @@ func (l *Log) recover(visit func([]byte) error) error {
 			return s.corrupt(end)
 		}
 	}
-	return nil
+	return l.checkReceipts(0, 0)
 }
 
 func (l *Log) recoverLast(s *segment, visit func([]byte) error) (err error) {
 	if l.offset, err = s.replay(s.size, visit); err != nil {
 		return err
 	}
-	if err := s.checkTorn(l.offset); err != nil {
+	if err := cmp.Or(s.checkTorn(l.offset), l.checkReceipts(s.number, l.offset)); err != nil {
 		return err
 	}
 	// If only the process died, what was just read may not be on the disk yet.
@@ -156,13 +197,21 @@ func (l *Log) beginSegment() error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	old := l.file
-	l.file, l.offset = f, headerSize
-	l.current.Store(number)
-	if old != nil {
-		return old.Close()
+	receipts, err := l.fs.Create(receiptPath(l.path(number)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return errors.Join(err, f.Close())
 	}
-	return nil
+	err = l.closeSegment()
+	l.file, l.receipts, l.offset = f, receipts, headerSize
+	l.current.Store(number)
+	return err
+}
+
+func (l *Log) closeSegment() error {
+	if l.file == nil {
+		return nil
+	}
+	return errors.Join(l.file.Close(), l.receipts.Close())
 }
 
 func writeAndSync(f vfs.File, data []byte) error {
@@ -232,7 +281,10 @@ func (l *Log) Flush() error {
 func (l *Log) write(frame []byte) error {
 	sealFrame(frame, l.current.Load(), l.offset)
 	l.offset += int64(len(frame))
-	return writeAndSync(l.file, frame)
+	if err := writeAndSync(l.file, frame); err != nil || !l.everyFlush {
+		return err
+	}
+	return l.writeReceipt()
 }
 
 func (l *Log) fail(err error) error {
@@ -249,6 +301,9 @@ func (l *Log) Segment() uint64 { return l.current.Load() }
 // DropBefore deletes the segments below a number that Segment returned.
 func (l *Log) DropBefore(number uint64) error {
 	for ; l.oldest < number; l.oldest++ {
+		if err := l.fs.Remove(receiptPath(l.path(l.oldest))); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("trimming the log in %s: %w", l.dir, err)
+		}
 		// One at a time, so that a crash cannot leave a gap.
 		if err := errors.Join(l.fs.Remove(l.path(l.oldest)), SyncDir(l.fs, l.dir)); err != nil {
 			return fmt.Errorf("trimming the log in %s: %w", l.dir, err)
@@ -262,7 +317,8 @@ func (l *Log) DropBefore(number uint64) error {
 func (l *Log) Close() error {
 	var err error
 	if l.failed == nil && l.offset > headerSize {
+		l.everyFlush = true
 		err = l.write(make([]byte, frameHead))
 	}
-	return errors.Join(err, l.file.Close())
+	return errors.Join(err, l.closeSegment())
 }

@@ -30,7 +30,7 @@ var (
 	le         = binary.LittleEndian
 
 	// ErrCorrupt means that something which had been flushed can no longer be read.
-	ErrCorrupt = errors.New("the log is corrupt")
+	ErrCorrupt = errors.New("stored data is missing or corrupt")
 )
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }

@@ -14,8 +14,9 @@ import (
 // upheaval is a storm in which seats and leaders move at random, with no regard for what is wise.
 type upheaval struct {
 	storm
-	raging  bool
-	backups map[*machine][]*vfs.MemFS
+	raging        bool
+	lastSidelined int
+	backups       map[*machine][]*vfs.MemFS
 }
 
 func (u *upheaval) wish() {

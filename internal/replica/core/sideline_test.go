@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -243,16 +244,26 @@ func (u *upheaval) exile() {
 // betray waits for a sideline to begin or end. One machine then misses what follows, a second forgets it,
 // and the two are left alone together.
 func (u *upheaval) betray(crew core.Crew) {
-	if u.rand.IntN(3) > 0 {
+	if crew.Sidelined() != core.Nobody {
+		u.lastSidelined = crew.Sidelined()
+	}
+	if u.rand.IntN(2) == 0 {
 		u.ambush(crew)
 		return
 	}
 	order := u.rand.Perm(core.Replicas)
+	if last := slices.Index(crew.Seats[:], u.lastSidelined); last >= 0 && u.rand.IntN(4) > 0 {
+		order[slices.Index(order, last)], order[2] = order[2], last
+	}
 	unaware, forgetful, witness := crew.Seats[order[0]], u.machines[crew.Seats[order[1]]], crew.Seats[order[2]]
 	lasts := 200*time.Millisecond + u.upTo(3*time.Second)
 	u.backUp(forgetful)
-	if u.raging {
-		u.split([]int{unaware}, lasts)
+	if !u.raging {
+		return
+	}
+	if u.split([]int{unaware}, lasts); u.rand.IntN(2) == 0 {
+		u.after(0, u.machines[unaware].crash) // Not even the news that is on its way arrives.
+		u.after(lasts, u.machines[unaware].start)
 	}
 	u.after(lasts, func() {
 		if u.raging {

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/wal"
+)
+
+// remedy says what to do about a machine that has lost part of its data.
+func (h *Host) remedy() string {
+	if h.cfg.clustered() {
+		return "if the other machines are well, empty this one's data directory and start it again, and it copies from them"
+	}
+	return "this node will not start with less than it had; put back what is missing, or else put a copy of the whole " +
+		"data directory in its place, or else recover from the seed with spliced init --restore"
+}
+
+// explain adds the remedy to a refusal of the directory.
+func (h *Host) explain(err error) error {
+	if errors.Is(err, wal.ErrCorrupt) {
+		return fmt.Errorf("%w; %s", err, h.remedy())
+	}
+	return err
+}
+
+// openLog replays the log into the Cores, and readies it for more.
+func (h *Host) openLog() (err error) {
+	h.log, err = wal.Open(h.cfg.FS, h.dir.Log, h.cfg.SegmentBytes, func(record []byte) error {
+		change, err := core.DecodeChange(record)
+		if err != nil {
+			return err
+		}
+		return h.worker(change.Group()).core.Replay(change)
+	})
+	if err != nil {
+		return err
+	}
+	if !h.cfg.clustered() {
+		h.log.GiveReceipts()
+	}
+	return h.dir.Begin()
+}

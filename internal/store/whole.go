@@ -1,0 +1,107 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"harborlane.example/spliced/internal/wal"
+)
+
+// Missing data must not be read as no data. So the parts of a directory vouch for each other: the label
+// says that there is a log, the state says from which segment it needs the log, and the log's receipts
+// say how far that goes.
+
+var logStartKey = []byte{'l'}
+
+// SetLogStart notes that all records from before a segment have been saved. It is durable after the next Sync.
+func (db *DB) SetLogStart(segment uint64) error {
+	return db.write(func(b *pebble.Batch) error {
+		return b.Set(logStartKey, binary.BigEndian.AppendUint64(nil, segment), nil)
+	})
+}
+
+// Verify fails unless the state and the log together hold every record. It changes nothing: opened for
+// writing, pebble would delete the tables that a damaged manifest no longer lists.
+func (d *Directory) Verify() error {
+	if d.use.New {
+		return nil
+	}
+	if err := d.verify(); errors.Is(err, fs.ErrPermission) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
+	}
+	return nil
+}
+
+func (d *Directory) verify() error {
+	first, last, err := wal.Extent(d.files, d.Log)
+	if err != nil {
+		return err
+	}
+	state, err := d.inspectState()
+	if err != nil {
+		return err
+	}
+	start := cmp.Or(state.logStart, d.use.LogStart)
+	switch {
+	case last == 0 && (start > 0 || state.exists):
+		return fmt.Errorf("%s holds no log", d.Log)
+	case state.empty && first > 1:
+		return fmt.Errorf("%s holds no state, and the log no longer begins at its first record", d.State)
+	case start > 0 && start < first:
+		return fmt.Errorf("%s needs the log from segment %x, and %s begins at %x", d.State, start, d.Log, first)
+	case start > last:
+		return fmt.Errorf("%s needs the log from segment %x, and %s ends at %x", d.State, start, d.Log, last)
+	}
+	return nil
+}
+
+type stateFound struct {
+	exists, empty bool
+	logStart      uint64
+}
+
+func (d *Directory) inspectState() (found stateFound, err error) {
+	names, err := d.files.List(d.State)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		return stateFound{empty: true}, nil
+	}
+	db, err := openDB(d.files, d.State, 1<<20, true)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return stateFound{exists: true, empty: true}, nil
+	} else if err != nil {
+		return found, err
+	}
+	found.exists = true
+	if stored := db.get(logStartKey); len(stored) == 8 {
+		found.logStart = binary.BigEndian.Uint64(stored)
+	}
+	err = db.await(func() error {
+		keys, err := db.pebble.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		found.empty = !keys.First()
+		return keys.Close()
+	})
+	return found, errors.Join(err, db.Close())
+}
+
+// Begin notes that the directory has a log, before any record is added to it.
+func (d *Directory) Begin() error {
+	if d.use.LogStart > 0 {
+		return nil
+	}
+	first, _, err := wal.Extent(d.files, d.Log)
+	if err != nil {
+		return err
+	}
+	d.use = use{LogStart: first}
+	return d.saveLabel()
+}
