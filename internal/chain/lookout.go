@@ -121,7 +121,10 @@ func (l *Lookout) Failed(err error) {
 func (l *Lookout) Answered(asked time.Time, r Report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if was, _ := l.judge(asked); l.waking || was == Silent || was == Syncing || r.Headers-maxLag > r.Height {
+	// A server that only trails is counted, or a wait might never end.
+	was, _ := l.judge(asked)
+	leaps := was != "" && r.Height-maxLag > l.report.Height
+	if leaps || l.waking || was == Silent || was == Syncing || r.Headers-maxLag > r.Height {
 		l.missed = max(l.missed, r.Height, r.Headers)
 	}
 	if r.Height > l.report.Height {

@@ -31,7 +31,7 @@ type Sight struct {
 	Waking bool
 	// Coming is the height that a syncing server is on its way to, and otherwise zero.
 	Coming int32
-	// Missed is the best height that was reached while the server was syncing or silent, or we were suspended.
+	// Missed is the best height that was reached while we were blind or suspended.
 	Missed int32
 	// Awake is when the process was last known to have been suspended, or the zero time.
 	Awake time.Time

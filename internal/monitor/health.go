@@ -16,12 +16,16 @@ func Health() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 }
 
-// Readiness answers 200 if this machine can see the chain and knows a leader for every group, and 503 if not.
+// Readiness answers 200 if this machine has its disk, can see the chain and knows a leader for every group.
 func Readiness(n *node.Node) http.Handler {
 	// It needs no token, so its callers must not be able to keep the node's workers busy.
 	refresh := &rate.Sometimes{Interval: 100 * time.Millisecond}
 	var ready atomic.Bool
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if n.DiskHung() {
+			http.Error(w, "the disk does not answer", http.StatusServiceUnavailable)
+			return
+		}
 		refresh.Do(func() {
 			groups, led := n.Cluster().Groups, 0
 			for _, g := range groups {

@@ -40,3 +40,6 @@ func (n *Node) deadlines() shard.Deadlines {
 	}
 	return shard.PhoneDeadlines
 }
+
+// DiskHung reports whether this machine's disk has stopped answering.
+func (n *Node) DiskHung() bool { return n.cfg.Host.DiskHung() }

@@ -52,7 +52,7 @@ func (s *settlement) checkBudget(r *op.BumpSettlement) *op.Error {
 // to the deadline, adds half with each block. It uses a child, which pauses no channel.
 func (s *settlement) chase(b *chain.Block) (changed bool) {
 	// A block that we have yet to read may hold it.
-	if s.c.Fees.Deadline == 0 || s.Phase != watching || b.Height < chain.Present(s.c.Chain, s.c.Env.Now()) || b.Height <= s.ReleasedAt ||
+	if s.c.Fees.Deadline == 0 || s.Phase != watching || b.Height < s.c.present() || b.Height <= s.ReleasedAt ||
 		s.confirmed() != nil || s.newest().Fate.ConflictAt != 0 {
 		return false
 	}
@@ -67,3 +67,6 @@ func (s *settlement) chase(b *chain.Block) (changed bool) {
 	s.ChildRate, s.ChildDue = rate, true
 	return true
 }
+
+// present is where a wait begins: past the blocks that a syncing server has yet to give.
+func (c *Coordinator) present() int32 { return chain.Present(c.Chain, c.Env.Now()) }

@@ -71,7 +71,7 @@ func (c *Coordinator) followRefunds(b *chain.Block) (changed bool) {
 		}
 		final := chain.Depth(r.SpentAt, b.Height) >= chain.FinalDepth
 		// A block that we have yet to read may hold it.
-		waiting := r.SpentAt == 0 && b.Height >= chain.Present(c.Chain, c.Env.Now())
+		waiting := r.SpentAt == 0 && b.Height >= c.present()
 		switch next := r.replacement(c.Chain.FeeRate()); {
 		case final:
 			c.Env.Delete(key(refundKind, r.ID))

@@ -173,7 +173,7 @@ func (s *settlement) release() {
 		s.order(Sent, present)
 	}
 	if len(s.Released) == 0 {
-		s.ReleasedAt = s.c.Chain.Tip().Height
+		s.ReleasedAt = s.c.present()
 	}
 	d.At, s.RoundRate = s.c.Env.Now(), 0
 	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""

@@ -128,7 +128,7 @@ const fundingBlocks = 12
 
 func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *settlement {
 	id := c.newID()
-	s := c.adopt(record{ID: id, Roll: id, Created: c.Env.Now(), Quoted: rate, FeeRate: rate, Budget: budget, FundingSince: c.Height()}, members)
+	s := c.adopt(record{ID: id, Roll: id, Created: c.Env.Now(), Quoted: rate, FeeRate: rate, Budget: budget, FundingSince: c.present()}, members)
 	for _, m := range members {
 		s.saveMember(m)
 	}

@@ -16,6 +16,9 @@ import (
 // whose fate was decided where the wallet cannot see: by a stranger's input, before it was published.
 const giveUpAfter = 2016
 
+// present is where a wait begins: past the blocks that a syncing server has yet to give.
+func (w *Wallet) present() int32 { return max(w.state.Height, chain.Present(w.source, w.env.Now())) }
+
 // published is the stored record of a transaction that the wallet keeps broadcasting.
 type published struct {
 	Raw   []byte
@@ -56,7 +59,7 @@ func (w *Wallet) savePublished(p *published) {
 // input that a peer controls supersedes nothing, or a peer could silence one transaction by putting
 // its coin in another.
 func (w *Wallet) Publish(tx *wire.MsgTx, signed ...wire.OutPoint) {
-	p := &published{Raw: chain.EncodeTx(tx), Since: w.state.Height, Signed: signed, tx: tx.Copy(), id: tx.TxHash()}
+	p := &published{Raw: chain.EncodeTx(tx), Since: w.present(), Signed: signed, tx: tx.Copy(), id: tx.TxHash()}
 	p.Fate = w.knownFate(p)
 	if n := len(w.published); n > 0 {
 		p.Order = w.published[n-1].Order + 1
