@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -175,4 +178,34 @@ func TestASuspendedPayerKeepsItsChannel(t *testing.T) {
 	require.NotZero(t, paying().Status)
 	v.rest()
 	require.Empty(t, v.Mempool())
+}
+
+func TestAnOldPhoneOnASyncingServerWaitsForItsPeer(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	own := behindFaulty(v.World, v.bob)
+	v.open()
+	data, old := filepath.Join(v.bob.Dir, "data"), filepath.Join(v.Root, "old")
+	v.bob.Stop(syscall.SIGTERM)
+	require.NoError(t, os.CopyFS(old, os.DirFS(data)))
+	clitest.Start(v.bob)
+	v.rest()
+	v.alice.Text("pay", invoiceFrom(v.bob).Text)
+	v.rest()
+	v.bob.Stop(syscall.SIGTERM)
+	v.hub.Stop(syscall.SIGTERM)
+	require.NoError(t, errors.Join(os.RemoveAll(data), os.Rename(old, data)))
+
+	own.Set(chaintest.Fault{StuckAt: v.Sim.Tip(), Syncing: true})
+	v.Mine(300)
+	clitest.Start(v.bob)
+	name := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
+	v.bob.Text("close", name, "--force")
+	own.Set(chaintest.Fault{})
+	v.Mine(143, v.bob)
+	require.Contains(t, v.bob.Channel(name).Alarm, "waits")
+	clitest.Start(v.hub)
+	v.Until("the phone knows that its disk is old", func() bool { return strings.Contains(v.bob.Channel(name).CloseReason, "older") })
+	v.Until("the hub closes", func() bool { return len(v.Mempool()) > 0 })
+	require.Contains(t, v.Mempool(), v.hub.Channel(name).ClosingTxid)
 }
