@@ -286,10 +286,10 @@ func (c *crowd) keepTally(ctx context.Context) error {
 // notify passes the hub's wake events on to this host's phones.
 func (c *crowd) notify(ctx context.Context) error {
 	return pushes.Follow(ctx, c.board, func(p push) error {
-		own := map[*hand][]peers.Wake{}
-		for _, w := range p.Wakes {
-			if h := c.byID[w.Peer]; h != nil {
-				own[h] = append(own[h], w)
+		own := map[*hand][]ln.NodeID{}
+		for _, id := range p.Wakes {
+			if h := c.byID[id]; h != nil {
+				own[h] = append(own[h], id)
 			}
 		}
 		// One slow process must not hold up the phones of the others.

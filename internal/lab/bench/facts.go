@@ -189,7 +189,8 @@ const (
 // push is what the hub's event stream has brought since the last, up to Cursor.
 type push struct {
 	Events int
-	Wakes  []peers.Wake
+	// Wakes has the peer of each wake event.
+	Wakes  []ln.NodeID
 	Cursor string
 }
 

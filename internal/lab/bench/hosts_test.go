@@ -173,3 +173,36 @@ func TestOutagesAreWorkedOutFromBeats(t *testing.T) {
 		{beats(0, 42*s, workload.Span{Start: 30 * s, End: 35 * s}), beats(48*s, 60*s, never)},
 	}, 100*s))
 }
+
+func TestWakesCrossHostsAndOutliveTheMachineThatReadThem(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, `
+seed = 7
+duration_s = 30
+warmup_s = 1
+phones = {count = 8, capacity_sat = 2_000_000, rtt_ms = 10, wake_s = 0.5}
+merchants = {count = 2, capacity_sat = 9_000_000}
+flow = [{from = "merchants", to = "merchants", rate = 2, amount_sat = 500}]
+splice = [{at_s = 4, requests = 10, asleep_share = 1, bumps_s = [6], mine_s = 14}]
+fault = [{at_s = 4, step = "broadcast", kind = "kill", target = "settler", for_s = 1}]
+chain = {block_s = 1}
+limits = {pause_ms = 60_000, extra_txs = 9}
+`, Shape{PeerHosts: 2, HubShards: 6, FullOnions: true})
+	for role, hosts := range map[Role]int{Hub: 3, Peers: 2} {
+		for index := range hosts {
+			f.start(t.Context(), f.host(role, index, t.TempDir()))
+		}
+	}
+	lead := f.host(Lead, 0, t.TempDir())
+	r := lead.Run(t.Context())
+	require.Empty(t, r.Failures)
+	require.Equal(t, 1366, r.OnionBytes)
+	// Nobody pays the phones, so only the hub's events can have brought them after the failover.
+	woken := map[int]bool{}
+	for _, s := range lead.Record.Sleeps {
+		if s.End > lead.Record.Faults[0].Start && s.End < lead.Plan.Duration {
+			woken[s.Peer] = true
+		}
+	}
+	require.Len(t, woken, 8)
+}

@@ -12,7 +12,6 @@ import (
 
 	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/lab/hub"
-	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -101,9 +100,7 @@ func (p *pusher) take(batch *pb.SubscribeEventsResponse) error {
 			if err != nil || len(id) != len(ln.NodeID{}) {
 				return fmt.Errorf("a wake event names the node %q", wake.NodeId)
 			}
-			p.unsent.Wakes = append(p.unsent.Wakes, peers.Wake{
-				Peer: ln.NodeID(id), Settlement: wake.Reason == pb.WakeReason_WAKE_REASON_SETTLEMENT, Waits: max(0, wake.Until.AsTime().Sub(e.At.AsTime())),
-			})
+			p.unsent.Wakes = append(p.unsent.Wakes, ln.NodeID(id))
 		}
 	}
 	return nil

@@ -38,7 +38,7 @@ func TestWorkloads(t *testing.T) {
 	t.Parallel()
 	for name, file := range ownWorkloads(t) {
 		t.Run(name, func(t *testing.T) {
-			if name != "quick.toml" && !*everyWorkload {
+			if name != "quick.toml" && name != "pocketed.toml" && !*everyWorkload {
 				t.Skip("needs -all")
 			}
 			t.Parallel()

@@ -18,35 +18,22 @@ const (
 	wokenFor = 5 * time.Second
 	// memberLead is how long before its wave a member connects, or before its request if it is to sleep.
 	memberLead = 10 * time.Second
-	// roundPatience is how long a phone that was woken for a settlement waits for a candidate, from the
-	// time by which the hub asked it to come.
-	roundPatience = 30 * time.Second
 )
-
-// Wake is one of the hub's wake events.
-type Wake struct {
-	Peer ln.NodeID
-	// Settlement says that it is for one, which waits for the peer for so long.
-	Settlement bool
-	Waits      time.Duration
-}
 
 // summons is what wake events have asked of a phone. The peer's mutex guards it.
 type summons struct {
 	// delays draws wake_s.
 	delays *rand.Rand
-	// coming has the events that have yet to reach the phone.
-	coming []notification
+	// coming has the time at which each event will reach the phone.
+	coming []time.Duration
 	// until is how long those that have reached it keep it running.
 	until time.Duration
 }
 
-type notification struct{ at, until time.Duration }
-
 // wake passes the hub's events on. They are lost on a phone that the schedule wakes.
-func (p *process) wake(_ context.Context, wakes []Wake) (proc.None, error) {
-	for _, w := range wakes {
-		peer := p.pocketed[w.Peer]
+func (p *process) wake(_ context.Context, whom []ln.NodeID) (proc.None, error) {
+	for _, id := range whom {
+		peer := p.pocketed[id]
 		if peer == nil {
 			continue
 		}
@@ -55,11 +42,7 @@ func (p *process) wake(_ context.Context, wakes []Wake) (proc.None, error) {
 			if s.delays == nil {
 				s.delays = p.plan.WakeStream(peer.number)
 			}
-			n := notification{at: now + p.plan.Phones.DrawWake(s.delays)}
-			if n.until = n.at + wokenFor; w.Settlement {
-				n.until = max(n.until, now+w.Waits+roundPatience)
-			}
-			s.coming = append(s.coming, n)
+			s.coming = append(s.coming, now+p.plan.Phones.DrawWake(s.delays))
 		})
 		peer.poke()
 	}
@@ -137,14 +120,14 @@ func (p *peer) look(wasWoken bool) outlook {
 
 // heed takes the wake events that have reached the phone. It needs mu.
 func (p *peer) heed(o *outlook) {
-	s, listens := &p.summons, o.suspends || o.asleep
-	s.coming = slices.DeleteFunc(s.coming, func(n notification) bool {
-		if listens && o.reached(n.at) {
-			s.until = max(s.until, n.until)
+	s := &p.summons
+	s.coming = slices.DeleteFunc(s.coming, func(at time.Duration) bool {
+		if o.reached(at) {
+			s.until = max(s.until, at+wokenFor)
 		}
-		return o.reached(n.at)
+		return o.reached(at)
 	})
-	if !listens {
+	if !o.suspends && !o.asleep {
 		s.until = 0
 	}
 	o.woken = !o.reached(s.until)
@@ -234,10 +217,10 @@ func (p *peer) setDialling(on bool) error {
 }
 
 // atRest reports whether the peer's last payment has left both commitments. Only a phone that sleeps on
-// its splice leaves with a candidate open.
+// its splice leaves with a candidate open, and not while a round needs it.
 func (p *peer) atRest(asleep bool) bool {
 	channels, err := p.node().ListChannels(p.ctx, &op.ListChannels{})
 	return err == nil && !slices.ContainsFunc(channels, func(c op.Channel) bool {
-		return c.HTLCs > 0 || !c.Settled || asleep && c.Paused || !asleep && len(c.Candidates) > 0
+		return c.HTLCs > 0 || !c.Settled || c.Needed || !asleep && len(c.Candidates) > 0
 	})
 }

@@ -110,8 +110,8 @@ const (
 	Brief proc.Method[map[int]*record.Channel, proc.None] = "brief"
 	// Begin starts to follow the schedule.
 	Begin proc.Method[record.Clock, proc.None] = "begin"
-	// Notify passes on wake events of the hub.
-	Notify proc.Method[[]Wake, proc.None] = "notify"
+	// Notify names the peer of each of some wake events of the hub.
+	Notify proc.Method[[]ln.NodeID, proc.None] = "notify"
 	// Poll answers at once.
 	Poll proc.Method[proc.None, Progress] = "poll"
 	// Took counts the members that have taken a step.

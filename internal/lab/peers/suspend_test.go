@@ -73,7 +73,7 @@ func TestOnlyTheHubsEventWakesAPhoneThatWasSuspended(t *testing.T) {
 			require.Equal(t, !suspends, wokenAfter(10*time.Second))
 			require.False(t, wokenAfter(time.Minute))
 
-			_, err := p.wake(t.Context(), []Wake{{}})
+			_, err := p.wake(t.Context(), []ln.NodeID{{}})
 			require.NoError(t, err)
 			require.False(t, wokenAfter(1999*time.Millisecond))
 			require.Equal(t, suspends, wokenAfter(time.Millisecond))
