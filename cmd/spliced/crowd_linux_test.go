@@ -118,6 +118,13 @@ func TestNoCrowdAtTheAPIFillsTheMemoryOrLocksOutTheOperator(t *testing.T) {
 		}},
 		"unread probes":   {"", 200, func(string) []byte { return streams(nil, true, ":method", "GET", ":path", "/healthz", "pad", padding) }},
 		"unread refusals": {"", 999, func(string) []byte { return streams(spaces[:200], false, call("wrong", "GetInfo")...) }},
+		"tiny requests": {"", 999, func(string) []byte {
+			sent := preface()
+			for stream := 1; stream < 500; stream += 2 {
+				sent = append(sent, frame(headersFrame, endStream|endHeaders, stream, []byte{0x82, 0x86, 0x85})...) // GET /index.html
+			}
+			return sent
+		}},
 		"large bodies": {"read-only", 600, func(token string) []byte {
 			return append(postHead(token, "GetInfo", len(spaces)+1, ""), spaces...)
 		}},
@@ -168,12 +175,15 @@ func TestAFullMachineKeepsDescriptorsForItsDisk(t *testing.T) {
 	}
 	require.Contains(t, hub.Logged(), "refusing peers")
 	crowd(hub, files/4, postHead(strings.TrimSpace(hub.Text("token", "read-only")), "GetInfo", 2, ""))
+	for range 10 {
+		time.Sleep(50 * time.Millisecond)
+		open, err := process(hub).FileDescriptorsLen()
+		require.NoError(t, err)
+		require.Less(t, open, files*3/4)
+	}
 
 	hub.Text("invoice", "create", "1000sat")
 	status, _ := get(hub, "/healthz", "")
 	require.Equal(t, http.StatusOK, status)
-	open, err := process(hub).FileDescriptorsLen()
-	require.NoError(t, err)
-	require.Less(t, open, files*3/4)
 	require.NotContains(t, hub.Logged(), "too many open files")
 }

@@ -103,9 +103,11 @@ func (c *connections) forget(conn net.Conn) {
 }
 
 // sever closes conn without TLS's goodbye, which may block.
-func sever(conn net.Conn) {
+func sever(conn net.Conn) { beneathTLS(conn).Close() }
+
+func beneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+		return secure.NetConn()
 	}
-	conn.Close()
+	return conn
 }

@@ -16,6 +16,9 @@ const (
 	// longestParse how long one counts as doing so.
 	maxParsing   = 16
 	longestParse = 20 * time.Millisecond
+	// Input waits, for up to longestClearing, while over maxUncharged requests are charged to nobody.
+	maxUncharged    = 256
+	longestClearing = 100 * time.Millisecond
 )
 
 // Listen opens a TCP port for a server from NewServer.
@@ -24,12 +27,31 @@ func Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pacedListener{listener.(*net.TCPListener), make(chan struct{}, maxParsing)}, nil
+	return pacedListener{listener.(*net.TCPListener), &intake{parsing: make(chan struct{}, maxParsing)}}, nil
 }
 
 type pacedListener struct {
 	*net.TCPListener
-	parsing chan struct{}
+	intake *intake
+}
+
+// intake is what a listener's connections share.
+type intake struct {
+	parsing   chan struct{}
+	uncharged atomic.Int32
+}
+
+func (in *intake) awaitClearing() {
+	for began := time.Now(); in.uncharged.Load() > maxUncharged && time.Since(began) < longestClearing; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// countUncharged counts the requests that have yet to find a place, or have lost theirs and yet to end.
+func countUncharged(conn net.Conn, change int32) {
+	if paced, ok := beneathTLS(conn).(*pacedConn); ok {
+		paced.uncharged.Add(change)
+	}
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {
@@ -39,7 +61,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	}
 	// These fail only on a connection that is over.
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
-	c := &pacedConn{TCPConn: conn, parsing: l.parsing, closed: make(chan struct{})}
+	c := &pacedConn{TCPConn: conn, intake: l.intake, closed: make(chan struct{})}
 	c.input, c.overdue = bufio.NewReader(readFunc(c.fill)), time.AfterFunc(longestParse, c.endTurn)
 	return c, nil
 }
@@ -56,7 +78,7 @@ type pacedConn struct {
 	input   *bufio.Reader
 	writing sync.Mutex
 
-	parsing chan struct{}
+	*intake
 	hasTurn atomic.Bool
 	overdue *time.Timer
 
@@ -69,10 +91,7 @@ func (c *pacedConn) Read(p []byte) (int, error) { return c.input.Read(p) }
 // fill reads once the last input's requests have had the chance to run, and no write waits.
 func (c *pacedConn) fill(p []byte) (int, error) {
 	c.overdue.Stop()
-	if c.hasTurn.Load() {
-		runtime.Gosched()
-		c.endTurn()
-	}
+	c.endTurn()
 	c.writing.Lock()
 	c.writing.Unlock() //nolint:staticcheck // It only waits.
 	n, err := c.TCPConn.Read(p)
@@ -81,6 +100,7 @@ func (c *pacedConn) fill(p []byte) (int, error) {
 	}
 	select {
 	case c.parsing <- struct{}{}:
+		c.awaitClearing()
 		c.hasTurn.Store(true)
 		c.overdue.Reset(longestParse)
 		return n, err
@@ -91,6 +111,7 @@ func (c *pacedConn) fill(p []byte) (int, error) {
 
 func (c *pacedConn) endTurn() {
 	if c.hasTurn.Swap(false) {
+		runtime.Gosched()
 		<-c.parsing
 	}
 }

@@ -22,35 +22,42 @@ type porch struct {
 }
 
 type guest struct {
-	conn  net.Conn
-	bytes int
+	conn    net.Conn
+	bytes   int
+	evicted bool
 }
 
 func (p *porch) enter(conn net.Conn, headerBytes int) (leave func()) {
-	g := &guest{conn, requestOverhead + headerBytes}
+	g := &guest{conn: conn, bytes: requestOverhead + headerBytes}
 	var evicted []net.Conn
 	p.mu.Lock()
 	place := p.waiting.PushBack(g)
 	p.bytes += g.bytes
 	for p.bytes > porchBytes {
-		evicted = append(evicted, p.remove(p.waiting.Front()).conn)
+		oldest := p.remove(p.waiting.Front())
+		oldest.evicted = true
+		evicted = append(evicted, oldest.conn)
 	}
 	p.mu.Unlock()
 	// Closing waits for the connection's reader, and under mu every newcomer would wait with it.
 	for _, conn := range evicted {
+		countUncharged(conn, 1)
 		sever(conn)
 	}
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.remove(place)
+		if g.evicted {
+			countUncharged(conn, -1)
+		} else {
+			p.remove(place)
+		}
 	}
 }
 
-// remove may be repeated. It needs mu.
+// remove needs mu.
 func (p *porch) remove(place *list.Element) *guest {
 	g := p.waiting.Remove(place).(*guest)
 	p.bytes -= g.bytes
-	g.bytes = 0
 	return g
 }

@@ -59,11 +59,13 @@ type front struct {
 }
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	conn := connOf(r.Context())
+	countUncharged(conn, 1)
 	v := &visit{
 		ResponseWriter: w, control: http.NewResponseController(w), grant: f.tokens.find(r.Header),
 		source: r.Body, compressed: isCompressed(r.Header),
 	}
-	conn, size, porch := connOf(r.Context()), headerBytes(r), &f.porch
+	size, porch := headerBytes(r), &f.porch
 	if v.grant != nil {
 		f.connections.trust(conn, v.grant.scope)
 		v.admitted, porch = v.take(usage{calls: 1, bytes: size}), &v.grant.quota.porch
@@ -73,6 +75,7 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else {
 		defer porch.enter(conn, size)()
 	}
+	countUncharged(conn, -1)
 	inner := r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 	inner.Body = io.NopCloser(&v.body)
 	f.next.ServeHTTP(v, inner)
