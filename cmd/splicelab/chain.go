@@ -9,12 +9,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
-	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/spf13/cobra"
 
+	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -115,11 +114,7 @@ func (f *chainFlags) command(use, short string, args int, parse func(args []stri
 }
 
 func parseFund(args []string) (chainOrder, error) {
-	to, err := address.DecodeAddress(args[0], &chaincfg.RegressionNetParams)
-	if err != nil || !to.IsForNet(&chaincfg.RegressionNetParams) {
-		return nil, fmt.Errorf("address: %q is not a regtest address", args[0])
-	}
-	script, err := txscript.PayToAddrScript(to)
+	script, err := api.AddressScript(args[0], &chaincfg.RegressionNetParams)
 	if err != nil {
 		return nil, fmt.Errorf("address: %w", err)
 	}

@@ -8,9 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/btcsuite/btcd/address/v2"
-	"github.com/btcsuite/btcd/txscript/v2"
-
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
@@ -136,21 +133,9 @@ func (p *parser) script(value string) []byte {
 		p.fail("address", "is required")
 		return nil
 	}
-	params := p.node.Params()
-	value = strings.TrimSpace(value)
-	decoded, err := address.DecodeAddress(value, params)
-	if err != nil || !decoded.IsForNet(params) {
-		p.fail("address", "%q is not a %s address", clip(value), params.Name)
-		return nil
-	}
-	// The library drops the version of a 20-byte witness program, and takes a bare key for an address.
-	if again := decoded.EncodeAddress(); again != value && again != strings.ToLower(value) {
-		p.fail("address", "%q is not a standard address", clip(value))
-		return nil
-	}
-	script, err := txscript.PayToAddrScript(decoded)
+	script, err := AddressScript(value, p.node.Params())
 	if err != nil {
-		p.fail("address", "cannot be paid: %v", err)
+		p.fail("address", "%v", err)
 	}
 	return script
 }
