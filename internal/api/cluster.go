@@ -66,6 +66,9 @@ func groupView(g *replica.GroupStatus) *pb.Group {
 	if g.ID.Index != group.Control {
 		view.Name = fmt.Sprintf("shard %d", g.ID.Index-group.Shard(0))
 	}
+	if machine := g.Crew.Sidelined(); machine >= 0 {
+		view.Sidelined = new(int32(machine))
+	}
 	if g.Leader >= 0 {
 		view.Leader = new(int32(g.Leader))
 	}

@@ -78,6 +78,12 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 	table(p, cluster.Machines, "", []any{"MACHINE", "STATE", "REACHABLE", "HOLDS", "LEADS", "ADDRESS", "MESH"}, func(m *pb.Machine) []any {
 		return []any{m.Index, machineState(m), m.Reachable, m.Holds, m.Leads, m.Address, m.MeshAddress}
 	})
+	for _, m := range cluster.Machines {
+		if groups := sidelinedIn(cluster.Groups, m.Index); groups > 0 {
+			p.gap()
+			p.row(fmt.Sprintf("Machine %d is sidelined in %d of its %d groups, whose other machines can restart without it.", m.Index, groups, m.Holds))
+		}
+	}
 	unfit := slices.DeleteFunc(slices.Clone(cluster.Machines), func(m *pb.Machine) bool { return m.Unfit == "" })
 	table(p, unfit, "", []any{"MACHINE", "UNFIT TO LEAD"}, func(m *pb.Machine) []any { return []any{m.Index, m.Unfit} })
 	table(p, shown, "", []any{"GROUP", "LEADER", "MACHINES", "BEHIND", "ROLE HERE", "TERM", "APPLIED", "WAITING"}, func(g *pb.Group) []any {
@@ -87,6 +93,15 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 		}
 		return []any{g.Name, leader, machineList(g.Machines), machineList(g.Behind), g.Role, g.Term, g.AppliedIndex, g.Waiting}
 	})
+}
+
+func sidelinedIn(groups []*pb.Group, machine int32) (n int) {
+	for _, g := range groups {
+		if g.Sidelined != nil && *g.Sidelined == machine {
+			n++
+		}
+	}
+	return n
 }
 
 func machineList(machines []int32) string { return strings.Trim(fmt.Sprint(machines), "[]") }

@@ -82,20 +82,26 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	}
 	cluster := s.node.Cluster()
 	roles := map[core.Role]int{core.Leader: 0, core.Follower: 0, core.Waiting: 0, core.Copying: 0, core.Elsewhere: 0}
-	leaderless := 0
+	leaderless, blocked, sidelining := 0, 0, 0
 	for _, g := range cluster.Groups {
 		roles[g.Role]++
 		leaderless += count(g.Leader < 0)
+		blocked += count(g.Blocked)
+		sidelining += count(g.Crew.Sidelined() != core.Nobody)
 	}
 	for role, n := range roles {
 		gauge("spliced_groups", "Groups, by this machine's role in them.", prometheus.Labels{"role": string(role)}, n)
 	}
 	gauge("spliced_groups_without_leader", "Groups for which this machine knows no leader.", nil, leaderless)
+	gauge("spliced_groups_blocked", "Groups that have no safe way on until a machine returns or the operator acts.", nil, blocked)
+	gauge("spliced_groups_with_sidelined", "Groups that have sidelined a silent machine.", nil, sidelining)
 	gauge("spliced_cluster_settled", "1 if a machine may be stopped.", nil, count(cluster.Unsettled == ""))
 	for _, m := range cluster.Machines {
 		if !m.Drained {
 			gauge("spliced_machine_reachable", "1 if this machine has a link to that one.",
 				prometheus.Labels{"machine": strconv.Itoa(m.Number)}, count(m.Reachable))
+			gauge("spliced_machine_unfit", "1 if that machine says that it should not lead.",
+				prometheus.Labels{"machine": strconv.Itoa(m.Number)}, count(m.Unfit != ""))
 		}
 	}
 	gauge("spliced_block_height", "The chain server's tip.", nil, int(s.node.Info().Height))

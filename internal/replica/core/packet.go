@@ -166,6 +166,9 @@ func (s *seat) receive(from int, kind packetKind, body []byte) error {
 	case kind == noticePacket:
 		return handle(from, body, s.onNotice)
 	case !s.member():
+		if kind == raftPacket { // This machine may be the only one to know that it has left, and its vote is waited for.
+			s.tell(from, reportPacket, s.report(0))
+		}
 		return nil
 	}
 	switch kind {

@@ -168,6 +168,7 @@ func (s *seat) decide() {
 	}
 	if s.obstacle() != "" {
 		term += overrideLeap
+		s.waive()
 	}
 	if source != s.core.Self {
 		s.copyFrom(source, best)
@@ -233,8 +234,9 @@ func (c *Core) Override(id GroupID) bool {
 		return false
 	}
 	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)
-	s.waived = s.crew.Sidelined() != Nobody || s.proposedCrew().Sidelined() != Nobody
-	if s.polling != nil {
+	if s.polling == nil {
+		s.waive()
+	} else {
 		s.poll()
 		s.polling.overridden = true
 	}

@@ -51,6 +51,10 @@ func (s *seat) sidelines(machine int) bool {
 	return !s.waived && (s.crew.Sidelined() == machine || s.proposed.Sidelined() == machine)
 }
 
+func (s *seat) waive() {
+	s.waived = s.crew.Sidelined() != Nobody || s.proposedCrew().Sidelined() != Nobody
+}
+
 // doubtsSideline reports whether, for all that this replica knows, the sidelined machine has a say again.
 func (s *seat) doubtsSideline() bool {
 	sidelined := s.crew.Sidelined()
@@ -113,7 +117,10 @@ func (s *seat) mindSideline() {
 func (s *seat) considerSideline(absent int) {
 	partner := s.partner(absent)
 	r := s.enquire(partner)
-	if r == nil || !r.KnowsSideline || slices.Contains(r.Heard, absent) || !s.inStep(partner) || s.core.fitness.hung() || r.Condition.DiskWait >= HungAfter {
+	if r == nil || !r.KnowsSideline || slices.Contains(r.Heard, absent) {
+		return
+	}
+	if !s.inStep(partner) || s.core.fitness.hung() || r.Condition.DiskWait >= HungAfter {
 		return
 	}
 	s.core.Log.Warn("sidelined a silent machine", "group", s.id, "machine", absent)

@@ -201,6 +201,29 @@ func TestASidelinedMachineIsReplacedWhileTheOthersRestart(t *testing.T) {
 	w.put(3)
 }
 
+// It may hold every record, so the others would vote for it, in a term that only one of them knows of.
+func TestASidelinedMachineDoesNotCampaign(t *testing.T) {
+	w := running(t, 1, 1)
+	w.cut[[2]int{2, 0}], w.cut[[2]int{2, 1}] = true, true
+	w.sideline(2)
+	w.machines[0].crash()
+	w.intercept = func(from, _ int, packet []byte) bool {
+		require.False(t, from == 2 && core.UnpackRaft(packet).GetType() == raftpb.MsgPreVote)
+		return false
+	}
+	clear(w.cut)
+	w.run(10*time.Second, nil)
+	require.Contains(t, w.machines[2].status().Reason, "machine 2 was sidelined")
+}
+
+// In these runs a leader commits its own departure, and the news is lost. The others wait for its vote, since
+// the sidelined machine's does not count.
+func TestAMachineThatHasLeftSaysSo(t *testing.T) {
+	for _, seed := range []uint64{92, 368} {
+		sidelineWeather(t, seed)
+	}
+}
+
 func TestNobodyIsSidelinedBesideAnOlderRelease(t *testing.T) {
 	for old := 1; old <= 2; old++ {
 		w := newWorld(t, 1, 3, 1)

@@ -144,7 +144,9 @@ type Group struct {
 	// The machines that hold it. A fourth is taking the place of one of the others.
 	Machines []int32 `protobuf:"varint,7,rep,packed,name=machines,proto3" json:"machines,omitempty"`
 	// Those of them that do not answer the leader, or are over a second behind it.
-	Behind        []int32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Behind []int32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// The one that has no say because it fell silent. The other two can then restart without it.
+	Sidelined     *int32 `protobuf:"varint,9,opt,name=sidelined,proto3,oneof" json:"sidelined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Group) GetBehind() []int32 {
 		return x.Behind
 	}
 	return nil
+}
+
+func (x *Group) GetSidelined() int32 {
+	if x != nil && x.Sidelined != nil {
+		return *x.Sidelined
+	}
+	return 0
 }
 
 type GetClusterRequest struct {
@@ -650,7 +659,7 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\x05holds\x18\x05 \x01(\x05R\x05holds\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12!\n" +
 	"\fmesh_address\x18\a \x01(\tR\vmeshAddress\x12\x14\n" +
-	"\x05unfit\x18\b \x01(\tR\x05unfit\"\xde\x01\n" +
+	"\x05unfit\x18\b \x01(\tR\x05unfit\"\x8f\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -659,8 +668,11 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\tR\awaiting\x12\x1a\n" +
 	"\bmachines\x18\a \x03(\x05R\bmachines\x12\x16\n" +
-	"\x06behind\x18\b \x03(\x05R\x06behindB\t\n" +
-	"\a_leader\"\x13\n" +
+	"\x06behind\x18\b \x03(\x05R\x06behind\x12!\n" +
+	"\tsidelined\x18\t \x01(\x05H\x01R\tsidelined\x88\x01\x01B\t\n" +
+	"\a_leaderB\f\n" +
+	"\n" +
+	"_sidelined\"\x13\n" +
 	"\x11GetClusterRequest\"\xa8\x01\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12/\n" +
