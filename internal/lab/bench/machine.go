@@ -175,9 +175,10 @@ func (m *machine) condition(ctx context.Context, change func()) error {
 		change()
 		c = hub.Conditions{Partitioned: m.suffers(workload.Partition), Hung: m.suffers(workload.HungDisk), Blind: m.suffers(workload.Blind), Shut: m.shut > 0}
 		for _, f := range m.afflictions {
-			if f.Kind == workload.SlowDisk {
+			switch f.Kind {
+			case workload.SlowDisk:
 				c.Flush = max(c.Flush, f.Write)
-			} else if f.Kind == workload.SlowLink {
+			case workload.SlowLink:
 				c.Lag = max(c.Lag, f.Delay)
 			}
 		}
