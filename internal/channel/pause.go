@@ -29,6 +29,11 @@ func (p *pause) deadline() time.Time {
 	return p.since.Add(maxPause)
 }
 
+// Negotiating reports whether a pause or a settlement's round waits for the peer's next messages.
+func (c *Channel) Negotiating() bool {
+	return c.session != nil && (c.session.pause.on() || c.Part != nil && c.Part.Step != 0)
+}
+
 func (c *Channel) beginPause() *pause {
 	p := &c.session.pause
 	if !p.on() {

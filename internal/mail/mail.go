@@ -126,6 +126,14 @@ func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any))
 	return true
 }
 
+// Letters counts those in m, whether new or not.
+func Letters(m *group.Message) int {
+	if p, ok := m.Body.(*packet); ok {
+		return len(p.Letters)
+	}
+	return 0
+}
+
 // Flush must end every Step. It sends at most one message to each group, and returns the time at
 // which it needs another Step, or the zero time.
 func (b *Box) Flush() (wake time.Time) {

@@ -47,8 +47,9 @@ func (s *shard) sendProbe() {
 	}
 }
 
-func (l *load) probeReturned(now time.Time) {
-	if wait := now.Sub(l.probes[0]); l.shortest < 0 || wait < l.shortest {
+// probeReturned is also told how long a payment would then wait in the intake.
+func (l *load) probeReturned(now time.Time, queued time.Duration) {
+	if wait := now.Sub(l.probes[0]) + queued; l.shortest < 0 || wait < l.shortest {
 		l.shortest = wait
 	}
 	l.probes = l.probes[1:]

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +62,36 @@ func TestAHubThatIsBehindRefusesForStandardPeers(t *testing.T) {
 	}
 	w.Must(failed > 10, "the hub refuses its share", failed)
 	rig.Equal(w, "advice", len(rig.Sent[*lnwire.Throttle](standard.Far.Out)), 0)
+}
+
+func TestAPauseDoesNotWaitBehindOtherPeersMessages(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 5, rig.Options{Shards: 1})
+	member, crowd := phones[0], phones[1:]
+	member.Request(-100_000, op.SpliceAuto)
+	member.Out.HoldAt(lnwire.TypeAttemptQuiet)
+	hub.Call(&op.Settle{Key: w.Key()})
+	w.Advance(time.Second)
+
+	// Each sends more than a Step takes, and then something that is answered.
+	flood := append(slices.Repeat([]lnwire.Message{&lnwire.Throttle{Share: lnwire.WholeShare}}, 4000), &lnwire.AskHeight{})
+	answered := func() (n int) {
+		for _, p := range crowd {
+			n += len(rig.Sent[*lnwire.Height](p.Far.Out))
+		}
+		return n
+	}
+	before := answered()
+	for _, p := range crowd {
+		p.Out.Slip(flood...)
+	}
+	member.Out.Slip(member.Out.Take()...)
+	member.Out.Release()
+	member.Far.Shard().Step()
+	member.Far.Shard().Commit()
+	rig.Equal(w, "the hub's signatures after one Step", len(rig.Sent[*lnwire.AttemptSigned](member.Far.Out)), 1)
+	rig.Equal(w, "others that it has read", answered()-before, 1)
+
+	w.Advance(time.Second)
+	rig.Equal(w, "others that it reads in the end", answered()-before, len(crowd))
+	member.Agree(1)
 }

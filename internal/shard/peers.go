@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
@@ -31,9 +30,9 @@ type remote struct {
 	// payout is what its commitments pay us to, once that has been needed.
 	payout []byte
 	// link and conn are nil while it is not connected.
-	link  peer.Link
-	conn  *channel.Conn
-	inbox []lnwire.Message
+	link   peer.Link
+	conn   *channel.Conn
+	unread []*peer.Received
 	presence
 	// parked holds the payments that wait for it.
 	parked []*parked

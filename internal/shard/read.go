@@ -14,21 +14,31 @@ import (
 )
 
 func (s *shard) received(e *peer.Received) {
-	// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
-	s.env.After(e.Done)
-	if r := s.linked(e.Link); r != nil {
+	r := s.linked(e.Link)
+	if r != nil {
 		s.hear(r)
-		if len(r.inbox) == 0 && len(e.Messages) > 0 {
-			s.reading = append(s.reading, r)
-		}
-		r.inbox = append(r.inbox, e.Messages...)
 	}
+	if r == nil || len(e.Messages) == 0 {
+		s.env.After(e.Done)
+		return
+	}
+	if len(r.unread) == 0 {
+		s.intake.waiting = append(s.intake.waiting, arrival{peer: r, at: s.shared.Now})
+	}
+	r.unread = append(r.unread, e)
 }
 
-// read gives every peer's messages to its channels.
+// read opens this Step's share of the letters, and gives its share of the messages to their channels.
 func (s *shard) read() {
-	peers := s.reading
-	if s.reading = nil; len(peers) > 0 {
+	peers := s.reading[:0]
+	for _, a := range s.intake.take(s.shared.Now) {
+		if a.peer != nil {
+			peers = append(peers, a.peer)
+		} else {
+			s.box.Receive(a.mail, s.letter)
+		}
+	}
+	if len(peers) > 0 {
 		s.sendProbe()
 	}
 	s.shared.Curve.Each(len(peers), func(i int) { s.readPeer(peers[i]) })
@@ -38,12 +48,22 @@ func (s *shard) read() {
 			s.flush(r)
 		}
 	}
+	clear(peers)
+	s.reading = peers
 }
 
 func (s *shard) readPeer(r *remote) {
-	inbox := r.inbox
-	r.inbox = nil
-	for _, m := range inbox {
+	unread := r.unread
+	r.unread = nil
+	for _, e := range unread {
+		// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
+		s.env.After(e.Done)
+		s.readMessages(r, e.Messages)
+	}
+}
+
+func (s *shard) readMessages(r *remote, messages []lnwire.Message) {
+	for _, m := range messages {
 		if r.conn.HangUp != "" {
 			return
 		}

@@ -99,6 +99,7 @@ type shard struct {
 
 	lot    lot
 	vigils vigils
+	intake intake
 	load   load
 	round  round
 	survey survey
@@ -124,7 +125,7 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), follower: follow.Open(env, cfg.Chain, cfg.Birth),
-			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(),
+			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(), intake: newIntake(),
 		}
 		s.shared = channel.Env{
 			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
@@ -221,7 +222,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if s.shared.Ledger.Cluttered() {
 		s.sweep()
 	}
-	wake = mail.Sooner(wake, s.shared.Hearing.Wake())
+	wake = mail.Sooner(wake, mail.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
 	return mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
 }
 
@@ -235,13 +236,13 @@ func (s *shard) handle(event any) {
 	case *peer.Down:
 		s.down(e.Link)
 	case *group.Message:
-		s.box.Receive(e, s.letter)
+		s.receiveMail(e)
 	case *group.Call:
 		s.call(e)
 	case *chain.Block:
 		s.block(e)
 	case *probe:
-		s.load.probeReturned(s.shared.Now)
+		s.load.probeReturned(s.shared.Now, s.intake.wait(s.shared.Now))
 	case *rescanned:
 		s.rescanned(e)
 	case *overheard:

@@ -2,6 +2,7 @@ package core
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/group"
@@ -92,10 +93,14 @@ func (c *Core) stepApps() {
 	for _, g := range turn {
 		g.finishStep()
 	}
-	if c.pace.took(c.now, events); len(c.runnable) > 0 {
+	c.pace.took(c.now, events)
+	if len(c.runnable) > 0 || slices.ContainsFunc(turn, (*reign).hasMore) {
 		c.pace.rest = 0 // The turn was full.
 	}
 }
+
+// hasMore reports whether the App's last Step asked for the next at once.
+func (g *reign) hasMore() bool { return !g.next.IsZero() && !g.next.After(g.Now()) }
 
 func (g *reign) step() {
 	if r := g.replica; g.app == nil {

@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/peer"
+)
+
+func sender(messages ...lnwire.Message) arrival {
+	return arrival{peer: &remote{unread: []*peer.Received{{Messages: messages}}}}
+}
+
+func crowd(n int, m lnwire.Message) (all []arrival) {
+	for range n {
+		all = append(all, sender(m))
+	}
+	return all
+}
+
+func TestStepsStayShortOnAMachineOfAnySpeed(t *testing.T) {
+	q, now := newIntake(), time.Unix(1, 0)
+	for _, cost := range []time.Duration{time.Millisecond, 100 * time.Microsecond, 2 * time.Millisecond} {
+		var took time.Duration
+		for range 10 {
+			q.waiting = crowd(2*mostQuota, &lnwire.UpdateAddHTLC{})
+			took = cost * time.Duration(len(q.take(now)))
+			require.Equal(t, now, q.wake(), "the rest is wanted at once")
+			now = now.Add(took)
+		}
+		require.InEpsilon(t, longestStep, took, 0.1, "at %v a message", cost)
+	}
+}
+
+func TestASpliceGoesFirstAndStarvesNobody(t *testing.T) {
+	q := newIntake()
+	payers, splicers := crowd(2*mostQuota, &lnwire.UpdateAddHTLC{}), crowd(2*mostQuota, &lnwire.Stfu{})
+	q.waiting = append(append(q.waiting, payers...), splicers...)
+	const fair = mostQuota / fairShare
+	taken := q.take(time.Unix(1, 0))
+	require.Len(t, taken, mostQuota)
+	for i, want := range append(splicers[:mostQuota-fair:mostQuota-fair], payers[:fair]...) {
+		require.Same(t, want.peer, taken[i].peer)
+	}
+}
