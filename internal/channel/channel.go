@@ -323,7 +323,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = mail.Sooner(wake, c.sendUpdates())
 		c.noteSynced()
 		wake = mail.Sooner(wake, c.noteSilence())
-		wake = mail.Sooner(wake, c.session.pause.deadline())
+		wake = mail.Sooner(wake, c.session.pause.until)
 	}
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()

@@ -40,6 +40,8 @@ type Env struct {
 	Delay uint16
 
 	Now time.Time
+	// Late is how long a Step has recently had to wait past its time.
+	Late time.Duration
 	// Height is the last block that the channels were given, and Tip the best one known.
 	Height, Tip int32
 	FeeRate     ln.FeeRate

@@ -13,7 +13,7 @@ const outOfTime = "the pause ran out of time"
 
 // pause is a time in which we start no updates, for a standard splice or a settlement's attempt.
 type pause struct {
-	since time.Time
+	since, until time.Time
 	// quiet and peerQuiet say who has promised to send no more updates.
 	quiet, peerQuiet bool
 	// ours says that we asked for it, and so speak first.
@@ -21,13 +21,6 @@ type pause struct {
 }
 
 func (p *pause) on() bool { return !p.since.IsZero() }
-
-func (p *pause) deadline() time.Time {
-	if !p.on() {
-		return time.Time{}
-	}
-	return p.since.Add(maxPause)
-}
 
 // Negotiating reports whether a pause or a settlement's round waits for the peer's next messages.
 func (c *Channel) Negotiating() bool {
@@ -37,7 +30,8 @@ func (c *Channel) Negotiating() bool {
 func (c *Channel) beginPause() *pause {
 	p := &c.session.pause
 	if !p.on() {
-		p.since, c.session.abortEchoed = c.env.Now, false
+		p.since, p.until = c.env.Now, c.env.Now.Add(maxPause-min(c.env.Late, maxLate))
+		c.session.abortEchoed = false
 	}
 	return p
 }
@@ -65,7 +59,7 @@ func (c *Channel) rested() (ok bool, at time.Time) {
 // endOverduePause keeps the promise on pauses by our own clock, whatever the peer does.
 func (c *Channel) endOverduePause() {
 	s := c.session
-	if s == nil || !s.pause.on() || c.env.Now.Before(s.pause.deadline()) {
+	if s == nil || !s.pause.on() || c.env.Now.Before(s.pause.until) {
 		return
 	}
 	switch {

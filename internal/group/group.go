@@ -70,6 +70,12 @@ type App interface {
 	Stop()
 }
 
+// Hurried is an App that can have deadlines of a second or so. It is asked after each Step, and while it
+// says yes it goes before the Apps that share its worker.
+type Hurried interface {
+	Hurried() bool
+}
+
 // Start builds an App from its stored records. The first Step follows at once, and commits
 // whatever Start wrote.
 type Start func(Env) App

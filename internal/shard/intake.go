@@ -15,7 +15,7 @@ import (
 // are negotiating a splice first. See journal/overload.md.
 const (
 	// longestStep is the aim for the time from one Step to the next, other groups' turns included.
-	longestStep = 60 * time.Millisecond
+	longestStep = 120 * time.Millisecond
 	// A Step's quota of messages and letters stays within these.
 	leastQuota, mostQuota = 32, 2048
 	// Urgent peers leave at least one part in fairShare of a quota to the rest.

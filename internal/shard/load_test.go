@@ -95,3 +95,24 @@ func TestAPauseDoesNotWaitBehindOtherPeersMessages(t *testing.T) {
 	rig.Equal(w, "others that it reads in the end", answered()-before, len(crowd))
 	member.Agree(1)
 }
+
+func TestAHubWhoseStepsComeLateStillEndsAPauseInTime(t *testing.T) {
+	const late = 450 * time.Millisecond
+	for delay := time.Duration(0); delay < late; delay += late / 9 {
+		w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 1})
+		member := phones[0]
+		member.Request(-100_000, op.SpliceAuto)
+		w.Run()
+		member.Out.HoldAt(lnwire.TypeAttemptQuiet)
+		hub.Call(&op.Settle{Key: w.Key()})
+		for began := w.Now(); len(rig.Events[op.Pause](hub)) == 0; w.Run() {
+			w.Must(w.Now().Sub(began) < 10*time.Second, "the pause ends")
+			// The shard always has more to do at once, and its Steps come late.
+			member.Out.Slip(slices.Repeat([]lnwire.Message{&lnwire.Throttle{Share: lnwire.WholeShare}}, 100)...)
+			member.Far.Shard().Step()
+			w.Sim.Skip(late - delay/2)
+		}
+		pause := rig.Events[op.Pause](hub)[0]
+		w.Must(pause.End.Sub(pause.Start) <= 2*time.Second, "the pause is within 2 s", pause.End.Sub(pause.Start))
+	}
+}

@@ -1,19 +1,21 @@
 package shard
 
-// noteSplicing tells the front door when a peer's first channel enters a splice or its last leaves one.
-// It is a hint, so it does not wait at the gate.
+// noteSplicing counts the channels that are mid-splice, and tells the front door when a peer's first enters
+// a splice or its last leaves one. That is a hint, so it does not wait at the gate.
 func (s *shard) noteSplicing(e *entry, splicing bool) {
-	if splicing == e.isSplicing || s.Prefer == nil {
+	if splicing == e.isSplicing {
 		return
 	}
-	r := e.remote
-	was := r.splicing > 0
-	if e.isSplicing = splicing; splicing {
-		r.splicing++
-	} else {
-		r.splicing--
+	r, change := e.remote, -1
+	if splicing {
+		change = 1
 	}
-	if is := r.splicing > 0; is != was {
+	was := r.splicing > 0
+	e.isSplicing, r.splicing, s.splicing = splicing, r.splicing+change, s.splicing+change
+	if is := r.splicing > 0; is != was && s.Prefer != nil {
 		s.Prefer(r.id, is)
 	}
 }
+
+// Hurried implements group.Hurried.
+func (s *shard) Hurried() bool { return s.splicing > 0 }

@@ -96,13 +96,16 @@ type shard struct {
 	connecting []*connecting
 	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
 	waiting, told int
+	// splicing counts the channels that are mid-splice.
+	splicing int
 
-	lot    lot
-	vigils vigils
-	intake intake
-	load   load
-	round  round
-	survey survey
+	lot      lot
+	vigils   vigils
+	intake   intake
+	lateness lateness
+	load     load
+	round    round
+	survey   survey
 }
 
 // entry is a channel with the shard's notes on it.
@@ -195,6 +198,7 @@ func (s *shard) touch(e *entry) {
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
 	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
+	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.lookAtChain()
 	caughtUp := s.follower.Deliver(events, s.handle)
 	s.read()
@@ -223,7 +227,8 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.sweep()
 	}
 	wake = mail.Sooner(wake, mail.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
-	return mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
+	s.lateness.asked = mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
+	return s.lateness.asked
 }
 
 func (s *shard) handle(event any) {

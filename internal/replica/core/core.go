@@ -101,7 +101,7 @@ type Core struct {
 	nextTick time.Time
 	changed  []*replica // since the last checkpoint
 	stirred  []*seat    // Raft may have work for these
-	runnable []*replica
+	runnable runQueue
 	stalled  []*replica // would be runnable, but for maxUnflushed
 	pace     pace
 	fitness  fitness
@@ -203,7 +203,7 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 	if next, resting := c.pace.restsUntil(now); resting {
 		return sooner(wake, next)
 	}
-	if len(c.runnable) > 0 {
+	if !c.runnable.empty() {
 		return now
 	}
 	if len(c.alarms) > 0 {

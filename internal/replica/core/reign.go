@@ -27,6 +27,7 @@ type reign struct {
 	app          group.App
 
 	inbox   []any
+	hurried bool               // as the App said after its last Step
 	due     bool               // wants a Step even without events
 	wake    time.Time          // zero unless it is in Core.alarms
 	alarm   int                // its place there

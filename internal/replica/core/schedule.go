@@ -51,7 +51,7 @@ func (r *replica) wantsStep() bool {
 func (r *replica) schedule() {
 	if !r.queued && r.wantsStep() {
 		r.queued = true
-		r.core.runnable = append(r.core.runnable, r)
+		r.core.runnable.add(r)
 	}
 }
 
@@ -67,22 +67,9 @@ func (c *Core) stepApps() {
 		g.replica.schedule()
 	}
 	if c.unflushed >= maxUnflushed {
-		c.stalled, c.runnable = append(c.stalled, c.runnable...), nil
+		c.stalled, c.runnable = slices.Concat(c.stalled, c.runnable.hurried, c.runnable.others), runQueue{}
 	}
-	var turn []*reign
-	events := 0
-	for load := 0; len(c.runnable) > 0 && load < maxTurnEvents; c.runnable = c.runnable[1:] {
-		r := c.runnable[0]
-		if r.queued = false; !r.wantsStep() {
-			continue
-		}
-		turn = append(turn, r.reign)
-		load += max(1, len(r.reign.inbox))
-		events += min(len(r.reign.inbox), maxTurnEvents)
-		if r.reign.app == nil && r.seat != nil {
-			load = maxTurnEvents // Loading a shard is slow, and several in a row could cost an election.
-		}
-	}
+	turn, events := c.nextTurn()
 	if len(turn) == 0 || c.Err() != nil {
 		return
 	}
@@ -94,8 +81,65 @@ func (c *Core) stepApps() {
 		g.finishStep()
 	}
 	c.pace.took(c.now, events)
-	if len(c.runnable) > 0 || slices.ContainsFunc(turn, (*reign).hasMore) {
+	if !c.runnable.empty() || slices.ContainsFunc(turn, (*reign).hasMore) {
 		c.pace.rest = 0 // The turn was full.
+	}
+}
+
+// nextTurn takes Apps from the queue until the turn is full.
+func (c *Core) nextTurn() (turn []*reign, events int) {
+	for load := 0; !c.runnable.empty() && load < maxTurnEvents; {
+		r := c.runnable.next()
+		if r.queued = false; !r.wantsStep() {
+			continue
+		}
+		g := r.reign
+		turn = append(turn, g)
+		weight := min(max(1, len(g.inbox)), maxTurnEvents)
+		load, events = load+weight, events+min(len(g.inbox), maxTurnEvents)
+		c.runnable.charge(g.hurried, weight)
+		if g.app == nil && r.seat != nil {
+			break // Loading a shard is slow, and several in a row could cost an election.
+		}
+	}
+	return turn, events
+}
+
+// runQueue holds the groups that want a Step. While both kinds wait, each gets half of the events.
+type runQueue struct {
+	hurried, others []*replica
+	// ahead is how many more events the hurried have had.
+	ahead int
+}
+
+func (q *runQueue) empty() bool { return len(q.hurried)+len(q.others) == 0 }
+
+func (q *runQueue) add(r *replica) {
+	if r.reign.hurried {
+		q.hurried = append(q.hurried, r)
+	} else {
+		q.others = append(q.others, r)
+	}
+}
+
+func (q *runQueue) next() *replica {
+	if len(q.hurried) == 0 || len(q.others) == 0 {
+		q.ahead = 0
+	}
+	from := &q.others
+	if len(q.hurried) > 0 && q.ahead <= 0 {
+		from = &q.hurried
+	}
+	r := (*from)[0]
+	*from = (*from)[1:]
+	return r
+}
+
+func (q *runQueue) charge(hurried bool, events int) {
+	if hurried {
+		q.ahead += events
+	} else {
+		q.ahead -= events
 	}
 }
 
@@ -113,6 +157,8 @@ func (g *reign) step() {
 	}
 	g.due = false
 	g.next = g.app.Step(events)
+	app, ok := g.app.(group.Hurried)
+	g.hurried = ok && app.Hurried()
 }
 
 // alarms is a heap of the Apps that want to be woken.
