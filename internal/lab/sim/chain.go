@@ -1,63 +1,12 @@
 package sim
 
 import (
-	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
-
-// source is one process's chain.Source. It answers late, so nodes differ on where the chain is.
-type source struct{ *life }
-
-func (s source) Tip() chain.Cursor { return s.chain.Tip() }
-
-func (s source) FeeRate() ln.FeeRate { return s.chain.Source().FeeRate() }
-
-func (s source) Next(after chain.Cursor, deliver func(*chain.Block)) {
-	var lag time.Duration
-	if after.Height >= s.chain.Tip().Height {
-		lag = s.upTo(s.miner.lag)
-	}
-	s.chain.Source().Next(after, func(b *chain.Block) { s.later(lag, func() { deliver(b) }) })
-}
-
-func (s source) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
-	s.later(s.upTo(30*ms), func() { s.chain.Source().Outputs(outpoints, done) })
-}
-
-func (s source) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
-	s.later(s.upTo(30*ms), func() { s.chain.Source().Mempool(outpoints, done) })
-}
-
-func (s source) Broadcast(tx *wire.MsgTx, done func(error)) {
-	if !s.alive() {
-		return
-	}
-	s.readDisks()
-	s.checkBroadcast(tx)
-	s.chain.Source().Broadcast(tx, func(err error) {
-		if err != nil && s.sound() && neverValid(err) {
-			s.fail("%v broadcast %v, which no miner would take: %v", s, tx.TxHash(), err)
-		}
-		if done != nil {
-			done(err)
-		}
-	})
-}
-
-// neverValid tells a transaction that is wrong from one that is early, late or outbid.
-func neverValid(err error) bool {
-	for _, reason := range []string{"script-verify", "bad-txns,", "bad-txns-inputs,", "standard", "min relay fee"} {
-		if strings.Contains(err.Error(), reason) {
-			return true
-		}
-	}
-	return false
-}
 
 // miner says how blocks come.
 type miner struct {
@@ -88,6 +37,8 @@ func (w *world) nextBlock() {
 
 func (w *world) noteBlock(b *chain.Block) {
 	w.note(b.Hash[:])
+	w.minedAt[b.Height] = w.now
+	w.surveyBlock(b.Height)
 	if w.Trace != nil {
 		var ids []string
 		for _, tx := range b.Txs[1:] {

@@ -46,6 +46,8 @@ type end struct {
 	// stored is what a restart would find, or nil.
 	stored   *op.Commitments
 	contents map[uint64]content
+	// offered has the last HTLC that it has sent with each hash.
+	offered map[ln.Hash]update
 	// revoked counts the revocations that it has sent, and numbers gives each commitment that it has held.
 	revoked uint64
 	numbers map[chainhash.Hash]uint64
@@ -102,13 +104,17 @@ func (w *world) openEnds() (ends []*end) {
 	return ends
 }
 
+func (w *world) endsOf(n *node) []*end {
+	return where(w.openEnds(), func(e *end) bool { return e.node == n })
+}
+
 func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *channel {
 	first := &funding{at: at, balances: [2]ln.Msat{proposal.Funding.Msat() - proposal.Push, proposal.Push}}
 	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
 	for side, n := range []*node{k.node, k.other.node} {
 		c.ends[side] = &end{
 			channel: c, node: n, side: side, contents: map[uint64]content{0: {}}, numbers: map[chainhash.Hash]uint64{},
-			held: map[*funding]bool{}, heard: map[chainhash.Hash]bool{},
+			offered: map[ln.Hash]update{}, held: map[*funding]bool{}, heard: map[chainhash.Hash]bool{},
 		}
 	}
 	k.channels, k.byID[c.id], k.byFunding[at] = append(k.channels, c), c, c

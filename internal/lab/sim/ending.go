@@ -15,10 +15,13 @@ import (
 // convergeWithin is the fourth promise.
 const convergeWithin = 60 * time.Second
 
+// calmGap is the longest time between blocks after the storm.
+const calmGap = 2 * time.Second
+
 // end heals the world, waits for it to agree, winds everything up and counts the money.
 func (w *world) end() {
 	w.heal()
-	w.miner.gap, w.miner.lag = func() time.Duration { return 2 * time.Second }, 20*ms
+	w.miner.gap, w.miner.lag = func() time.Duration { return calmGap }, 20*ms
 	w.nextBlock() // a slow storm may have put it minutes away
 	apart := w.live()
 	w.await(convergeWithin, "both ends must agree", func() (why string) {
@@ -27,6 +30,9 @@ func (w *world) end() {
 		}
 		apart = slices.DeleteFunc(apart, func(c *channel) bool {
 			disagreement := c.disagreement()
+			if c.closing {
+				return true // an HTLC has run out of time
+			}
 			why = max(why, disagreement)
 			return disagreement == ""
 		})
@@ -35,7 +41,7 @@ func (w *world) end() {
 
 	w.say("script", "DRAINING")
 	w.miner.gap = func() time.Duration { return 700 * ms }
-	w.await(5*time.Minute, "every payment and other request must be answered", w.unanswered)
+	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
 	w.useAgain()
@@ -53,8 +59,9 @@ func (w *world) end() {
 			n.machines[0].start()
 		}
 	}
-	w.await(5*time.Minute, "every payment and other request must be answered", w.unanswered)
+	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
 	w.await(10*time.Minute, "every channel must close", w.unclosed)
+	w.await(time.Minute, "every payment must end with its channel", func() string { return w.unanswered(func(*request) bool { return false }) })
 	w.await(time.Minute, "a seed alone must find its balance", w.unrecovered)
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
 	for _, p := range w.payments {
@@ -97,14 +104,23 @@ func (c *channel) disagreement() string {
 	return ""
 }
 
-func (w *world) unanswered() string {
+func (w *world) unanswered(excused func(*request) bool) string {
 	for _, n := range w.nodes {
 		n.waiting = slices.DeleteFunc(n.waiting, func(r *request) bool { return r.done })
-		if len(n.waiting) > 0 && n.sound() && !n.gone {
-			return fmt.Sprintf("%v has not answered %T%+v", n, n.waiting[0].body, n.waiting[0].body)
+		for _, r := range n.waiting {
+			if n.sound() && !n.gone && !excused(r) {
+				return fmt.Sprintf("%v has not answered %s", n, brief(r.body))
+			}
 		}
 	}
 	return ""
+}
+
+// needsCoin reports whether a request is a payment that can only be taken back on chain, by a phone that
+// has no coin to do that with until its own balance has waited out its delay.
+func (w *world) needsCoin(r *request) bool {
+	order, ok := r.body.(*op.Pay)
+	return ok && w.byHash[order.Hash].from.node.coinless && w.byHash[order.Hash].from.forcing
 }
 
 // openSplice cancels the requests that are left. A standard splice with a coin that has been spent
@@ -145,6 +161,7 @@ func (e *end) stuck() bool {
 func (w *world) useAgain() {
 	const amount ln.Sat = 5000
 	var asked []*end
+	before := map[*end]wire.OutPoint{}
 	for _, c := range w.live() {
 		e := pick(w, where(c.ends[:], func(e *end) bool {
 			// Nobody waits for an unsound node's payment, so it may yet take some of the hub's balance.
@@ -158,11 +175,23 @@ func (w *world) useAgain() {
 		})...)
 		if e != nil {
 			ask[op.Splice](e.node, e.shard(), &op.RequestSplice{Key: "last", Channel: e.alias, Amount: -amount, FeeLimit: feeLimit})
-			asked = append(asked, e)
+			asked, before[e] = append(asked, e), e.stored.Channel.Funding
 		}
 	}
 	w.sleep(time.Second)
+	w.putMembersAway(asked)
 	w.hub.call(group.Control, &op.Settle{Key: "last"}, nil)
+	w.await(time.Minute, "the hub must wake its members and settle with them", func() string {
+		for _, e := range asked {
+			if e.node.pocket != nil && e.other().stored.Channel.Funding == before[e] {
+				return fmt.Sprintf("that of %v has not locked", e)
+			}
+		}
+		return ""
+	})
+	for _, n := range w.peers() {
+		n.takeOut()
+	}
 	w.await(time.Minute, "a splice in calm weather must lock", func() string {
 		for _, e := range asked {
 			list := ask[op.Splices](e.node, e.shard(), &op.ListSplices{Channel: e.alias}).Splices
@@ -173,6 +202,24 @@ func (w *world) useAgain() {
 		}
 		return ""
 	})
+}
+
+// putMembersAway suspends some of the phones that have asked for a splice, with their sockets open or
+// not. Only the hub's wakes can get those spliced.
+func (w *world) putMembersAway(asked []*end) {
+	if !w.has("sleeping-members") || w.hub.settleWait == 0 {
+		return
+	}
+	for _, n := range w.peers() {
+		own := where(asked, func(e *end) bool { return e.endOf(n) != nil })
+		if !n.standard && len(own) > 0 && !slices.ContainsFunc(own, func(e *end) bool { return e.node != n }) && w.oneIn(2) {
+			w.count("members asleep at a settlement")
+			n.putAway(time.Hour, false)
+			if w.oneIn(2) {
+				n.machines[0].life.pingOut()
+			}
+		}
+	}
 }
 
 // reservedCoin looks at the nodes whose channels are all at rest.

@@ -13,11 +13,13 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-var faults = []struct {
+type fault struct {
 	name   string
 	every  time.Duration
 	strike func(*world)
-}{
+}
+
+var faults = []fault{
 	{"crash", 8 * time.Second, func(w *world) { w.onMachine((*machine).reboot) }},
 	{"power-cut", 60 * time.Second, (*world).cutPower},
 	{"freeze", 20 * time.Second, func(w *world) { w.onMachine((*machine).freeze) }},
@@ -35,21 +37,45 @@ var faults = []struct {
 	{"vanish", 120 * time.Second, (*world).vanish},
 	{"lie", 90 * time.Second, (*world).corrupt},
 	{"cheat", 120 * time.Second, (*world).cheat},
+	{"drain", 60 * time.Second, (*world).drain},
+	{"suspend", 30 * time.Second, (*world).suspend},
+	{"chain-server", 40 * time.Second, (*world).sickenServers},
+}
+
+// longFaults need many blocks to tell, and so strike only in a long storm.
+var longFaults = []fault{
+	{"suspend", 10 * time.Second, (*world).suspend},
+	{"chain-server", 30 * time.Second, (*world).sickenServers},
+	{"offline", 10 * time.Second, (*world).goOffline},
+	{"force-close", 40 * time.Second, (*world).closeAmidPayments},
+	{"old-phone", 50 * time.Second, (*world).restoreAndClose},
+	{"long-death", 50 * time.Second, (*world).killForLong},
 }
 
 // Faults returns the names of the kinds of fault.
 func Faults() (names []string) {
-	for _, f := range faults {
-		names = append(names, f.name)
+	for _, f := range slices.Concat(faults, longFaults) {
+		if !slices.Contains(names, f.name) {
+			names = append(names, f.name)
+		}
 	}
-	return names
+	return append(names, "sleeping-members", "no-coin", "long-storm")
+}
+
+// unmended lists the kinds that find faults which the node still has.
+var unmended = []string{"drain", "no-coin", "sleeping-members"}
+
+func (w *world) has(fault string) bool {
+	return !slices.Contains(w.Without, fault) && !slices.Contains(unmended, fault)
 }
 
 // tripwire strikes when a message of one of its types leaves. The windows in which a fault is most
 // telling last milliseconds, and chance alone would seldom hit them.
 type tripwire struct {
-	types  []lnwire.Type
-	skip   int
+	types []lnwire.Type
+	skip  int
+	// on, if set, is the peer whose link it lies on.
+	on     *node
 	strike func(*link)
 }
 
@@ -83,7 +109,9 @@ func (w *world) onMachine(strike func(*machine)) {
 }
 
 func (w *world) trip(k *link, m lnwire.Message) {
-	i := slices.IndexFunc(w.tripwires, func(t *tripwire) bool { return slices.Contains(t.types, m.Type()) })
+	i := slices.IndexFunc(w.tripwires, func(t *tripwire) bool {
+		return slices.Contains(t.types, m.Type()) && (t.on == nil || k.conn.joins(t.on))
+	})
 	if i < 0 || !w.storming {
 		return
 	}
@@ -110,7 +138,15 @@ func (w *world) anyMachine() *machine {
 
 // outage draws how long a fault lasts: mostly a moment, sometimes past every deadline of a settlement.
 func (w *world) outage() time.Duration {
-	return min(w.upTo(pick(w, 200*ms, 2*time.Second, w.paced(2*time.Second), w.paced(12*time.Second))), max(0, w.calmAt-w.now))
+	return min(w.upTo(pick(w, 200*ms, 2*time.Second, w.lasting(2*time.Second), w.lasting(12*time.Second))), max(0, w.calmAt-w.now))
+}
+
+// longOutage lasts, in a long storm, for up to 140 blocks: past the deadlines of both of a forward's HTLCs.
+func (w *world) longOutage() time.Duration {
+	if !w.long {
+		return min(w.upTo(w.paced(20*time.Second)), max(0, w.calmAt-w.now))
+	}
+	return min(w.between(10*w.blockGap, pick[time.Duration](w, 40, 70, 70, 140)*w.blockGap), max(0, w.calmAt-w.now))
 }
 
 func (m *machine) reboot() {
@@ -189,8 +225,11 @@ func (k *link) stall() {
 	k.busy = max(k.busy, k.now+d)
 }
 
+// usualFlush is the slowest of the disks that have nothing wrong with them.
+const usualFlush = 40 * ms
+
 func (m *machine) slowDisk() {
-	if usual := m.flush; usual <= 40*ms {
+	if usual := m.flush; usual <= usualFlush {
 		m.flush = pick(m.world, 80*ms, 400*ms)
 		m.say(m, "has a SLOW DISK, of %v a flush", m.flush)
 		m.after(m.outage(), func() { m.flush = usual })
@@ -260,6 +299,42 @@ func (w *world) losePeerDisk() {
 	})
 }
 
+// restoreAndClose brings a phone back from an old copy while it cannot reach the hub, often with a
+// chain server that has to catch up. Its owner then asks for the money.
+func (w *world) restoreAndClose() {
+	n := pick(w, w.peers()...)
+	m, ends := n.machines[0], w.endsOf(n)
+	m.takeBackup()
+	w.volley(n)
+	w.after(w.between(2*time.Second, 30*time.Second), func() {
+		if !w.storming || !n.sound() || n.gone || m.backup == nil {
+			return
+		}
+		n.amnesiac = true
+		n.keepOffline(w.longOutage())
+		if !w.oneIn(3) {
+			m.sicken(syncing, min(w.upTo(20*time.Second), w.calmAt-w.now), w.rand.Int32N(200))
+		}
+		m.restore("peer")
+		for _, e := range ends {
+			e.close(true)
+		}
+	})
+}
+
+// killForLong keeps one hub machine down, and meanwhile restarts another.
+func (w *world) killForLong() {
+	if slices.ContainsFunc(w.hub.machines, func(m *machine) bool { return w.now < m.downUntil }) {
+		return
+	}
+	m, d := pick(w, w.hub.machines...), w.longOutage()
+	w.say(m, "is DEAD for %v", d)
+	w.count("machines long dead")
+	m.downUntil = w.now + d
+	m.reboot()
+	w.after(w.upTo(d), m.machines[(m.number+1+w.rand.IntN(2))%3].reboot)
+}
+
 // reorg replaces one or two blocks, sometimes with a rival of a splice that they held.
 func (w *world) reorg() {
 	depth := 1 + w.rand.IntN(chain.FinalDepth-1)
@@ -304,8 +379,10 @@ func (w *world) heal() {
 	w.chain.Release(w.miner.held...)
 	w.chain.SetFeeRate(253)
 	for _, n := range w.nodes {
+		n.takeOut()
 		for _, m := range n.machines {
 			m.cutOff = 0
+			m.cure()
 			if !n.gone {
 				m.start()
 			}

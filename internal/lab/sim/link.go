@@ -15,9 +15,14 @@ type conn struct {
 	ends [2]*link
 	// severed loses whatever is still on its way.
 	severed bool
+	// abandoned says that no fault of the network's did that, but one end's silence.
+	abandoned bool
+	since     time.Duration
 	// proposals holds each open_channel until its funding is known.
 	proposals map[ln.ChannelID]*lnwire.OpenChannel
 }
+
+func (c *conn) joins(n *node) bool { return c.ends[0].node == n || c.ends[1].node == n }
 
 // link is one end of a conn, and implements peer.Link.
 type link struct {
@@ -73,8 +78,16 @@ func (k *link) Silence() time.Duration { return k.now - k.heard }
 func (k *link) Probe() {
 	k.probed = true
 	k.travel(func() {
-		if !k.other.down && k.other.alive() {
-			k.other.transmit([][]byte{lnwire.Encode(nil, &lnwire.Pong{})})
+		k.other.later(0, func() {
+			if !k.other.down {
+				k.other.transmit([][]byte{lnwire.Encode(nil, &lnwire.Pong{})})
+			}
+		})
+	})
+	asked := k.now
+	k.later(pongWithin, func() {
+		if k.heard < asked {
+			k.giveUp()
 		}
 	})
 }
@@ -109,7 +122,9 @@ func (k *link) receive(batch [][]byte) {
 			defer k.Close()
 			break
 		}
-		if _, ours := m.(lnwire.ChannelMessage); ours || m.Type() == lnwire.TypeChannelUpdate {
+		switch m.(type) {
+		case *lnwire.Init, *lnwire.Ping, *lnwire.Pong, *lnwire.Redirect, *lnwire.Relay, *lnwire.Unknown: // package peer's own
+		default:
 			k.noteReceived(m)
 			messages = append(messages, m)
 		}
@@ -141,6 +156,29 @@ func (k *link) goDown() {
 		delete(k.links, peerNode)
 		k.deliver(&peer.Down{Link: k})
 		k.redial(peerNode)
+	}
+}
+
+// pongWithin is how long a ping may go unanswered.
+const pongWithin = 8 * time.Second
+
+// giveUp ends a link whose other end has gone quiet. The news may be lost on the way, and that end then
+// finds out only after it runs again.
+func (k *link) giveUp() {
+	if k.down || k.conn.severed || k.oneIn(2) {
+		k.Close()
+		return
+	}
+	k.conn.severed, k.conn.abandoned = true, true
+	k.goDown()
+	k.after(0, k.other.noticeLoss)
+}
+
+func (k *link) noticeLoss() {
+	if k.alive() && k.asleep() {
+		k.after(surveyEvery, k.noticeLoss)
+	} else {
+		k.after(k.upTo(2*time.Second), k.goDown)
 	}
 }
 
@@ -186,11 +224,11 @@ func (l *life) dial(to *node) bool {
 	m := pick(l.world, where(to.machines, func(m *machine) bool {
 		return m.life != nil && m.life.leads(to.shardOfPeer(l.node)) && l.now >= max(m.frozen, l.cutOff)
 	})...)
-	if m == nil || l.now < m.cutOff {
+	if m == nil || l.now < max(m.cutOff, l.offline) {
 		return false
 	}
 	l.say(l, "connects to %v", m)
-	c := &conn{proposals: map[ln.ChannelID]*lnwire.OpenChannel{}}
+	c := &conn{since: l.now, proposals: map[ln.ChannelID]*lnwire.OpenChannel{}}
 	c.ends = [2]*link{{life: l, conn: c}, {life: m.life, conn: c}}
 	c.ends[0].other, c.ends[1].other = c.ends[1], c.ends[0]
 	l.conns = append(l.conns, c)

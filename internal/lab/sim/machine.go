@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/replica/core"
 	"harborlane.example/spliced/internal/store"
 )
@@ -28,6 +29,7 @@ type machine struct {
 	db     *store.DB
 	backup *disk
 	life   *life // nil while it is down
+	server server
 
 	flush  time.Duration // the longest that a flush takes
 	skew   time.Duration // its clock's error
@@ -35,6 +37,11 @@ type machine struct {
 	cutOff time.Duration // from all other machines and nodes, until when
 	// upset is when its clock last jumped or it last thawed. No deadline across that can be kept.
 	upset time.Duration
+	// downUntil keeps it from starting.
+	downUntil time.Duration
+	// refuses says that only its process has died, so that its host tells callers so. sidelined says that
+	// the others have had time to arrange to do without it.
+	refuses, sidelined bool
 }
 
 func (m *machine) String() string {
@@ -77,6 +84,13 @@ type life struct {
 	inputs  []core.Input
 	wake    time.Duration // of the next turn, or -1
 
+	watch watch
+	unfit bool
+	// refused has the other machines whose ports refuse connections, and needed the channels that keep a phone awake.
+	refused     [3]bool
+	needed      map[ln.ShortID]bool
+	startHeight int32
+
 	unflushed []write
 	jobs      []func() error
 
@@ -97,16 +111,25 @@ func (m *machine) start() {
 	if m.life != nil {
 		return
 	}
+	if m.server.silent() || m.now < m.downUntil {
+		m.after(pollEvery, func() {
+			if !m.gone {
+				m.start()
+			}
+		})
+		return
+	}
 	m.say(m, "starts")
 	l := &life{
-		machine: m, wake: -1, leaders: map[group.Index]int{}, terms: map[group.Index]uint64{},
-		links: map[*node]*link{}, keeps: map[*node]bool{},
+		machine: m, wake: -1, startHeight: m.chain.Tip().Height, leaders: map[group.Index]int{}, terms: map[group.Index]uint64{},
+		links: map[*node]*link{}, keeps: map[*node]bool{}, needed: map[ln.ShortID]bool{},
 	}
 	l.core = core.New(core.Config{
 		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Seed: m.secret(),
 		RetainBytes: pick(m.world, 4<<10, 1<<20), DB: m.db, Outside: l, Log: slog.New(logger{l}),
 	})
-	m.life = l
+	m.life, m.sidelined, m.hindered.stirred = l, false, m.now
+	l.startWatch()
 	for _, record := range m.disk.log {
 		change, err := core.DecodeChange(record)
 		m.must(err)
@@ -130,7 +153,7 @@ func (m *machine) crash() {
 	m.say(m, "CRASHES, and loses %d of %d unflushed writes", len(l.unflushed)-kept, len(l.unflushed))
 	m.count("crashes")
 	m.counts["writes lost in crashes"] += len(l.unflushed) - kept
-	m.life, m.frozen = nil, 0
+	m.life, m.frozen, m.refuses, m.hindered.stirred = nil, 0, m.oneIn(2), m.now
 	l.persist(l.unflushed[:kept])
 	m.after(0, l.core.Close)
 	l.severAll()
@@ -144,6 +167,8 @@ func (l *life) later(d time.Duration, f func()) {
 	l.after(d, func() {
 		switch {
 		case !l.alive():
+		case l.asleep():
+			l.pocket.due = append(l.pocket.due, func() { l.later(0, f) })
 		case l.now < l.frozen:
 			l.later(l.frozen-l.now, f)
 		default:

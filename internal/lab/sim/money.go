@@ -52,7 +52,10 @@ const uneconomic ln.Sat = 3000
 // made on a chain, so nobody can have more either, beyond the fees that others paid for it.
 func (w *world) countMoney() {
 	due := map[*node]ln.Msat{}
-	for _, p := range w.payments {
+	for _, n := range w.nodes {
+		due[n] = n.earned
+	}
+	for _, p := range where(w.payments, func(p *payment) bool { return !p.followed }) {
 		amount := p.order.Amount
 		if p.sent {
 			if due[p.from.node] -= amount; len(p.order.Hints) > 0 {
@@ -157,9 +160,9 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	hub := c.endOf(c.hub)
 	// A peer that stays away for longer than an HTLC lasts loses it, whichever commitment holds it.
 	for _, owner := range c.ends {
-		if number, own := owner.numbers[id]; own && hub.other().node.wasGone {
+		if number, own := owner.numbers[id]; own {
 			for _, u := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open[hub.side] {
-				if slices.ContainsFunc(c.payments, func(p *payment) bool { return p.received && p.order.Hash == u.hash }) {
+				if slices.ContainsFunc(c.payments, func(p *payment) bool { return !p.followed && p.received && p.order.Hash == u.hash && p.payeeWasAway() }) {
 					due[hub.other().node] -= u.amount
 				}
 			}

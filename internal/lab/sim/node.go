@@ -36,7 +36,9 @@ type node struct {
 	// standard makes it a peer that knows only BOLT 2's splices.
 	standard      bool
 	holdFor       time.Duration
+	deadlines     shard.Deadlines
 	settleEvery   time.Duration
+	settleWait    time.Duration
 	anchorReserve ln.Sat
 	maxMembers    int
 	latency       time.Duration // one way, to the hub
@@ -50,6 +52,14 @@ type node struct {
 	liar, amnesiac bool
 	// gone keeps it down until the run is nearly over.
 	gone, wasGone bool
+	// pocket is set while a phone is put away, and offline is until when it cannot reach the hub.
+	pocket   *pocket
+	offline  time.Duration
+	hindered hindrances
+	// coinless makes it a phone whose wallet is empty. earned is what the payments that have been
+	// followed to their end have brought it.
+	coinless bool
+	earned   ln.Msat
 	// hasty is sabotage: its disks report a flush before they make it.
 	hasty bool
 }
@@ -75,10 +85,15 @@ func (w *world) nodeByID(id ln.NodeID) *node {
 func (w *world) populate() {
 	w.hub = w.addNode("hub", 3, 2+w.rand.IntN(2))
 	w.hub.settleEvery, w.hub.maxMembers = pick(w, 0, 0, 9*time.Second), pick(w, 0, 0, 2)
+	w.hub.settleWait = pick(w, 0, 20*time.Second, 20*time.Second)
 	w.hub.holdFor = 10 * time.Second * time.Duration(w.hub.ring.NodeID()[1]%3)
 	for i := range 3 + w.rand.IntN(2) {
 		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
+		if w.oneIn(8) { // their long delay makes a run long
+			n.deadlines = shard.PhoneDeadlines
+		}
+		n.coinless = w.has("no-coin") && (w.long && w.oneIn(2) || w.oneIn(8))
 	}
 }
 
@@ -103,13 +118,13 @@ func (l *life) app(index group.Index) group.Start {
 	if index == group.Control {
 		return control.Start(control.Config{
 			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, SettleEvery: l.settleEvery,
-			MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Birth: l.birth, Observer: l.observe, Log: log,
+			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Birth: l.birth, Observer: l.observe, Log: log,
 		})
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
 		Coordinator: hub, Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
-		Saved: l.checkSaved,
+		SettleEvery: l.settleEvery, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved,
 	})
 }
 

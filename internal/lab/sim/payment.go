@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/address/v2"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/router"
 )
 
 // intent is what the payee will do with a payment.
@@ -27,40 +30,36 @@ type payment struct {
 	preimage ln.Preimage
 	order    *op.Pay
 	tries    int
+	// ordered is when the client last did so, and height the payer's tip then.
+	ordered time.Duration
+	height  int32
+	// released is when the payee last answered an order to settle it.
+	released time.Duration
 	// answer is the last that the client had, and nil while it waits for one.
 	answer *op.Payment
 	// What the two nodes' records say when the run is over.
 	sent, received bool
+	// followed says that its money has been followed on the wire and the chain instead.
+	followed bool
 }
 
 func (p *payment) String() string {
 	return fmt.Sprintf("payment %s from %v to %v", short(p.order.Hash), p.from.node, p.to.node)
 }
 
-// finalDelta outlasts any storm, so that no HTLC between honest nodes has a reason to expire.
-const finalDelta = 120
+// scriptHash is how an HTLC's script names the payment.
+func (p *payment) scriptHash() []byte { return address.Hash160(p.preimage[:]) }
 
-// payBurst starts payments close together, so that updates cross each other and the splices.
-func (w *world) payBurst() {
-	for range 1 + w.rand.IntN(5) {
-		w.after(w.upTo(300*ms), w.pay)
-	}
-}
-
-// pay goes over one channel, or through the hub over two.
-func (w *world) pay() {
-	from := pick(w, pick(w, w.openEnds(), w.splicing())...)
-	if from == nil || !w.storming {
+// start pays from one end to another: over one channel, or through the hub over two.
+func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
+	if !w.storming {
 		return
 	}
-	to := from.other()
-	if others := where(w.openEnds(), func(e *end) bool { return e.node != w.hub && e.node != from.node }); from.node != w.hub && len(others) > 0 && !w.oneIn(3) {
-		to = pick(w, others...)
-	}
-	p := &payment{from: from, to: to, preimage: w.secret(), intent: pick(w, accept, accept, keysend, keysend, holdThenSettle, holdThenCancel, reject)}
-	amount := 1 + ln.Msat(w.rand.Int64N(pick[int64](w, 500_000, 20_000_000, 20_000_000, 150_000_000)))
-	if w.oneIn(25) {
-		amount = max(1, from.stored.Channel.Spendable)
+	p := &payment{from: from, to: to, preimage: w.secret(), intent: intent}
+	// Only in a long storm has an HTLC between honest nodes any reason to expire.
+	finalDelta, hold := uint32(120), 8*time.Second
+	if w.long {
+		finalDelta, hold = pick[uint32](w, 40, 40, 40, 70, 144), pick(w, hold, hold, 40*w.blockGap)
 	}
 	p.order = &op.Pay{
 		Key: w.newKey(), Payee: to.node.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
@@ -69,8 +68,8 @@ func (w *world) pay() {
 	if to.channel != from.channel {
 		p.order.Hints = [][]ln.Hop{{to.stored.Channel.Hint}}
 	}
-	w.payments = append(w.payments, p)
-	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount}
+	w.payments, w.byHash[p.order.Hash] = append(w.payments, p), p
+	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: router.MinFinalDelta}
 	switch p.intent {
 	case keysend:
 		p.order.Keysend = &p.preimage
@@ -84,7 +83,7 @@ func (w *world) pay() {
 	p.askPayee(invoice, func(any) {
 		p.send()
 		if invoice.Preimage == nil {
-			w.after(w.upTo(8*time.Second), p.endHold)
+			w.after(w.upTo(hold), p.endHold)
 		}
 	})
 }
@@ -97,7 +96,10 @@ func (p *payment) askPayee(request any, answer func(any)) {
 func (p *payment) endHold() {
 	cancel := func(any) { p.askPayee(&op.CancelInvoice{Hash: p.order.Hash}, nil) }
 	if p.intent == holdThenSettle {
-		p.askPayee(&op.SettleInvoice{Preimage: p.preimage}, cancel)
+		p.askPayee(&op.SettleInvoice{Preimage: p.preimage}, func(any) {
+			p.released = p.to.now
+			cancel(nil)
+		})
 	} else {
 		cancel(nil)
 	}
@@ -108,6 +110,7 @@ func (p *payment) send() {
 	payer, before := p.from.node, p.answer
 	p.answer = nil
 	p.tries++
+	p.ordered, p.height = payer.now, payer.lowestTip()
 	p.attempt(1, func(answer any) {
 		got, ok := answer.(*op.Payment)
 		if !ok {
@@ -158,6 +161,7 @@ func (p *payment) checkFailure(failure *op.Error) {
 	switch {
 	case failure.Code.Retryable() || failure.Code == op.InsufficientFunds || !usable(p.from) || !usable(p.to):
 	case failure.Code == op.Rejected && p.intent >= holdThenSettle:
+	case failure.Code == op.Rejected && p.height+int32(p.order.FinalDelta)-p.from.chain.Tip().Height <= router.MinFinalDelta: // it came too late
 	case len(p.order.Hints) > 0 && p.order.Hints[0][0].Channel == 0: // the payee had no hint to give yet
 	default:
 		p.from.fail("%v failed for good, with no cause: %s: %v", p, failure.Code, failure)
@@ -176,9 +180,13 @@ func (p *payment) checkOutcome() {
 		invoice, _ = payee.try(payee.shardOf(hash[:]), &op.GetInvoice{Hash: hash}).(*op.Invoice)
 	}
 	p.sent = stored != nil && stored.Status == op.PaymentSucceeded
-	p.received = invoice != nil && invoice.Status == op.InvoicePaid
+	var status op.InvoiceStatus
+	if invoice != nil {
+		status = invoice.Status
+	}
+	p.received = status == op.InvoicePaid
 	kept := p.received
-	if invoice != nil && invoice.Status == op.InvoiceReversed {
+	if status == op.InvoiceReversed {
 		p.received = true
 		p.checkReversal(invoice)
 	}
@@ -194,10 +202,12 @@ func (p *payment) checkOutcome() {
 	case !payee.sound():
 	case p.sent && !p.received:
 		payer.fail("%v succeeded, and the payee has no record of it", p)
+	case p.from.sound() && p.to.sound() && (p.from.forcing || p.to.forcing):
+		p.checkAgreement(stored.Status, status)
 	case kept && stored.Status == op.PaymentFailed && p.from.channel == p.to.channel:
 		// Only a hub that gives a forward up at its own cost can leave a payee paid and its payer whole.
 		payer.fail("%v failed, and the payee was paid", p)
-	case p.from.forcing || p.to.forcing || !p.from.sound() || !p.to.sound():
+	case !p.from.sound() || !p.to.sound():
 		// The chain may have had the last word, and the count of coins judges that.
 	case p.sent != p.received:
 		payer.fail("%v failed, and the payee was paid", p)
@@ -217,7 +227,7 @@ func (p *payment) checkReversal(invoice *op.Invoice) {
 		payee.fail("%v was reversed, and its channel was not forced closed", p)
 	case invoice.Reversed != invoice.Received:
 		payee.fail("%v brought %d msat in one part, and %d went back", p, invoice.Received, invoice.Reversed)
-	case !payee.wasGone && invoice.Reversed.Sat() > uneconomic:
+	case !p.payeeWasAway() && invoice.Reversed.Sat() > uneconomic:
 		payee.fail("%v was claimed, and then taken back", p)
 	}
 }
@@ -237,4 +247,10 @@ func (p *payment) checkWire(fee ln.Msat) {
 func (e *end) sheet() sheet {
 	f, _ := e.current()
 	return e.contents[uint64(len(e.contents)-1)].sheet(f.balances, e.proposal.FeeRate)
+}
+
+// payeeWasAway reports whether the payee could not have enforced its claim before the HTLC expired.
+func (p *payment) payeeWasAway() bool {
+	payee, expiry := p.to.node, p.to.other().offered[p.order.Hash].expiry
+	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3
 }

@@ -50,6 +50,12 @@ func (k *link) checkSent(message lnwire.Message) {
 		return
 	}
 	switch m := message.(type) {
+	case *lnwire.UpdateAddHTLC:
+		k.checkOffer(m)
+	case *lnwire.UpdateAddShort:
+		k.checkOffer(&m.UpdateAddHTLC)
+	case *lnwire.UpdateFulfillHTLC:
+		k.checkClaim(m)
 	case *lnwire.FundingSigned:
 		e.checkSigned(e.first.at.Hash)
 	case *lnwire.TxSignatures:
@@ -127,7 +133,13 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 			c.ends[0].checkSigned(id)
 			c.ends[1].checkSigned(id)
 		case spends && e != nil && !l.liar:
-			if number, own := e.numbers[id]; own && number < e.revoked {
+			switch number, own := e.numbers[id]; {
+			case !own || number >= e.revoked:
+			case l.amnesiac && e.mayRisk(number):
+				l.count("old disks that took the risk")
+				e.revokedTx, l.liar = tx, true
+				e.closing, e.forcing = true, true
+			default:
 				l.fail("%v broadcast commitment %d, which it has revoked", e, number)
 			}
 		}
@@ -156,6 +168,11 @@ func (l *life) observe(event any) {
 		if ended := e.End.Sub(epoch) - l.skew; length > maxPause && l.upset < ended-length {
 			l.fail("%v paused channel %s for %v", l, short(e.Channel), length)
 		}
+	case *op.Channel:
+		l.needed[e.Alias] = e.Needed
+	case *op.Wake:
+		l.describe(l, "raises", e)
+		l.nodeByID(e.Peer).push()
 	case *op.Splice, *op.Settlement:
 		l.describe(l, "reports", e)
 	}

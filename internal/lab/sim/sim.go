@@ -47,6 +47,7 @@ func Run(seed uint64, options Options) (result Result) {
 		result = Result{Seed: seed, Err: w.err, Digest: w.digest, Counts: w.counts, Simulated: w.now}
 		w.close()
 	}()
+	w.drawClimate()
 	w.populate()
 	if options.sabotage != nil {
 		options.sabotage(w)

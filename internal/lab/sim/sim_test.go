@@ -29,7 +29,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	if seeds >= 200 {
 		want = append(want, "dead candidates", "penalties", "forced closes", "lies", "double spends", "replaced candidates mined",
 			"third or later candidates", "writes lost in crashes", "snapshots copied",
-			"hub disks rolled back", "hub disks wiped", "peer disks rolled back", "peer disks wiped")
+			"hub disks rolled back", "hub disks wiped", "peer disks rolled back", "peer disks wiped",
+			"phones woken", "closes for a deadline", "payments left to the miners", "machines long dead",
+			"chain servers stalled", "chain servers syncing", "chain servers lagging")
 	}
 	for _, name := range want {
 		require.Positive(t, reached[name], name)

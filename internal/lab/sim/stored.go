@@ -99,6 +99,8 @@ func (e *end) checkStatus() {
 	case !e.sound() || e.forcing:
 	case status == op.ChannelOpen && e.depth(e.first.at.Hash) < chain.FinalDepth:
 		e.fail("%v is open before its funding is final", e)
+	case status == op.ChannelForceClosing:
+		e.checkNeed()
 	case status != op.ChannelOpen && status != op.ChannelOpening && !e.closing:
 		e.fail("%v is %s, and nobody asked for that: %s", e, status, e.stored.Channel.CloseReason)
 	}

@@ -45,10 +45,17 @@ func (w *world) describe(who any, verb string, what any) {
 			fmt.Fprintf(&text, " %d", out.Value)
 		}
 	default:
-		text.WriteString(reflect.TypeOf(v).Elem().Name())
-		render(&text, reflect.ValueOf(v))
+		text.WriteString(brief(v))
 	}
 	w.say(who, "%s %s", verb, &text)
+}
+
+// brief is a request or an answer, as the trace would give it.
+func brief(what any) string {
+	var b strings.Builder
+	b.WriteString(reflect.TypeOf(what).Elem().Name())
+	render(&b, reflect.ValueOf(what))
+	return b.String()
 }
 
 func render(text *strings.Builder, v reflect.Value) {

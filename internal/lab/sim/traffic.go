@@ -18,10 +18,25 @@ const (
 	feeLimit ln.Sat = 12_000
 )
 
+// drawClimate decides how long the storm is, in seconds and in blocks.
+func (w *world) drawClimate() {
+	w.pace, w.blockGap = 1, pick(w, time.Second, 2*time.Second, 4*time.Second)
+	switch w.rand.IntN(8) {
+	case 0: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
+		w.pace, w.blockGap = 6, 8*time.Second
+	case 1, 2, 3:
+		if w.has("long-storm") {
+			w.pace, w.blockGap, w.long = 10, 2*time.Second, true
+		}
+	}
+}
+
 // setUp funds the wallets and opens a channel to every peer, without faults.
 func (w *world) setUp() {
 	w.miner = miner{gap: func() time.Duration { return 250 * ms }, lag: 20 * ms}
-	for _, n := range w.nodes {
+	w.chain.SetFeeRate(pick[ln.FeeRate](w, 253, 253, 1250))
+	w.survey()
+	for _, n := range where(w.nodes, func(n *node) bool { return !n.coinless }) {
 		script := ask[op.Address](n, group.Control, &op.NewAddress{}).Script
 		var coins []*wire.TxOut
 		for range 4 * len(n.machines) {
@@ -43,7 +58,7 @@ func (w *world) setUp() {
 	}
 	batch := &op.Open{Key: w.newKey()}
 	for i, n := range w.peers() {
-		if i == 0 || !w.oneIn(3) {
+		if i == 0 || n.coinless || !w.oneIn(3) {
 			batch.Channels = append(batch.Channels, w.newChannel(n))
 		} else {
 			w.open(n, w.hub)
@@ -59,7 +74,7 @@ func (w *world) setUp() {
 }
 
 func (w *world) newChannel(to *node) op.NewChannel {
-	capacity := pick[ln.Sat](w, 300_000, 1_000_000, 3_000_000)
+	capacity := pick[ln.Sat](w, 100_000, 300_000, 1_000_000, 3_000_000)
 	return op.NewChannel{Peer: to.ring.NodeID(), Capacity: capacity, Push: pick(w, 0, capacity.Msat()/3+1, capacity.Msat()/2, capacity.Msat()/2)}
 }
 
@@ -72,13 +87,18 @@ func (w *world) open(from, to *node) {
 func (w *world) storm() {
 	w.say("script", "THE STORM BEGINS")
 	w.storming = true
-	blocks := pick(w, time.Second, 2*time.Second, 4*time.Second)
-	// A slow storm's outages outlast the protocol's longest timers, of 30 and 60 s.
-	if w.pace = 1; w.oneIn(8) {
-		w.pace, blocks = 6, 8*time.Second
-	}
 	w.calmAt = w.now + w.paced(stormLength)
-	w.miner = miner{gap: func() time.Duration { return blocks/4 + w.around(blocks*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
+	w.miner = miner{gap: func() time.Duration { return w.blockGap/4 + w.around(w.blockGap*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
+	rarer := time.Duration(1)
+	if w.long {
+		// Deadlines in blocks allow for no two coming faster than a node can sign.
+		w.miner = miner{gap: func() time.Duration { return w.between(w.blockGap*3/4, w.blockGap*5/4) }, lag: pick(w, 20*ms, 300*ms)}
+		rarer = 3
+		for _, f := range longFaults {
+			w.strikeOften(f, 1)
+		}
+		w.repeatedly(2*time.Second, w.reopen)
+	}
 	for _, t := range []struct {
 		every time.Duration
 		do    func()
@@ -95,15 +115,19 @@ func (w *world) storm() {
 		{60 * time.Second, func() { w.closeAny(false) }},
 		{150 * time.Second, func() { w.closeAny(true) }},
 	} {
-		w.repeatedly(t.every, t.do)
+		w.repeatedly(rarer*t.every, t.do)
 	}
 	for _, f := range faults {
-		if !slices.Contains(w.Without, f.name) && !w.oneIn(3) {
-			w.repeatedly(f.every, func() { f.strike(w) })
-		}
+		w.strikeOften(f, rarer)
 	}
 	w.sleep(w.calmAt - w.now)
 	w.storming = false
+}
+
+func (w *world) strikeOften(f fault, rarer time.Duration) {
+	if w.has(f.name) && !w.oneIn(3) {
+		w.repeatedly(rarer*f.every, func() { f.strike(w) })
+	}
 }
 
 // repeatedly does something at random times during the storm, at up to four times the usual rate.
@@ -129,6 +153,14 @@ func (w *world) openAnother() {
 	}
 }
 
+// reopen gives a new channel to a phone whose last one has closed.
+func (w *world) reopen() {
+	n := pick(w, w.peers()...)
+	if n.sound() && !slices.ContainsFunc(w.channels, func(c *channel) bool { return c.endOf(n) != nil && !c.closing }) {
+		w.open(w.hub, n)
+	}
+}
+
 func (w *world) feeRate() ln.FeeRate { return pick[ln.FeeRate](w, 0, 0, 300, 2000) }
 
 func (w *world) requestSplice() {
@@ -138,6 +170,14 @@ func (w *world) requestSplice() {
 	}
 	if e.node == w.hub && w.oneIn(2) && e.other().stored != nil {
 		e = e.other()
+	}
+	e.requestSplice()
+}
+
+func (e *end) requestSplice() {
+	w := e.world
+	if e.node.coinless && w.long {
+		return // a splice-out would give it a coin
 	}
 	amount := ln.Sat(25_000 + w.rand.IntN(300_000))
 	switch w.rand.IntN(8) {
@@ -188,7 +228,7 @@ func (w *world) holdFundings() {
 		at := e.stored.Channel.Funding
 		w.chain.Hold(at)
 		w.miner.held = append(w.miner.held, at)
-		w.after(w.upTo(w.paced(12*time.Second)), func() { w.chain.Release(at) })
+		w.after(w.upTo(w.lasting(12*time.Second)), func() { w.chain.Release(at) })
 	}
 }
 
@@ -236,3 +276,11 @@ func (e *end) close(force bool) {
 }
 
 func (w *world) paced(d time.Duration) time.Duration { return time.Duration(w.pace * int64(d)) }
+
+// lasting stretches the faults of a slow storm. A long one has its own, and leaves the others short.
+func (w *world) lasting(d time.Duration) time.Duration {
+	if w.long {
+		return d
+	}
+	return w.paced(d)
+}

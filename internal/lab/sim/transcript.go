@@ -16,6 +16,7 @@ type update struct {
 	id     uint64
 	amount ln.Msat
 	hash   ln.Hash
+	expiry int32
 	rate   ln.FeeRate
 }
 
@@ -56,7 +57,8 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	t, u := k.talk(e.channel), update{kind: message.Type()}
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:
-		u.id, u.amount, u.hash = m.HTLC, m.Amount, m.Hash
+		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
+		e.offered[u.hash] = u
 	case *lnwire.UpdateFulfillHTLC:
 		u.id = m.HTLC
 	case *lnwire.UpdateFailHTLC:

@@ -40,6 +40,9 @@ type world struct {
 	chain *simchain.Chain
 	miner miner
 	draws int // of the next block's time
+	// blockGap is the mean time between the storm's blocks.
+	blockGap time.Duration
+	minedAt  map[int32]time.Duration
 
 	// What has been seen from outside the nodes.
 	channels   []*channel
@@ -49,11 +52,14 @@ type world struct {
 	publishers map[chainhash.Hash][]*node
 
 	payments []*payment
+	byHash   map[ln.Hash]*payment
 	// requests counts the idempotency keys that have been made up.
 	requests int
 	storming bool
 	// pace stretches the storm, which ends at calmAt.
-	pace         int64
+	pace int64
+	// long says that it lasts for long enough, in blocks, for HTLCs to expire.
+	long         bool
 	calmAt       time.Duration
 	lastRestored *machine
 	tripwires    []*tripwire
@@ -62,7 +68,7 @@ type world struct {
 func newWorld(seed uint64, options Options) *world {
 	return &world{
 		Options: options, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
-		counts: map[string]int{}, chain: simchain.New(epoch),
+		counts: map[string]int{}, chain: simchain.New(epoch), minedAt: map[int32]time.Duration{}, byHash: map[ln.Hash]*payment{},
 		byID: map[ln.ChannelID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
 		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{},
 	}

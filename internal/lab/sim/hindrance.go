@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/group"
+)
+
+// Once blocks pass by the hundred, a fault can rightly cost a channel or a payment. This file notes
+// when each node was hindered, so that the checks can tell such a cost from one that had no cause.
+
+// hindrances is what has kept a node from doing its part.
+type hindrances struct {
+	// own is when it was last held up by anything, and link when its way to the hub last was.
+	own, link time.Duration
+	// stirred is when any fault last touched any of its machines, or one of them started.
+	stirred time.Duration
+	// idle holds the heights at which it could not have acted on the chain.
+	idle []int32
+}
+
+const (
+	surveyEvery = 250 * ms
+	// recovery is enough, after a fault has ended, to be woken, connect again and sign. A new leader
+	// gives phones 10 s to come by themselves before it wakes them.
+	recovery = 15 * time.Second
+)
+
+func (w *world) survey() {
+	for _, n := range w.nodes {
+		if n.disturbed() {
+			n.hindered.own = w.now
+		}
+		if n != w.hub && n.cutFromHub() {
+			n.hindered.link = w.now
+		}
+	}
+	w.hub.checkLeaders()
+	w.after(surveyEvery, w.survey)
+}
+
+// checkLeaders holds the hub to going on by itself. Once it has been left in peace for a while, each group
+// has a leader that sees the chain, if any machine does. One machine may be down, if it had been for a
+// while before the others were struck.
+func (n *node) checkLeaders() {
+	const peace = 15 * time.Second
+	if n.shaken() || slices.ContainsFunc(n.machines, func(m *machine) bool { return m.server.ailment != well && !m.surelyBlind() }) {
+		n.hindered.stirred = n.now
+	}
+	down := where(n.machines, func(m *machine) bool { return m.life == nil })
+	switch {
+	case n.now-n.hindered.stirred < peace || len(down) > 1:
+	case n.led(func(*machine) bool { return true }):
+		for _, m := range down {
+			m.sidelined = true
+		}
+		sighted := func(m *machine) bool { return m.life != nil && m.server.ailment == well }
+		if slices.ContainsFunc(n.machines, sighted) && !n.led(sighted) {
+			n.fail("a blind machine still leads one of the hub's groups")
+		}
+	case len(down) == 0 || down[0].sidelined:
+		n.fail("one of the hub's groups has had no leader for %v, with %d machines down", peace, len(down))
+	}
+}
+
+func (m *machine) surelyBlind() bool { return m.life == nil || m.life.knownBlind(m.now) }
+
+// led reports whether each of the node's groups has a leader that is fit.
+func (n *node) led(fit func(*machine) bool) bool {
+	for index := range group.Index(n.shards + 1) {
+		if !slices.ContainsFunc(n.machines, func(m *machine) bool { return m.life != nil && m.life.leads(index) && fit(m) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// surveyBlock notes who misses the block that has just come.
+func (w *world) surveyBlock(height int32) {
+	for _, n := range w.nodes {
+		if n.asleep() || n.disabled() {
+			n.hindered.idle = append(n.hindered.idle, height)
+		}
+	}
+}
+
+// disturbed does not count sleep from which the hub can wake a phone.
+func (n *node) disturbed() bool { return n.disabled() || n.shaken() || n.asleep() && n.pocket.deaf }
+
+// shaken reports whether a short fault is at work on a machine that is up.
+func (n *node) shaken() bool {
+	return n == n.hub && n.now < n.mesh.lossy || slices.ContainsFunc(n.machines, func(m *machine) bool {
+		cut := n == n.hub && n.now < slices.Max(n.mesh.cut[m.number][:])
+		return m.life != nil && (cut || n.now < max(m.frozen, m.cutOff) || m.flush > usualFlush)
+	})
+}
+
+// disabled reports whether one of the node's groups has no leader that runs and sees the chain.
+func (n *node) disabled() bool {
+	return !n.led(func(m *machine) bool { return n.now >= m.frozen && m.server.ailment == well })
+}
+
+func (n *node) cutFromHub() bool {
+	return n.now < n.offline || slices.ContainsFunc(n.conns, func(c *conn) bool {
+		return c.joins(n) && (c.severed && !c.abandoned || max(c.ends[0].busy, c.ends[1].busy) > n.now+time.Second/2)
+	})
+}
+
+// missed counts the blocks from one height to another in which the node could not have acted.
+func (n *node) missed(from, to int32) int {
+	return len(where(n.hindered.idle, func(height int32) bool { return from <= height && height <= to }))
+}
+
+// knownBlind reports whether the process, by its own means, had to know from some time on that it does
+// not see the chain's tip. The allowances are generous ones for what chain.Lookout promises.
+func (l *life) knownBlind(from time.Duration) bool {
+	s := &l.server
+	known := max(s.since, l.watch.resumed, l.frozen)
+	switch s.ailment {
+	case well:
+		return false
+	case syncing:
+		return known+2*pollEvery < from && l.serverHeight()+maxTipAge < l.chain.Tip().Height
+	case dead, hung:
+		return known+15*time.Second < from
+	case pruned:
+		return known+starving < from
+	}
+	return known < from && l.minedAt[l.serverHeight()]+l.watch.lookout.MaxTipAge+2*l.blockGap < from
+}
+
+// starving is how long a node may wait for a block that its server has told of, before it is blind.
+const starving = 45 * time.Second

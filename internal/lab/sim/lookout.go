@@ -1,5 +1,0 @@
-package sim
-
-import "harborlane.example/spliced/internal/chain"
-
-func (source) Lookout() *chain.Lookout { return nil }

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// From BOLT 2, in blocks before an HTLC expires: whoever has its preimage goes on chain at claimAhead,
+// and a little earlier if a splice is open.
+const (
+	claimAhead = 18
+	spliceLead = 3
+)
+
+// checkNeed judges a force-close that nobody asked for. An HTLC must be at its deadline, and the peer
+// must have been out of reach. The closer's own absence is no cause, unless waiting would lose the HTLC.
+func (e *end) checkNeed() {
+	n, tip := e.node, e.chain.Tip().Height
+	recent := func(at time.Duration) bool { return at > 0 && e.now-at < recovery }
+	phone := e.endOf(e.hub).other().node
+	due, pressing := false, false
+	for _, u := range append(e.inFlight()[e.side], e.unsent()...) {
+		due = due || u.expiry <= tip
+		pressing = pressing || n == e.hub && u.expiry+int32(policy.ExpiryDelta)-2*claimAhead <= tip
+	}
+	late := false
+	for _, u := range e.inFlight()[1-e.side] {
+		if u.expiry-tip > claimAhead+spliceLead {
+			continue
+		}
+		due, pressing = true, true
+		// A preimage can come at the last moment, from a payee that has held it back or been held up.
+		if p := e.byHash[u.hash]; p != nil {
+			heldUp := p.to.forcing || !p.to.sound() || recent(max(p.to.node.hindered.own, p.to.node.hindered.link))
+			late = late || recent(p.released) || p.to.node != n && heldUp
+		}
+	}
+	switch {
+	case !due:
+		e.fail("%v is force-closing, and nobody asked for that: %s", e, e.stored.Channel.CloseReason)
+	case late || recent(max(e.other().node.hindered.own, phone.hindered.link)) || pressing && (recent(n.hindered.own) || n.missed(tip-2, tip) > 0):
+		e.count("closes for a deadline")
+	default:
+		e.fail("%v is force-closing, and had only to wake its peer or wait for it: %s", e, e.stored.Channel.CloseReason)
+	}
+	e.closing, e.forcing = true, true
+}
+
+// inFlight lists the HTLCs in the commitments that can still be published, by the side that offered them.
+func (c *channel) inFlight() (open [2][]update) {
+	for _, e := range c.ends {
+		for number := e.revoked - min(e.revoked, 1); number < uint64(len(e.contents)); number++ {
+			for side, offered := range e.contents[number].sheet(c.first.balances, 0).open {
+				open[side] = append(open[side], offered...)
+			}
+		}
+	}
+	return open
+}
+
+// unsent guesses at the HTLCs of a commitment that this end has signed and stored, and never got to send.
+func (e *end) unsent() (offers []update) {
+	if e.stored.Channel.RemoteNumber < uint64(len(e.other().contents)) {
+		return nil
+	}
+	for _, p := range e.payments {
+		expiry := p.height + int32(p.order.FinalDelta)
+		if p.from == e && p.to.channel != e.channel {
+			expiry += int32(policy.ExpiryDelta)
+		}
+		if p.tries > 0 && p.answer == nil && (p.from == e || p.to.other() == e) {
+			offers = append(offers, update{hash: p.order.Hash, expiry: expiry})
+		}
+	}
+	return offers
+}
+
+// quietFor is the longest that a hub may take a silent peer for awake.
+const quietFor = 3 * time.Second
+
+// checkOffer judges an HTLC as it leaves. One that was ordered before its connection began may be a
+// repeat, which has to be sent whatever has happened since.
+func (k *link) checkOffer(m *lnwire.UpdateAddHTLC) {
+	p := k.byHash[m.Hash]
+	if p == nil || p.ordered < k.conn.since {
+		return
+	}
+	if k.knownBlind(p.ordered) {
+		k.fail("%v offers an HTLC for %v, and its chain server has been %s since %.3f s", k, p, k.server.ailment, k.server.since.Seconds())
+	}
+	if peer := k.other.node; peer.asleep() && max(peer.pocket.since, k.other.busy, k.upset)+quietFor < p.ordered {
+		k.fail("%v offers an HTLC for %v, who has been suspended since %.3f s", k, p, peer.pocket.since.Seconds())
+	}
+}
+
+// checkClaim judges a preimage as it leaves. A payee that is blind cannot know that the HTLC has time left.
+func (k *link) checkClaim(m *lnwire.UpdateFulfillHTLC) {
+	p := k.byHash[m.Preimage.Hash()]
+	if p != nil && p.to.node == k.node && p.tries == 1 && p.ordered >= k.conn.since && k.knownBlind(p.ordered) {
+		k.fail("%v takes %v, and its chain server has been %s since %.3f s", k, p, k.server.ailment, k.server.since.Seconds())
+	}
+}
+
+// mayRisk reports whether a node that may have an old disk has one of the reasons of docs/closing.md to
+// publish without its peer's word: it has waited askPatience blocks, or it would lose an HTLC.
+func (e *end) mayRisk(number uint64) bool {
+	const askPatience = 144
+	tip, l := e.chain.Tip().Height, e.node.machines[0].life
+	return tip >= l.startHeight+askPatience || e.now-max(e.node.hindered.link, e.hub.hindered.own) < recovery &&
+		slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
+			return tip < u.expiry && u.expiry-tip <= claimAhead+spliceLead
+		})
+}
