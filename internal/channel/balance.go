@@ -74,6 +74,9 @@ func (c *Channel) room(rate ln.FeeRate) room {
 	if c.Part != nil {
 		on(&c.Part.Stake)
 	}
+	if s := c.queuedStake(); s != nil {
+		on(s)
+	}
 	return r
 }
 

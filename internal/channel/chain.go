@@ -49,7 +49,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Stage == active {
 		c.checkExpiries()
 	}
-	return c.Stage != active || len(c.Candidates) > 0 || c.unsaved.book || c.unsaved.round
+	return c.Stage != active || len(c.Candidates) > 0 || c.direct() != nil || c.unsaved.book || c.unsaved.round
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.

@@ -111,6 +111,8 @@ type session struct {
 	request uint64
 	// noticed says that the hub has sent settlement_notice, and inRound that a member expects more of a round.
 	noticed, inRound bool
+	// noticeDue is set while a member waits for the hub to confirm its request.
+	noticeDue time.Time
 
 	shutdownSent, shutdownGot bool
 	closeOffer                ln.Sat
@@ -328,7 +330,10 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()
 	}
-	c.announceRequest()
+	if c.Request != nil && c.Stage == active {
+		wake = mail.Sooner(wake, c.reviewRequest())
+	}
+	wake = mail.Sooner(wake, c.announceRequest())
 	if c.Stage == onChain {
 		wake = c.advanceOnChain()
 	}

@@ -91,6 +91,8 @@ type (
 	}
 	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or for its claims.
 	ReleaseCoins struct{ Claims bool }
+	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
+	Earmark struct{ Amount ln.Sat }
 	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.
 	CheckInputs struct {
 		TxID   chainhash.Hash

@@ -56,7 +56,7 @@ func strangers(t *testing.T) (w *rig.World, alice, bob *rig.Node) {
 // spliceNow completes a standard splice, and returns its txid.
 func spliceNow(w *rig.World, e *rig.End, amount ln.Sat) chainhash.Hash {
 	w.T.Helper()
-	e.Request(amount, op.SpliceNow)
+	rig.Ask[op.Splice](e.Node, &op.RequestSplice{Key: w.Key(), Channel: e.Alias, Amount: amount, Mode: op.SpliceNow, FeeLimit: 25_000})
 	w.Advance(rest)
 	s := e.Splice()
 	w.Must(s.Status == op.SplicePending, "the splice is signed", s)

@@ -37,8 +37,6 @@ const (
 	maxDustExposure ln.Msat = 100_000_000
 	// maxFeeUpdates bounds those that are not yet irrevocable.
 	maxFeeUpdates = 32
-	// DefaultFeeLimit is the most that a splice pays unless its request says otherwise.
-	DefaultFeeLimit ln.Sat = 25_000
 )
 
 // Splices.

@@ -78,6 +78,8 @@ func (c *Channel) plan() *negotiation {
 		// The peer will not wait for our wallet, so fetch coins now, with room for a higher rate.
 		if _, err = c.share(r, 2*c.env.FeeRate, 0); errors.Is(err, errNoCoins) {
 			c.giveUp(err.Error())
+		} else if errors.Is(err, errPassing) {
+			c.hinder(err.Error())
 		}
 		return nil
 	default:
@@ -89,7 +91,9 @@ func (c *Channel) plan() *negotiation {
 	if err == nil {
 		return n
 	}
-	if !errors.Is(err, errWaiting) {
+	if errors.Is(err, errPassing) && c.bump == nil {
+		c.hinder(err.Error())
+	} else if !errors.Is(err, errWaiting) {
 		c.giveUp(err.Error())
 	}
 	return nil
@@ -99,7 +103,10 @@ func (c *Channel) plan() *negotiation {
 func (c *Channel) contribute(n *negotiation, r *request, common ln.Weight) error {
 	share, err := c.share(r, n.rate, common)
 	if err == nil {
-		err = c.checkOwnDelta(share.Delta)
+		err = c.checkOwnDelta(share.Delta, c.view(c.Next), false)
+		if err != nil && r != nil && c.couldAfford(r.Amount, share.Fee, false) == nil {
+			err = fmt.Errorf("%w for the payments in flight: %w", errPassing, err)
+		}
 	}
 	if err == nil {
 		if n.share = share; r != nil {
@@ -110,12 +117,25 @@ func (c *Channel) contribute(n *negotiation, r *request, common ln.Weight) error
 }
 
 // checkOwnDelta allows for other nodes, which want the reserve even of a side that adds money.
-func (c *Channel) checkOwnDelta(delta ln.Sat) error {
-	s, v := c.standardStake(delta, 0), c.view(c.Next)
-	if delta > 0 && !c.session.conn.Init.Has(lnwire.Settlements) && v.ours.Sat()+delta < s.LocalReserve {
+func (c *Channel) checkOwnDelta(delta ln.Sat, v view, inSettlement bool) error {
+	s := c.ownStake(delta, inSettlement)
+	if delta > 0 && !inSettlement && c.peerMovesReserves() && v.ours.Sat()+delta < s.LocalReserve {
 		return fmt.Errorf("our balance would still be below its reserve of %d sat", s.LocalReserve)
 	}
 	return c.checkStake(s, v)
+}
+
+// ownStake is that of a splice to which the peer adds nothing.
+func (c *Channel) ownStake(delta ln.Sat, inSettlement bool) stake {
+	if inSettlement {
+		return stake{LocalDelta: delta, LocalReserve: c.Funding.Stake.LocalReserve, RemoteReserve: c.Funding.Stake.RemoteReserve}
+	}
+	return c.standardStake(delta, 0)
+}
+
+// peerMovesReserves reports whether the peer is of another implementation. Offline that is not known.
+func (c *Channel) peerMovesReserves() bool {
+	return c.session != nil && !c.session.conn.Init.Has(lnwire.Settlements)
 }
 
 // standardStake sets the reserves of a standard splice. Some nodes move them to 1% of the new capacity
@@ -123,7 +143,7 @@ func (c *Channel) checkOwnDelta(delta ln.Sat) error {
 func (c *Channel) standardStake(local, remote ln.Sat) stake {
 	percent := max((c.Funding.Capacity+local+remote)/100, c.Local.DustLimit, c.Remote.DustLimit)
 	s := stake{LocalDelta: local, RemoteDelta: remote, LocalReserve: c.Local.Reserve, RemoteReserve: c.Remote.Reserve}
-	if !c.session.conn.Init.Has(lnwire.Settlements) {
+	if c.peerMovesReserves() {
 		s.LocalReserve, s.RemoteReserve = max(percent, s.LocalReserve), min(percent, s.RemoteReserve)
 	}
 	return s

@@ -146,6 +146,9 @@ func (c *Channel) receiveRollEnd(m *lnwire.RollEnd) {
 	}
 	reason := peerText(m.Reason)
 	c.leave(reason, false)
+	if r := c.settling(); r != nil && r.ID == p.Request && (!p.Agreed || strings.HasPrefix(reason, answerRefused)) {
+		c.hinder(reason)
+	}
 	if c.isMember() && reason != "" {
 		c.explain("the settlement went on without it: " + reason)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -21,6 +20,7 @@ type purse struct {
 	// Script takes change, a splice-out or our side of a close.
 	Script  []byte
 	Refusal string
+	Passing bool `cbor:",omitzero"`
 }
 
 // Grant is the wallet's answer to NeedCoins.
@@ -30,6 +30,8 @@ type Grant struct {
 	Parents [][]byte
 	Script  []byte
 	Refusal string
+	// Passing says that the wallet will have the coins once some that it has are deep enough, or free.
+	Passing bool `cbor:",omitzero"`
 	Claims  bool
 }
 
@@ -43,7 +45,7 @@ func (c *Channel) Granted(g *Grant) {
 	if g.Ticket != p.Ticket {
 		return
 	}
-	p.Ticket, p.Refusal = 0, g.Refusal
+	p.Ticket, p.Refusal, p.Passing = 0, g.Refusal, g.Passing
 	p.Coins, p.Parents = append(p.Coins, g.Coins...), append(p.Parents, g.Parents...)
 	if g.Script != nil {
 		p.Script = g.Script
@@ -61,6 +63,7 @@ func (c *Channel) ask(need wallet.Need) {
 var (
 	errWaiting = errors.New("waiting for the wallet")
 	errNoCoins = errors.New("the wallet cannot fund the splice")
+	errUnripe  = fmt.Errorf("%w for the wallet's coins to be 3 blocks deep, and free", errPassing)
 )
 
 // share works out what our request, which may be nil, brings to a splice at that rate. It returns
@@ -74,21 +77,30 @@ func (c *Channel) share(r *request, rate ln.FeeRate, common ln.Weight) (splice.S
 	if r.Amount > 0 || len(script) == 0 {
 		script = p.Script
 	}
-	s, short := splice.Plan(r.Amount, script, p.Coins, rate, common)
+	inSettlement := r.Mode == op.SpliceAuto
+	s, need := Plan(&op.PriceSplice{Quote: op.SpliceQuote{InSettlement: inSettlement, FeeRate: rate}, Amount: r.Amount, Script: script, Common: common}, p.Coins)
 	switch refusal := p.Refusal; {
-	case short > 0 && refusal != "":
+	case need != nil && refusal != "":
 		p.Refusal = ""
 		c.changed()
-		return s, fmt.Errorf("%w: %s", errNoCoins, refusal)
-	case short > 0 || script == nil:
-		need := wallet.Need{Amount: short, FeeRate: rate, WithPrevTx: r.Mode != op.SpliceAuto}
-		if r.Mode == op.SpliceAuto {
-			need.MaxCoins = settlement.MaxCoins
+		if !p.Passing {
+			return s, fmt.Errorf("%w: %s", errNoCoins, refusal)
 		}
-		c.ask(need)
+		if !inSettlement {
+			r.retry.later(c.env)
+		}
+		return s, errUnripe
+	case need != nil && r.retry.pending(c.env):
+		return s, errUnripe
+	case need != nil:
+		c.ask(*need)
 		return s, errWaiting
-	case s.Fee > r.FeeLimit:
-		return s, fmt.Errorf("its fee of %d sat is above the limit of %d", s.Fee, r.FeeLimit)
+	case script == nil:
+		c.ask(wallet.Need{})
+		return s, errWaiting
+	}
+	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
+		return s, errors.New(err.Message)
 	}
 	return s, nil
 }

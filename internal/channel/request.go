@@ -5,12 +5,8 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
-
-	"github.com/btcsuite/btcd/wire/v2"
 )
 
 // request is our unfinished wish to resize the channel. Every candidate that carries it out spends
@@ -24,6 +20,12 @@ type request struct {
 	Mode op.SpliceMode
 	// Tries counts the pauses that it has begun for a standard splice.
 	Tries int
+	// FirstFee is what it would have paid when it was made.
+	FirstFee ln.Sat `cbor:",omitzero"`
+	// Hindered is the height at which it first could not be carried out.
+	Hindered int32 `cbor:",omitzero"`
+
+	retry retry
 }
 
 // RequestSplice queues a request. Repeating a key returns that request as it is now.
@@ -34,44 +36,24 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	if data := c.env.Store.Get(c.requestKey(r.Key)); data != nil {
 		return codec.Stored[op.Splice](data), nil
 	}
-	if err := c.checkRequest(r); err != nil {
+	_, fee, err := c.admitWithDefault(r)
+	if err != nil {
 		return nil, err
 	}
 	c.returnCoins() // those of a request that ended in this Step were chosen for that one
 	c.Request = &request{
 		Splice: op.Splice{
-			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit), Created: c.env.Now,
+			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(r.Amount)), Created: c.env.Now,
 		},
-		ID: c.serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode,
+		ID: c.serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee,
 	}
 	if r.Mode == op.SpliceAuto && !c.Settles {
 		c.Request.Mode = op.SpliceNow
 	}
+	if r.Amount > 0 {
+		c.raise(&Earmark{Amount: c.Request.kept()})
+	}
 	return c.Splice(), nil
-}
-
-func (c *Channel) checkRequest(r *op.RequestSplice) *op.Error {
-	switch {
-	case c.Status() != op.ChannelOpen:
-		return op.Errorf(op.Conflict, "channel %v is %s", c.Alias, c.Status())
-	case !c.Splices:
-		return op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", c.Alias)
-	case c.Request != nil:
-		return op.Errorf(op.Conflict, "channel %v has an unfinished splice", c.Alias)
-	case max(r.Amount, -r.Amount) < splice.MinOutput:
-		return op.BadField("amount_sat", "a splice moves at least %d sat", splice.MinOutput)
-	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):
-		return op.BadField("address", "a splice cannot pay this kind of address")
-	}
-	// HTLCs in flight may yet come back, so they count as ours here and are checked again later.
-	most := c.Ours.Sat() - c.Funding.Stake.LocalReserve
-	if c.Opener {
-		most -= commit.Cost(c.Rate, 0)
-	}
-	if r.Amount < 0 && -r.Amount > most {
-		return &op.Error{Code: op.InsufficientFunds, Field: "amount_sat", Message: "that is more than the channel's spendable balance"}
-	}
-	return nil
 }
 
 // carries reports whether a candidate that matches carries out our request.
@@ -141,6 +123,9 @@ func (c *Channel) finishRequest(status op.SpliceStatus, reason string) *op.Splic
 	v := c.Request.Splice
 	v.Status, v.Reason = status, reason
 	c.env.Store.Put(c.requestKey(v.Key), codec.Marshal(&v))
+	if v.Amount > 0 {
+		c.raise(&Earmark{})
+	}
 	if c.Request = nil; status == op.SpliceLocked {
 		c.Purse.Script = nil
 	}

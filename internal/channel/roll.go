@@ -20,6 +20,9 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
+// answerRefused begins the reason of a hub that will not take a member's part as it is.
+const answerRefused = "its answer was refused: "
+
 // part is the channel's place in one settlement, from the roll call until none of its candidates is
 // left. It reserves our coins and the balance that we take out.
 type part struct {
@@ -106,7 +109,9 @@ func (c *Channel) answerRoll() {
 		return
 	}
 	if err == nil {
-		p.Stake.LocalDelta, p.Stake.LocalReserve, p.Stake.RemoteReserve = share.Delta, c.Funding.Stake.LocalReserve, c.Funding.Stake.RemoteReserve
+		remote := p.Stake.RemoteDelta
+		p.Stake = c.ownStake(share.Delta, true)
+		p.Stake.RemoteDelta = remote
 		err = c.checkStake(p.Stake, c.view(c.Next))
 	}
 	if err != nil {
@@ -134,13 +139,14 @@ func (c *Channel) cannotPlan(r *request, err error) {
 	p := c.Part
 	if r != nil && errors.Is(err, errNoCoins) {
 		c.finishRequest(op.SpliceFailed, err.Error())
+	} else if r != nil {
+		c.hinder(err.Error())
 	}
 	if r == nil || p.PeerRequest == 0 {
 		c.leave(err.Error(), true)
 		return
 	}
 	// The hub's own wish must not cost the member its place.
-	c.requeue(err.Error())
 	p.Request, p.Stake = 0, stake{}
 	c.answerRoll()
 }
@@ -175,7 +181,7 @@ func (c *Channel) receiveRollAnswer(m *lnwire.RollAnswer) {
 		return
 	}
 	if err := c.takeAnswer(m); err != nil {
-		c.leave("its answer was refused: "+err.Error(), true)
+		c.leave(answerRefused+err.Error(), true)
 		return
 	}
 	c.agree()

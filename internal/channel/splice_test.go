@@ -88,11 +88,11 @@ func TestBothSidesContribute(t *testing.T) {
 
 func TestARequestThatCannotWorkPausesNothing(t *testing.T) {
 	w, alice, _ := standardPair(t)
-	for _, bad := range []op.RequestSplice{{Amount: 0}, {Amount: -500}, {Amount: -rig.Half}, {Amount: -5000, Script: []byte{0x6a}}} {
+	for _, bad := range []op.RequestSplice{{Amount: 0}, {Amount: -500}, {Amount: -rig.Half}, {Amount: -5000, Script: []byte{0x6a}}, {Amount: 50_000, FeeLimit: 100}} {
 		bad.Key, bad.Channel = w.Key(), alice.Alias
 		w.Must(rig.Ask[op.Error](alice.Node, &bad).Field != "", "the error names a field", bad)
 	}
-	for reason, doomed := range map[string]op.RequestSplice{"wallet": {Amount: 4 * rig.Coin}, "limit": {Amount: 50_000, FeeLimit: 100}} {
+	for reason, doomed := range map[string]op.RequestSplice{"wallet": {Amount: 4 * rig.Coin}, "limit": {Amount: 50_000, FeeLimit: 1100}} {
 		doomed.Key, doomed.Channel = w.Key(), alice.Alias
 		rig.Ask[op.Splice](alice.Node, &doomed)
 		w.Advance(rest)
@@ -381,9 +381,9 @@ func TestHazard52OurReserveSuitsEveryPeer(t *testing.T) {
 	// A peer may check the reserve of any side that adds an output or changes its balance, against
 	// 1% of the new capacity.
 	w, alice, bob := openWith(t, rig.Capacity, 0, nil)
-	bob.Request(5000, op.SpliceNow)
+	refusal := rig.Ask[op.Error](bob.Node, &op.RequestSplice{Key: w.Key(), Channel: bob.Alias, Amount: 5000, Mode: op.SpliceNow})
 	w.Advance(rest)
-	rig.Equal(w, "a splice-in that ends below the reserve", bob.Splice().Status, op.SpliceFailed)
+	w.Must(strings.Contains(refusal.Message, "below its reserve"), "a splice-in that ends below the reserve is refused", refusal)
 	bob.Out.Said()
 
 	spliceNow(w, bob, rig.Coin+1_000_000)

@@ -17,7 +17,7 @@ const (
 	// after the first, it is still woken ahead of the timer's.
 	maxMissed = 3
 	wakeFor   = 7 * 24 * time.Hour
-	// callDelay is how long after the timer its roll call may take to arrive.
+	// callDelay is how long the hub may take to call the roll after its timer, or to confirm a request.
 	callDelay = 5 * time.Second
 
 	requestCancelled = "the request was cancelled"
@@ -58,9 +58,7 @@ func (c *Channel) receiveRequest(m *lnwire.SpliceRequest) {
 		c.PeerRequest = &peerRequest{ID: m.Request, Amount: m.Amount, FeeLimit: m.FeeLimit, Received: c.env.Now}
 		c.changed()
 	}
-	if c.objection() != "" {
-		c.sendNotice()
-	}
+	c.sendNotice()
 }
 
 // objection says why the hub's settings rule out the member's request, or returns "".
@@ -130,8 +128,7 @@ func (c *Channel) announceSchedule() {
 		c.Schedule, c.NoticeUntil = c.env.Schedule, c.latest().Number+1
 		c.changed()
 	}
-	r := c.PeerRequest
-	if r != nil && (r.ID != c.session.request || c.Schedule.Period != 0) || c.Acked.Number < c.NoticeUntil {
+	if c.PeerRequest != nil || c.Acked.Number < c.NoticeUntil {
 		c.sendNotice()
 	}
 }
@@ -152,21 +149,30 @@ func (c *Channel) receiveNotice(m *lnwire.SettlementNotice) {
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: m.Request})
 	case m.Refusal != "" && c.Part == nil:
 		c.finishRequest(op.SpliceFailed, "the hub refuses it: "+peerText(m.Refusal))
+	default:
+		c.session.noticeDue, c.unsaved.view = time.Time{}, true
 	}
 }
 
-// announceRequest keeps the hub's copy of our request current.
-func (c *Channel) announceRequest() {
+// announceRequest keeps the hub's copy of our request current. It returns when to stop waiting for the
+// hub to confirm that, since an older one never does.
+func (c *Channel) announceRequest() (wake time.Time) {
+	if !c.isMember() || !c.Online() {
+		return wake
+	}
 	s, r := c.session, c.settling()
 	switch {
-	case !c.isMember() || !c.Online():
 	case r != nil && s.request != r.ID:
-		s.request = r.ID
+		s.request, s.noticeDue, c.unsaved.view = r.ID, c.env.Now.Add(callDelay), true
 		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit})
 	case r == nil && s.request != 0:
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: s.request})
 		s.request = 0
 	}
+	if !s.noticeDue.IsZero() && (r == nil || !c.env.Now.Before(s.noticeDue)) {
+		s.noticeDue, c.unsaved.view = time.Time{}, true
+	}
+	return s.noticeDue
 }
 
 // nextSettlement is zero if the channel has none, or the hub settles only on command.
@@ -193,7 +199,8 @@ func (c *Channel) needed() bool {
 		return false
 	}
 	halfDead := func(k *candidate) bool { return k.DeadGot != k.DeadSent }
-	if c.session.inRound || c.session.pause.on() || c.LockGot != (chainhash.Hash{}) || c.LockSent != (chainhash.Hash{}) || slices.ContainsFunc(c.Candidates, halfDead) {
+	if s := c.session; s.inRound || s.pause.on() || !s.noticeDue.IsZero() ||
+		c.LockGot != (chainhash.Hash{}) || c.LockSent != (chainhash.Hash{}) || slices.ContainsFunc(c.Candidates, halfDead) {
 		return true
 	}
 	next := c.Schedule.Next(c.env.Now.Add(-callDelay))

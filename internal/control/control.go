@@ -131,6 +131,8 @@ func (c *control) letter(from group.Index, body any) {
 		c.box.Send(from, &Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
 	case *ReleaseCoins:
 		c.wallet.ReleaseAt(channelOwner(m.Channel, m.Claims), m.Height)
+	case *Earmark:
+		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
 	case *Publish:
 		c.wallet.Publish(m.Tx, m.Funding)
 	case *Forget:
@@ -160,6 +162,10 @@ func (c *control) grant(alias ln.ShortID, n channel.NeedCoins) channel.Grant {
 	coins, err := c.wallet.Reserve(channelOwner(alias, n.Claims), n.Need)
 	if err != nil {
 		g.Refusal = err.Message
+		if !n.Claims {
+			_, never := c.wallet.Foresee(channelOwner(alias, false), n.Need)
+			g.Passing = never == nil
+		}
 		return g
 	}
 	if g.Coins = coins; n.Need.WithPrevTx {

@@ -56,6 +56,11 @@ type (
 		// Height is the last block that the shard had read.
 		Height int32
 	}
+	// Earmark has the wallet keep an amount for a channel's queued splice-in, or with zero stop.
+	Earmark struct {
+		Channel ln.ShortID
+		Amount  ln.Sat
+	}
 	// Publish has the wallet broadcast a transaction until it or a conflict confirms.
 	// It supersedes any other that spends Funding.
 	Publish struct {
@@ -67,5 +72,5 @@ type (
 )
 
 func init() {
-	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{})
+	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{})
 }

@@ -33,28 +33,31 @@ func (n *Node) QuoteSplice(ctx context.Context, request *op.RequestSplice) (*op.
 	if err := cmp.Or(checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
-	price, err := callChannel[op.PriceSplice](ctx, n, r.Channel, &op.QuoteSplice{Request: r})
+	return n.price(ctx, &op.QuoteSplice{Request: r})
+}
+
+func (n *Node) price(ctx context.Context, q *op.QuoteSplice) (*op.SpliceQuote, error) {
+	price, err := callChannel[op.PriceSplice](ctx, n, q.Request.Channel, q)
 	if err != nil {
 		return nil, err
 	}
 	return call[op.SpliceQuote](ctx, n, group.Control, price)
 }
 
-// checkCoins refuses a new splice-in that the wallet cannot fund, which would otherwise fail only at
-// the next settlement. Coins that are pending or reserved may be free by then, so they count.
+// checkCoins refuses a new splice-in that the wallet cannot fund, which its channel cannot know.
 func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {
 	if r.Amount < 0 {
 		return nil
 	}
-	w, err := n.GetWallet(ctx, &op.GetWallet{})
-	if err != nil || w.Spendable+w.Pending+w.Reserved > r.Amount {
-		return err
+	_, refusal := n.price(ctx, &op.QuoteSplice{Request: *r, Admit: true})
+	if refusal == nil {
+		return nil
 	}
 	made, err := n.ListSplices(ctx, &op.ListSplices{Channel: r.Channel})
 	if err != nil || slices.ContainsFunc(made, func(s op.Splice) bool { return s.Key == r.Key }) {
 		return err
 	}
-	return &op.Error{Code: op.InsufficientFunds, Field: "amount_sat", Message: "the wallet does not hold that much and a fee"}
+	return refusal
 }
 
 func checkSplice(r *op.RequestSplice) error {

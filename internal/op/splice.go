@@ -41,7 +41,11 @@ type RequestSplice struct {
 }
 
 // QuoteSplice asks a channel's shard to check a request, and answers with a PriceSplice.
-type QuoteSplice struct{ Request RequestSplice }
+type QuoteSplice struct {
+	Request RequestSplice
+	// Admit applies the default fee limit too, as making the request would.
+	Admit bool `cbor:",omitzero"`
+}
 
 // PriceSplice has the control group complete a Quote, and answers with that.
 type PriceSplice struct {
@@ -50,6 +54,9 @@ type PriceSplice struct {
 	Script []byte
 	// Common is the weight that we pay for besides our own inputs and outputs.
 	Common ln.Weight
+	// FeeLimit, if set, refuses a higher fee.
+	FeeLimit ln.Sat     `cbor:",omitzero"`
+	Channel  ln.ShortID `cbor:",omitzero"`
 }
 
 // SpliceQuote is what a request would cost now.

@@ -35,6 +35,8 @@ func TestTheHubKeepsOnlyAChannelsNewestRequest(t *testing.T) {
 	h := newHarbor(t, 1, rig.Options{})
 	p := h.phones[0]
 	ask := func(id uint64) {
+		// The phone would withdraw a request that it did not make, if it heard of it.
+		rig.Replace(p.Far.Out, func(*lnwire.SettlementNotice) []lnwire.Message { return nil })
 		p.Out.Inject(&lnwire.SpliceRequest{On: p.On, Request: id, Amount: in, FeeLimit: 5000})
 		h.Run()
 	}

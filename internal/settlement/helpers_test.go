@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -119,14 +120,18 @@ func (h *harbor) locked(phones ...*rig.End) {
 	}
 }
 
-// waiting checks that each phone's request is queued again, and holds nothing.
+// waiting checks that each phone's request is queued again, and holds nothing but a splice-out's own money.
 func (h *harbor) waiting(phones ...*rig.End) {
 	h.T.Helper()
 	for _, p := range phones {
 		p.Agree(0)
 		s := p.Splice()
 		h.Must(s.Status == op.SpliceQueued && p.View().Capacity == rig.Capacity, p.Name+"'s request is queued", s)
-		h.Must(p.Wallet().Reserved == 0 && p.View().Spendable > p.View().Local-21_000_000, p.Name+" has reserved nothing", p.View(), p.Wallet())
+		kept := ln.Sat(0)
+		if s.Amount < 0 {
+			kept = -s.Amount + 4*market.Fee(splice.ChannelWeight+commit.OutputWeight(commit.KeyOutput(curve.Point{})))
+		}
+		h.Must(p.Wallet().Reserved == 0 && p.View().Spendable > p.View().Local-kept.Msat()-21_000_000, p.Name+" has reserved nothing", p.View(), p.Wallet())
 	}
 }
 

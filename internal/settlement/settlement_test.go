@@ -23,7 +23,7 @@ func TestFromRequestToLock(t *testing.T) {
 	call := h.hub.Call(order)
 	h.Advance(brief)
 	p.Out.Said("splice_request roll_answer draft_ack attempt_quiet attempt_signed tx_signatures")
-	p.Far.Out.Said("roll_call draft attempt_start attempt_signed ask_signatures candidate_sent")
+	p.Far.Out.Said("settlement_notice roll_call draft attempt_start attempt_signed ask_signatures candidate_sent")
 	rig.Equal(h.World, "the mempool", h.Chain.Mempool(), h.released(2))
 	rig.Equal(h.World, "a repeated order", rig.Ask[op.Settlements](h.hub, order).Settlements[0].ID, rig.Answer[op.Settlements](h.World, call).Settlements[0].ID)
 
@@ -166,13 +166,15 @@ func TestARequestThatCannotBeMet(t *testing.T) {
 	h := newHarbor(t, 3, rig.Options{})
 	poor, spender := h.phones[0], h.phones[1]
 	poor.Request(3*rig.Coin, op.SpliceAuto)
+	spender.Hold(spender.Far, half/2)
+	h.Run()
 	spender.Request(-900_000, op.SpliceAuto)
-	spender.Pay(spender.Far, half/2).Succeeds() // a request reserves nothing
 	h.request(h.phones[2])
 	h.settle(brief)
 	h.released(1)
 	h.Must(poor.Splice().Status == op.SpliceFailed && poor.Splice().Reason != "", "it fails with a reason", poor.Splice())
-	h.waiting(spender)
+	spender.Agree(0)
+	h.Must(spender.Splice().Status == op.SpliceQueued && spender.Wallet().Reserved == 0, "it waits for its payment", spender.Splice())
 }
 
 func TestTheRollCallReservesTheBalance(t *testing.T) {
@@ -300,7 +302,7 @@ func TestAClosingChannelSignsNoInput(t *testing.T) {
 func TestTheHubsOwnRequestCostsTheMemberNothing(t *testing.T) {
 	h := queued(t, 1)
 	hub := h.phones[0].Far
-	rig.Ask[op.Splice](h.hub, &op.RequestSplice{Key: "k", Channel: hub.Alias, Amount: in, FeeLimit: 1})
+	rig.Ask[op.Splice](h.hub, &op.RequestSplice{Key: "k", Channel: hub.Alias, Amount: in, FeeLimit: 300})
 	h.settle(brief)
 	h.Mine(3)
 	h.locked(h.phones...)

@@ -266,6 +266,21 @@ func TestAWokenPhoneKnowsHowLongItIsNeeded(t *testing.T) {
 	h.released(2, 2)
 }
 
+func TestAPhoneIsNeededUntilTheHubHasStoredItsRequest(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{SettleWait: wait})
+	p, unanswered := h.phones[0], h.phones[1]
+	unanswered.Far.Out.Hold()
+	h.request(unanswered)
+	p.Far.Shard().Stalled = true
+	h.request(p)
+	h.Must(p.View().Needed, "it is needed while the hub's disk is slow")
+	p.Far.Shard().Stalled = false
+	h.Run()
+	h.Must(!p.View().Needed && unanswered.View().Needed, "it is free once the hub has answered")
+	h.Advance(5 * time.Second)
+	h.Must(!unanswered.View().Needed, "a hub that takes requests in silence keeps no phone awake")
+}
+
 func TestARequestThatWasCancelledOfflineIsWithdrawn(t *testing.T) {
 	// The second phone is one that knows no settlement_notice.
 	h := sleepy(t, 3, 0)

@@ -44,7 +44,12 @@ func (s *shard) call(call *group.Call) {
 	case *op.RequestSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(r) })
 	case *op.QuoteSplice:
-		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) { return e.Quote(&r.Request) })
+		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) {
+			if r.Admit {
+				return e.Admit(&r.Request)
+			}
+			return e.Quote(&r.Request)
+		})
 	case *op.CancelSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice(r.Key) })
 	case *op.BumpSplice:

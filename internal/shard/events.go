@@ -66,6 +66,8 @@ func (s *shard) act(e *entry, event any) {
 		s.box.Send(group.Control, &control.NeedCoins{Channel: e.Alias, Need: *ev})
 	case *channel.ReleaseCoins:
 		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height})
+	case *channel.Earmark:
+		s.box.Send(group.Control, &control.Earmark{Channel: e.Alias, Amount: ev.Amount})
 	case *channel.Publish:
 		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx, Funding: ev.Funding})
 	case *channel.Accepted:

@@ -59,7 +59,13 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	if len(outputs) == 0 {
 		need += rate.Fee(changeWeight) + dust
 	}
-	if coins, err = w.Reserve(owner, Need{Amount: need, FeeRate: rate, MaxCoins: room}); err != nil {
+	wanted := Need{Amount: need, FeeRate: rate, MaxCoins: room}
+	if len(w.state.Earmarks) > 0 {
+		if _, err = w.Foresee(owner, wanted); err != nil {
+			return nil, nil, 0, err
+		}
+	}
+	if coins, err = w.Reserve(owner, wanted); err != nil {
 		return nil, nil, 0, err
 	}
 	fee = -paid

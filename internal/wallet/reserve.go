@@ -43,33 +43,32 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 	return plain(chosen), nil
 }
 
-// Select returns the coins that Reserve would, and sets none aside.
-func (w *Wallet) Select(n Need) ([]Coin, *op.Error) {
-	chosen, err := w.pick(n)
-	return plain(chosen), err
+func (w *Wallet) pick(n Need) ([]*coin, *op.Error) {
+	promised := w.promised()
+	reserve := w.reserve(promised)
+	return w.pickFrom(w.coinsWhere(func(c *coin) bool {
+		return c.unspent() && c.ripe(w.state.Height) && c.Owner == "" && promised[c.OutPoint] == nil && (n.ForClose || !reserve[c.OutPoint])
+	}), n)
 }
 
-func (w *Wallet) pick(n Need) ([]*coin, *op.Error) {
+// pickFrom chooses among coins that count as free.
+func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 	if n.MaxCoins <= 0 || n.MaxCoins > maxCoins {
 		n.MaxCoins = maxCoins
 	}
-	cost, promised := n.FeeRate.Fee(commit.KeyInputWeight), w.promised()
-	reserve := w.reserve(promised)
-	free := w.coinsWhere(func(c *coin) bool {
-		return c.unspent() && c.ripe(w.state.Height) && c.Owner == "" && promised[c.OutPoint] == nil &&
-			c.Amount > cost && (!n.WithPrevTx || !c.BigParent) && (n.ForClose || !reserve[c.OutPoint])
-	})
-	chosen, worth := choose(free, n.Amount, cost, n.MaxCoins)
-	if chosen == nil {
-		err := op.Errorf(op.InsufficientFunds,
-			"need %d sat, and the wallet's %d largest spendable coins give %d sat after their own fees",
-			n.Amount, min(len(free), n.MaxCoins), worth)
-		if len(reserve) > 0 && !n.ForClose {
-			err.Message += "; more is kept for force-closes, by the setting wallet.anchor_reserve_sat"
-		}
-		return nil, err
+	cost := n.FeeRate.Fee(commit.KeyInputWeight)
+	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost || n.WithPrevTx && c.BigParent })
+	chosen, worth := choose(coins, n.Amount, cost, n.MaxCoins)
+	if chosen != nil {
+		return chosen, nil
 	}
-	return chosen, nil
+	err := op.Errorf(op.InsufficientFunds,
+		"need %d sat, and the wallet's %d largest spendable coins give %d sat after their own fees",
+		n.Amount, min(len(coins), n.MaxCoins), worth)
+	if !n.ForClose && len(w.reserve(w.promised())) > 0 {
+		err.Message += "; more is kept for force-closes, by the setting wallet.anchor_reserve_sat"
+	}
+	return nil, err
 }
 
 // choose takes the largest coins until one more can finish the sum, and then the smallest that does.

@@ -65,6 +65,8 @@ func (c *coin) ripe(tip int32) bool {
 type state struct {
 	Height          int32
 	Receive, Change branch
+	// Earmarks holds what each owner will need.
+	Earmarks map[string]ln.Sat `cbor:",omitempty"`
 }
 
 // Prefixes of the store's keys.
