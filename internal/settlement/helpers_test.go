@@ -34,11 +34,13 @@ type harbor struct {
 	phones []*rig.End
 	// pushed counts the hub's events that push has read.
 	pushed int
+	// due is when each phone that has been woken comes back.
+	due map[ln.NodeID]time.Time
 }
 
 func newHarbor(t *testing.T, phones int, o rig.Options) *harbor {
 	t.Helper()
-	h := &harbor{}
+	h := &harbor{due: map[ln.NodeID]time.Time{}}
 	h.World, h.hub, h.phones = rig.Star(t, 1, phones, o)
 	// A shard that has only just started takes every absence for its own failover.
 	h.Advance(time.Hour)

@@ -32,22 +32,24 @@ func (h *harbor) wakes(p *rig.End, reason op.WakeReason) (wakes []*op.Wake) {
 
 // push lets d pass. Each phone that the hub wakes meanwhile comes back after delay.
 func (h *harbor) push(d, delay time.Duration, phones ...*rig.End) {
-	due := map[*rig.End]time.Time{}
 	for end := h.Now().Add(d); h.Now().Before(end); h.Advance(250 * time.Millisecond) {
-		for ; h.pushed < len(h.hub.Events); h.pushed++ {
-			for _, p := range phones {
-				if w, ok := h.hub.Events[h.pushed].(*op.Wake); ok && w.Peer == p.ID && due[p].IsZero() {
-					due[p] = h.Now().Add(delay)
-				}
-			}
+		h.deliverWakes(func() time.Duration { return delay }, phones)
+	}
+}
+
+// deliverWakes reads the hub's new wakes, and brings back the phones whose time has come.
+func (h *harbor) deliverWakes(delay func() time.Duration, phones []*rig.End) {
+	for ; h.pushed < len(h.hub.Events); h.pushed++ {
+		if w, ok := h.hub.Events[h.pushed].(*op.Wake); ok && h.due[w.Peer].IsZero() {
+			h.due[w.Peer] = h.Now().Add(delay())
 		}
-		for _, p := range phones {
-			if at := due[p]; !at.IsZero() && !h.Now().Before(at) {
-				delete(due, p)
-				p.Out.Release()
-				p.Far.Out.Release()
-				p.Wire.Connect()
-			}
+	}
+	for _, p := range phones {
+		if at := h.due[p.ID]; !at.IsZero() && !h.Now().Before(at) {
+			delete(h.due, p.ID)
+			p.Out.Release()
+			p.Far.Out.Release()
+			p.Wire.Connect()
 		}
 	}
 }
