@@ -30,7 +30,9 @@ The price: a phone whose hub is gone must run for 144 blocks in all before it ca
 where the other mistake loses all of it.
 
 One hole is left on test chains. After a burst of mining, dates run ahead of the clock by a sixth of a second a block. A server that is stalled without
-knowing it, and catches up within that time, gives no evidence at all. Then only the hearing below protects the phone.
+knowing it, and catches up within that time, gives no evidence at all: it looks exactly like 300 blocks that were mined just now. 7e25bd7 narrowed that,
+by taking a bunch dated in the second of our start for old, and by adding the hearing below to any wait that ended in a bunch. That only put the mistake
+off by a minute, and made a phone that is started and given 150 blocks at once wait as long, or for 144 more, so it was taken out. Real blocks take real time, so their dates always tell.
 
 ## The hearing
 

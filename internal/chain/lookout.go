@@ -23,7 +23,7 @@ const (
 	// syncStall without a block means that a syncing server is not on its way to its headers.
 	syncStall = 30 * time.Second
 	// suspendedAfter is how late a Beat must be to show that the process was not running.
-	suspendedAfter = 2 * time.Second
+	suspendedAfter = time.Second
 	// hearsayLife is how long a peer's word holds without being repeated.
 	hearsayLife = 30 * time.Second
 	// bitcoind reports an initial download whenever it starts on a tip that is older than idleTip.

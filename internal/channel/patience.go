@@ -32,8 +32,6 @@ type Hearing struct {
 	// height is where the chain was when the gap ended.
 	height int32
 	until  time.Time
-	// skipped says that the gap held blocks.
-	skipped bool
 	// awaited says that a channel has put something off for it.
 	awaited bool
 }
@@ -72,7 +70,6 @@ func (env *Env) Pass(height int32, news bool) {
 	// Blocks that keep coming in bunches must not put off for ever what is waiting already.
 	if env.missed > 0 || env.Tip > height && !env.Hearing.awaited {
 		env.Resume()
-		env.Hearing.skipped = true
 	}
 	env.Height = height
 }
@@ -152,8 +149,7 @@ func (c *Channel) extendAsking() {
 
 // askedEnough reports whether our commitment may go out without the peer's word.
 func (c *Channel) askedEnough() bool {
-	// Blocks that came in a bunch may have been old ones that gave no sign of it.
-	if c.env.Height >= c.Closing.AskUntil && !(c.env.Hearing.skipped && c.hearsFirst(ample)) {
+	if c.env.Height >= max(c.Closing.AskUntil, c.env.Tip) {
 		return true
 	}
 	return slices.ContainsFunc(c.htlcs, func(h *htlc) bool { return c.urgent(h) && !c.hearsFirst(c.leeway(h)) })

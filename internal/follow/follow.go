@@ -118,12 +118,7 @@ func (f *Follower) News(b *chain.Block) bool {
 	// A server that was stalled gives no other sign than the dates. But a test chain may date all its
 	// blocks in the past, so one that comes by itself counts whatever it says.
 	alone := b.Height >= f.tip && f.env.Now().Sub(f.read) >= syncPace
-	// Dates are in whole seconds. In a bunch, one from the second of our start is taken for old.
-	start := f.opened
-	if b.Height >= f.tip {
-		start = start.Truncate(time.Second)
-	}
-	if !alone && b.Stamp.Before(start) {
+	if !alone && b.Stamp.Before(f.opened.Truncate(time.Second)) {
 		f.known = max(f.known, f.tip)
 	}
 	return b.Height > f.known

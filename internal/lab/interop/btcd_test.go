@@ -208,8 +208,13 @@ func TestBtcdSpliceAndClose(t *testing.T) {
 func (b *btcd) awaitClosed(id string, ends ...*clitest.Machine) {
 	b.Helper()
 	for _, m := range ends {
+		from := b.Height()
 		b.Until(m.Dir+" has closed the channel", func() bool {
+			// Long after every HTLC's expiry, only a hub's wait of 2,016 blocks is left.
 			b.Mine(25, ends...)
+			if b.Height() > from+800 {
+				b.Mine(300, ends...)
+			}
 			return m.Channel(id).Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSED
 		})
 	}
