@@ -158,25 +158,37 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	return left.Unflushed, errors.Join(err, next.Restore(m.config.Dir.Data()), left.Discard())
 }
 
-// powerOn starts the machine again. A machine that restarts waits to hear from all the others, so
-// if one is gone for good, the operator overrides that, as the manual says to after a mere power cut.
+// powerOn starts the machine again.
 func (m *machine) powerOn(ctx context.Context, f fault) error {
 	m.locked(func() { m.off-- })
 	if err := m.boot(ctx, f.undoesAll()); err != nil || f.Kind != workload.Kill {
 		return err
 	}
+	m.spawn(func(ctx context.Context) error {
+		return poll(ctx, retryEvery, func() (bool, error) { return m.unblock(ctx) })
+	})
+	return nil
+}
+
+// unblock reports whether a machine that is back from a power cut needs no more watching. If another is
+// gone for good and this one says that it knows no safe way on, the operator overrides that, as the manual says to.
+func (m *machine) unblock(ctx context.Context) (done bool, err error) {
 	m.turn.Lock()
 	defer m.turn.Unlock()
 	var due bool
 	if m.locked(func() { due = m.abandoned && m.usable() }); !due {
-		return nil
+		return true, nil
+	}
+	lag, err := hub.Behind.Call(ctx, m.awake(), proc.None{})
+	if err != nil || !lag.Blocked {
+		return lag.Reason == "", err
 	}
 	groups, err := hub.Override.Call(ctx, m.awake(), proc.None{})
 	if groups > 0 {
 		m.say("the operator tells hub machine %d to go on without the one that is gone", m.number)
 		m.locked(func() { m.unsent.Overrides++ })
 	}
-	return err
+	return true, err
 }
 
 // recount restarts the machine with its door shut, until every channel has been read from the hub and

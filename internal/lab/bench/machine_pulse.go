@@ -49,18 +49,18 @@ func (m *machine) keepWatch(ctx context.Context) error {
 		if m.hasBegun() {
 			at = m.clock.Now()
 		}
-		child, behind := m.awake(), ""
+		child, behind := m.awake(), hub.Arrears{}
 		if child != nil {
 			err = m.watch(ctx, child)
 		}
 		var usable, starting bool
 		m.locked(func() { usable, starting = m.usable(), m.off == 0 && !m.started })
 		if starting {
-			behind = "it is starting"
+			behind.Reason = "it is starting"
 		} else if usable && at >= m.file.Duration && err == nil {
 			behind, err = hub.Behind.Call(ctx, child, proc.None{})
 		}
-		m.locked(func() { m.unsent.Status.At, m.unsent.Status.Behind = at, behind })
+		m.locked(func() { m.unsent.Status.At, m.unsent.Status.Behind = at, behind.Reason })
 		return false, err
 	})
 }

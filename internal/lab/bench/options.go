@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/workload"
 )
@@ -69,8 +70,6 @@ const (
 	maxHosts = 256
 	// maxProcesses is the most of each kind for one host.
 	maxProcesses = 4096
-	// maxConnections is what one process may hold, out of a limit of 20,000 descriptors.
-	maxConnections = 18_000
 	// peersPerProcess is the most that share a process by default.
 	peersPerProcess = 8000
 	// Two peers do about 1.7 times the hub's work for a payment.
@@ -79,6 +78,9 @@ const (
 	peerHeadroom    = 256 << 20
 	anyLoopbackPort = "127.0.0.1:0"
 )
+
+// maxConnections is what one process may hold, out of a limit of 20,000 descriptors.
+var maxConnections = descriptors.Divide(20_000).Peers
 
 // layout is how a run is spread over the hosts, and over this one's cores.
 type layout struct {

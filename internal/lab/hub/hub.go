@@ -48,6 +48,14 @@ type Sight struct {
 	Settler bool
 }
 
+// Arrears is what keeps a machine from its full part.
+type Arrears struct {
+	// Reason is why one of its replicas takes no part in its group, or is empty.
+	Reason string
+	// Blocked says that some group cannot go on without a silent machine or the operator.
+	Blocked bool
+}
+
 // Reading names channels by the hub's aliases.
 type Reading struct {
 	Clock    record.Clock
@@ -84,8 +92,8 @@ const (
 	Start proc.Method[proc.None, Access] = "start"
 	// Ready waits until every group has a leader, and answers with the node's id.
 	Ready proc.Method[proc.None, ln.NodeID] = "ready"
-	// Behind answers why one of this machine's replicas takes no part in its group, or with "".
-	Behind proc.Method[proc.None, string] = "behind"
+	// Behind answers with how far the machine has caught up.
+	Behind proc.Method[proc.None, Arrears] = "behind"
 	// Override is the operator's order to go on without the machines that do not answer.
 	Override proc.Method[proc.None, int] = "override"
 	// Snapshots reads the hub's ends of some channels.
@@ -126,7 +134,7 @@ func Register(s *proc.Server) {
 		}
 		n, host := d.Node, d.Host
 		Ready.Handle(s, func(ctx context.Context, _ proc.None) (ln.NodeID, error) { return n.ID(), n.Ready(ctx) })
-		Behind.Handle(s, func(context.Context, proc.None) (string, error) { return behind(host), nil })
+		Behind.Handle(s, func(context.Context, proc.None) (Arrears, error) { return behind(host), nil })
 		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)
@@ -158,13 +166,14 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 	return sight, nil
 }
 
-func behind(host *replica.Host) string {
+func behind(host *replica.Host) (lag Arrears) {
 	for _, g := range host.Status() {
-		if g.Role == "waiting" || g.Role == "copying" {
-			return fmt.Sprintf("group %d is %s: %s", g.ID.Index, g.Role, g.Reason)
+		if lag.Reason == "" && (g.Role == "waiting" || g.Role == "copying") {
+			lag.Reason = fmt.Sprintf("group %d is %s: %s", g.ID.Index, g.Role, g.Reason)
 		}
+		lag.Blocked = lag.Blocked || g.Blocked
 	}
-	return ""
+	return lag
 }
 
 // mount makes the machine's directory as `spliced init` would, or reads the one that is there, and puts
