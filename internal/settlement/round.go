@@ -57,8 +57,6 @@ func (s *settlement) report(r *Report) {
 		s.recall(m, r.Part)
 	case r.Step == step:
 		m.Done, m.Witnesses, m.Objection, m.Missed = step, r.Witnesses, r.Objection, false
-		// A member that was away costs the round, so that all take it together.
-		m.Recalled = step != Call && m.Absence != nil && m.Absence.Reason != "" && m.Absence.Reason != "its peer is offline" || step > Draft && m.Absence != nil
 		if step == Call {
 			m.Part = r.Part
 		}
