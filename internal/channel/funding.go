@@ -50,6 +50,8 @@ type candidate struct {
 	// Signed says that input signatures exist: ours, or on the hub the member's. From then on only
 	// a lock or death removes the candidate.
 	Signed bool
+	// Height is that at which it was made.
+	Height int32 `cbor:",omitzero"`
 	// Request is the one of ours that it carries out, at a cost to us of Fee.
 	Request uint64 `cbor:",omitzero"`
 	Fee     ln.Sat `cbor:",omitzero"`
@@ -114,7 +116,7 @@ func (c *Channel) candidate(id chainhash.Hash) *candidate {
 }
 
 func (c *Channel) addCandidate(k *candidate) {
-	k.made = c.env.Now
+	k.made, k.Height = c.env.Now, c.env.Height
 	c.Candidates = append(c.Candidates, k)
 	c.changed()
 }

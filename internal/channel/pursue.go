@@ -137,7 +137,7 @@ func (c *Channel) reportAbsent(reason string) {
 		c.refuse("it is closing", true)
 		return
 	}
-	if !p.absent && c.env.Now.Before(p.Until) {
+	if !p.absent && !p.Until.IsZero() {
 		c.raise(&op.Wake{Reason: op.WakeSettlement, Until: p.Until})
 	}
 	p.absent, p.answerDue = true, time.Time{}

@@ -70,7 +70,9 @@ func (c *Channel) reviewRequest() (wake time.Time) {
 	if r == nil {
 		return wake
 	}
-	if r.Amount < 0 {
+	if why := c.stuck(); why != "" {
+		c.hinder(why)
+	} else if r.Amount < 0 {
 		if err := c.couldAfford(r.Amount, r.FirstFee, r.Mode == op.SpliceAuto); err != nil {
 			c.failRequest(err.Error())
 		}

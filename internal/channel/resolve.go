@@ -200,5 +200,5 @@ func (c *Channel) alarm() string {
 	case c.Stage == active && c.unsure && slices.ContainsFunc(c.htlcs, c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
-	return ""
+	return c.stuck()
 }

@@ -39,7 +39,7 @@ type part struct {
 	// Step is the coordinator's last order, while it counts on this channel. Hub only.
 	Step settlement.Step
 	// Held says that the coordinator may order more, so the part outlives a connection. Until is how
-	// long it waits for the member to be woken.
+	// long it waits for the member to be woken, and zero if it wakes none.
 	Held  bool      `cbor:",omitzero"`
 	Until time.Time `cbor:",omitzero"`
 	pursuit

@@ -38,7 +38,9 @@ func latest(a, b time.Time) time.Time {
 // expectAll starts a step's wait for sleepers.
 func (s *settlement) expectAll() {
 	s.WaitUntil = s.c.Env.Now().Add(Silence + s.c.Wait)
-	if s.WaitsEnd.Before(s.WaitUntil) {
+	if s.c.Wait == 0 {
+		s.WaitUntil = time.Time{}
+	} else if s.WaitsEnd.Before(s.WaitUntil) {
 		s.WaitUntil = s.WaitsEnd
 	}
 	for _, m := range s.where(func(m *member) bool { return m.Absence != nil }) {

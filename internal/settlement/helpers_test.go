@@ -161,7 +161,11 @@ func (h *harbor) civil() {
 func (h *harbor) doubleSpend(p *rig.End) {
 	h.T.Helper()
 	offered := rig.Last[*lnwire.RollAnswer](p.Out).Inputs[0]
-	coin := wallet.Coin{OutPoint: offered.OutPoint, Amount: offered.Amount, Key: offered.Key}
+	h.spendElsewhere(p, wallet.Coin{OutPoint: offered.OutPoint, Amount: offered.Amount, Key: offered.Key})
+}
+
+func (h *harbor) spendElsewhere(p *rig.End, coin wallet.Coin) {
+	h.T.Helper()
 	for curve.Public(p.Ring.Wallet(false, coin.Path.Index)) != coin.Key {
 		coin.Path.Index++
 	}

@@ -52,9 +52,12 @@ func TestMembersThatAreSuspendedAtRandom(t *testing.T) {
 				h.Advance(tick)
 			}
 			out := h.last().Released
+			if len(out) == n {
+				t.Fatalf("seed %d: order %d gave no transaction in two minutes", seed, n)
+			}
 			t.Logf("seed %d, order %d: %d members after %v and %d drafts", seed, n, out[len(out)-1].Members, h.Now().Sub(began),
 				len(rig.Sent[*lnwire.Draft](h.phones[0].Far.Out))-drafts)
-			if len(out) != n+1 || out[n].Members != len(h.phones) {
+			if out[n].Members != len(h.phones) {
 				t.Errorf("seed %d: order %d lost members", seed, n)
 			}
 		}

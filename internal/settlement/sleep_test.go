@@ -203,6 +203,18 @@ func TestAMemberThatSleepsThroughABumpIsTold(t *testing.T) {
 	h.locked(h.phones...)
 }
 
+func TestMembersThatKeepFallingAsleepHoldUpTheRestForAMinute(t *testing.T) {
+	h := sleepy(t, 5, 0)
+	for i, step := range []lnwire.Type{lnwire.TypeRollAnswer, lnwire.TypeDraftAck, lnwire.TypeAttemptQuiet, lnwire.TypeTxSignatures} {
+		h.phones[i].Out.HoldAt(step)
+	}
+	h.settle(75 * time.Second)
+	h.released(1)
+	for _, p := range h.phones[:4] {
+		h.Must(len(h.wakes(p, op.WakeSettlement)) > 0, "none is left out without a wake", p.Name)
+	}
+}
+
 func TestEachBumpGoesOutThoughMembersVanish(t *testing.T) {
 	h := sleepy(t, 3, 0)
 	h.settle(2 * brief)

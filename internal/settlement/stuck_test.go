@@ -1,0 +1,46 @@
+package settlement_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+func TestASpliceThatTheHubWithholdsRaisesAnAlarm(t *testing.T) {
+	h := queued(t, 1)
+	p := h.phones[0]
+	h.hub.Mute = true
+	h.settle(brief)
+	h.Mine(143)
+	rig.Equal(h.World, "the alarm", p.View().Alarm, "")
+	h.Mine(1)
+	h.Must(strings.Contains(p.View().Alarm, "not been mined"), "the phone says what to do", p.View())
+
+	rig.Ask[op.Channel](p.Node, &op.Close{Channel: p.Alias, Force: true})
+	h.Mine(10)
+	h.Must(p.Splice().Status == op.SpliceFailed && p.Wallet().Reserved == 0, "a force-close frees its coin", p.Splice(), p.Wallet())
+}
+
+func TestNoRequestWaitsForEverBehindADeadStandardSplice(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	cheat, honest := h.phones[0], h.phones[0].Far
+	cheat.Mute, h.hub.Mute = true, true
+	cheat.Request(in, op.SpliceNow)
+	h.Advance(brief)
+	for _, in := range cheat.Broadcast[0].TxIn {
+		if len(in.Witness) == 2 {
+			h.spendElsewhere(cheat, wallet.Coin{OutPoint: in.PreviousOutPoint, Amount: rig.Coin, Key: curve.Point(in.Witness[1])})
+		}
+	}
+	h.Mine(3)
+	h.Must(strings.Contains(honest.View().Alarm, "spent elsewhere"), "the alarm is raised", honest.View())
+	honest.Request(out, op.SpliceAuto)
+	h.Must(strings.Contains(honest.Splice().Reason, "spent elsewhere"), "a new request says what it waits for", honest.Splice())
+	h.Mine(144)
+	rig.Equal(h.World, "status", honest.Splice().Status, op.SpliceFailed)
+	honest.Pay(cheat, some).Succeeds()
+}
