@@ -14,6 +14,11 @@ const dipHTLCs = 5
 
 func (c *Channel) isDust(amount ln.Msat) bool { return c.Local.Trims(amount) || c.Remote.Trims(amount) }
 
+// hasOutput reports whether an HTLC is big enough for an output in either commitment.
+func (c *Channel) hasOutput(amount ln.Msat) bool {
+	return !c.Local.Trims(amount) || !c.Remote.Trims(amount)
+}
+
 func (c *Channel) dustExposure() (total ln.Msat) {
 	for _, h := range c.htlcs {
 		if c.isDust(h.Amount) {
@@ -23,15 +28,45 @@ func (c *Channel) dustExposure() (total ln.Msat) {
 	return total
 }
 
-// room is what is left on the tightest funding. It counts every HTLC that is listed against the
-// side that offered it, and credits none, so it holds for every commitment that can come next.
+// tally counts every HTLC that is listed against the side that offered it, and credits none, so it
+// holds for every commitment that can come next.
+type tally struct {
+	ours, theirs ln.Msat
+	// outputs counts those of both sides, and crossed those of ours that mayHaveCrossed.
+	outputs, crossed int
+	offered          int
+	inFlight         ln.Msat
+}
+
+func (c *Channel) tally() tally {
+	t := tally{ours: c.Ours, theirs: c.Theirs}
+	for _, h := range c.htlcs {
+		if h.Incoming {
+			t.theirs -= h.Amount
+		} else {
+			t.ours -= h.Amount
+			t.offered++
+			t.inFlight += h.Amount
+		}
+		if c.hasOutput(h.Amount) {
+			t.outputs++
+			if c.mayHaveCrossed(h) {
+				t.crossed++
+			}
+		}
+	}
+	return t
+}
+
+// room is what is left on the tightest funding.
 type room struct {
+	tally
 	// send and receive are what each side can offer in one more HTLC. They may be negative.
 	send, receive ln.Msat
 	// peerCanPay says whether an opening peer can pay the fee for one more output.
 	peerCanPay bool
-	offered    int
-	inFlight   ln.Msat
+	// spare is what we can offer and still make up for such a peer's shortfall.
+	spare ln.Msat
 }
 
 // room works at the given commitment fee rate, or at a pending one that is higher.
@@ -39,34 +74,31 @@ func (c *Channel) room(rate ln.FeeRate) room {
 	for _, fee := range c.Fees {
 		rate = max(rate, fee.Rate)
 	}
-	r := room{send: ln.MaxMoney.Msat(), receive: ln.MaxMoney.Msat(), peerCanPay: true}
-	ours, theirs, outputs := c.Ours, c.Theirs, 0
-	for _, h := range c.htlcs {
-		if h.Incoming {
-			theirs -= h.Amount
-		} else {
-			ours -= h.Amount
-			r.offered++
-			r.inFlight += h.Amount
-		}
-		if !c.Local.Trims(h.Amount) || !c.Remote.Trims(h.Amount) {
-			outputs++
-		}
-	}
+	all := ln.MaxMoney.Msat()
+	r := room{tally: c.tally(), send: all, receive: all, spare: all, peerCanPay: true}
 	// The opener keeps enough to take one more HTLC at twice the rate.
-	buffer, cost := commit.Cost(2*rate, outputs+2).Msat(), commit.Cost(rate, outputs+1).Msat()
-	on := func(s *stake) {
-		send := ours + (s.LocalDelta - s.LocalReserve).Msat()
-		receive := theirs + (s.RemoteDelta - s.RemoteReserve).Msat()
+	buffer, cost := commit.Cost(2*rate, r.outputs+2).Msat(), commit.Cost(rate, r.outputs+1).Msat()
+	c.eachStake(func(s *stake) {
+		send := r.ours + (s.LocalDelta - s.LocalReserve).Msat()
+		receive := r.theirs + (s.RemoteDelta - s.RemoteReserve).Msat()
 		if c.Opener {
-			send -= buffer
+			send = min(send-buffer, c.spareForCrossing(s, &r.tally))
 		} else {
-			dips := outputs < dipHTLCs && receive+s.RemoteReserve.Msat() >= cost
-			r.peerCanPay = r.peerCanPay && (receive >= cost || dips)
+			dips := r.outputs < dipHTLCs && receive+s.RemoteReserve.Msat() >= cost
+			shortfall := c.worstShortfall(s, &r.tally)
+			r.peerCanPay = r.peerCanPay && (receive >= cost || dips) && (shortfall == 0 || c.SharesFee)
+			if c.SharesFee {
+				r.spare = min(r.spare, r.ours+(s.LocalDelta-shortfall).Msat())
+			}
 			receive -= buffer
 		}
 		r.send, r.receive = min(r.send, send), min(r.receive, receive)
-	}
+	})
+	return r
+}
+
+// eachStake visits every funding that a payment must fit, also one that is only planned.
+func (c *Channel) eachStake(on func(*stake)) {
 	on(&c.Funding.Stake)
 	for _, k := range c.Candidates {
 		on(&k.Stake)
@@ -77,7 +109,6 @@ func (c *Channel) room(rate ln.FeeRate) room {
 	if s := c.queuedStake(); s != nil {
 		on(s)
 	}
-	return r
 }
 
 func (c *Channel) canOffer(amount ln.Msat) *op.Error {
@@ -95,7 +126,7 @@ func (c *Channel) canOffer(amount ln.Msat) *op.Error {
 		return op.Errorf(op.Busy, "channel %v has too many payments in flight", c.Alias)
 	case c.isDust(amount) && c.dustExposure()+amount > maxDustExposure:
 		return op.Errorf(op.Busy, "channel %v has too many small payments in flight", c.Alias)
-	case !r.peerCanPay && (!c.Local.Trims(amount) || !c.Remote.Trims(amount)):
+	case !r.peerCanPay && c.hasOutput(amount), amount > r.spare:
 		return op.Errorf(op.Busy, "the peer of channel %v cannot pay the fee for another payment", c.Alias)
 	}
 	return nil
@@ -115,11 +146,17 @@ func (c *Channel) checkPeerAdd(v view) error {
 	return c.checkPeerBalance(v, true)
 }
 
-// checkPeerBalance checks that the peer can afford v on every funding.
+// checkPeerBalance checks that the peer can afford v on every funding, but for what it could not know of.
 func (c *Channel) checkPeerBalance(v view, reserve bool) error {
 	left := v.theirs
 	if !c.Opener {
-		left -= commit.Cost(v.rate, v.outputs(&c.Local.Party)).Msat()
+		known := 0
+		for _, h := range v.htlcs {
+			if !c.Local.Trims(h.Amount) && !c.mayHaveCrossed(h) {
+				known++
+			}
+		}
+		left -= commit.Cost(v.rate, known).Msat()
 	}
 	for _, f := range c.fundings(anyCandidate) {
 		least := ln.Sat(0)
@@ -128,22 +165,6 @@ func (c *Channel) checkPeerBalance(v view, reserve bool) error {
 		}
 		if left+(f.Stake.RemoteDelta-least).Msat() < 0 {
 			return errors.New("the peer cannot afford its update")
-		}
-	}
-	return nil
-}
-
-// checkRelays checks that our commitment v pays enough to relay on each funding. What the opener
-// cannot afford comes off the fee, and updates that cross can each be affordable alone.
-func (c *Channel) checkRelays(v view, fundings []*funding) error {
-	least := commit.Cost(ln.MinFeeRate, v.outputs(&c.Local.Party))
-	for _, f := range fundings {
-		balance := v.theirs.Sat() + f.Stake.RemoteDelta
-		if c.Opener {
-			balance = v.ours.Sat() + f.Stake.LocalDelta
-		}
-		if balance < least {
-			return errors.New("the opener has too little left for a commitment that relays")
 		}
 	}
 	return nil

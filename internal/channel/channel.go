@@ -58,6 +58,7 @@ type book struct {
 	Told told
 	// Splices and Settles say what the peer could do when it last connected.
 	Splices, Settles bool
+	SharesFee        bool `cbor:",omitzero"`
 
 	Funding    *funding
 	Candidates []*candidate `cbor:",omitzero"`

@@ -139,6 +139,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket Ticket, n op.NewChan
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
 	c.Ours, c.Theirs, c.Rate = n.Capacity.Msat()-n.Push, n.Push, rate
+	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, c.SharesFee)
 	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate}
 	m.ChannelTerms, m.ChannelKeys = c.terms(channelType(conn.Init))
 	c.send(m)

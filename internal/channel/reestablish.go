@@ -15,8 +15,9 @@ import (
 func (c *Channel) noteFeatures(peer *lnwire.Init) {
 	splices := peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
 	settles := splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
-	if splices != c.Splices || settles != c.Settles {
-		c.Splices, c.Settles = splices, settles
+	sharesFee := peer.Has(lnwire.SharedFee)
+	if splices != c.Splices || settles != c.Settles || sharesFee != c.SharesFee {
+		c.Splices, c.Settles, c.SharesFee = splices, settles, sharesFee
 		c.changed()
 	}
 }

@@ -304,28 +304,3 @@ func TestNobodyIsSentMoreThanTheOpenerCanPayFeesFor(t *testing.T) {
 	w.Must(alice.Commitments()[0].ToLocal >= 20_000, "alice still has her reserve", alice.Commitments()[0].ToLocal)
 	alice.Agree(0)
 }
-
-// Each side's updates are affordable alone. Together they leave the opener too little for the fee.
-func TestNoCommitmentIsRevokedForOneThatCannotRelay(t *testing.T) {
-	w, alice, bob := openWith(t, 400_000, 100_000_000, nil)
-	alice.Out.Hold()
-	bob.Out.Hold()
-	alice.Hold(bob, alice.View().Spendable)
-	for range 200 {
-		bob.Hold(alice, 400_000)
-	}
-	w.Run()
-	alice.Out.Release()
-	bob.Out.Release()
-	w.Run()
-	for _, e := range []*rig.End{alice, bob} {
-		c := e.Commitments()[0]
-		fee := c.FundingOutput.Value
-		for _, out := range c.Tx.TxOut {
-			fee -= out.Value
-		}
-		size := (3*c.Tx.SerializeSizeStripped() + c.Tx.SerializeSize() + 3) / 4
-		w.Must(fee >= int64(size), "the commitment pays 1 sat/vB", fee, size)
-	}
-	w.Must(!alice.Wire.Up(), "the connection has ended")
-}

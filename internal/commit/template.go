@@ -192,9 +192,9 @@ func Number(tx *wire.MsgTx, a, b *Party, aOpened bool) (uint64, bool) {
 func (t *Template) balances(f *Funding) (toOwner, toOther ln.Sat) {
 	toOwner, toOther = f.ToOwner.Sat(), f.ToOther.Sat()
 	if t.ownerOpened {
-		toOwner -= t.cost
+		toOwner, toOther = toOwner-t.cost, toOther-Shortfall(toOwner, len(t.htlcs))
 	} else {
-		toOther -= t.cost
+		toOwner, toOther = toOwner-Shortfall(toOther, len(t.htlcs)), toOther-t.cost
 	}
 	if toOwner < t.owner.DustLimit {
 		toOwner = 0

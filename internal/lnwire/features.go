@@ -22,6 +22,8 @@ const (
 	Splice          Feature = 62
 	// Settlements is our extension: shared splice transactions, short onions, and redirection to a shard's leader.
 	Settlements Feature = 300
+	// SharedFee has the other side make up what an opener lacks for a commitment that relays.
+	SharedFee Feature = 310
 )
 
 // Features is a big-endian bit field. Its methods never modify it.
@@ -31,7 +33,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements, SharedFee)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

@@ -1,0 +1,261 @@
+package channel_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// peerKinds are what two ends may see in each other.
+var peerKinds = map[string]lnwire.Features{
+	"current":  lnwire.Offered(),
+	"released": rig.Standard().Offer(lnwire.Settlements),
+	"standard": rig.Standard(),
+}
+
+// small returns a channel that alice has opened at the given market rate.
+func small(t *testing.T, features lnwire.Features, rate ln.FeeRate, capacity, push ln.Sat) (w *rig.World, alice, bob *rig.End) {
+	t.Helper()
+	w, o := rig.New(t, 1), rig.Options{Features: features}
+	a, b := w.Node("alice", o), w.Node("bob", o)
+	w.Fund([]*rig.Node{a, b}, rig.Coin, rig.Coin, rig.Coin)
+	w.Chain.SetFeeRate(rate)
+	alice = w.Open(a, capacity, push.Msat(), b)[0]
+	return w, alice, alice.Far
+}
+
+// relays checks that all of both ends' commitments pay 1 sat/vB.
+func relays(w *rig.World, alice *rig.End) {
+	w.T.Helper()
+	for _, e := range []*rig.End{alice, alice.Far} {
+		for _, c := range e.Commitments() {
+			fee := c.FundingOutput.Value
+			for _, out := range c.Tx.TxOut {
+				fee -= out.Value
+			}
+			size := (3*c.Tx.SerializeSizeStripped() + c.Tx.SerializeSize() + 3) / 4
+			w.Must(fee >= int64(size), "the commitment pays 1 sat/vB", fee, size)
+		}
+	}
+}
+
+// cross has alice offer all that she can while bob offers n small payments. Both Lanes stay held.
+func cross(w *rig.World, alice *rig.End, n int) (payments []*rig.Payment) {
+	bob := alice.Far
+	alice.Out.Hold()
+	bob.Out.Hold()
+	payments = append(payments, alice.Hold(bob, alice.View().Spendable))
+	for range n {
+		payments = append(payments, bob.Hold(alice, 400_000))
+	}
+	w.Run()
+	return payments
+}
+
+// finishes settles the payments, and checks that each is paid or may be tried again. It returns how many were paid.
+func finishes(w *rig.World, alice *rig.End, payments []*rig.Payment) (paid int) {
+	w.T.Helper()
+	relays(w, alice)
+	for _, p := range payments {
+		p.Settle()
+	}
+	for _, p := range payments {
+		if err := p.Failure(); err == nil {
+			paid++
+		} else {
+			w.Must(err.Code.Retryable(), "a refusal is retryable", err)
+		}
+	}
+	alice.Agree(0)
+	return paid
+}
+
+func TestCrossingPaymentsOnADrainedChannelComeToRest(t *testing.T) {
+	for name, features := range peerKinds {
+		for _, n := range []int{40, 122} { // the second is all that bob has
+			t.Run(fmt.Sprint(name, n), func(t *testing.T) {
+				t.Parallel()
+				w, alice, _ := small(t, features, ln.MinFeeRate, 100_000, 50_000)
+				payments := cross(w, alice, n)
+				w.Heal()
+				paid := finishes(w, alice, payments)
+				w.Must(paid > min(n, 110) || name != "current" && paid > 20, "only a peer that shares no fee is sent much fewer", paid)
+				alice.Wire.Civil()
+			})
+		}
+	}
+}
+
+// A released node takes no care, so the other end must, whichever it is. One is played by an end that
+// thinks that the fee is shared.
+func TestOneEndAloneKeepsACrossingSafe(t *testing.T) {
+	for _, openerIsReleased := range []bool{false, true} {
+		w, alice, bob := small(t, lnwire.Offered(), ln.MinFeeRate, 100_000, 50_000)
+		released := bob
+		if openerIsReleased {
+			released = alice
+		}
+		released.Features = peerKinds["released"]
+		alice.Wire.Reconnect()
+		w.Run()
+		payments := cross(w, alice, 110)
+		w.Heal()
+		paid := finishes(w, alice, payments)
+		w.Must(paid > 20, "many are paid", paid)
+		alice.Wire.Civil()
+	}
+}
+
+// stuck returns two ends of which one has signed a commitment that the other refuses, as released nodes could.
+func stuck(t *testing.T) (w *rig.World, alice *rig.End, payments []*rig.Payment) {
+	w, alice, bob := small(t, lnwire.Offered(), ln.MinFeeRate, 400_000, 100_000)
+	payments = cross(w, alice, 200)
+	w.BeforeMessage = func(*rig.Packet) {
+		if len(rig.Sent[*lnwire.CommitmentSigned](bob.Out)) == 2 {
+			w.BeforeMessage = nil
+			alice.Features, bob.Features = peerKinds["released"], peerKinds["released"]
+			alice.Wire.Reconnect()
+		}
+	}
+	w.Heal()
+	return w, alice, payments
+}
+
+// Each side's updates are affordable alone. Together they leave the opener too little for the fee.
+func TestNoCommitmentIsRevokedForOneThatCannotRelay(t *testing.T) {
+	w, alice, _ := stuck(t)
+	relays(w, alice)
+	w.Must(!alice.Wire.Up(), "the connection has ended")
+}
+
+func TestAStuckChannelGetsOutOnceBothEndsShareTheFee(t *testing.T) {
+	w, alice, payments := stuck(t)
+	for _, e := range []*rig.End{alice, alice.Far} {
+		e.Features = lnwire.Offered()
+		e.Crash()
+	}
+	w.Heal()
+	rig.Equal(w, "paid", finishes(w, alice, payments), 201)
+}
+
+func TestACommitmentWithASharedFeeCanBePublished(t *testing.T) {
+	for _, byOpener := range []bool{true, false} {
+		w, alice, bob := small(t, lnwire.Offered(), ln.MinFeeRate, 100_000, 50_000)
+		cross(w, alice, 110)
+		w.Heal()
+		closer := bob
+		if byOpener {
+			closer = alice
+		}
+		id := closer.Commitments()[0].Tx.TxHash()
+		closer.Call(&op.Close{Channel: closer.Alias, Force: true})
+		w.Mine(4)
+		rig.Equal(w, "what closed it", [2]any{alice.View().ClosingTx, bob.View().ClosingTx}, [2]any{id, id})
+	}
+}
+
+// The peer sends its revocation again first, so its HTLC seems to come after those that it crossed.
+func TestACrossingSurvivesAMishapAnywhere(t *testing.T) {
+	everywhere(t, 10, func(t *testing.T, strike func(*rig.World, *rig.End)) {
+		w, alice, bob := small(t, lnwire.Offered(), 2500, 100_000, 50_000)
+		w.Burst = true
+		alice.Out.Hold()
+		bob.Out.Hold()
+		alice.Pay(bob, 400_000)
+		w.Run()
+		alice.Pay(bob, alice.View().Spendable)
+		for range 20 {
+			bob.Pay(alice, 400_000)
+		}
+		w.Run()
+		strike(w, alice)
+		w.Heal()
+		calm(w)
+		alice.Agree(0)
+		alice.Wire.Civil()
+	})
+}
+
+// TestHonestEndsNeverRefuseEachOther keeps a small channel drained, from either end, while payments of
+// every size, fee changes, splices and reconnections cross.
+func TestHonestEndsNeverRefuseEachOther(t *testing.T) {
+	seeds := 24
+	if testing.Short() {
+		seeds = 6
+	}
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			crossAtRandom(t, rand.New(rand.NewPCG(seed, 12)), peerKinds[[]string{"current", "released", "standard"}[seed%3]])
+		})
+	}
+}
+
+func crossAtRandom(t *testing.T, r *rand.Rand, features lnwire.Features) {
+	rates := []ln.FeeRate{ln.MinFeeRate, ln.MinFeeRate, 600, 2500, 20_000}
+	capacity := ln.Sat(50_000 << r.IntN(3))
+	w, alice, bob := small(t, features, rates[r.IntN(3)], capacity, capacity/ln.Sat(2+r.IntN(3)))
+	w.Burst, alice.Wire.Delay = r.IntN(4) > 0, 100*time.Millisecond
+	var held []*rig.Payment
+	decided := 0
+	hold := false // payments that are not held share a Step, and so a signature
+	pay := func(from *rig.End, amount ln.Msat) {
+		if amount > 0 && hold {
+			held = append(held, from.Hold(from.Far, amount))
+		} else if amount > 0 {
+			from.Pay(from.Far, amount)
+		}
+	}
+	for range 40 {
+		e := []*rig.End{alice, bob}[r.IntN(2)]
+		hold = r.IntN(2) == 0
+		switch r.IntN(12) {
+		case 0, 1, 2:
+			pay(e, e.View().Spendable)
+		case 3, 4:
+			pay(alice, alice.View().Spendable)
+			fallthrough
+		case 5:
+			for range r.IntN(100) {
+				pay([]*rig.End{e, bob, bob}[r.IntN(3)], ln.Msat(300_000+r.IntN(200_000)))
+			}
+		case 6, 7:
+			for _, p := range held[decided:] {
+				[]func(){p.Settle, p.Cancel}[r.IntN(2)]()
+			}
+			decided = len(held)
+		case 8:
+			w.Chain.SetFeeRate(rates[r.IntN(len(rates))])
+			w.Mine(1)
+		case 9:
+			amount := []ln.Sat{20_000, -e.View().Spendable.Sat() / 2, -e.View().Spendable.Sat() + 2000}[r.IntN(3)]
+			e.Call(&op.RequestSplice{Key: w.Key(), Channel: e.Alias, Amount: amount, Mode: op.SpliceNow})
+		case 10:
+			alice.Wire.Cut()
+		case 11:
+			e.Crash()
+		}
+		alice.Wire.Connect()
+		w.Advance(time.Duration(r.IntN(4)*r.IntN(150)) * time.Millisecond)
+		alice.Wire.Civil()
+	}
+	w.Advance(10 * time.Second)
+	relays(w, alice)
+	for _, p := range held {
+		p.Cancel() // again for some, which were settled before they had arrived
+	}
+	for _, e := range []*rig.End{alice, bob} {
+		e.Call(&op.CancelSplice{Channel: e.Alias})
+	}
+	alice.Wire.Connect()
+	w.Advance(50 * time.Second)
+	alice.Wire.Civil()
+	alice.Agree(len(alice.View().Candidates))
+	rig.Equal(w, "HTLCs", alice.View().HTLCs, 0)
+}
