@@ -87,6 +87,8 @@ type session struct {
 	conn *Conn
 	// live is set once the peer's channel_reestablish is handled.
 	live bool
+	// afterReset says that it is not the first on its connection.
+	afterReset bool
 	// owed is the number of the last commitment that we signed before this connection.
 	owed    uint64
 	synced  bool
@@ -118,6 +120,8 @@ type session struct {
 	shutdownSent, shutdownGot bool
 	closeOffer                ln.Sat
 	closeAgreed               bool
+	// closeAlarm says why the close may never be mined.
+	closeAlarm string
 }
 
 // Channel is one channel. It is not safe for concurrent use.
@@ -133,6 +137,7 @@ type Channel struct {
 	keys    *commit.Secrets
 	chain   commit.Generator
 	session *session
+	dispute *dispute
 	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
 	unsure bool
 	// dormant says that, besides, we have revoked nothing since the restart.
@@ -227,8 +232,8 @@ func (c *Channel) Online() bool { return c.session != nil && c.session.live }
 // Gone reports whether the channel needs no more input.
 func (c *Channel) Gone() bool { return c.Stage >= closed }
 
-// Receive handles one message. After an error, the caller must warn the peer and disconnect.
-func (c *Channel) Receive(m lnwire.Message) error {
+// receive returns an error for a message that it refuses. The session must then end.
+func (c *Channel) receive(m lnwire.Message) error {
 	s := c.session
 	switch _, signature := m.(*lnwire.CommitmentSigned); {
 	case c.Stage == onChain:
@@ -307,12 +312,13 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 // Advance does all that the channel's inputs so far have made possible. It returns the time at
 // which it must be called again even without input, or the zero time.
 func (c *Channel) Advance() (wake time.Time) {
+	c.endOverduePause()
+	retry := c.advanceDispute()
 	if c.Stage == confirming {
 		c.advanceOpening()
 	}
 	if c.Stage == active {
 		c.announceFates()
-		c.endOverduePause()
 		wake = mail.Sooner(c.expireSettlement(), c.remind())
 	}
 	if c.Stage == active && c.Online() {
@@ -340,5 +346,5 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	c.returnCoins()
 	c.noteRequest()
-	return wake
+	return mail.Sooner(wake, retry)
 }

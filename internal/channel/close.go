@@ -112,18 +112,29 @@ func (c *Channel) readyToClose() bool {
 	return c.session.shutdownSent && c.session.shutdownGot && len(c.htlcs) == 0 && c.settled()
 }
 
+func (c *Channel) closingWeight() ln.Weight {
+	return commit.TxBaseWeight + commit.FundingInputWeight + commit.OutputWeight(c.Closing.LocalScript) + commit.OutputWeight(c.Closing.RemoteScript)
+}
+
+// leastClosingFee is a little under the minimum rate, for peers that count shorter signatures. It
+// still relays: a low S saves each signature a byte, and the size is rounded up.
+func (c *Channel) leastClosingFee() ln.Sat { return ln.Sat(c.closingWeight()+1) / 4 }
+
+// stallClose leaves the fee to the next connection, or to a new offer from the peer.
+func (c *Channel) stallClose(reason string) {
+	c.session.closeAlarm, c.unsaved.view = "the two ends do not agree on a closing fee; "+reason, true
+}
+
 // closingFees returns the market's fee and the range that we accept. Only the opener pays, so only
 // it has an upper limit below its whole balance.
 func (c *Channel) closingFees() (ln.Sat, lnwire.FeeRange) {
-	weight := commit.TxBaseWeight + commit.FundingInputWeight + commit.OutputWeight(c.Closing.LocalScript) + commit.OutputWeight(c.Closing.RemoteScript)
+	weight := c.closingWeight()
 	rate := max(c.env.FeeRate, ln.MinFeeRate)
 	most := c.Theirs.Sat()
 	if c.Opener {
 		most = min(c.Ours.Sat(), (3 * rate).Fee(weight))
 	}
-	// Peers that count shorter signatures come out a little under the minimum rate.
-	least := ln.Sat(weight+1) / 4 // a low S saves each signature a byte, and the size is rounded up
-	return min(rate.Fee(weight), most), lnwire.FeeRange{Min: min(max(least, (rate/5).Fee(weight)), most), Max: most}
+	return min(rate.Fee(weight), most), lnwire.FeeRange{Min: min(max(c.leastClosingFee(), (rate/5).Fee(weight)), most), Max: most}
 }
 
 // closingTx leaves out outputs below dust, and the peer's if it gives that up.
@@ -174,10 +185,18 @@ func (c *Channel) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 		return errors.New("closing_signed has a bad signature")
 	}
 	_, limits := c.closingFees()
+	wanted := limits.Min
+	if !c.Opener && m.FeeRange != nil {
+		// The opener's estimate may be the better one, and a close that is slow is no worse than none.
+		limits.Min = min(wanted, max(m.FeeRange.Max, c.leastClosingFee()))
+	}
 	echo := s.closeOffer != 0 && m.Fee == s.closeOffer
 	if nearest := min(max(m.Fee, limits.Min), limits.Max); nearest != m.Fee && !echo {
 		if nearest == s.closeOffer && m.FeeRange != nil || m.FeeRange != nil && (nearest < m.FeeRange.Min || nearest > m.FeeRange.Max) {
-			return fmt.Errorf("we accept a closing fee from %d to %d sat", limits.Min, limits.Max)
+			reason := fmt.Sprintf("we accept a closing fee from %d to %d sat", limits.Min, limits.Max)
+			c.send(&lnwire.Warning{On: c.on(), Data: []byte(reason)})
+			c.stallClose(reason)
+			return nil
 		}
 		c.offerClose(nearest, &limits)
 		return nil
@@ -188,7 +207,10 @@ func (c *Channel) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 		c.send(&lnwire.ClosingSigned{On: c.on(), Fee: m.Fee, Signature: sig, FeeRange: &limits})
 	}
 	tx.TxIn[0].Witness = commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, sig, m.Signature)
-	s.closeAgreed = true
+	s.closeAgreed, s.closeAlarm = true, ""
+	if m.Fee < wanted {
+		s.closeAlarm = fmt.Sprintf("the closing transaction pays %d sat, far below our estimate of the market; force-close if it is not mined", m.Fee)
+	}
 	// The peer can sign another on each connection, so the wallet keeps only the last.
 	if last := c.Closing.TxID; last != (chainhash.Hash{}) && last != tx.TxHash() {
 		c.raise(&Lost{TxIDs: []chainhash.Hash{last}})

@@ -119,7 +119,7 @@ func TestABadCloseIsNotSigned(t *testing.T) {
 }
 
 func TestTheClosingFeeIsNegotiated(t *testing.T) {
-	for rate, agrees := range map[ln.FeeRate]bool{10 * market: true, 100 * market: false} {
+	for rate, tooLow := range map[ln.FeeRate]bool{10 * market: false, 100 * market: true} {
 		w, alice, bob := standardPair(t)
 		alice.Out.HoldAt(lnwire.TypeClosingSigned)
 		alice.Call(&op.Close{Channel: alice.Alias})
@@ -127,14 +127,17 @@ func TestTheClosingFeeIsNegotiated(t *testing.T) {
 		first := rig.Last[*lnwire.ClosingSigned](alice.Out)
 		// Bob reads the offer in a dearer market than Alice made it in.
 		w.Chain.SetFeeRate(rate)
+		bob.Out.Hold()
+		alice.Out.Pass(1)
+		w.Chain.SetFeeRate(market)
+		bob.Out.Pass(1)
+		w.Chain.SetFeeRate(rate)
 		w.Heal()
-		if !agrees {
-			rig.Last[*lnwire.Warning](bob.Out)
-			rig.Equal(w, "the mempool", len(w.Chain.Mempool()), 0)
-			continue
-		}
 		last := rig.Last[*lnwire.ClosingSigned](alice.Out)
 		w.Must(last.Fee > first.Fee && last.Fee <= first.FeeRange.Max, "they meet inside her range", first, last)
+		w.Must(!tooLow || last.Fee == first.FeeRange.Max, "he gets all that she offers", first, last)
+		rig.Equal(w, "whether he doubts that it will be mined", bob.View().Alarm != "", tooLow)
+		alice.Wire.Civil()
 		w.Chain.SetFeeRate(market)
 		closesWith(w, alice, rig.Half, rig.Half)
 	}

@@ -70,8 +70,7 @@ func (c *Channel) endOverduePause() {
 		c.requeue(outOfTime)
 	case s.pause.quiet || s.pause.peerQuiet:
 		// BOLT 2 has no other way out before a negotiation, and none that is safe after our signature.
-		s.conn.HangUp = outOfTime
-		c.Disconnect()
+		c.restart(outOfTime)
 	default:
 		c.resume()
 	}

@@ -22,8 +22,8 @@ func (c *Channel) noteFeatures(peer *lnwire.Init) {
 	}
 }
 
-// Connect gives an offline channel a connection, and sends channel_reestablish.
-func (c *Channel) Connect(conn *Conn) {
+// greet starts a session, and sends channel_reestablish.
+func (c *Channel) greet(conn *Conn) {
 	if c.Stage >= onChain {
 		c.greetFrozen(conn)
 		return
@@ -133,6 +133,9 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		return nil
 	}
 	s.live, c.unsaved.view = true, true
+	if c.dispute != nil {
+		c.dispute.at = c.env.Now
+	}
 	c.memberHeard()
 	if c.Opening.ReadySent && c.Held.Number == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
 		c.sendReady()

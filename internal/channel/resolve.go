@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -200,5 +201,5 @@ func (c *Channel) alarm() string {
 	case c.Stage == active && c.unsure && slices.ContainsFunc(c.htlcs, c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
-	return c.stuck()
+	return cmp.Or(c.disputeAlarm(), c.stuck())
 }

@@ -24,6 +24,8 @@ const (
 	Settlements Feature = 300
 	// SharedFee has the other side make up what an opener lacks for a commitment that relays.
 	SharedFee Feature = 310
+	// Resets lets one channel be re-established without the connection's ending.
+	Resets Feature = 312
 )
 
 // Features is a big-endian bit field. Its methods never modify it.
@@ -33,7 +35,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements, SharedFee)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements, SharedFee, Resets)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.
@@ -62,6 +64,15 @@ func (f Features) with(features []Feature, odd int) Features {
 			f = append(make(Features, missing), f...)
 		}
 		f[len(f)-1-bit/8] |= 1 << (bit % 8)
+	}
+	return f
+}
+
+// Without returns a copy with both bits of a pair cleared.
+func (f Features) Without(feature Feature) Features {
+	f = slices.Clone(f)
+	if i := len(f) - 1 - int(feature)/8; i >= 0 {
+		f[i] &^= 3 << (feature % 8)
 	}
 	return f
 }

@@ -63,6 +63,7 @@ const (
 	TypeAddresses               Type = 41035
 	TypeSettlementNotice        Type = 41037
 	TypePaidHTLCs               Type = 41051
+	TypeChannelReset            Type = 41091
 	TypeAskHeight               Type = 41071
 	TypeHeight                  Type = 41073
 )
@@ -129,6 +130,7 @@ var kinds = map[Type]struct {
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
 	TypeSettlementNotice:        {"settlement_notice", func() Message { return new(SettlementNotice) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
+	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
 }
 
 // String returns the name that the specification uses.

@@ -81,6 +81,8 @@ func (s *shard) act(e *entry, event any) {
 	case *channel.CheckInputs:
 		env, alias := s.env, e.Alias
 		s.Chain.Outputs(ev.Inputs, func(outputs []chain.Output) { env.Post(&inputsChecked{channel: alias, id: ev.TxID, outputs: outputs}) })
+	case *channel.CameBack:
+		s.env.Fence() // as for a new link
 	case *channel.Placed:
 		s.router.Name(ev.ShortID, e.Alias)
 	case *channel.Bumped:

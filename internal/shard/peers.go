@@ -156,6 +156,7 @@ func (s *shard) hangUp(r *remote) {
 			s.Log.Warn("disconnecting", "peer", r.id, "reason", why)
 		}
 		s.flush(r)
+		r.conn.HangUp = "it has ended" // for the channels that are sitting out on it
 		s.env.After(link.Close)
 		s.leaving = append(s.leaving, link)
 		r.link, r.conn, r.probed = nil, nil, time.Time{}

@@ -112,6 +112,10 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		return nil
 	case *lnwire.Warning:
 		s.Log.Warn("warning from peer", "peer", r.id, "text", fmt.Sprintf("%.200q", m.Data))
+		if e := r.find(m.ID); e != nil {
+			s.touch(e)
+			e.Warned(m)
+		}
 		return nil
 	case *lnwire.Error:
 		for _, e := range r.channels {
@@ -141,7 +145,10 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		return nil
 	}
 	s.touch(e)
-	return e.Receive(m)
+	if err := e.Receive(m); err != nil {
+		s.Log.Warn("refused a message", "peer", r.id, "channel", e.Alias.String(), "type", m.Type(), "reason", err)
+	}
+	return nil
 }
 
 func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {

@@ -166,6 +166,9 @@ func TestHazard35WorkDoesNotGrowWithTheChannels(t *testing.T) {
 func TestABadPeerCostsOthersNothing(t *testing.T) {
 	w, _, phones := rig.Star(t, 1, 3, rig.Options{})
 	bad, a, b := phones[0], phones[1], phones[2]
+	bad.Features = lnwire.Offered().Without(lnwire.Resets)
+	bad.Wire.Reconnect()
+	w.Run()
 	// It names another peer's channel.
 	bad.Out.Inject(&lnwire.Error{On: a.On}, &lnwire.Stfu{On: a.On, Initiator: true}, &lnwire.RevokeAndAck{On: bad.On})
 	a.Pay(b, some).Succeeds()

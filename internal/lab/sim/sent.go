@@ -81,6 +81,8 @@ func (k *link) noteReceived(message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.SpliceLocked:
 		e.heard[m.TxID] = true
+	case *lnwire.ChannelReset:
+		k.talk(e.channel).noteReset()
 	case *lnwire.ChannelReestablish:
 		k.resumeTalk(e, m)
 		if m.FundingLocked != nil {

@@ -32,6 +32,9 @@ type talk struct {
 	// told it where to go on from.
 	batch   int
 	resumed bool
+	// After a channel_reset it goes on once it has greeted the peer again and has its hello, in either order.
+	reset, greeted bool
+	hello          *lnwire.ChannelReestablish
 }
 
 func (k *link) talk(c *channel) *talk {
@@ -43,9 +46,21 @@ func (k *link) talk(c *channel) *talk {
 
 // resumeTalk goes back to where the peer says that it is. Whatever came after is sent again.
 func (k *link) resumeTalk(e *end, m *lnwire.ChannelReestablish) {
-	if t := k.talk(e.channel); !t.resumed {
-		t.resumed, t.signs, t.holds = true, m.NextCommitment, m.NextRevocation
+	t := k.talk(e.channel)
+	switch {
+	case t.reset && !t.greeted:
+		t.hello = m
+	case t.reset || !t.resumed:
+		t.resumed, t.reset, t.hello = true, false, nil
+		t.signs, t.holds, t.batch = m.NextCommitment, m.NextRevocation, 0
 		t.proposed = slices.Clip(e.other().contents[m.NextCommitment-1][e.side])
+	}
+}
+
+// noteReset takes a channel_reset in either direction. Two that cross are one.
+func (t *talk) noteReset() {
+	if !t.reset {
+		t.reset, t.greeted = true, false
 	}
 }
 
@@ -67,6 +82,15 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 		u.id = m.HTLC
 	case *lnwire.UpdateFee:
 		u.rate = m.FeeRate
+	case *lnwire.ChannelReestablish:
+		t.greeted = true
+		if t.hello != nil {
+			k.resumeTalk(e, t.hello)
+		}
+		return
+	case *lnwire.ChannelReset:
+		t.noteReset()
+		return
 	case *lnwire.RevokeAndAck:
 		t.holds++
 		e.checkRevocation(t.holds)
@@ -159,7 +183,9 @@ func (s sheet) outputs(side int, dust ln.Sat) (all []ln.Sat, own ln.Sat) {
 	}
 	htlcs := len(all)
 	cost := ln.Sat(s.rate)*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000 + 2*anchor
-	for i, balance := range [2]ln.Sat{s.balances[0].Sat() - cost, s.balances[1].Sat()} {
+	// What the opener lacks for the least rate that relays comes from the other side.
+	lacks := max(0, 253*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000+2*anchor-s.balances[0].Sat())
+	for i, balance := range [2]ln.Sat{s.balances[0].Sat() - cost, s.balances[1].Sat() - lacks} {
 		if balance >= dust {
 			all = append(all, balance)
 			if i == side {

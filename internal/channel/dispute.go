@@ -1,0 +1,186 @@
+package channel
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The cure for a message that one end refuses is to take back what is unsigned and re-establish the
+// channel. BOLT 2 does that by ending the connection, which the peer's other channels share. With
+// lnwire.Resets the channel does it alone. Either way a fault that comes back is tried ever less often.
+const (
+	firstReset, lastReset = time.Second, 30 * time.Second
+	// Each try may cost a peer without resets its connection.
+	firstHangUp, lastHangUp = 30 * time.Second, 10 * time.Minute
+	// mendedAfter is how long a channel must work for its faults to be forgotten.
+	mendedAfter = 10 * time.Second
+)
+
+// dispute is a run of refusals by either end. It is not stored.
+type dispute struct {
+	reason string
+	// The ends are counted apart, since both may refuse in the same try.
+	ours, theirs int
+	// at is when the last one was, or when the channel was re-established after it.
+	at time.Time
+	// conn is the connection on which the channel is sitting out, or nil. hello is what the peer has sent to end that.
+	conn  *Conn
+	hello *lnwire.ChannelReestablish
+}
+
+// CameBack is raised when a channel sends channel_reestablish on a connection that is not new.
+type CameBack struct{}
+
+func (d *dispute) tries() int { return max(d.ours, d.theirs) }
+
+// retryAt is when the channel may be re-established on a connection.
+func (d *dispute) retryAt(conn *Conn) time.Time {
+	first, last := firstReset, lastReset
+	if !conn.Init.Has(lnwire.Resets) {
+		first, last = firstHangUp, lastHangUp
+	}
+	if d.tries() < 2 {
+		return d.at
+	}
+	return d.at.Add(min(first<<min(d.tries()-2, 10), last))
+}
+
+func (c *Channel) noteDispute(reason string) *dispute {
+	if c.dispute == nil {
+		c.dispute = new(dispute)
+	}
+	d := c.dispute
+	d.reason, d.at, c.unsaved.view = reason, c.env.Now, true
+	return d
+}
+
+// Receive handles one message. It returns why it refused the message, once it has told the peer.
+func (c *Channel) Receive(m lnwire.Message) error {
+	hello, isHello := m.(*lnwire.ChannelReestablish)
+	switch reset, isReset := m.(*lnwire.ChannelReset); {
+	case isReset:
+		// If we are not online, it has crossed our own.
+		if c.Online() && c.Stage >= confirming && c.session.conn.Init.Has(lnwire.Resets) {
+			c.noteDispute("the peer says: "+peerText(reset.Reason)).theirs++
+			c.sitOut()
+		}
+		return nil
+	case c.dispute == nil || c.Stage >= onChain:
+	case c.session == nil && isHello:
+		c.dispute.hello = hello
+	case c.session != nil && c.session.afterReset && !c.session.live && !isHello:
+		return nil // from before the reset
+	}
+	err := c.receive(m)
+	if err != nil {
+		c.object(err.Error())
+	}
+	return err
+}
+
+// object refuses what the peer has sent.
+func (c *Channel) object(reason string) {
+	switch {
+	case c.session == nil:
+	case c.Stage < confirming:
+		c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
+		c.forget(op.Errorf(op.Rejected, "%s", reason))
+	default:
+		c.send(&lnwire.Warning{On: c.on(), Data: []byte(reason)})
+		c.noteDispute(reason).ours++
+		c.restart(reason)
+	}
+}
+
+// restart takes the channel offline at both ends, and with it the connection if there is no other way.
+func (c *Channel) restart(reason string) {
+	if conn := c.session.conn; conn.Init.Has(lnwire.Resets) {
+		c.send(&lnwire.ChannelReset{On: c.on(), Reason: reason})
+		c.sitOut()
+	} else {
+		conn.HangUp = reason
+		c.Disconnect()
+	}
+}
+
+func (c *Channel) sitOut() {
+	if c.dispute == nil {
+		c.dispute = &dispute{at: c.env.Now}
+	}
+	c.dispute.conn, c.dispute.hello = c.session.conn, nil
+	c.Disconnect()
+}
+
+// Warned takes the peer's warning. One without resets is about to hang up, and would again at each try.
+func (c *Channel) Warned(m *lnwire.Warning) {
+	if c.session == nil {
+		return
+	}
+	reason := "the peer says: " + peerText(m.Data)
+	if s := c.session; s.closeOffer != 0 && !s.closeAgreed {
+		c.stallClose(reason)
+	}
+	if !c.session.conn.Init.Has(lnwire.Resets) {
+		c.noteDispute(reason).theirs++
+	}
+}
+
+// Connect gives an offline channel a connection, and sends channel_reestablish unless a dispute has yet to cool.
+func (c *Channel) Connect(conn *Conn) {
+	if d := c.dispute; d != nil {
+		d.conn, d.hello = nil, nil
+		if c.Stage < onChain && !conn.Init.Has(lnwire.Resets) && c.env.Now.Before(d.retryAt(conn)) {
+			d.conn = conn
+			return
+		}
+	}
+	c.greet(conn)
+}
+
+// advanceDispute re-establishes a channel that has sat out its time, and forgets faults that are over.
+func (c *Channel) advanceDispute() (wake time.Time) {
+	d := c.dispute
+	if d == nil {
+		return wake
+	}
+	for d.conn != nil && d.conn.HangUp == "" {
+		if wake = d.retryAt(d.conn); c.Stage < onChain && c.env.Now.Before(wake) {
+			return wake
+		}
+		c.comeBack(d)
+	}
+	if !c.Online() {
+		return time.Time{}
+	}
+	if wake = d.at.Add(mendedAfter); c.env.Now.Before(wake) {
+		return wake
+	}
+	c.dispute, c.unsaved.view = nil, true
+	return time.Time{}
+}
+
+func (c *Channel) comeBack(d *dispute) {
+	conn, hello := d.conn, d.hello
+	d.conn, d.hello = nil, nil
+	c.raise(&CameBack{})
+	c.greet(conn)
+	if c.session != nil {
+		c.session.afterReset = true
+	}
+	if hello != nil {
+		_ = c.Receive(hello) // it has dealt with any fault
+	}
+}
+
+func (c *Channel) disputeAlarm() string {
+	switch d := c.dispute; {
+	case c.Stage >= onChain:
+	case c.session != nil && c.session.closeAlarm != "":
+		return c.session.closeAlarm
+	case d != nil && d.tries() > 1:
+		return "the two ends keep disagreeing, so the channel is mostly offline; " + d.reason
+	}
+	return ""
+}
