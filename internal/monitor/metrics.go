@@ -37,7 +37,7 @@ func NewMetrics() *Metrics {
 		splices:     byStatus("spliced_splices_total", "Times that one of this node's splice requests reached a status."),
 		settlements: byStatus("spliced_settlements_total", "Settlements that ended."),
 		payments:    byStatus("spliced_payments_total", "Times that one of this node's own payments reached a status."),
-		wakes:       prometheus.NewCounter(prometheus.CounterOpts{Name: "spliced_wakes_total", Help: "Payments held for a peer that was offline."}),
+		wakes:       prometheus.NewCounter(prometheus.CounterOpts{Name: "spliced_wakes_total", Help: "Wake events, for any reason."}),
 		pauses: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "spliced_pause_seconds", Help: "How long splices paused channels.", Buckets: buckets,
 		}),
