@@ -43,6 +43,8 @@ After these, the simulator passed its 200 seeds and seeds 201 to 1,400. In those
 
 ## What stays, and why
 
+The wallet with no coin has since been [fixed](no-coin.md), and the hub's 1,008 blocks have [gone](agreeing.md).
+
 **A wallet with no coin, against a peer that cheats.** The peer signs our HTLC transactions with no fee, so a fee needs another input,
 and all else that our commitment pays us is locked. The anchor's 330 sat is the only such input, and relays one claim. Our first test of it
 failed, with the market at 5 sat/vB: it is a last resort and no guarantee. What is at risk is the payments whose preimages have gone out

@@ -58,7 +58,11 @@ type book struct {
 	Told told
 	// Splices and Settles say what the peer could do when it last connected.
 	Splices, Settles bool
-	SharesFee        bool `cbor:",omitzero"`
+	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
+	Prepays bool `cbor:",omitzero"`
+	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
+	FeeFloor  ln.FeeRate `cbor:",omitzero"`
+	SharesFee bool       `cbor:",omitzero"`
 
 	Funding    *funding
 	Candidates []*candidate `cbor:",omitzero"`
@@ -90,10 +94,11 @@ type session struct {
 	// afterReset says that it is not the first on its connection.
 	afterReset bool
 	// owed is the number of the last commitment that we signed before this connection.
-	owed    uint64
-	synced  bool
-	batch   *batch
-	traffic traffic
+	owed      uint64
+	synced    bool
+	batch     *batch
+	traffic   traffic
+	estimates estimates
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
 	// told says that our latest channel_update has been sent.
@@ -285,6 +290,9 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 		return c.receiveRemoval(m.HTLC, Outcome{Malformed: m.Code, OnionHash: m.OnionHash})
 	case *lnwire.UpdateFee:
 		return c.receiveFee(m)
+	case *lnwire.FeeEstimate:
+		c.receiveEstimate(m.Estimate)
+		return nil
 	case *lnwire.StartBatch:
 		return c.receiveStartBatch(m)
 	case *lnwire.CommitmentSigned:

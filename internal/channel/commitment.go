@@ -52,7 +52,7 @@ func (c *Channel) template(local bool, at commitment, fundings []*funding) (*com
 		spec.RevocationSecret = &c.secrets().Revocation
 	}
 	for i, h := range v.htlcs {
-		spec.HTLCs[i] = commit.HTLC{Offered: h.Incoming != local, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
+		spec.HTLCs[i] = commit.HTLC{Offered: h.Incoming != local, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Fee: h.feeOn(local)}
 	}
 	on := make([]commit.Funding, len(fundings))
 	for i, f := range fundings {
@@ -186,6 +186,7 @@ func (c *Channel) acceptCommitment(offered []fundingSigs) error {
 	c.dormant = false
 	c.sendRevocation()
 	c.fold()
+	c.raiseFeeFloor()
 	return nil
 }
 

@@ -32,6 +32,8 @@ type Env struct {
 	Accept Acceptance
 	// Coordinator says that this node runs settlements.
 	Coordinator bool
+	// KeepsReserve says that the wallet keeps coins for the fees of closes.
+	KeepsReserve bool
 	// Schedule says when.
 	Schedule settlement.Schedule
 	// Alone says that no other replica can tell whether the store is current.

@@ -112,7 +112,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 	}
 	for _, h := range c.htlcs {
 		s.HTLCs = append(s.HTLCs, onchain.HTLC{
-			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin,
+			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin, Fee: h.feeOn(true),
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !router.IsForward(h.Origin),
 		})
 	}

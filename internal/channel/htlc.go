@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/router"
 )
 
@@ -73,6 +74,7 @@ type htlc struct {
 	Amount   ln.Msat
 	Hash     ln.Hash
 	Expiry   uint32
+	Fees     lnwire.ClaimFees
 	// AddSeq counts in the log of the side that offered it.
 	AddSeq uint64
 	// Since is the first of the peer's commitments that could hold it.
@@ -153,13 +155,18 @@ func (c *Channel) openerCount(at cut) uint64 {
 	return at.Peer
 }
 
-func (c *Channel) view(at cut) view {
-	v := view{ours: c.Ours, theirs: c.Theirs, rate: c.Rate, htlcs: make([]*htlc, 0, len(c.htlcs))}
+func (c *Channel) rateAt(at cut) ln.FeeRate {
+	rate := c.Rate
 	for _, fee := range c.Fees {
 		if fee.Seq < c.openerCount(at) {
-			v.rate = fee.Rate
+			rate = fee.Rate
 		}
 	}
+	return rate
+}
+
+func (c *Channel) view(at cut) view {
+	v := view{ours: c.Ours, theirs: c.Theirs, rate: c.rateAt(at), htlcs: make([]*htlc, 0, len(c.htlcs))}
 	for _, h := range c.htlcs {
 		switch {
 		case !h.addedBy(at):
@@ -228,7 +235,7 @@ func (c *Channel) passOn(before cut) {
 			}
 			c.raise(&router.Incoming{
 				Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion,
-				Refuse: tooMuchDust || c.session.shutdownSent || c.uprooted(),
+				Refuse: tooMuchDust || c.session.shutdownSent || c.uprooted() || c.unenforceable(h),
 			})
 		}
 	}

@@ -126,7 +126,7 @@ func checkFunds(capacity ln.Sat, push ln.Msat, rate ln.FeeRate) error {
 
 // Propose starts to open a channel. It raises Accepted and then FundingSigned, or OpenFailed.
 func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket Ticket, n op.NewChannel) (*Channel, error) {
-	rate := env.commitRate()
+	rate := env.openingRate(conn.Init, n.Capacity, n.Push)
 	switch err := checkFunds(n.Capacity, n.Push, rate); {
 	case err != nil:
 		return nil, err
@@ -153,8 +153,8 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 		return nil, errors.New("that is not our chain")
 	case m.Flags&1 != 0:
 		return nil, errors.New("we take only private channels")
-	case m.FeeRate < ln.MinFeeRate || m.FeeRate > env.maxPeerRate():
-		return nil, fmt.Errorf("feerate_per_kw must be from %d to %d", ln.MinFeeRate, env.maxPeerRate())
+	case m.FeeRate < ln.MinFeeRate || m.FeeRate > env.maxCommitRateOf(conn.Init):
+		return nil, fmt.Errorf("feerate_per_kw must be from %d to %d", ln.MinFeeRate, env.maxCommitRateOf(conn.Init))
 	case m.DustLimit > m.Reserve:
 		return nil, errors.New("dust_limit_satoshis is above channel_reserve_satoshis")
 	case err != nil:
@@ -301,7 +301,7 @@ func (c *Channel) advanceOpening() {
 }
 
 func (c *Channel) sendReady() {
-	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: c.NextLocalPoint, Alias: new(c.Alias)})
+	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: c.NextLocalPoint, Alias: new(c.Alias), Estimate: c.tellEstimate()})
 }
 
 func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
@@ -314,6 +314,7 @@ func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
 	if m.Alias != nil {
 		c.Hint.Channel = *m.Alias
 	}
+	c.receiveEstimate(m.Estimate)
 	c.Opening.ReadyGot, c.NextRemotePoint, c.unsaved.round = true, m.NextPoint, true
 	c.changed()
 	c.activate()
@@ -328,5 +329,6 @@ func (c *Channel) activate() {
 		c.Hint.Channel = c.Opening.ShortID
 	}
 	c.Stage = active
+	c.raiseFeeFloor()
 	c.answerTo(c.Opening.ShortID)
 }

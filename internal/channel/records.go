@@ -83,7 +83,14 @@ func (s *slotRecord) Walk(w *codec.Walker) {
 }
 
 func (h *htlc) Walk(w *codec.Walker) {
-	w.Flags(&h.Incoming)
+	success, timeout := h.Fees.Success != 0, h.Fees.Timeout != 0
+	w.Flags(&h.Incoming, &success, &timeout)
+	if success {
+		codec.Number(w, &h.Fees.Success)
+	}
+	if timeout {
+		codec.Number(w, &h.Fees.Timeout)
+	}
 	codec.Number(w, &h.ID)
 	codec.Number(w, &h.Amount)
 	w.Array(h.Hash[:])

@@ -13,6 +13,10 @@ import (
 )
 
 func (c *Channel) noteFeatures(peer *lnwire.Init) {
+	if !c.Prepays && peer.Has(lnwire.PrepaidClaims) {
+		c.Prepays = true
+		c.changed()
+	}
 	splices := peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
 	settles := splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
 	sharesFee := peer.Has(lnwire.SharedFee)
@@ -34,6 +38,7 @@ func (c *Channel) greet(conn *Conn) {
 	c.session = &session{conn: conn, owed: c.latest().Number}
 	c.noteFeatures(conn.Init)
 	m := c.numbers()
+	m.Estimate = c.tellEstimate()
 	if c.Splices && c.Opening.ReadySent {
 		c.session.announced = cmp.Or(c.LockSent, c.Funding.OutPoint.Hash)
 		m.FundingLocked = &lnwire.FundingRef{TxID: c.session.announced}
@@ -133,6 +138,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		return nil
 	}
 	s.live, c.unsaved.view = true, true
+	c.receiveEstimate(m.Estimate)
+	s.estimates.idleFrom = c.env.Now.Add(greetingWait)
 	if c.dispute != nil {
 		c.dispute.at = c.env.Now
 	}

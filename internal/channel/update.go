@@ -12,6 +12,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/router"
 )
@@ -39,7 +40,7 @@ func (c *Channel) Offer(o router.Offer) *op.Error {
 	}
 	h := &htlc{
 		ID: c.NextID.Own, Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, onion: o.Onion,
-		AddSeq: c.Next.Own, Since: c.latest().Number + 1,
+		AddSeq: c.Next.Own, Since: c.latest().Number + 1, Fees: c.claimFees(o.Amount),
 	}
 	c.NextID.Own++
 	c.Next.Own++
@@ -56,7 +57,7 @@ func (c *Channel) add(h *htlc) {
 
 func (c *Channel) addMessage(h *htlc) lnwire.Message {
 	m := &lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
-		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion,
+		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion, Fees: h.Fees,
 	}}
 	if len(h.onion) == lnwire.ShortOnionSize {
 		return m
@@ -94,7 +95,7 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 }
 
 // sendUpdates sends the removals that are waiting and any fee change, then signs if it may. It returns
-// the time for which it holds a signature back, or the zero time.
+// the time for which it holds a signature or a fee change back, or the zero time.
 func (c *Channel) sendUpdates() (until time.Time) {
 	if !c.session.pause.on() {
 		for _, h := range c.htlcs {
@@ -105,36 +106,13 @@ func (c *Channel) sendUpdates() (until time.Time) {
 				c.send(c.removalMessage(h))
 			}
 		}
-		c.updateFee()
+		until = c.updateFee()
 	}
-	if until = c.lingersUntil(); until.IsZero() {
+	lingers := c.lingersUntil()
+	if lingers.IsZero() {
 		c.signNext()
 	}
-	return until
-}
-
-// commitRate is the fee rate that the opener aims for.
-func (e *Env) commitRate() ln.FeeRate { return min(max(e.FeeRate, ln.MinFeeRate), maxCommitRate) }
-
-// FeeIsStale reports whether an idle channel should spend a round on raising its fee.
-func (c *Channel) FeeIsStale() bool {
-	return c.Opener && c.Stage == active && c.Online() && c.env.commitRate() > 2*c.Rate
-}
-
-// updateFee follows the market. Small moves wait for a commitment that is being signed anyway, so
-// that a fee spike does not wake every channel at once.
-func (c *Channel) updateFee() {
-	target := c.env.commitRate()
-	if !c.Opener || len(c.Fees) > 0 || c.Closing.Wanted || 4*max(target-c.Rate, c.Rate-target) <= c.Rate {
-		return
-	}
-	if c.Next.Own == c.latest().Cut.Own && !c.FeeIsStale() || target > c.Rate && c.room(target).send < 0 {
-		return
-	}
-	c.Fees = append(c.Fees, feeUpdate{Seq: c.Next.Own, Rate: target})
-	c.Next.Own++
-	c.unsaved.round = true
-	c.send(&lnwire.UpdateFee{On: c.on(), FeeRate: target})
+	return mail.Sooner(until, lingers)
 }
 
 // mayUpdate says whether the peer has promised to be quiet.
@@ -149,7 +127,7 @@ func (c *Channel) mayUpdate() error {
 func (c *Channel) nextHeld() cut { return cut{Own: c.Acked.Cut.Own, Peer: c.Next.Peer} }
 
 func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
-	switch err := c.mayUpdate(); {
+	switch err := cmp.Or(c.mayUpdate(), c.checkClaimFees(m)); {
 	case err != nil:
 		return err
 	case c.session.shutdownGot:
@@ -163,7 +141,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	}
 	c.add(&htlc{
 		Incoming: true, ID: m.HTLC, Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, onion: bytes.Clone(m.Onion),
-		AddSeq: c.Next.Peer, Since: c.latest().Number + 1,
+		AddSeq: c.Next.Peer, Since: c.latest().Number + 1, Fees: m.Fees,
 	})
 	c.NextID.Peer++
 	c.Next.Peer++
@@ -202,30 +180,6 @@ func (c *Channel) learn(h *htlc, preimage ln.Preimage) {
 		c.touch(h)
 		c.raise(&Ended{Origin: h.Origin, Outcome: Outcome{Preimage: h.Preimage}})
 	}
-}
-
-// maxPeerRate is the highest commitment fee rate that we accept.
-func (e *Env) maxPeerRate() ln.FeeRate { return 10 * max(e.FeeRate, maxCommitRate) }
-
-func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
-	switch err := c.mayUpdate(); {
-	case err != nil:
-		return err
-	case c.Opener:
-		return errors.New("update_fee from the side that does not pay")
-	case m.FeeRate < ln.MinFeeRate || m.FeeRate > c.env.maxPeerRate():
-		return fmt.Errorf("commitment fee rate of %d sat/kw", m.FeeRate)
-	case len(c.Fees) >= maxFeeUpdates:
-		return errors.New("too many fee updates")
-	}
-	before := c.view(c.nextHeld()).rate
-	c.Fees = append(c.Fees, feeUpdate{Seq: c.Next.Peer, Rate: m.FeeRate})
-	c.Next.Peer++
-	c.unsaved.round = true
-	if m.FeeRate <= before {
-		return nil
-	}
-	return c.checkPeerBalance(c.view(c.nextHeld()), false)
 }
 
 // ownUpdates rebuilds the messages for a stretch of our log.

@@ -43,7 +43,7 @@ func newRound(seed byte, htlcs, fundings int) *round {
 		// Few hashes and amounts, so that outputs tie with each other and with the anchors.
 		preimage := ln.Preimage{byte(random.IntN(3))}
 		r.preimages[preimage.Hash()] = preimage
-		r.spec.HTLCs = append(r.spec.HTLCs, HTLC{random.IntN(2) == 0, ln.Msat(330_000 + random.IntN(2000)), preimage.Hash(), 1 << random.IntN(28)})
+		r.spec.HTLCs = append(r.spec.HTLCs, HTLC{Offered: random.IntN(2) == 0, Amount: ln.Msat(330_000 + random.IntN(2000)), Hash: preimage.Hash(), Expiry: 1 << random.IntN(28)})
 	}
 	for range fundings {
 		ownerKey, otherKey := draw(), draw()
@@ -265,5 +265,41 @@ func BenchmarkRound(b *testing.B) {
 				template.digests(&r.fundings[i], &l, func(int, [32]byte) {})
 			}
 		})
+	}
+}
+
+func TestPrepaidTransactionsPassTheScriptEngineAndCannotBeChanged(t *testing.T) {
+	for seed, htlcs := range []int{1, 8, 21, 966} {
+		r := newRound(byte(seed), htlcs, 2)
+		for i := range r.spec.HTLCs {
+			r.spec.HTLCs[i].Fee = ln.Sat((i + 1) % 3 * 10)
+		}
+		sigs := r.sign()
+		require.LessOrEqual(t, len(sigs[1].HTLCs), maxHTLCSigs)
+		slices.Reverse(r.spec.HTLCs) // the two ends may list them in different orders
+		require.NoError(t, r.verify(sigs))
+
+		keys := DeriveKeys(r.b, &r.spec.Owner.Basepoints, &r.spec.Other.Basepoints, r.spec.Point)
+		htlcKey := DeriveSecret(r.owner.HTLC, r.spec.Owner.HTLC, r.spec.Point)
+		tx, outputs := NewTemplate(r.b, r.spec).Unsigned(r.fundings[1])
+		outputs = slices.DeleteFunc(outputs, func(out HTLCOutput) bool { return out.PrepaidSig == 0 })
+		require.Len(t, outputs, min(htlcs-htlcs/3, maxHTLCSigs-htlcs))
+		for _, out := range outputs {
+			h := r.spec.HTLCs[out.HTLC]
+			var preimage []byte
+			if !h.Offered {
+				preimage = new(r.preimages[h.Hash])[:]
+			}
+			prepaid := keys.PrepaidTx(h, wire.OutPoint{Hash: tx.TxHash(), Index: out.Output}, r.spec.Owner.Delay)
+			ours := curve.Sign(htlcKey, NewHasher(prepaid).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
+			prepaid.TxIn[0].Witness = PrepaidWitness(keys.HTLCScript(h), sigs[1].HTLCs[out.PrepaidSig], ours, preimage)
+			execute(t, prepaid, tx.TxOut[out.Output])
+			require.EqualValues(t, h.Amount.Sat()-h.Fee, prepaid.TxOut[0].Value)
+			require.LessOrEqual(t, weight(prepaid), map[bool]ln.Weight{true: TimeoutWeight, false: SuccessWeight}[h.Offered]+3)
+			theirs := prepaid.TxIn[0].Witness[1]
+			require.EqualValues(t, txscript.SigHashAll, theirs[len(theirs)-1])
+		}
+		sigs[1].HTLCs[len(sigs[1].HTLCs)-1] = sigs[0].HTLCs[len(sigs[0].HTLCs)-1]
+		require.Error(t, r.verify(sigs))
 	}
 }

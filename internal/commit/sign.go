@@ -23,7 +23,7 @@ const (
 type Sigs struct {
 	_      struct{} `cbor:",toarray"`
 	Commit curve.Signature
-	HTLCs  []curve.Signature // in output order
+	HTLCs  []curve.Signature // in output order, and then those of the prepaid transactions
 }
 
 // digests calls visit with each hash that the other side signs for one funding: with -1 for the
@@ -53,8 +53,11 @@ func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]
 	serialized.Write(le.AppendUint32(buf[:0], t.lockTime))
 	txid := sha256.Sum256(serialized.Sum(buf[:0]))
 	for i := range t.htlcs {
-		h := &t.htlcs[i]
-		visit(i, h.second.digest(wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}, HTLCSequence, h.witnessScript, h.amount))
+		h, at := &t.htlcs[i], wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}
+		visit(i, h.second.digest(at, HTLCSequence, h.witnessScript, h.amount))
+		if h.prepaidSig != 0 {
+			visit(h.prepaidSig, t.prepaidDigest(h, at))
+		}
 	}
 }
 
@@ -73,7 +76,7 @@ func (t *Template) Sign(b *curve.Batch, fundings []Funding, fundingKeys []curve.
 	for i := range fundings {
 		s := &sigs[i]
 		if len(t.htlcs) > 0 {
-			s.HTLCs = make([]curve.Signature, len(t.htlcs))
+			s.HTLCs = make([]curve.Signature, t.htlcSigs)
 		}
 		t.digests(&fundings[i], &l, func(htlc int, hash [32]byte) {
 			if htlc < 0 {
@@ -96,11 +99,11 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 		return fmt.Errorf("got signatures for %d fundings, expected %d", len(sigs), len(fundings))
 	}
 	for i := range sigs {
-		if got := len(sigs[i].HTLCs); got != len(t.htlcs) {
-			return fmt.Errorf("got %d HTLC signatures on funding %v, expected %d", got, fundings[i].OutPoint, len(t.htlcs))
+		if got := len(sigs[i].HTLCs); got != t.htlcSigs {
+			return fmt.Errorf("got %d HTLC signatures on funding %v, expected %d", got, fundings[i].OutPoint, t.htlcSigs)
 		}
 	}
-	each := 1 + len(t.htlcs)
+	each := 1 + t.htlcSigs
 	valid := make([]bool, each*len(fundings))
 	var l layout
 	for i := range fundings {
@@ -151,5 +154,9 @@ func (k *Keys) HTLCTx(h HTLC, at wire.OutPoint, delay uint16) *wire.MsgTx {
 
 // HTLCWitness spends an HTLC output in an HTLC transaction. preimage is empty for a timeout.
 func HTLCWitness(witnessScript []byte, other, owner curve.Signature, preimage []byte) wire.TxWitness {
-	return wire.TxWitness{nil, WitnessSignature(other, HTLCHashType), WitnessSignature(owner, txscript.SigHashAll), preimage, witnessScript}
+	return htlcWitness(witnessScript, WitnessSignature(other, HTLCHashType), owner, preimage)
+}
+
+func htlcWitness(witnessScript, other []byte, owner curve.Signature, preimage []byte) wire.TxWitness {
+	return wire.TxWitness{nil, other, WitnessSignature(owner, txscript.SigHashAll), preimage, witnessScript}
 }

@@ -32,6 +32,8 @@ type HTLC struct {
 	Amount  ln.Msat
 	Hash    ln.Hash
 	Expiry  uint32
+	// Fee is that of its prepaid transaction, or zero if it has none.
+	Fee ln.Sat `cbor:",omitzero"`
 }
 
 // Spec is the part of a commitment that is the same on every funding.
@@ -67,6 +69,7 @@ type Template struct {
 	sequence, lockTime uint32
 	toOwner, toOther   scriptOutput
 	htlcs              []htlcOutput // in transaction order
+	htlcSigs           int
 }
 
 type output struct {
@@ -87,6 +90,8 @@ type htlcOutput struct {
 	expiry        uint32
 	witnessScript []byte
 	second        covered // what the other side signs of the HTLC transaction
+	fee           ln.Sat
+	prepaidSig    int
 }
 
 // NewTemplate derives the keys and scripts. It waits on b.
@@ -130,6 +135,7 @@ func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int) {
 			output:        output{h.Amount.Sat(), payTo(witnessScript)},
 			index:         i,
 			expiry:        h.Expiry,
+			fee:           h.Fee,
 			witnessScript: witnessScript,
 			second: covered{
 				version:  txVersion,
@@ -140,8 +146,9 @@ func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int) {
 		})
 	}
 	slices.SortFunc(t.htlcs, func(a, b htlcOutput) int {
-		return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.index, b.index))
+		return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.fee, b.fee), cmp.Compare(a.index, b.index))
 	})
+	t.numberPrepaid()
 }
 
 // LockTime is that of the owner's HTLC transaction: the expiry for a timeout, zero for a success.
@@ -248,6 +255,8 @@ func (t *Template) lay(f *Funding, l *layout) {
 type HTLCOutput struct {
 	HTLC   int // index in Spec.HTLCs
 	Output uint32
+	// PrepaidSig is the index of the signature for its prepaid transaction, or zero if it has none.
+	PrepaidSig int
 }
 
 // Unsigned returns the commitment transaction on one funding, and its HTLC outputs in the order of
@@ -265,7 +274,7 @@ func (t *Template) Unsigned(f Funding) (*wire.MsgTx, []HTLCOutput) {
 	}
 	htlcs := make([]HTLCOutput, len(t.htlcs))
 	for i := range htlcs {
-		htlcs[i] = HTLCOutput{HTLC: t.htlcs[i].index, Output: l.htlcAt[i]}
+		htlcs[i] = HTLCOutput{HTLC: t.htlcs[i].index, Output: l.htlcAt[i], PrepaidSig: t.htlcs[i].prepaidSig}
 	}
 	return tx, htlcs
 }

@@ -142,7 +142,7 @@ func TestCommitmentVectors(t *testing.T) {
 			}
 			for _, id := range c.HTLCs {
 				h := p.HTLCs[id]
-				spec.HTLCs = append(spec.HTLCs, HTLC{h.Direction == "offered", h.Amount, ln.Preimage(h.Preimage).Hash(), h.Expiry})
+				spec.HTLCs = append(spec.HTLCs, HTLC{Offered: h.Direction == "offered", Amount: h.Amount, Hash: ln.Preimage(h.Preimage).Hash(), Expiry: h.Expiry})
 			}
 			f := Funding{wire.OutPoint{Hash: *txid, Index: p.Index}, p.Capacity, point("local_funding_pubkey"), point("remote_funding_pubkey"), c.ToLocal, c.ToRemote}
 

@@ -22,7 +22,8 @@ const (
 	// FundingOutputWeight is a funding output, or any other P2WSH output.
 	FundingOutputWeight ln.Weight = 4 * (8 + 1 + 34)
 
-	commitmentWeight ln.Weight = 1124
+	// CommitmentWeight is that of a commitment with no HTLC output.
+	CommitmentWeight ln.Weight = 1124
 )
 
 // AnchorAmount is the value of each anchor output.
@@ -30,7 +31,7 @@ const AnchorAmount ln.Sat = 330
 
 // Cost is what the opener pays for a commitment with that many HTLC outputs: the fee and both anchors.
 func Cost(rate ln.FeeRate, untrimmed int) ln.Sat {
-	weight := commitmentWeight + FundingOutputWeight*ln.Weight(untrimmed)
+	weight := CommitmentWeight + FundingOutputWeight*ln.Weight(untrimmed)
 	return ln.Sat(int64(rate)*int64(weight)/1000) + 2*AnchorAmount // BOLT 3 rounds down, unlike FeeRate.Fee
 }
 

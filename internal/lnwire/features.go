@@ -26,6 +26,8 @@ const (
 	SharedFee Feature = 310
 	// Resets lets one channel be re-established without the connection's ending.
 	Resets Feature = 312
+	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
+	PrepaidClaims Feature = 302
 )
 
 // Features is a big-endian bit field. Its methods never modify it.
@@ -35,7 +37,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements, SharedFee, Resets)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

@@ -133,6 +133,8 @@ type ChannelReady struct {
 	On
 	NextPoint curve.Point
 	Alias     *ln.ShortID
+	// Estimate is the market's fee rate as the sender sees it. Only one that may have no coin gives it.
+	Estimate ln.FeeRate
 	Extension
 }
 
@@ -142,6 +144,7 @@ func (m *ChannelReady) layout(c *Coder) {
 	if Optional(c, 1, &m.Alias) {
 		c.ShortID(m.Alias)
 	}
+	nonZero(c, estimateRecord, &m.Estimate)
 }
 
 // Shutdown starts a cooperative close.

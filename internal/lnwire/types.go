@@ -66,6 +66,7 @@ const (
 	TypeChannelReset            Type = 41091
 	TypeAskHeight               Type = 41071
 	TypeHeight                  Type = 41073
+	TypeFeeEstimate             Type = 41053
 )
 
 var kinds = map[Type]struct {
@@ -131,6 +132,7 @@ var kinds = map[Type]struct {
 	TypeSettlementNotice:        {"settlement_notice", func() Message { return new(SettlementNotice) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
+	TypeFeeEstimate:             {"fee_estimate", func() Message { return new(FeeEstimate) }},
 }
 
 // String returns the name that the specification uses.

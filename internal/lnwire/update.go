@@ -21,6 +21,7 @@ type UpdateAddHTLC struct {
 	Hash   ln.Hash
 	Expiry uint32
 	Onion  []byte
+	Fees   ClaimFees // our extension
 	Extension
 }
 
@@ -38,6 +39,7 @@ func (m *UpdateAddHTLC) withOnion(c *Coder, size int) {
 	c.Fixed(m.Hash[:])
 	c.U32(&m.Expiry)
 	c.Sized(&m.Onion, size)
+	m.Fees.code(c)
 }
 
 // UpdateFulfillHTLC claims an HTLC.
@@ -183,6 +185,7 @@ type ChannelReestablish struct {
 	NextFunding    *FundingRef
 	FundingLocked  *FundingRef
 	Candidates     []HeldCandidate // our extension
+	Estimate       ln.FeeRate      // as in ChannelReady
 	Extension
 }
 
@@ -204,4 +207,5 @@ func (m *ChannelReestablish) layout(c *Coder) {
 			c.Fail(errShort)
 		}
 	}
+	nonZero(c, estimateRecord, &m.Estimate)
 }

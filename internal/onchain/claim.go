@@ -49,8 +49,8 @@ func (t *turn) claim() {
 	for _, p := range purses {
 		t.claimHTLCs(p, batches[p])
 	}
-	if t.state.RefusedAt == t.Height && len(t.state.Coins) == 0 {
-		t.claimWithAnchor(slices.DeleteFunc(presigned, func(s spend) bool { return s.Terms.Offered }))
+	if t.state.RefusedAt == t.Height && len(purses) > 0 {
+		t.claimWithoutCoins(purses, batches)
 	}
 }
 
@@ -121,33 +121,6 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 	if h := t.fund(tx, q, 0); h != nil {
 		t.signHTLCs(tx, h, spends...)
 		t.broadcast(tx)
-	}
-}
-
-// claimWithAnchor is the last resort of a wallet with no coin. All of our anchor goes to the fee, which
-// is enough to relay the claim of one received HTLC, so it takes the largest.
-func (t *turn) claimWithAnchor(received []spend) {
-	closed := &t.state.Close
-	if len(received) == 0 {
-		return
-	}
-	s, d := slices.MaxFunc(received, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }), t.draft(closed.Funding, &t.snap.Ours)
-	anchor := wire.OutPoint{Hash: d.id, Index: uint32(paying(d.tx, d.anchor))}
-	if !t.firstOffer(claimID{Output: anchor}) {
-		return
-	}
-	tx := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
-	tx.AddTxIn(&wire.TxIn{PreviousOutPoint: anchor, Sequence: replaceable})
-	h := commit.NewHasher(tx)
-	t.signHTLCs(tx, h, s)
-	tx.TxIn[1].Witness = t.anchorWitness(d, h, 1)
-	t.broadcast(tx)
-
-	// If a coin comes after all, its transaction has to replace this one.
-	id := claimID{Output: wire.OutPoint{Hash: closed.TxID}, Purse: t.purseFor(s)}
-	if b := t.state.Bids[id]; b.Fee == 0 {
-		b.Fee, b.Weight = commit.AnchorAmount, commit.TxBaseWeight+s.weight()+inputWeight(1, d.anchor)
-		t.state.Bids[id] = b
 	}
 }
 

@@ -77,6 +77,8 @@ type HTLC struct {
 	Amount  ln.Msat
 	Hash    ln.Hash
 	Expiry  uint32
+	// Fee is that of its prepaid transaction on our commitment, or zero if it has none.
+	Fee ln.Sat `cbor:",omitzero"`
 	// Origin comes back in the Outcome of an offered HTLC.
 	Origin []byte
 	// Own says that an offered HTLC is a payment of ours, so that no incoming one waits on it.
@@ -97,7 +99,11 @@ type PastHTLC struct {
 
 // terms returns the HTLC as it appears in our commitment or in theirs.
 func (h *HTLC) terms(ours bool) commit.HTLC {
-	return commit.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
+	terms := commit.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
+	if ours {
+		terms.Fee = h.Fee
+	}
+	return terms
 }
 
 // deadline is the last block in which our claim is on time. From the one after its expiry, the peer

@@ -43,6 +43,8 @@ type Config struct {
 	Learn func(ln.NodeID, []string)
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
+	// KeepsReserve says that the wallet keeps coins for the fees of closes.
+	KeepsReserve bool
 	// SettleEvery is the period of their timer, if it has one.
 	SettleEvery time.Duration
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
@@ -131,7 +133,7 @@ func Start(cfg Config) group.Start {
 			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(), intake: newIntake(),
 		}
 		s.shared = channel.Env{
-			Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
+			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
 			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
 		}

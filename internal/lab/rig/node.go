@@ -54,6 +54,11 @@ func Standard() lnwire.Features {
 		lnwire.ChannelType, lnwire.LargeChannels, lnwire.Anchors, lnwire.AnySegwit, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
 }
 
+// Released returns the features of a node from before prepaid transactions.
+func Released() lnwire.Features {
+	return Standard().Offer(lnwire.BasicMPP, lnwire.Keysend, lnwire.Settlements)
+}
+
 // Node is a control group and its shards.
 type Node struct {
 	Options
@@ -76,10 +81,11 @@ type Node struct {
 	// Lookups, if set, is given the chain's answer to each look-up, to pass on late or changed.
 	Lookups func(outputs []chain.Output, done func([]chain.Output))
 
-	world *World
-	view  *view
-	shard shard.Config
-	wires map[ln.NodeID]*Wire
+	world    *World
+	estimate ln.FeeRate
+	view     *view
+	shard    shard.Config
+	wires    map[ln.NodeID]*Wire
 }
 
 // Node starts a node whose seed follows from its name.
@@ -100,7 +106,7 @@ func (w *World) Node(name string, o Options) *Node {
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery,
-		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved,
+		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, Deadlines: o.Deadlines,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {

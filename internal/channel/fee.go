@@ -1,0 +1,197 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// An end with no reserve of coins cannot give its commitment a child, so that has to pay its own way. Such an
+// end tells its peer what it takes the market's rate to be, and the opener keeps the commitment ahead of both
+// their estimates. See journal/no-coin.md.
+const (
+	// The commitment of such a channel pays from 5 to 500 sat/vB, but no more than selfPaidPercent of its capacity.
+	minSelfPaidRate ln.FeeRate = 1250
+	maxSelfPaidRate ln.FeeRate = 125_000
+	selfPaidPercent            = 3
+	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on.
+	greetingWait = 1500 * time.Millisecond
+)
+
+// estimates are the market's rate as each end has told it on this connection. Only an end with no reserve does.
+type estimates struct {
+	ours, theirs ln.FeeRate
+	// idleFrom is the first time for a fee update that needs a commitment of its own.
+	idleFrom time.Time
+}
+
+func (e *Env) market() ln.FeeRate { return max(e.FeeRate, ln.MinFeeRate) }
+
+// commitRate is the fee rate that an opener aims for if both ends have coins for a child.
+func (e *Env) commitRate() ln.FeeRate { return min(e.market(), maxCommitRate) }
+
+// unreserved reports whether we may have no coin when a channel closes.
+func (e *Env) unreserved() bool { return !e.Coordinator && !e.KeepsReserve }
+
+// maxPeerRate is the highest fee rate that we take a peer's word for.
+func (e *Env) maxPeerRate() ln.FeeRate { return 10 * max(e.FeeRate, maxCommitRate) }
+
+// maxCommitRateOf is the highest commitment fee rate that we accept from a peer.
+func (e *Env) maxCommitRateOf(peer *lnwire.Init) ln.FeeRate {
+	if peer.Has(lnwire.PrepaidClaims) {
+		return max(e.maxPeerRate(), maxSelfPaidRate)
+	}
+	return e.maxPeerRate()
+}
+
+// selfPaidCap is the highest rate that a channel of that size pays for an end with no reserve.
+func selfPaidCap(capacity ln.Sat) ln.FeeRate {
+	return min(ln.FeeRate(int64(capacity)*selfPaidPercent*10/int64(commit.CommitmentWeight)), maxSelfPaidRate)
+}
+
+// selfPaidRate is the fee rate that an opener aims for if either end has no reserve. peer is its peer's estimate.
+func (e *Env) selfPaidRate(capacity ln.Sat, peer ln.FeeRate) ln.FeeRate {
+	return max(e.commitRate(), min(max(2*e.market(), 3*peer/2, minSelfPaidRate), selfPaidCap(capacity)))
+}
+
+// openingRate guesses that a peer which is no hub has no reserve. It says so only when the channel is ready.
+func (e *Env) openingRate(peer *lnwire.Init, capacity ln.Sat, push ln.Msat) ln.FeeRate {
+	rate := e.selfPaidRate(capacity, 0)
+	if peer.Has(lnwire.PrepaidClaims) && (e.unreserved() || !peer.Coordinator) && checkFunds(capacity, push, rate) == nil {
+		return rate
+	}
+	return e.commitRate()
+}
+
+func (c *Channel) selfPaid() bool { return c.session.estimates.ours+c.session.estimates.theirs != 0 }
+
+// tellEstimate returns the rate to tell the peer, or zero if we need nothing of it.
+func (c *Channel) tellEstimate() ln.FeeRate {
+	s := c.session
+	if c.env.unreserved() && c.Prepays {
+		s.estimates.ours = c.env.market()
+	}
+	c.setFeeFloor(min(c.FeeFloor, s.estimates.ours))
+	return s.estimates.ours
+}
+
+// updateEstimate tells the peer when the market has left the commitment behind, or has halved.
+func (c *Channel) updateEstimate() {
+	told, market := c.session.estimates.ours, c.env.market()
+	if told != 0 && (market > c.Rate && 8*market > 9*told || 2*market < told) {
+		c.send(&lnwire.FeeEstimate{On: c.on(), Estimate: c.tellEstimate()})
+	}
+}
+
+func (c *Channel) receiveEstimate(rate ln.FeeRate) {
+	if c.session != nil && c.session.conn.Init.Has(lnwire.PrepaidClaims) {
+		c.session.estimates.theirs = rate
+	}
+}
+
+// peerEstimate is as much of the peer's estimate as we pay for.
+func (c *Channel) peerEstimate() ln.FeeRate {
+	return min(c.session.estimates.theirs, c.env.maxPeerRate())
+}
+
+// raiseFeeFloor follows our estimate up, as far as the rate that both ends have settled on. An honest opener may
+// halve that rate once before it hears of the estimate, and goes no lower than the estimate afterwards.
+func (c *Channel) raiseFeeFloor() {
+	if c.session == nil || c.Opener {
+		return
+	}
+	settled := c.Rate
+	if len(c.Fees) > 0 {
+		settled = ln.MinFeeRate
+	}
+	c.setFeeFloor(max(c.FeeFloor, min(c.session.estimates.ours, settled)))
+}
+
+func (c *Channel) setFeeFloor(rate ln.FeeRate) {
+	if rate != c.FeeFloor {
+		c.FeeFloor, c.unsaved.book = rate, true
+	}
+}
+
+// nextRate returns the fee rate that the opener would move to, which is c.Rate for none. stale says that the
+// move is worth a round of its own. Smaller ones wait for a commitment that is being signed anyway.
+func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
+	if !c.selfPaid() {
+		if rate = c.env.commitRate(); 4*max(rate-c.Rate, c.Rate-rate) <= c.Rate {
+			return c.Rate, false
+		}
+		return rate, rate > 2*c.Rate
+	}
+	switch rate = c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate()); {
+	case 4*rate > 5*c.Rate:
+		return rate, 3*rate > 4*c.Rate
+	case c.Rate/2 >= max(rate, c.session.estimates.theirs) && !holds(c.htlcs, false, c.latest().Cut):
+		return c.Rate / 2, false
+	}
+	return c.Rate, false
+}
+
+// holds reports whether an HTLC in one direction was added by a cut. Its receiver judges it by the rate of
+// the first commitment that has it, so the rate may not fall from then on.
+func holds(htlcs []*htlc, incoming bool, at cut) bool {
+	return slices.ContainsFunc(htlcs, func(h *htlc) bool { return h.Incoming == incoming && h.addedBy(at) })
+}
+
+// FeeIsStale reports whether an idle channel should spend a round on raising its fee.
+func (c *Channel) FeeIsStale() bool {
+	if !c.Opener || c.Stage != active || !c.Online() {
+		return false
+	}
+	_, stale := c.nextRate()
+	return stale
+}
+
+// updateFee follows the market. It returns the time for which it puts that off, or the zero time.
+func (c *Channel) updateFee() (until time.Time) {
+	c.updateEstimate()
+	if !c.Opener || len(c.Fees) > 0 || c.Closing.Wanted {
+		return until
+	}
+	rate, stale := c.nextRate()
+	switch idle := c.Next.Own == c.latest().Cut.Own; {
+	case rate == c.Rate || idle && !stale || rate > c.Rate && c.room(rate).send < 0:
+		return until
+	case idle && c.selfPaid() && c.env.Now.Before(c.session.estimates.idleFrom):
+		return c.session.estimates.idleFrom
+	}
+	c.Fees = append(c.Fees, feeUpdate{Seq: c.Next.Own, Rate: rate})
+	c.Next.Own++
+	c.unsaved.round = true
+	c.send(&lnwire.UpdateFee{On: c.on(), FeeRate: rate})
+	return until
+}
+
+func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
+	before := c.view(c.nextHeld())
+	switch err := c.mayUpdate(); {
+	case err != nil:
+		return err
+	case c.Opener:
+		return errors.New("update_fee from the side that does not pay")
+	case m.FeeRate < ln.MinFeeRate || m.FeeRate > c.env.maxCommitRateOf(c.session.conn.Init):
+		return fmt.Errorf("commitment fee rate of %d sat/kw", m.FeeRate)
+	case m.FeeRate < min(before.rate, c.FeeFloor/2):
+		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, c.FeeFloor)
+	case m.FeeRate < before.rate && c.FeeFloor != 0 && holds(before.htlcs, true, c.Held.Cut):
+		return errors.New("a lower commitment fee rate while we may have to claim an HTLC")
+	case len(c.Fees) >= maxFeeUpdates:
+		return errors.New("too many fee updates")
+	}
+	c.Fees = append(c.Fees, feeUpdate{Seq: c.Next.Peer, Rate: m.FeeRate})
+	c.Next.Peer++
+	c.unsaved.round = true
+	if m.FeeRate <= before.rate {
+		return nil
+	}
+	return c.checkPeerBalance(c.view(c.nextHeld()), false)
+}

@@ -1,0 +1,61 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// An HTLC with a Fee has a second, prepaid HTLC transaction, for an owner with no coin to add to the
+// first. The other side signs all of it. With less than SIGHASH_ALL, the owner of a revoked commitment
+// could divert the fee, or have several HTLCs share one output and give the rest to a miner.
+
+// The weights of BOLT 3's HTLC transactions.
+const (
+	SuccessWeight ln.Weight = 706
+	TimeoutWeight ln.Weight = 666
+)
+
+// maxHTLCSigs is as many as fit in one message. Past it, the smallest HTLCs have no prepaid transaction.
+const maxHTLCSigs = 1020
+
+// numberPrepaid places the signatures of the prepaid transactions after the others, the largest first.
+func (t *Template) numberPrepaid() {
+	t.htlcSigs = len(t.htlcs)
+	for i := range slices.Backward(t.htlcs) {
+		if h := &t.htlcs[i]; h.fee > 0 && t.htlcSigs < maxHTLCSigs {
+			h.prepaidSig = t.htlcSigs
+			t.htlcSigs++
+		}
+	}
+}
+
+var htlcSequenceHash = doubleSHA(le.AppendUint32(nil, HTLCSequence))
+
+func (t *Template) prepaidDigest(h *htlcOutput, at wire.OutPoint) [32]byte {
+	all := covered{
+		version:   txVersion,
+		prevouts:  doubleSHA(appendOutPoint(make([]byte, 0, 36), at)),
+		sequences: htlcSequenceHash,
+		outputs:   doubleSHA(appendOutput(make([]byte, 0, 43), h.amount-h.fee, t.toOwner[:])),
+		lockTime:  h.second.lockTime,
+		hashType:  txscript.SigHashAll,
+	}
+	return all.digest(at, HTLCSequence, h.witnessScript, h.amount)
+}
+
+// PrepaidTx returns the owner's unsigned prepaid transaction for the HTLC at that output.
+func (k *Keys) PrepaidTx(h HTLC, at wire.OutPoint, delay uint16) *wire.MsgTx {
+	tx := k.HTLCTx(h, at, delay)
+	tx.TxOut[0].Value -= int64(h.Fee)
+	return tx
+}
+
+// PrepaidWitness is HTLCWitness for a prepaid transaction.
+func PrepaidWitness(witnessScript []byte, other, owner curve.Signature, preimage []byte) wire.TxWitness {
+	return htlcWitness(witnessScript, WitnessSignature(other, txscript.SigHashAll), owner, preimage)
+}
