@@ -70,7 +70,10 @@ func (c *Channel) step(o *settlement.Order) {
 		c.raise(Refusal(o, c.Alias, "it lost its place in the round"))
 		return
 	}
-	p.Step, p.Held, p.Until = o.Step, true, o.Until
+	p.Step, p.Held, p.Until = o.Step, true, time.Time{}
+	if o.Wait > 0 {
+		p.Until = c.env.Now.Add(o.Wait)
+	}
 	c.noteLeftOut("")
 	wasAbsent := p.absent
 	p.absent = false

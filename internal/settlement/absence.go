@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/mail"
 )
 
 const (
@@ -24,8 +25,8 @@ const (
 type absence struct {
 	// Reason is empty while it may only be slow.
 	Reason string
-	// Grace is set if the hub itself may have cut it off.
-	Grace time.Time
+	// grace is set if the hub itself may have cut it off.
+	grace time.Time
 }
 
 func latest(a, b time.Time) time.Time {
@@ -35,14 +36,15 @@ func latest(a, b time.Time) time.Time {
 	return b
 }
 
-// expectAll starts a step's wait for sleepers.
-func (s *settlement) expectAll() {
-	s.WaitUntil = s.c.Env.Now().Add(Silence + s.c.Wait)
-	if s.c.Wait == 0 {
-		s.WaitUntil = time.Time{}
-	} else if s.WaitsEnd.Before(s.WaitUntil) {
-		s.WaitUntil = s.WaitsEnd
-	}
+// allowWaits starts the time that sleepers may cost one transaction.
+func (s *settlement) allowWaits() { s.waitsEnd = s.c.Env.Now().Add(waitsPerOrder * s.c.Wait) }
+
+// startWakeWait starts a step's wait for sleepers.
+func (s *settlement) startWakeWait() {
+	s.waitUntil = mail.Sooner(s.c.Env.Now().Add(Silence+s.c.Wait), s.waitsEnd)
+}
+
+func (s *settlement) forgetAbsences() {
 	for _, m := range s.where(func(m *member) bool { return m.Absence != nil }) {
 		m.Absence = nil
 		s.saveMember(m)
@@ -64,8 +66,8 @@ func (s *settlement) noteAbsence(m *member, r *Report) {
 	if r.Refusal != "" {
 		m.Absence.Reason = r.Refusal
 	}
-	if r.Failover && m.Absence.Grace.IsZero() {
-		m.Absence.Grace = now.Add(failoverGrace)
+	if r.Failover && m.Absence.grace.IsZero() {
+		m.Absence.grace = now.Add(failoverGrace)
 	}
 	s.saveMember(m)
 }
@@ -77,9 +79,9 @@ func (s *settlement) wakeEnd(m *member) time.Time {
 		return time.Time{}
 	case s.FeeRate > max(s.RoundRate, s.Quoted):
 		// A further bump waits behind this round, so the operator is in a hurry.
-		return s.WaitUntil.Add(-Silence - s.c.Wait/4)
+		return s.waitUntil.Add(-Silence - s.c.Wait/4)
 	}
-	return s.WaitUntil
+	return s.waitUntil
 }
 
 // timeUp is when the step goes on without a member that has not taken it.
@@ -87,7 +89,7 @@ func (s *settlement) timeUp(m *member) time.Time {
 	if m.Absence == nil {
 		return s.deadline
 	}
-	end := latest(s.wakeEnd(m), m.Absence.Grace)
+	end := latest(s.wakeEnd(m), m.Absence.grace)
 	if m.Absence.Reason == "" {
 		return latest(end, s.deadline)
 	}
@@ -140,7 +142,7 @@ func (c *Coordinator) forewarn() (wake time.Time) {
 	c.head.Forewarned = due
 	c.saveHead()
 	for shard := range c.Shards {
-		c.Box.Send(group.Shard(shard), &Forewarn{Until: due.Add(c.Wait)})
+		c.Box.Send(group.Shard(shard), &Forewarn{Wait: due.Sub(c.Env.Now()) + c.Wait})
 	}
 	return wake
 }

@@ -18,7 +18,7 @@ type Muster struct {
 }
 
 // Forewarn has a shard wake the members that wait for the timer's next settlement.
-type Forewarn struct{ Until time.Time }
+type Forewarn struct{ Wait time.Duration }
 
 // Mustered answers Muster.
 type Mustered struct {
@@ -68,8 +68,9 @@ type Order struct {
 	TxID     chainhash.Hash `cbor:",omitzero"`
 	Tx       []byte         `cbor:",omitempty"`
 	Reason   string         `cbor:",omitempty"`
-	// Until is how long the step waits for a member that has to be woken.
-	Until time.Time `cbor:",omitzero"`
+	// Wait is how long the step waits for a member that has to be woken, and zero if none is. It is no
+	// time of day, since the shard has another clock.
+	Wait time.Duration `cbor:",omitempty"`
 	// Missed goes with End, for a member that did not come.
 	Missed bool `cbor:",omitempty"`
 }

@@ -45,7 +45,7 @@ func (c *Coordinator) admit() (wake time.Time) {
 			return cmp.Or(len(a.Released)-len(b.Released), load[a.home()]-load[b.home()])
 		})
 		c.nextRound = now.Add(time.Duration(len(s.members)) * gapPerMember)
-		s.WaitsEnd = now.Add(waitsPerOrder * c.Wait)
+		s.allowWaits()
 		if s.called() {
 			s.enter(checking)
 		} else {

@@ -60,8 +60,6 @@ type record struct {
 	FundingSince int32
 	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
 	Rounds, Failures uint32
-	// WaitUntil ends this step's wait for sleepers, and WaitsEnd all those before the next release.
-	WaitUntil, WaitsEnd time.Time `cbor:",omitzero"`
 	// Asked is set once any member may hold a signed candidate.
 	Asked    bool
 	Draft    *draft
@@ -117,6 +115,9 @@ type settlement struct {
 
 	// deadline ends the wait for members that have not reported, and limit bounds its extensions.
 	deadline, limit time.Time
+	// waitUntil ends this step's wait for sleepers, and waitsEnd all those before the next release. A new
+	// leader has another clock, so it starts both afresh.
+	waitUntil, waitsEnd time.Time
 	// stepEnd is when the last of them has had its time, sleepers included.
 	stepEnd        time.Time
 	check          *inputsChecked
@@ -158,7 +159,11 @@ func (s *settlement) present() []*member {
 }
 
 func (s *settlement) order(step Step, members []*member) {
-	o := Order{Step: step, Roll: s.Roll, Until: s.WaitUntil}
+	o := Order{Step: step, Roll: s.Roll}
+	if s.c.Wait > 0 {
+		// A member that can no longer be waited for is still woken, to hear that.
+		o.Wait = max(s.waitUntil.Sub(s.c.Env.Now()), time.Millisecond)
+	}
 	if step == Call {
 		o.FeeRate = s.Quoted
 	} else {
@@ -256,7 +261,8 @@ func (s *settlement) enter(p phase) {
 	s.Phase, s.dirty, s.check, s.deadline, s.stepEnd = p, true, nil, time.Time{}, time.Time{}
 	if step := stepOf(p); step != 0 {
 		s.startWaiting()
-		s.expectAll()
+		s.startWakeWait()
+		s.forgetAbsences()
 		s.order(step, s.present())
 	}
 }

@@ -46,8 +46,10 @@ func (c *Coordinator) loadOpen() {
 				panic(fmt.Errorf("stored transaction %v of settlement %d: %w", d.TxID, s.ID, err))
 			}
 		}
+		s.allowWaits()
 		if stepOf(s.Phase) != 0 {
 			s.startWaiting()
+			s.startWakeWait()
 		}
 	}
 }

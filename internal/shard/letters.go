@@ -40,7 +40,7 @@ func (s *shard) letter(from group.Index, body any) {
 		for _, e := range s.channels {
 			// Connected ones too: any may have been suspended.
 			if e.Waiting() && e.WorthWaking() {
-				s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: m.Until})
+				s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: s.shared.Now.Add(m.Wait)})
 			}
 		}
 	case *settlement.Order:
