@@ -56,3 +56,55 @@ averaged 6,328. The longest pause was 1,898 ms, which leaves little room.
 Each end stops a pause at 1.75 s, so 4.2 s had to be two pauses with under 500 ms between them. The hub rested 700 ms by its own clock, but a member that was
 behind got the end of one attempt together with the start of the next. A member now rests by its own clock too (398dbf7), and a test with a slow link fails without
 that. Others of the 96 were about 2.1 s, which may be Steps that came late on starved peers. That run has not been repeated, so neither reading is proved.
+
+## Splices under overload
+
+Both readings above were partly right. At c30e0fd an overloaded hub broke the fifth promise, and released no settlement at all.
+
+### Finding the delay
+
+All runs are `rush.toml --scale 0.3` with three hub processes on two cores (IFMA), one run each. A throwaway patch logged, for each worker and second, the longest
+wait in a group's queue, the longest Step, the longest wait at the gate, and the events by kind. The highest passing `load` was 0.6.
+
+The first runs had the peers on the other 6 cores of the same machine. At `load` 4 pauses reached 5,968 ms and five settlements in a row were abandoned with
+"no member is left". We took that for the hub. The log said otherwise: **the peers' queues were 1 to 19 s long,** with 7,200 nodes waiting for one worker, while the
+hub's were mostly under 1 s. Refused payers retry up to 30 times, and each retry is a call and a record. With 24 cores of their own, the hub's part showed by itself:
+
+| At the hub, `load` 3.5, 3 shards | |
+| --- | --- |
+| A Step of 512 events | 150 to 320 ms, and up to 600 |
+| The wait in the queue | 500 to 1,600 ms for some 8 s, until shedding caught up; again at each swing |
+| The wait at the gate | One or two Steps, since the worker learns of a commit only between them |
+
+So there were three causes. A splice's message waited behind every payment in one queue, at each of its dozen hops. A deadline could be acted on only between long
+Steps, so 1.75 s became over 2. And nodes that share a worker waited in one queue, whatever their deadlines.
+
+### What was built
+
+1. **An intake in the shard** (`shard/intake.go`). The shard takes every event at once, but reads only a quota of messages and letters in a Step. The quota follows the
+   time that the last Step took. Peers with a pause or a round under way go first, the coordinator's letters never wait, and a quarter of each quota is kept for the rest.
+2. **Groups that are mid-splice go first** on their worker, for half of its events (`group.Hurried`).
+3. **A pause ends earlier** by as much as Steps have lately been late, up to 0.5 s. That is the only limit that changed, and it became stricter.
+
+A second, urgent queue in the core was the first idea. It was not built: a link's messages must stay in order, and a peer becomes urgent while older messages of its
+own are still in the ordinary queue. In the shard they are one list for each peer, so that costs nothing.
+
+| Code | Shards | `load` | Longest pause | Order to broadcast, first candidate | Successes a second |
+| --- | --- | --- | --- | --- | --- |
+| c30e0fd | 3 | 1.4 | 1,877 ms | 16.7 s, and a member was left out | 2,891 |
+| c30e0fd | 3 | 3.5 | 1,731 | 11.0 s | 3,811 |
+| 1, aiming at Steps of 60 ms | 3 | 3.5 | 636 | 2.4 s | 3,585 |
+| Just before 1 | 48 | 3.5 | 1,855 | 16.9 s | 2,730 |
+| 1, 60 ms | 48 | 3.5 | 610 | 4.5 s | 2,112 |
+| 1, 120 ms | 48 | 3.5 | 740 | 5.8 s | 2,438 |
+| 1, 60 ms | 48 | 7 | 645 | 4.4 s | 1,114 |
+| 1, 120 ms | 48 | 7 | **2,412** | 5.8 s | 2,078 |
+| 1 to 3, 120 ms (168b22b) | 48 | 3.5 | 1,250 | 9.2 s | 2,812 |
+| 1 to 3, 120 ms | 48 | 7 | 1,548 | 2.8 s | 1,230 |
+| 1 to 3, `harbor.toml` | 48 | 6 | 1,982 | 10 to 14 s | 1,803 |
+
+Short Steps cost throughput where there are many shards, because each Step sends a packet to most of the others. So we kept 120 ms. The two values differ by one
+constant, and only 120 was committed. The run with 2,412 ms had peers' queues of 1.2 s, which led to 2 and 3. Those two were not run apart; the test
+of 3 gives a pause of 2,125 ms without it. The runs were on different virtual machines, and swing widely, so only the large differences mean anything.
+
+Still wrong: the share swings between 1 and under 0.01, and an overloaded hub of 48 shards serves well under what it could.
