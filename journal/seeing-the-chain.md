@@ -52,6 +52,8 @@ moves a deadline or delays a close: only the server's own headers do, and only w
   machine blind for ever. Groups now register their waits. The same dead reader made every turn of the client fail, which cut it to one block a poll.
 - *Hold events if the group is behind when the step begins.* A reorg's first block takes the group back, in the middle of a step. An existing test
   caught a held invoice being refused there. The check is now made for each event.
+- *Give up the leads when blind.* A handover takes 2.5 s from there, and in `gray.toml` the machine refused 238 payments meanwhile, which failed the run.
+  A machine now calls itself unfit 3.5 s before it would be blind, and the two graces grew from 2 s and 3 s to 4 s to make room. The same run then refused none for that.
 - *`initialblockdownload` means syncing.* On a test chain it also means a start on a tip that is a day old. That one case is excused. This is from
   bitcoind's documented behaviour, and was not run against it.
 

@@ -14,12 +14,14 @@ import (
 // journal/seeing-the-chain.md has the reasons for these.
 const (
 	// A server is silent once its calls have failed for failingFor, or one has gone unanswered for hangingFor.
-	failingFor = 2 * time.Second
+	failingFor = 4 * time.Second
 	hangingFor = 10 * time.Second
 	// maxLag blocks may be missing, since servers never hear of one at the same moment.
 	maxLag = FinalDepth - 1
 	// catchUpTime is what our server has to fetch the blocks that others have.
-	catchUpTime = 3 * time.Second
+	catchUpTime = 4 * time.Second
+	// warning is how long before those are up that a doubt is told: time for a machine's leads to leave it.
+	warning = 3500 * time.Millisecond
 	// syncStall without a block means that a syncing server is not on its way to its headers.
 	syncStall = 30 * time.Second
 	// suspendedAfter is how late a Beat must be to show that the process was not running.
@@ -213,6 +215,20 @@ func (l *Lookout) Sight(now time.Time) Sight {
 		s.Coming = l.report.Headers
 	}
 	return s
+}
+
+// Doubt says why the Source is blind, or will be in a few seconds unless its server recovers. It is
+// empty if neither.
+func (l *Lookout) Doubt(now time.Time) string {
+	if l == nil {
+		return ""
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.checkBeat(now)
+	_, reason := l.judge(now)
+	_, soon := l.judge(now.Add(warning))
+	return cmp.Or(reason, soon)
 }
 
 func (l *Lookout) judge(now time.Time) (Blindness, string) {

@@ -44,8 +44,10 @@ func TestAServerIsSilentOnlyAfterAWhile(t *testing.T) {
 	require.Empty(t, w.Sight(w.now.Add(9*time.Second)).Blind)
 	require.Equal(t, chain.Silent, w.Sight(w.now.Add(10*time.Second)).Blind)
 	w.Failed(errors.New("refused"))
-	require.Empty(t, w.Sight(w.now.Add(time.Second)).Blind)
-	require.Equal(t, chain.Silent, w.Sight(w.now.Add(2*time.Second)).Blind)
+	require.Empty(t, w.Doubt(w.now))
+	require.Contains(t, w.Doubt(w.now.Add(time.Second)), "refused")
+	require.Empty(t, w.Sight(w.now.Add(3*time.Second)).Blind)
+	require.Equal(t, chain.Silent, w.Sight(w.now.Add(4*time.Second)).Blind)
 	w.mine(7, time.Minute)
 	require.Equal(t, chain.Sight{Missed: 107}, w.Sight(w.now))
 }
@@ -106,8 +108,11 @@ func TestAServerMayTrailAWitnessButNotStop(t *testing.T) {
 	for range 100 {
 		w.Witness(w.now, "machine 1", w.report.Height+10)
 		w.mine(5, 250*time.Millisecond)
-		require.Empty(t, w.blind())
+		require.Empty(t, w.Doubt(w.now))
 	}
+	w.poll(time.Second)
+	require.NotEmpty(t, w.Doubt(w.now), "in time for the leads to move")
+	require.Empty(t, w.blind())
 	w.poll(3 * time.Second)
 	require.Equal(t, "the chain server is at block 600, and machine 1 at 605", w.Sight(w.now).Reason)
 	w.mine(3, time.Second)
@@ -118,7 +123,7 @@ func TestPeersAreBelievedOnlyTogetherAndNotForLong(t *testing.T) {
 	w := newWatch(&chain.Lookout{Quorum: 2})
 	say := func(peer byte, height int32) chain.Blindness {
 		w.Hearsay(w.now, ln.NodeID{peer}, height)
-		w.poll(3 * time.Second)
+		w.poll(4 * time.Second)
 		return w.blind()
 	}
 	require.Empty(t, say(1, 900))

@@ -16,7 +16,7 @@ const compareEvery = 250 * time.Millisecond
 func (n *Node) Sight() chain.Sight { return n.cfg.Chain.Lookout().Sight(time.Now()) }
 
 // compareViews has a machine measure its chain server against those of the others, and give up its leads
-// while it is blind.
+// before it would have to refuse payments.
 func (n *Node) compareViews(ctx context.Context) {
 	host, ticker := n.cfg.Host, time.NewTicker(compareEvery)
 	defer ticker.Stop()
@@ -25,7 +25,7 @@ func (n *Node) compareViews(ctx context.Context) {
 		for machine, height := range host.Heights() {
 			n.cfg.Chain.Lookout().Witness(time.Now(), fmt.Sprint("machine ", machine), height)
 		}
-		host.SetUnfit(n.Sight().Reason)
+		host.SetUnfit(n.cfg.Chain.Lookout().Doubt(time.Now()))
 		select {
 		case <-ctx.Done():
 			return

@@ -122,7 +122,7 @@ func TestAServerThatTrailsTheChainIsFoundOut(t *testing.T) {
 	for i := range 30 {
 		w.Mine(1)
 		w.hub.Reveal()
-		if w.Advance(3 * time.Second); i >= 5 {
+		if w.Advance(3 * time.Second); i >= 6 {
 			require.Equal(t, chain.Behind, w.hub.Sight().Blind)
 		}
 	}
