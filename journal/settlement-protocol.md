@@ -51,7 +51,8 @@ member's own weight is just as fixed once it has answered, and charges eight inp
 
 **The hub does not store a member's request.** Only a connected member can answer a roll call, and it stores the request
 anyway, so it repeats it on each connection. Two stored copies could disagree. The price is a muster: the coordinator asks
-the shards who is waiting, 300 ms after the order so that a request made just before it has arrived.
+the shards who is waiting, 300 ms after the order so that a request made just before it has arrived. This was wrong for phones, which are seldom connected:
+[sleeping members](sleeping-members.md) reverses it.
 
 **An objection to a draft is not a dropout.** As first written, a member that refused a draft was left out. But when one member
 double-spends, it is the other 299 who see a spent input and refuse. Now the hub looks at the inputs again, drops whoever is
@@ -77,4 +78,4 @@ the wait for stragglers.
 **A failover looked like nine dropouts.** Killing one hub machine 350 to 650 ms after the order left 9 of 24 well-behaved members out,
 because their shards had new leaders and no connections yet. They would have waited an hour for our fault. A refusal from a shard that is
 under 10 s old now says so, and the coordinator waits 2 s and calls the roll again, up to three times. Waiting whenever a member is offline
-was rejected: with 300 phones, nearly every round would wait.
+was rejected: with 300 phones, nearly every round would wait. That too has since given way to [waking them](sleeping-members.md).
