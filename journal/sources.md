@@ -57,7 +57,8 @@ adds hundreds that are dust in its commitment and not in ours. Ours cannot relay
 each `update_add_htlc` would not do: when the peer is the opener, it can drain itself while our HTLCs are unacknowledged. Honest
 ends can cross like that too. The test does it with 200 payments against one, and got 7,670 sat for 8,879 vB. They now stay
 disconnected until an HTLC expires and the channel closes. That takes about 35 unseen HTLCs at the least reserve and fee rate, and
-230 on a channel of a million. We chose that over failing the new HTLCs, since the money at risk is in the old ones.
+230 on a channel of a million. We chose that over failing the new HTLCs, since the money at risk is in the old ones. It did happen,
+and [is mended](crossing-updates.md).
 
 **3** was known, and listed only in this journal. The client now keeps what a full mempool refused, and sends a package when
 a child of one is refused for a missing input. Passing pairs through `chain.Source` would have been more direct, but the child often

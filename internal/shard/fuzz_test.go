@@ -240,7 +240,7 @@ var kinds = []lnwire.Message{
 	&lnwire.TxAckRBF{}, &lnwire.TxAbort{}, &lnwire.SpliceRequest{}, &lnwire.SpliceCancel{}, &lnwire.RollCall{}, &lnwire.RollAnswer{},
 	&lnwire.RollEnd{}, &lnwire.Draft{}, &lnwire.DraftAck{}, &lnwire.AttemptStart{}, &lnwire.AttemptQuiet{}, &lnwire.AttemptSigned{},
 	&lnwire.AttemptAbort{}, &lnwire.AskSignatures{}, &lnwire.CandidateSent{}, &lnwire.CandidateDead{},
-	&lnwire.Shutdown{}, &lnwire.ClosingSigned{}, &lnwire.ChannelUpdate{}, &lnwire.Error{}, &lnwire.Warning{},
+	&lnwire.Shutdown{}, &lnwire.ClosingSigned{}, &lnwire.ChannelUpdate{}, &lnwire.Error{}, &lnwire.Warning{}, &lnwire.ChannelReset{},
 }
 
 // fill gives v a value. Ids, keys, signatures and byte strings come from real traffic, since random
