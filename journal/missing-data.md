@@ -28,7 +28,8 @@ A log that was cut short is byte for byte one whose last write was torn. The opt
 | Size each segment in advance, so that any cut shows | It needs writes in place, which the file layer's stand-ins refuse, since the log promises never to make them |
 | Append the length to a second file after each flush, without flushing that | Chosen. It is exact after a kill, and after a power cut short by what the kernel had not written back |
 
-That is one more `write` of 12 bytes for each flush on a node of one machine. RECEIPTCOST A replica pays nothing: it takes its log for an old one at every start anyway.
+That is one more `write` of 12 bytes for each flush on a node of one machine. In `BenchmarkRecord` it added no allocation, and its CPU time was
+lost in the noise of a busy host: 466 to 607 us a flush with it, and 509 to 545 without. Without it the test below starts with no keys. A replica pays nothing: it takes its log for an old one at every start anyway.
 
 ## What was not obvious
 

@@ -44,6 +44,7 @@ func TestAPhoneThatLostFilesSaysHowToRecover(t *testing.T) {
 	for _, pattern := range []string{"records/log/*.log", "records/log", "records/FORMAT", "identity.toml"} {
 		refusesWithout(t, m, pattern, "spliced init --restore")
 	}
+	refusesWithout(t, m, "records/[Fls]*", "spliced init --restore") // all but the lock
 	clitest.Start(m)
 	w.Mine(1, m)
 	require.EqualValues(t, 300_000, clitest.Answer[pb.GetBalanceResponse](m, "balance").Wallet.SpendableSat)

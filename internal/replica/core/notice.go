@@ -21,6 +21,8 @@ const (
 	horizonTicks = 10
 	// loadTicks is the time over which a group's load is averaged.
 	loadTicks = 256
+	// stalledTicks is how long a commit may take before the group counts as blocked.
+	stalledTicks = 200
 )
 
 // measure runs on followers too, so that a new leader has the figures at once.
@@ -30,7 +32,13 @@ func (s *seat) measure() {
 	}
 	s.load += (s.written*int(time.Second/tickEvery) - s.load) / loadTicks
 	s.written = 0
+	if s.reign != nil && s.applied < s.log.lastIndex() {
+		s.reign.stalled++
+	}
 }
+
+// stalled reports whether this replica leads, and its members answer but store nothing.
+func (s *seat) stalled() bool { return s.reign != nil && s.reign.stalled > stalledTicks }
 
 func (s *seat) raiseFloor(floor uint64) {
 	s.floor = max(s.floor, floor)

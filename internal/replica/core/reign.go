@@ -19,6 +19,7 @@ type reign struct {
 	replica *replica
 	term    uint64
 	since   int // the tick at which it began
+	stalled int // ticks for which its next entry has waited to be committed
 	// begun says that all earlier leaders' entries are applied. From then on the App is ready for
 	// Steps, except during a handover.
 	begun, ready bool
@@ -84,6 +85,7 @@ func (g *reign) begin() {
 
 // applied is told of each entry as the replica applies it.
 func (g *reign) applied(e *raftpb.Entry) {
+	g.stalled = 0
 	switch {
 	case !g.begun:
 		if e.GetTerm() == g.term {

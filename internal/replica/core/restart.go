@@ -230,7 +230,9 @@ func (c *Core) Override(id GroupID) bool {
 		return false
 	}
 	s := r.seat
-	if s.advance(); s.polling == nil && (s.node == nil || s.stranded() == "") {
+	s.advance()
+	needsSidelined := s.node != nil && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
+	if s.polling == nil && !needsSidelined {
 		return false
 	}
 	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)

@@ -168,6 +168,22 @@ func TestASidelinedMachineCannotStandInUntilTheOperatorActs(t *testing.T) {
 	}
 }
 
+func TestAHungDiskBesideASidelinedMachineIsReported(t *testing.T) {
+	w := running(t, 1, 1)
+	leader := w.machines[0]
+	w.machines[2].crash()
+	w.sideline(2)
+	require.False(t, leader.life.core.Override(w.groups[0].id), "it is not waiting")
+	w.machines[1].flush = time.Hour
+	w.machines[2].start()
+	require.False(t, w.reads(0, 15*time.Second))
+	require.True(t, leader.status().Blocked)
+
+	require.True(t, leader.life.core.Override(w.groups[0].id))
+	require.True(t, w.reads(0, time.Second))
+	require.False(t, leader.status().Blocked)
+}
+
 func TestTwoDisksFromTheTimeOfASidelineWaitIfTheThirdKnowsBetter(t *testing.T) {
 	w := running(t, 1, 1)
 	w.isolate(2)

@@ -35,8 +35,8 @@ type Status struct {
 	Load   int
 	// Reason says what the group waits for on this machine. It is empty if all is well.
 	Reason string
-	// Blocked says that the group has no leader, and that this machine knows no safe way to one without
-	// a machine that is silent, or the operator.
+	// Blocked says that the group has stopped, and that this machine knows no safe way on without a
+	// machine or disk that is silent, or the operator.
 	Blocked bool
 }
 
@@ -69,6 +69,9 @@ func (r *replica) status() Status {
 	switch {
 	case r.reign != nil:
 		status.Role = Leader
+		if s != nil && s.stalled() {
+			status.Reason, status.Blocked = "nothing is committed: two machines that are not sidelined must have disks that answer", true
+		}
 	case s == nil || !s.member():
 		status.Role = Elsewhere
 	case s.polling != nil:
