@@ -71,6 +71,10 @@ Random faults missed five. Their directed tests check that the rule is followed;
 with 32 groups, and 97 to 115 against 104 to 113 with 512. Allocations were the same. An idle group sends 50 packets a second on 3
 machines and 155 on 24.
 
+**A later sweep failed in 1 seed of 1,000.** A machine gave up its seat, erased its copy and was asked back, all in one term. An acknowledgement from
+its first time in the group then arrived 3 s late, and the leader promoted it with nothing on its disk. No record was lost, but one wiped disk later the group waited
+for the operator. A learner's packets now count only if they bear the current crew (`TestAcknowledgementsFromAnEarlierSeatPromoteNobody`).
+
 ## Telling peers
 
 A list in `init` would never reach a merchant that stays connected while the other machines are replaced, so it is a message, sent again at each change.

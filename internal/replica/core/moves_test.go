@@ -224,6 +224,31 @@ func TestARemovedMachineIsNotListenedTo(t *testing.T) {
 	require.Equal(t, s.Term, w.machines[0].status().Term)
 }
 
+// Machine 2 gives up its seat, erases its copy, and is asked back while it is out of reach.
+func TestAcknowledgementsFromAnEarlierSeatPromoteNobody(t *testing.T) {
+	w := running(t, 1, 1)
+	w.add()
+	var late []func()
+	w.intercept = func(from, to int, packet []byte) bool {
+		if from == 2 && core.UnpackRaft(packet) != nil {
+			late = append(late, func() { w.deliver(from, to, packet) })
+		}
+		return false
+	}
+	w.run(time.Second, nil)
+	w.steer(core.MoveSeat, 2, 3)
+	require.True(t, w.run(2*time.Second, func() bool { return !w.groups[0].crew.Has(2) }))
+	w.isolate(2)
+	w.intercept = nil
+	w.machines[0].life.core.Steer(core.Wish{Epoch: 3, Kind: core.MoveSeat, From: 1, To: 2})
+	require.True(t, w.run(time.Second, func() bool { return w.groups[0].crew.Moving() }))
+	for _, deliver := range late {
+		deliver()
+	}
+	w.run(time.Second, nil)
+	require.EqualValues(t, 4, w.groups[0].crew.Epoch, "it is still learning")
+}
+
 // The newcomer has a vote, and with the leader and the old seat has committed records. It then loses
 // its disk, and hears only from a machine that knows nothing of this.
 func TestANewcomerThatHasVotedWaitsForAll(t *testing.T) {

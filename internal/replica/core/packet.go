@@ -141,12 +141,17 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 	if err := r.seat.hear(body[end:]); err != nil {
 		return err
 	}
+	if crew := r.seat.crew; kind == raftPacket && crew.learning() && from == crew.In && stampEpoch(body[end:]) < crew.Epoch {
+		return nil // It may be from an earlier time in the group, and acknowledge what has since been erased.
+	}
 	return r.seat.receive(from, kind, body[:end])
 }
 
+func stampEpoch(stamp []byte) uint32 { return binary.BigEndian.Uint32(stamp) }
+
 // hear takes the stamp on a packet.
 func (s *seat) hear(stamp []byte) error {
-	if binary.BigEndian.Uint32(stamp) <= s.crew.Epoch {
+	if stampEpoch(stamp) <= s.crew.Epoch {
 		return nil
 	}
 	s.advance()
