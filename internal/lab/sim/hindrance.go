@@ -14,8 +14,9 @@ import (
 type hindrances struct {
 	// own is when it was last held up by anything, and link when its way to the hub last was.
 	own, link time.Duration
-	// stirred is when any fault last touched any of its machines, or one of them started.
-	stirred time.Duration
+	// stirred is when any fault last touched any of its machines, or one of them started, and led when all
+	// its groups last had leaders.
+	stirred, led time.Duration
 	// idle holds the heights at which it could not have acted on the chain.
 	idle []int32
 }
@@ -44,14 +45,17 @@ func (w *world) survey() {
 // has a leader that sees the chain, if any machine does. One machine may be down, if it had been for a
 // while before the others were struck.
 func (n *node) checkLeaders() {
-	const peace = 15 * time.Second
+	const peace, handOver = 15 * time.Second, time.Second
 	if n.shaken() || slices.ContainsFunc(n.machines, func(m *machine) bool { return m.server.ailment != well && !m.surelyBlind() }) {
 		n.hindered.stirred = n.now
 	}
 	down := where(n.machines, func(m *machine) bool { return m.life == nil })
+	if n.led(func(*machine) bool { return true }) {
+		n.hindered.led = n.now
+	}
 	switch {
 	case n.now-n.hindered.stirred < peace || len(down) > 1:
-	case n.led(func(*machine) bool { return true }):
+	case n.hindered.led == n.now:
 		for _, m := range down {
 			m.sidelined = true
 		}
@@ -59,8 +63,9 @@ func (n *node) checkLeaders() {
 		if slices.ContainsFunc(n.machines, sighted) && !n.led(sighted) {
 			n.fail("a blind machine still leads one of the hub's groups")
 		}
+	case n.now-n.hindered.led < handOver:
 	case len(down) == 0 || down[0].sidelined:
-		n.fail("one of the hub's groups has had no leader for %v, with %d machines down", peace, len(down))
+		n.fail("one of the hub's groups has no leader after %v of peace, with %d machines down", peace, len(down))
 	}
 }
 

@@ -87,12 +87,18 @@ func (w *world) populate() {
 	w.hub.settleEvery, w.hub.maxMembers = pick(w, 0, 0, 9*time.Second), pick(w, 0, 0, 2)
 	w.hub.settleWait = pick(w, 0, 20*time.Second, 20*time.Second)
 	w.hub.holdFor = 10 * time.Second * time.Duration(w.hub.ring.NodeID()[1]%3)
+	// Waiting out a delay is much of a run's cost, and a long storm ends in many.
+	var phones shard.Deadlines
+	switch {
+	case w.oneIn(12):
+		phones = shard.PhoneDeadlines
+	case w.long:
+		phones.Punish, w.hub.deadlines.Punish = 288, 288
+	}
 	for i := range 3 + w.rand.IntN(2) {
 		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
-		if w.oneIn(8) { // their long delay makes a run long
-			n.deadlines = shard.PhoneDeadlines
-		}
+		n.deadlines = phones
 		n.coinless = w.has("no-coin") && (w.long && w.oneIn(2) || w.oneIn(8))
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,13 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 )
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // a run keeps little and allocates much
+	m.Run()
+}
+
 func TestSeedsKeepThePromises(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(200)
 	if testing.Short() || raceEnabled {
 		seeds = 12
@@ -39,6 +46,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	digests := map[uint64]bool{}
 	for seed := range uint64(3) {
 		var first, second bytes.Buffer
@@ -53,6 +61,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestFaultsCanBeLeftOut(t *testing.T) {
+	t.Parallel()
 	r := Run(1, Options{Without: Faults()})
 	require.NoError(t, r.Err)
 	require.Zero(t, r.Counts["crashes"]+r.Counts["reorgs"]+r.Counts["disconnections"])
@@ -61,6 +70,7 @@ func TestFaultsCanBeLeftOut(t *testing.T) {
 
 // Each of these breaks an assumption behind the promises, and a check must say so.
 func TestTheChecksCanFail(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sabotage func(*world)
 		want     string
