@@ -37,7 +37,7 @@ func (w *world) nextBlock() {
 
 func (w *world) noteBlock(b *chain.Block) {
 	w.note(b.Hash[:])
-	w.minedAt[b.Height] = w.now
+	w.minedAt[b.Height], w.market[b.Height] = w.now, w.chain.FeeRate()
 	w.surveyBlock(b.Height)
 	if w.Trace != nil {
 		var ids []string

@@ -62,12 +62,7 @@ func Faults() (names []string) {
 	return append(names, "sleeping-members", "no-coin", "long-storm")
 }
 
-// unmended lists the kinds that find faults which the node still has.
-var unmended = []string{"drain", "no-coin", "sleeping-members"}
-
-func (w *world) has(fault string) bool {
-	return !slices.Contains(w.Without, fault) && !slices.Contains(unmended, fault)
-}
+func (w *world) has(fault string) bool { return !slices.Contains(w.Without, fault) }
 
 // tripwire strikes when a message of one of its types leaves. The windows in which a fault is most
 // telling last milliseconds, and chance alone would seldom hit them.

@@ -44,8 +44,11 @@ func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
 
 func (k *link) Init() *lnwire.Init {
 	features := lnwire.Offered()
-	if k.standard || k.other.standard {
+	if k.older || k.other.older {
 		features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
+		if !k.standard && !k.other.standard {
+			features = features.Offer(lnwire.Settlements)
+		}
 	}
 	return &lnwire.Init{Features: features, Coordinator: k.other.node == k.hub}
 }

@@ -33,19 +33,20 @@ type node struct {
 	histories []*history // by group
 	waiting   []*request // and some that have been answered since
 
-	// standard makes it a peer that knows only BOLT 2's splices.
-	standard      bool
-	holdFor       time.Duration
-	deadlines     shard.Deadlines
-	settleEvery   time.Duration
-	settleWait    time.Duration
-	anchorReserve ln.Sat
-	maxMembers    int
-	latency       time.Duration // one way, to the hub
-	sluggish      time.Duration // the longest that an input waits for a turn
-	deposited     ln.Sat
-	birth         int32                  // set once it is restored from its seed
-	addresses     map[string]wallet.Coin // by script, derived when it first double-spends
+	// standard makes it a peer that knows only BOLT 2's splices. An older one, which every standard one
+	// is, has none of our features but settlements.
+	standard, older bool
+	holdFor         time.Duration
+	deadlines       shard.Deadlines
+	settleEvery     time.Duration
+	settleWait      time.Duration
+	anchorReserve   ln.Sat
+	maxMembers      int
+	latency         time.Duration // one way, to the hub
+	sluggish        time.Duration // the longest that an input waits for a turn
+	deposited       ln.Sat
+	birth           int32                  // set once it is restored from its seed
+	addresses       map[string]wallet.Coin // by script, derived when it first double-spends
 
 	// A liar's node is the real one, with its messages changed on their way. An amnesiac has lost
 	// flushed writes. The promises are made to neither.
@@ -99,7 +100,10 @@ func (w *world) populate() {
 		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
 		n.deadlines = phones
-		n.coinless = w.has("no-coin") && (w.long && w.oneIn(2) || w.oneIn(8))
+		n.older = n.standard || w.oneIn(6)
+		if w.has("no-coin") && !n.older && (w.long && w.oneIn(2) || w.oneIn(8)) {
+			n.coinless, n.anchorReserve = true, 0
+		}
 	}
 }
 
@@ -130,7 +134,7 @@ func (l *life) app(index group.Index) group.Start {
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
 		Coordinator: hub, Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
-		SettleEvery: l.settleEvery, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved,
+		SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved,
 	})
 }
 

@@ -252,5 +252,25 @@ func (e *end) sheet() sheet {
 // payeeWasAway reports whether the payee could not have enforced its claim before the HTLC expired.
 func (p *payment) payeeWasAway() bool {
 	payee, expiry := p.to.node, p.to.other().offered[p.order.Hash].expiry
-	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3
+	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3 || payee.coinless && p.outbid(expiry)
+}
+
+// outbid reports whether the market has left behind the fees that were signed for a payee with no coin:
+// twice the market's rate at the time, and 5 sat/vB at least for a payment that can afford that.
+func (p *payment) outbid(expiry int32) bool {
+	market := p.to.market
+	signed := 2 * market[p.height]
+	for height := p.height; height <= expiry; height++ {
+		signed = min(signed, 2*market[height])
+	}
+	if p.order.Amount.Sat() >= 10_000 {
+		signed = max(signed, 1250)
+	}
+	dear := 0
+	for height := expiry - claimAhead; height <= expiry; height++ {
+		if market[height] > signed {
+			dear++
+		}
+	}
+	return dear > claimAhead/3
 }

@@ -43,6 +43,7 @@ type world struct {
 	// blockGap is the mean time between the storm's blocks.
 	blockGap time.Duration
 	minedAt  map[int32]time.Duration
+	market   map[int32]ln.FeeRate // when each block was mined
 
 	// What has been seen from outside the nodes.
 	channels   []*channel
@@ -68,7 +69,7 @@ type world struct {
 func newWorld(seed uint64, options Options) *world {
 	return &world{
 		Options: options, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
-		counts: map[string]int{}, chain: simchain.New(epoch), minedAt: map[int32]time.Duration{}, byHash: map[ln.Hash]*payment{},
+		counts: map[string]int{}, chain: simchain.New(epoch), market: map[int32]ln.FeeRate{}, minedAt: map[int32]time.Duration{}, byHash: map[ln.Hash]*payment{},
 		byID: map[ln.ChannelID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
 		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{},
 	}
