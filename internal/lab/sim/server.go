@@ -67,7 +67,7 @@ func (m *machine) sicken(a ailment, d time.Duration, lag int32) {
 func (m *machine) cure() {
 	if m.server.ailment != well {
 		m.say(m, "has its chain server back")
-		m.server = server{}
+		m.server, m.hindered.stirred = server{}, m.now
 	}
 }
 
