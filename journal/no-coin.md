@@ -61,7 +61,9 @@ on each candidate and after each retransmission, and can only refuse by stopping
 Every commitment that holds the HTLC then has the same list of signatures, and batches, `attempt_signed`, standard splices, retransmission and the
 stored record needed no change. The price is that a held payment keeps the fee of the day it arrived.
 
-The fee is three times the market, so a coin is tried first: it pays the market's rate, and can be raised.
+The fee is three times the market, so a coin is tried first: it pays the market's rate, and can be raised. At first any coin was. A phone with
+2,500 sat then did worse than one with none: its batch stuck at the next rise, and no single prepaid claim could replace it. Coins must now cover
+what the prepaid claims would pay together.
 
 **Timeouts** of our own payments have no deadline, and the phone's own balance pays for them after its delay. So only a payment of 100,000 sat or more
 asks for a prepaid one, or one that leaves less than that to spend. That is 0.04 signatures a payment.

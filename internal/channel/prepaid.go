@@ -15,8 +15,8 @@ const (
 	// claimMargin is how far the market may rise before a prepaid transaction falls behind it.
 	claimMargin = 3
 	// minClaimRate, 10 sat/vB, and a peer's estimate may take up to 1/modestShare of an HTLC. Our own estimate may take half.
-	minClaimRate ln.FeeRate = 2500
-	modestShare             = 10
+	minClaimRate = maxCommitRate
+	modestShare  = 10
 	// A timeout may pay more than minClaimRate only out of 1/timeoutShare of its HTLC.
 	timeoutShare = 50
 	// largeSum is the least that is worth a signature on a timeout, and a balance that can pay for smaller ones.

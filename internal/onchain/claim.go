@@ -105,7 +105,7 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 		alone := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
 		tx.AddTxIn(alone.TxIn[0])
 		tx.AddTxOut(alone.TxOut[0])
-		q.weight += s.weight()
+		q.weight, q.prepaid = q.weight+s.weight(), q.prepaid+s.Terms.Fee
 		q.add(s.Amount, s.deadline, t.Height)
 	}
 	if _, started := t.state.Bids[q.id]; !started && p.Use == forSuccesses {

@@ -95,7 +95,8 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *commit.Hasher {
 		return nil
 	}
 	coins, total, enough := t.gather(q, surplus)
-	if len(coins) == 0 {
+	// Coins that cannot match the prepaid claims would only keep those out of the mempool.
+	if len(coins) == 0 || total < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
 	next := t.nextBid(q, q.weightWith(len(coins)), total-commit.DustLimit(t.snap.Sweep))
@@ -131,7 +132,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 	}
 	for {
 		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
-		lacks := next.Fee + commit.DustLimit(t.snap.Sweep) - total
+		lacks := max(next.Fee, q.prepaid) + commit.DustLimit(t.snap.Sweep) - total
 		if next.Fee == 0 || lacks <= 0 {
 			return coins, total, true
 		}

@@ -48,6 +48,8 @@ type quote struct {
 	claims int
 	// limit is the budget of all that it recovers. due is how much of that the deadlines call for.
 	limit, due ln.Sat
+	// prepaid is what the same claims would pay with no coin.
+	prepaid ln.Sat
 
 	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
 	parentWeight       ln.Weight

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/commit"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -108,7 +107,7 @@ func TestPrepaidClaimsSurviveSplicesAndRestarts(t *testing.T) {
 			if mode == op.SpliceNow {
 				w.payee.Far.Request(spliced, mode)
 			} else {
-				rig.Ask[op.Splice](w.payee.Node, &op.RequestSplice{Key: w.Key(), Channel: w.payee.Alias, Amount: -10_000, Script: commit.KeyOutput(curve.Point(w.hub.ID)), Mode: mode})
+				rig.Ask[op.Splice](w.payee.Node, &op.RequestSplice{Key: w.Key(), Channel: w.payee.Alias, Amount: -10_000, Script: commit.KeyOutput(w.hub.ID), Mode: mode})
 				w.settle()
 			}
 			w.Run()
@@ -133,6 +132,24 @@ func TestAPhoneWhoseCoinsGoKeepsWhatItWasPaid(t *testing.T) {
 	w.Mine(3)
 	w.opening[w.payee.Node] = w.worth(w.payee.Node)
 	w.outlast(all, expiry)
+}
+
+// A batch that the coin could pay for only at today's rate would keep the prepaid claims out of the mempool.
+func TestASmallCoinDoesNotStandInTheWayOfPrepaidClaims(t *testing.T) {
+	t.Parallel()
+	w := coinless(t, ln.MinFeeRate)
+	w.Fund([]*rig.Node{w.payee.Node}, 2500)
+	all, _ := w.holdFour()
+	w.payee.Wire.Cut()
+	w.hub.Stop()
+	for _, p := range all {
+		p.Settle()
+	}
+	w.forceClose(w.payee)
+	w.Mine(1)
+	w.Chain.SetFeeRate(2000)
+	w.Mine(5)
+	require.False(t, w.Chain.Output(w.outputOf(w.closedBy(w.payee), stake)).Unspent)
 }
 
 func TestACoinThatComesLateOutbidsThePrepaidClaims(t *testing.T) {

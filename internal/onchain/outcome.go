@@ -61,7 +61,7 @@ func (t *turn) reportOffered(index int, o *output) {
 	kind := t.state.Close.Kind
 	trimmed := o == nil && (kind == Ours || kind == Theirs) && slices.Contains(t.snap.Ours.HTLCs, index)
 	switch failed := t.failed(h, o); {
-	case p.Preimage != nil || failed && !(h.Own && trimmed):
+	case p.Preimage != nil || failed && (!h.Own || !trimmed):
 		p.Reported = true
 	case p.Undecided || !failed && !t.hopeless(h):
 		return
