@@ -42,7 +42,7 @@ cascade can follow the default wait, if phones are suspended at this rate and se
 allowance had run out; e6ac1ee does, so that they hear of it.
 
 On real processes, `pockets.toml --scale 0.065 --load 0.3` passed on a busy host: 300 members in one transaction 17 s after the order, and in the bump 20 s after
-its own.
+its own. So did `harbor.toml` at that size: the two bumps that its five vanished members hold up went out 16 s and 18 s after the first was ordered.
 
 ## The bounds
 

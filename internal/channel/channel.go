@@ -327,7 +327,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	if c.Stage == active {
 		c.announceFates()
-		wake = mail.Sooner(c.expireSettlement(), c.remind())
+		wake = c.expireSettlement()
 	}
 	if c.Stage == active && c.Online() {
 		c.announcePolicy()
@@ -347,6 +347,9 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	if c.Request != nil && c.Stage == active {
 		wake = mail.Sooner(wake, c.reviewRequest())
+	}
+	if c.Stage == active {
+		wake = mail.Sooner(wake, c.remind())
 	}
 	wake = mail.Sooner(wake, c.announceRequest())
 	if c.Stage == onChain {

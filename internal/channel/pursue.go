@@ -144,16 +144,15 @@ func (c *Channel) reportAbsent(reason string) {
 	c.raise(&settlement.Report{Step: p.Step, Roll: p.Roll, Channel: c.Alias, TxID: p.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
 }
 
-// reminder paces the wakes of a peer that must announce a lock or a death.
+// reminder paces the wakes of a peer that a splice waits for.
 type reminder struct {
 	at  time.Time
 	gap time.Duration
 }
 
-// remind wakes a peer without whose word a splice that the chain has decided cannot end.
+// remind wakes a peer without whose word a splice that the chain has decided cannot end, or one of ours begin.
 func (c *Channel) remind() (wake time.Time) {
-	unanswered := func(k *candidate) bool { return k.DeadSent && !k.DeadGot }
-	if !c.env.Coordinator || c.LockSent == (chainhash.Hash{}) && !slices.ContainsFunc(c.Candidates, unanswered) {
+	if !c.env.Coordinator || !c.awaitsPeer() {
 		c.reminder = nil
 		return wake
 	}
@@ -161,9 +160,17 @@ func (c *Channel) remind() (wake time.Time) {
 		c.reminder = &reminder{at: c.env.Now.Add(lockPatience)}
 	}
 	if r := c.reminder; !c.env.Now.Before(r.at) || r.gap == 0 && c.session == nil {
-		c.raise(&op.Wake{Reason: op.WakeLock})
+		c.raise(&op.Wake{Reason: op.WakeSplice})
 		r.gap = min(max(2*r.gap, firstReminder), lastReminder)
 		r.at = c.env.Now.Add(r.gap)
 	}
 	return c.reminder.at
+}
+
+func (c *Channel) awaitsPeer() bool {
+	if len(c.Candidates) == 0 {
+		return c.Request != nil && c.Request.Mode == op.SpliceNow && (!c.Online() || c.session.abortSent)
+	}
+	unanswered := func(k *candidate) bool { return k.DeadSent && !k.DeadGot }
+	return c.LockSent != (chainhash.Hash{}) || slices.ContainsFunc(c.Candidates, unanswered) || c.unfinished() != nil && !c.Online()
 }

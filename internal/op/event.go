@@ -49,8 +49,8 @@ const (
 	WakeHTLC
 	// WakeSettlement is a settlement or its replacement, which goes ahead without the peer at Until.
 	WakeSettlement
-	// WakeLock is a splice that the chain has decided, and that stays pending until the peer says so too.
-	WakeLock
+	// WakeSplice is a standard splice of ours that cannot begin, or any that the chain has decided and the peer has not.
+	WakeSplice
 )
 
-func (r WakeReason) String() string { return [...]string{"payment", "htlc", "settlement", "lock"}[r] }
+func (r WakeReason) String() string { return [...]string{"payment", "htlc", "settlement", "splice"}[r] }

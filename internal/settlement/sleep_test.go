@@ -84,7 +84,7 @@ func TestSleepersAreWokenForTheSettlementItsBumpAndItsLock(t *testing.T) {
 	h.push(17*time.Second, 15*time.Second, sleepers...)
 	h.locked(h.phones...)
 	h.Must(sleepers[0].Far.View().PeerSplice == nil, "the hub has forgotten the request")
-	rig.Equal(h.World, "wakes of the phone that stayed", len(h.wakes(h.phones[0], op.WakeSettlement))+len(h.wakes(h.phones[0], op.WakeLock)), 0)
+	rig.Equal(h.World, "wakes of the phone that stayed", len(h.wakes(h.phones[0], op.WakeSettlement))+len(h.wakes(h.phones[0], op.WakeSplice)), 0)
 	rig.Equal(h.World, "its pauses", len(rig.Events[op.Pause](h.phones[0].Node)), 2)
 	h.civil()
 }
@@ -193,7 +193,7 @@ func TestAMemberThatSleepsThroughABumpIsTold(t *testing.T) {
 	putAway(p)
 	h.Mine(3)
 	h.pushed = len(h.hub.Events)
-	rig.Equal(h.World, "wakes to bury its candidate", len(h.wakes(p, op.WakeLock)), 1)
+	rig.Equal(h.World, "wakes to bury its candidate", len(h.wakes(p, op.WakeSplice)), 1)
 	h.push(time.Minute, 2*time.Second, p) // the first push was lost
 	h.waiting(p)
 	putAway(p)
@@ -326,6 +326,24 @@ func TestTheHubsOwnRequestWakesTheMember(t *testing.T) {
 	h.settle(0)
 	h.push(5*time.Second, 2*time.Second, p)
 	h.released(1)
+}
+
+func TestTheHubsStandardSpliceWakesThePeer(t *testing.T) {
+	for _, step := range []lnwire.Type{0, lnwire.TypeStfu, lnwire.TypeTxComplete, lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
+		h := newHarbor(t, 1, rig.Options{SettleWait: wait})
+		p := h.phones[0]
+		p.Out.HoldAt(step)
+		if step == 0 {
+			putAway(p)
+		}
+		p.Far.Request(in, op.SpliceNow)
+		h.push(wait, 5*time.Second, p)
+		h.Must(p.Far.Splice().Status == op.SplicePending, "the splice is signed", step, p.Far.Splice())
+		putAway(p)
+		h.Mine(3)
+		h.push(wait, 5*time.Second, p)
+		h.Must(p.Far.Splice().Status == op.SpliceLocked, "it is locked", step, p.Far.Splice())
+	}
 }
 
 func TestAMemberCannotAcceptADraftThatLacksItsNewAnswer(t *testing.T) {

@@ -389,8 +389,8 @@ const (
 	WakeReason_WAKE_REASON_HTLC WakeReason = 2
 	// A settlement, or its replacement.
 	WakeReason_WAKE_REASON_SETTLEMENT WakeReason = 3
-	// A splice that the chain has decided, and that stays pending until the peer says so too.
-	WakeReason_WAKE_REASON_LOCK WakeReason = 4
+	// A standard splice of ours that cannot begin, or any that the chain has decided and the peer has not.
+	WakeReason_WAKE_REASON_SPLICE WakeReason = 4
 )
 
 // Enum value maps for WakeReason.
@@ -400,14 +400,14 @@ var (
 		1: "WAKE_REASON_PAYMENT",
 		2: "WAKE_REASON_HTLC",
 		3: "WAKE_REASON_SETTLEMENT",
-		4: "WAKE_REASON_LOCK",
+		4: "WAKE_REASON_SPLICE",
 	}
 	WakeReason_value = map[string]int32{
 		"WAKE_REASON_UNSPECIFIED": 0,
 		"WAKE_REASON_PAYMENT":     1,
 		"WAKE_REASON_HTLC":        2,
 		"WAKE_REASON_SETTLEMENT":  3,
-		"WAKE_REASON_LOCK":        4,
+		"WAKE_REASON_SPLICE":      4,
 	}
 )
 
@@ -2416,10 +2416,10 @@ type Wake struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeId  string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Channel string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	// Empty for a settlement or a lock.
+	// Empty for a settlement or a splice.
 	PaymentHash string `protobuf:"bytes,3,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
 	AmountMsat  int64  `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
-	// If the peer has not come by then, the payment is refused or the settlement goes on without it. Absent for an HTLC or a lock.
+	// If the peer has not come by then, the payment is refused or the settlement goes on without it. Absent for an HTLC or a splice.
 	Until  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	Reason WakeReason             `protobuf:"varint,6,opt,name=reason,proto3,enum=spliced.v1.WakeReason" json:"reason,omitempty"`
 	// The block at which an HTLC expires.
@@ -2763,14 +2763,14 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x19SETTLEMENT_STATUS_SIGNING\x10\x04\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_BROADCAST\x10\x05\x12\x1c\n" +
 	"\x18SETTLEMENT_STATUS_LOCKED\x10\x06\x12\x1f\n" +
-	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a*\x8a\x01\n" +
+	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a*\x8c\x01\n" +
 	"\n" +
 	"WakeReason\x12\x1b\n" +
 	"\x17WAKE_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13WAKE_REASON_PAYMENT\x10\x01\x12\x14\n" +
 	"\x10WAKE_REASON_HTLC\x10\x02\x12\x1a\n" +
-	"\x16WAKE_REASON_SETTLEMENT\x10\x03\x12\x14\n" +
-	"\x10WAKE_REASON_LOCK\x10\x04B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x16WAKE_REASON_SETTLEMENT\x10\x03\x12\x16\n" +
+	"\x12WAKE_REASON_SPLICE\x10\x04B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_types_proto_rawDescOnce sync.Once
