@@ -29,7 +29,7 @@ All of the last three are in the code, since a released or standard peer needs o
 
 The price of the third row is that a released phone shows more as receivable than it can be sent. We took that over a closed channel.
 
-A channel that c30e0fd's real processes had got stuck, with 61 HTLCs, stayed so with an alarm when only the hub was upgraded, and paid all 61 once the phone was. Nothing can free it
+A channel that c30e0fd's real processes had got stuck, with 61 HTLCs, stayed so with an alarm when only the hub was upgraded, and paid all 61 once the phone was. That was before prepaid claims, which have a phone give back the one large payment. Nothing can free it
 sooner: every commitment that the old phone would take next holds those HTLCs. Nor is one freed whose two balances together cannot pay 1 sat/vB.
 
 ## A second way in
@@ -39,7 +39,8 @@ that was sent before its sender saw ours seemed to come after them, was over the
 are in the commitment which the peer last signed. Counts, dust, and the stakes of candidates turned out to be sound, because the sender counts every listed HTLC against itself.
 
 The random test ran 900 seeds without a failure, and that meant little. With each of five rules taken out in turn, 240 of its seeds noticed only one. Its held payments each took
-a Step, so the first of a burst was signed alone. It notices two now, and each of the five has a test of its own that fails without it.
+a Step, so the first of a burst was signed alone. Its bursts now share a signature, and each of the five has a test of its own that fails without it.
+With [prepaid claims](no-coin.md) and differing estimates added, 1,500 seeds passed.
 
 ## One channel's disagreement
 

@@ -12,10 +12,14 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// lowFees shares the fee, but keeps the commitment at the market's rate, as between nodes that have coins.
+var lowFees = lnwire.Offered().Without(lnwire.PrepaidClaims)
+
 // peerKinds are what two ends may see in each other.
 var peerKinds = map[string]lnwire.Features{
 	"current":  lnwire.Offered(),
-	"released": rig.Standard().Offer(lnwire.Settlements),
+	"low fees": lowFees,
+	"released": rig.Released(),
 	"standard": rig.Standard(),
 }
 
@@ -85,7 +89,7 @@ func TestCrossingPaymentsOnADrainedChannelComeToRest(t *testing.T) {
 				payments := cross(w, alice, n)
 				w.Heal()
 				paid := finishes(w, alice, payments)
-				w.Must(paid > min(n, 110) || name != "current" && paid > 20, "only a peer that shares no fee is sent much fewer", paid)
+				w.Must(paid > min(n, 110) || !features.Has(lnwire.SharedFee) && paid > 20, "only a peer that shares no fee is sent much fewer", paid)
 				alice.Wire.Civil()
 			})
 		}
@@ -96,7 +100,7 @@ func TestCrossingPaymentsOnADrainedChannelComeToRest(t *testing.T) {
 // thinks that the fee is shared.
 func TestOneEndAloneKeepsACrossingSafe(t *testing.T) {
 	for _, openerIsReleased := range []bool{false, true} {
-		w, alice, bob := small(t, lnwire.Offered(), ln.MinFeeRate, 100_000, 50_000)
+		w, alice, bob := small(t, lowFees, ln.MinFeeRate, 100_000, 50_000)
 		released := bob
 		if openerIsReleased {
 			released = alice
@@ -114,7 +118,7 @@ func TestOneEndAloneKeepsACrossingSafe(t *testing.T) {
 
 // stuck returns two ends of which one has signed a commitment that the other refuses, as released nodes could.
 func stuck(t *testing.T) (w *rig.World, alice *rig.End, payments []*rig.Payment) {
-	w, alice, bob := small(t, lnwire.Offered(), ln.MinFeeRate, 400_000, 100_000)
+	w, alice, bob := small(t, lowFees, ln.MinFeeRate, 400_000, 100_000)
 	payments = cross(w, alice, 200)
 	w.BeforeMessage = func(*rig.Packet) {
 		if len(rig.Sent[*lnwire.CommitmentSigned](bob.Out)) == 2 {
@@ -135,18 +139,21 @@ func TestNoCommitmentIsRevokedForOneThatCannotRelay(t *testing.T) {
 }
 
 func TestAStuckChannelGetsOutOnceBothEndsShareTheFee(t *testing.T) {
-	w, alice, payments := stuck(t)
-	for _, e := range []*rig.End{alice, alice.Far} {
-		e.Features = lnwire.Offered()
-		e.Crash()
+	// An end with no coin gives back the large payment, which was offered without a prepaid claim.
+	for kind, paid := range map[string]int{"low fees": 201, "current": 200} {
+		w, alice, payments := stuck(t)
+		for _, e := range []*rig.End{alice, alice.Far} {
+			e.Features = peerKinds[kind]
+			e.Crash()
+		}
+		w.Heal()
+		rig.Equal(w, "paid", finishes(w, alice, payments), paid)
 	}
-	w.Heal()
-	rig.Equal(w, "paid", finishes(w, alice, payments), 201)
 }
 
 func TestACommitmentWithASharedFeeCanBePublished(t *testing.T) {
 	for _, byOpener := range []bool{true, false} {
-		w, alice, bob := small(t, lnwire.Offered(), ln.MinFeeRate, 100_000, 50_000)
+		w, alice, bob := small(t, lowFees, ln.MinFeeRate, 100_000, 50_000)
 		cross(w, alice, 110)
 		w.Heal()
 		closer := bob
@@ -163,7 +170,7 @@ func TestACommitmentWithASharedFeeCanBePublished(t *testing.T) {
 // The peer sends its revocation again first, so its HTLC seems to come after those that it crossed.
 func TestACrossingSurvivesAMishapAnywhere(t *testing.T) {
 	everywhere(t, 10, func(t *testing.T, strike func(*rig.World, *rig.End)) {
-		w, alice, bob := small(t, lnwire.Offered(), 2500, 100_000, 50_000)
+		w, alice, bob := small(t, lowFees, 2500, 100_000, 50_000)
 		w.Burst = true
 		alice.Out.Hold()
 		bob.Out.Hold()
@@ -183,16 +190,16 @@ func TestACrossingSurvivesAMishapAnywhere(t *testing.T) {
 }
 
 // TestHonestEndsNeverRefuseEachOther keeps a small channel drained, from either end, while payments of
-// every size, fee changes, splices and reconnections cross.
+// every size, fee changes, differing estimates, splices and reconnections cross.
 func TestHonestEndsNeverRefuseEachOther(t *testing.T) {
-	seeds := 24
+	seeds := 25
 	if testing.Short() {
-		seeds = 6
+		seeds = 5
 	}
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			crossAtRandom(t, rand.New(rand.NewPCG(seed, 12)), peerKinds[[]string{"current", "released", "standard"}[seed%3]])
+			crossAtRandom(t, rand.New(rand.NewPCG(seed, 12)), peerKinds[[]string{"current", "low fees", "current", "released", "standard"}[seed%5]])
 		})
 	}
 }
@@ -215,7 +222,7 @@ func crossAtRandom(t *testing.T, r *rand.Rand, features lnwire.Features) {
 	for range 40 {
 		e := []*rig.End{alice, bob}[r.IntN(2)]
 		hold = r.IntN(2) == 0
-		switch r.IntN(12) {
+		switch r.IntN(13) {
 		case 0, 1, 2:
 			pay(e, e.View().Spendable)
 		case 3, 4:
@@ -240,6 +247,8 @@ func crossAtRandom(t *testing.T, r *rand.Rand, features lnwire.Features) {
 			alice.Wire.Cut()
 		case 11:
 			e.Crash()
+		case 12:
+			e.SetFeeRate(rates[r.IntN(len(rates))] * ln.FeeRate(r.IntN(3)))
 		}
 		alice.Wire.Connect()
 		w.Advance(time.Duration(r.IntN(4)*r.IntN(150)) * time.Millisecond)
