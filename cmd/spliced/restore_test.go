@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,63 @@ func TestPhoneRestoredFromItsSeedGetsItsMoneyBack(t *testing.T) {
 	})
 	require.InDelta(t, 700_000, spendable, 1000)
 	require.Contains(t, found.Text("channels"), "closed")
+}
+
+func balanceOf(m *clitest.Machine) *pb.GetBalanceResponse {
+	return clitest.Answer[pb.GetBalanceResponse](m, "balance")
+}
+
+func TestPhoneRestoredAfterItsOwnCloseFindsItsDelayedOutput(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	v.open()
+	name := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
+	v.bob.Text("close", name, "--force")
+	v.Until("a commitment is out", func() bool { return v.bob.Channel(name).ClosingTxid != "" })
+	v.hub.Stop(syscall.SIGTERM)
+	v.Broadcast(v.bob.Channel(name).ClosingTxid)
+	v.Mine(3, v.bob)
+	v.bob.Kill()
+
+	found := v.InitNode("found", 1, "--restore", filepath.Join(v.bob.Dir, "seed"))[0]
+	clitest.Start(found, v.hub)
+	require.Contains(t, found.Text("balance"), "May be missing")
+	found.Text("connect", v.hub.ID+"@"+v.addr)
+	v.Until("the channel is found", func() bool { return balanceOf(found).Channels.ClosingMsat == 400_000_000 })
+	require.Empty(t, balanceOf(found).Incomplete)
+	v.Mine(720, found)
+	v.Until("its money is in the wallet", func() bool {
+		v.Mine(1, found)
+		return balanceOf(found).Wallet.SpendableSat > 399_000
+	})
+}
+
+func TestHubRestoredFromItsSeedFindsItsChannels(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	v.open()
+	before := balanceOf(v.hub)
+	v.hub.Kill()
+	// Bob closes and is never seen again. Alice goes on dialling the old address.
+	name := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
+	v.bob.Text("close", name, "--force")
+	v.Until("bob has published", func() bool { return len(v.Mempool()) > 0 })
+	v.bob.Kill()
+	v.Mine(3)
+
+	hubs := v.InitNode("found", 3, "--hub", "--shards", "5", "--listen", v.addr+","+clitest.FreeAddrs(2), "--restore", filepath.Join(v.hub.Dir, "seed"))
+	clitest.Start(hubs...)
+	var channels []*pb.Channel
+	v.Until("both channels are swept", func() bool {
+		v.Mine(1, hubs[0])
+		channels = clitest.Answer[pb.ListChannelsResponse](hubs[0], "channels").Channels
+		return len(channels) == 2 && balanceOf(hubs[0]).Channels.ClosingMsat == 0 && balanceOf(hubs[0]).Wallet.PendingSat == 0
+	})
+	require.ElementsMatch(t, []string{v.alice.ID, ""}, []string{channels[0].NodeId, channels[1].NodeId})
+	held := func(b *pb.GetBalanceResponse) int64 {
+		return b.Wallet.SpendableSat + b.Wallet.AnchorReserveSat + b.Channels.LocalMsat/1000
+	}
+	after := balanceOf(hubs[0])
+	require.InDelta(t, held(before), held(after), 10_000)
+	require.NotEmpty(t, after.Incomplete)
 }

@@ -17,8 +17,15 @@ import (
 // text makes a peer's bytes fit a protobuf string. One bad byte would fail a whole listing.
 func text(s string) string { return strings.ToValidUTF8(s, "\ufffd") }
 
-func txid(id chainhash.Hash) string {
-	if id == (chainhash.Hash{}) {
+func txid(id chainhash.Hash) string { return ifKnown(id) }
+
+// ifKnown shows the zero id as nothing.
+func ifKnown[ID interface {
+	comparable
+	String() string
+}](id ID) string {
+	var zero ID
+	if id == zero {
 		return ""
 	}
 	return id.String()
@@ -91,7 +98,7 @@ func peerView(p *op.Peer) *pb.Peer {
 
 func channelView(c *op.Channel) *pb.Channel {
 	view := &pb.Channel{
-		Alias: c.Alias.String(), ChannelId: c.ID.String(), NodeId: c.Peer.String(),
+		Alias: c.Alias.String(), ChannelId: ifKnown(c.ID), NodeId: ifKnown(c.Peer),
 		Status: status[pb.ChannelStatus](c.Status), Opener: c.Opener, Online: c.Online, Paused: c.Paused,
 		FundingOutpoint: c.Funding.String(), CapacitySat: int64(c.Capacity),
 		LocalMsat: int64(c.Local), RemoteMsat: int64(c.Remote), InFlightMsat: int64(c.InFlight),

@@ -27,8 +27,12 @@ const (
 // Block takes in the next block, and reports whether the channel must be advanced. For a channel
 // with nothing going on it is one look-up.
 func (c *Channel) Block(b *chain.Block) (touched bool) {
-	if !c.Stored() || c.Gone() || c.Recovers() {
+	if !c.Stored() || c.Gone() {
 		return false
+	}
+	if c.Recovers() {
+		c.closer.Connect(b)
+		return true
 	}
 	c.extendAsking()
 	if c.Opening.ReadySent {

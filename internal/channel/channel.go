@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/mail"
@@ -50,6 +51,8 @@ type book struct {
 	Opener bool
 	Salt   [32]byte
 	Stage  stage
+	// PaymentKey is what the peer's commitments pay us to.
+	PaymentKey keys.PaymentKey `cbor:",omitzero"`
 
 	Local, Remote side
 	Opening       opening
@@ -171,7 +174,7 @@ type Channel struct {
 // secrets derives the channel's keys on first use, so that loading many channels costs little.
 func (c *Channel) secrets() *commit.Secrets {
 	if c.keys == nil {
-		secrets := c.env.Ring.Channel(c.Peer, c.Salt)
+		secrets := c.env.Ring.Channel(c.Peer, c.Salt, c.PaymentKey)
 		c.keys = &secrets
 	}
 	return c.keys

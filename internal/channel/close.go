@@ -38,7 +38,7 @@ type closing struct {
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.
 	SettledAt time.Time
-	// Rescan is the last block that a channel from Recover has read. Others have none.
+	// Rescan is the block after which a channel from Recover began to follow the shard's. Others have none.
 	Rescan *chain.Cursor
 }
 

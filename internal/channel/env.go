@@ -38,6 +38,8 @@ type Env struct {
 	Schedule settlement.Schedule
 	// Alone says that no other replica can tell whether the store is current.
 	Alone bool
+	// PaymentKeys are those that new channels draw from.
+	PaymentKeys PaymentKeys
 	// Delay is the blocks that a new channel leaves us to punish the peer. Zero means ServerDelay.
 	Delay uint16
 

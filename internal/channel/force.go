@@ -90,7 +90,7 @@ func (c *Channel) startCloser(saved []byte) {
 
 func (c *Channel) snapshot() *onchain.Snapshot {
 	s := &onchain.Snapshot{
-		Peer: c.Peer, Salt: c.Salt, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
+		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
 		Revocations: c.revocations, Behind: c.Closing.Behind, Sweep: c.Closing.LocalScript,
 	}
 	for i, f := range c.lineage() {

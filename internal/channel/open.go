@@ -48,6 +48,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth}
 	c.noteFeatures(conn.Init)
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
+	c.PaymentKey = env.PaymentKeys.draw(env)
 	c.Funding = new(c.newFunding())
 	c.Funding.Capacity = capacity
 	c.derivePoints()
@@ -177,7 +178,7 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 
 // Named reports whether a message with that id is for this channel.
 func (c *Channel) Named(id ln.ChannelID) bool {
-	return c.ID == id || c.Stage < confirming && c.Opening.TempID == id
+	return c.ID == id && !c.Recovers() || c.Stage < confirming && c.Opening.TempID == id
 }
 
 // Stored reports whether the channel has got far enough to be listed.

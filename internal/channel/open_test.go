@@ -240,11 +240,16 @@ func TestAChannelThatItsOpenerGaveUpIsNotReestablished(t *testing.T) {
 
 // With our keys as its own, a peer's revoked commitment would read as one of ours, and go unpunished.
 func TestAPeerCannotUseOurKeys(t *testing.T) {
+	// A first run of the same world shows which key of its pool b will draw.
 	w, a, b := strangers(t)
 	x := w.Connect(a, b)
-	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) {
-		m.PaymentBasepoint = curve.Public(b.Ring.Channel(a.ID, [32]byte{}).Payment)
-	})
+	orderOpen(w, a, b, 0)
+	w.Run()
+	drawn := rig.Last[*lnwire.AcceptChannel](x.From(b)).PaymentBasepoint
+
+	w, a, b = strangers(t)
+	x = w.Connect(a, b)
+	rig.Edit(x.From(a), func(m *lnwire.OpenChannel) { m.PaymentBasepoint = drawn })
 	orderOpen(w, a, b, 0)
 	w.Run()
 	x.From(b).Said("error")

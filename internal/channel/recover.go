@@ -1,60 +1,74 @@
 package channel
 
 import (
-	"slices"
+	"fmt"
 
-	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 )
 
-// Recover returns a stand-in for all the channels with a peer that we have no record of. It knows
-// nothing but the seed, and sweeps what that peer's commitments pay us from the given height on.
-// It reads blocks at its own pace, through Rescan.
-func Recover(env *Env, alias ln.ShortID, peer ln.NodeID, from int32) *Channel {
+// Recover returns a stand-in for a channel that we have no record of. It sweeps the commitment that
+// the snapshot has found, and ends like any other close.
+func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c := &Channel{env: env}
-	c.Alias, c.Peer, c.Stage, c.Funding = alias, peer, onChain, &funding{}
-	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: from - 1}}
+	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &funding{OutPoint: s.Found.Funding}
+	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
 	c.changed()
-	c.startClosing(&onchain.Snapshot{Peer: peer})
+	c.startClosing(s)
 	return c
 }
 
 // Recovers reports whether the channel came from Recover.
 func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
 
-// Payout returns the script to which all of a peer's commitments pay our balance.
-func Payout(env *Env, peer ln.NodeID) []byte {
-	return commit.ScriptOutput(commit.RemoteScript(curve.Public(env.Ring.Channel(peer, [32]byte{}).Payment)))
+// MayBe reports whether a stand-in's commitment fits the channel of a backup, which has that hint.
+func (c *Channel) MayBe(k *onchain.Backup, hint commit.Hint) bool {
+	return c.Recovers() && c.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.frozen.Found.Number.Hint() == hint
 }
 
-// Sweeps reports whether the channel claims what the peer's commitment on that funding pays us.
-func (c *Channel) Sweeps(at wire.OutPoint) bool {
-	return c.Closing.Progress.Kind == onchain.Lost || c.HasFunding(at)
+// Identify tells a stand-in which channel it stands for.
+func (c *Channel) Identify(peer ln.NodeID, id ln.ChannelID) {
+	c.Peer, c.ID = peer, id
+	c.changed()
 }
 
-// HasFunding reports whether the output is, was or may become the channel's funding.
-func (c *Channel) HasFunding(at wire.OutPoint) bool {
-	return slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint == at })
+// Backup returns what a peer keeps for us, in case we lose our disk after closing the channel.
+func (c *Channel) Backup() onchain.Backup {
+	return onchain.Backup{
+		ID: c.ID, Salt: c.Salt, PaymentKey: c.PaymentKey, WeOpened: c.Opener, Delay: c.Local.Delay,
+		Revocation: c.Remote.Revocation, Payment: c.Remote.Payment,
+	}
 }
 
-// Rescan gives a channel that Recovers the block after Closing.Rescan. It leaves a commitment on a known
-// funding to that channel, whose books would otherwise lose the money.
-func (c *Channel) Rescan(b *chain.Block, known func(funding wire.OutPoint) bool) {
-	c.closer.Connect(b)
-	c.closer.Leave(func(at wire.OutPoint) bool {
-		tx := b.Tx(at.Hash)
-		return tx != nil && known(tx.TxIn[0].PreviousOutPoint)
-	})
-	*c.Closing.Rescan, c.unsaved.book = b.Cursor, true
+// Accounts names the closing transactions that the channel takes care of.
+func (c *Channel) Accounts(add func(chainhash.Hash)) {
+	if c.closer != nil {
+		add(c.closer.ClosedBy())
+		for _, id := range c.closer.Claimed() {
+			add(id)
+		}
+	}
 }
 
-// Listed reports whether the operator is shown the channel. A stand-in is once it has found money, and
+// LostHTLCs counts the HTLCs in a stand-in's commitment.
+func (c *Channel) LostHTLCs() int {
+	if !c.Recovers() || c.frozen.Found == nil {
+		return 0
+	}
+	return c.frozen.Found.HTLCs
+}
+
+func (c *Channel) lostHTLCsAlarm() string {
+	return fmt.Sprintf("the commitment held %d or more payments in flight, which the seed cannot claim", c.LostHTLCs())
+}
+
+// Listed reports whether the operator is shown the channel. A stand-in is while it has found money, and
 // one that its opener has given up is once its funding is mined.
 func (c *Channel) Listed() bool {
 	p := &c.Closing.Progress
@@ -62,6 +76,21 @@ func (c *Channel) Listed() bool {
 		return false
 	}
 	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)
+}
+
+// PaymentKeys is the part of the key ring's pool that one shard uses. A commitment that pays one of
+// them is that shard's alone to account for.
+type PaymentKeys struct{ Shard, Shards, Count int }
+
+// Key returns the nth, from 0 to Count-1.
+func (p PaymentKeys) Key(n int) keys.PaymentKey { return keys.PaymentKey(1 + p.Shard + n*p.Shards) }
+
+// draw returns keys.ByPeer if there are none.
+func (p PaymentKeys) draw(env *Env) keys.PaymentKey {
+	if p.Count == 0 {
+		return keys.ByPeer
+	}
+	return p.Key(int(env.Rand.Uint64() % uint64(p.Count)))
 }
 
 // Disown answers channel_reestablish for a channel that we do not know, with the oldest numbers that

@@ -35,9 +35,6 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 		c.frozen.Sweep, c.unsaved.frozen = c.Closing.LocalScript, true
 	}
 	view := onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: c.holding()}
-	if c.Recovers() {
-		view.Height = c.Closing.Rescan.Height
-	}
 	r := c.closer.Act(view)
 	if r.State != nil {
 		c.unsaved.closer = r.State
@@ -147,6 +144,9 @@ func (c *Channel) noteProgress(s onchain.Status) {
 	}
 	if s.Finished {
 		c.Stage = closed
+		if c.Recovers() && !c.Listed() {
+			c.Stage = forgotten
+		}
 		c.changed()
 	}
 }
@@ -194,6 +194,8 @@ func (c *Channel) alarm() string {
 	switch {
 	case c.uprooted() && c.Closing.Progress.Kind == onchain.Unspent:
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
+	case c.LostHTLCs() > 0:
+		return c.lostHTLCsAlarm()
 	case c.Closing.Progress.NeedsCoins:
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:

@@ -55,5 +55,8 @@ func (a *app) balanceCommand() *cobra.Command {
 			p.row("  opening", msat(c.GetOpeningMsat()))
 			p.row("  closing", msat(c.GetClosingMsat()))
 			showWalletBalance(p, b.Wallet)
+			for _, why := range b.Incomplete {
+				p.field("May be missing", why)
+			}
 		})
 }

@@ -185,16 +185,6 @@ func obscurer(opener, accepter *Party, inOrder bool) uint64 {
 	return binary.BigEndian.Uint64(sum[24:]) & MaxNumber
 }
 
-// Number returns the number of a commitment of either side of the channel between a and b. It
-// returns false if tx is not shaped like a commitment.
-func Number(tx *wire.MsgTx, a, b *Party, aOpened bool) (uint64, bool) {
-	if len(tx.TxIn) != 1 || tx.TxIn[0].Sequence>>24 != sequenceTag || tx.LockTime>>24 != lockTimeTag {
-		return 0, false
-	}
-	obscured := uint64(tx.TxIn[0].Sequence&low24)<<24 | uint64(tx.LockTime&low24)
-	return obscured ^ obscurer(a, b, aOpened), true
-}
-
 // balances returns the values of to_local and to_remote, or zero for one that is left out.
 func (t *Template) balances(f *Funding) (toOwner, toOther ln.Sat) {
 	toOwner, toOther = f.ToOwner.Sat(), f.ToOther.Sat()

@@ -53,11 +53,31 @@ func (r *Ring) Secret(purpose string, data ...[]byte) [32]byte {
 	return [32]byte(mac.Sum(input[:0]))
 }
 
-// Channel returns the secrets of one channel. The salt must be new for each. The payment key ignores
-// it, so that the seed and the peer's id are enough to find what a peer's close pays us.
-func (r *Ring) Channel(peer ln.NodeID, salt [32]byte) commit.Secrets {
+// PaymentKey names the key to which a peer's commitments pay our balance. Each from 1 to PoolSize may
+// serve any number of channels: no secret of it is ever revealed, and a pool can be searched for on the
+// chain with the seed alone.
+type PaymentKey uint16
+
+const (
+	// ByPeer is the key of channels that are older than the pool. It follows from the peer's id.
+	ByPeer PaymentKey = 0
+	// PoolSize may never grow, or an older program would miss the new keys when it restores a seed.
+	PoolSize = 4096
+)
+
+// Payment returns the secret of a payment key. Only ByPeer needs the peer.
+func (r *Ring) Payment(peer ln.NodeID, key PaymentKey) curve.Scalar {
+	if key == ByPeer {
+		return r.Secret("channel/payment", peer[:])
+	}
+	return r.Secret("channel/pool", binary.BigEndian.AppendUint16(nil, uint16(key)))
+}
+
+// Channel returns the secrets of one channel. The salt must be random, and never a count: a node with an
+// old disk or none would count to the same number again, and use secrets that it has revealed.
+func (r *Ring) Channel(peer ln.NodeID, salt [32]byte, key PaymentKey) commit.Secrets {
 	return commit.Secrets{
-		Payment:    r.Secret("channel/payment", peer[:]),
+		Payment:    r.Payment(peer, key),
 		Revocation: r.Secret("channel/revocation", peer[:], salt[:]),
 		Delayed:    r.Secret("channel/delayed", peer[:], salt[:]),
 		HTLC:       r.Secret("channel/htlc", peer[:], salt[:]),

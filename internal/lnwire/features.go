@@ -16,6 +16,7 @@ const (
 	Anchors         Feature = 22
 	AnySegwit       Feature = 26
 	Quiesce         Feature = 34
+	ProvideStorage  Feature = 42
 	ChannelType     Feature = 44
 	ScidAlias       Feature = 46
 	Keysend         Feature = 54
@@ -37,7 +38,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ScidAlias, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

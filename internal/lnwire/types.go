@@ -9,6 +9,8 @@ type Type uint16
 const (
 	TypeWarning                 Type = 1
 	TypeStfu                    Type = 2
+	TypePeerStorage             Type = 7
+	TypePeerStorageRetrieval    Type = 9
 	TypeInit                    Type = 16
 	TypeError                   Type = 17
 	TypePing                    Type = 18
@@ -75,6 +77,8 @@ var kinds = map[Type]struct {
 }{
 	TypeWarning:                 {"warning", func() Message { return new(Warning) }},
 	TypeStfu:                    {"stfu", func() Message { return new(Stfu) }},
+	TypePeerStorage:             {"peer_storage", func() Message { return new(PeerStorage) }},
+	TypePeerStorageRetrieval:    {"peer_storage_retrieval", func() Message { return new(PeerStorageRetrieval) }},
 	TypeInit:                    {"init", func() Message { return new(Init) }},
 	TypeError:                   {"error", func() Message { return new(Error) }},
 	TypePing:                    {"ping", func() Message { return new(Ping) }},

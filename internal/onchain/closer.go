@@ -58,7 +58,7 @@ type Closer struct {
 // may be repeated. The Closer keeps snapshot and does not change it.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}}
-	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt)
+	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {
 		payment = curve.Public(c.secrets.Payment)
@@ -75,8 +75,8 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	for _, h := range snapshot.HTLCs {
 		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
 	}
-	if len(snapshot.Fundings) == 0 {
-		c.state.Close.Kind = Lost
+	if snapshot.Found != nil {
+		c.startFound()
 	}
 	return c
 }

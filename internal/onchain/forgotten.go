@@ -20,13 +20,24 @@ type forgotten struct {
 	Outputs []wire.OutPoint
 }
 
+// lostSplice reports whether the channel lives on, on a funding that we do not know.
+func (c *Closer) lostSplice() bool { return c.state.Close.Kind == Lost && len(c.snap.Fundings) > 0 }
+
+// findTheirs looks in a block for the peer's commitment on such a funding. Other channels may have
+// our payment key, but not the hint that both keys make.
+func (c *Closer) findTheirs(b *chain.Block) {
+	for _, at := range b.Paying(commit.ScriptOutput(c.toRemote)) {
+		tx := b.Tx(at.Hash)
+		if number, ok := commit.ObscuredNumber(tx.MsgTx); ok && number.Hint() == commit.ChannelHint(&c.snap.Us, &c.snap.Them, c.snap.WeOpened) {
+			c.watch(tx, int(at.Index), b.Height, roleToRemote)
+		}
+	}
+}
+
 // findForgotten looks in a block for what we published before our disk went back to before a splice.
 // A splice changes no basepoint, so the number in a commitment is enough to derive its to_local.
 func (c *Closer) findForgotten(b *chain.Block) {
 	s, found := c.snap, &c.state.Forgotten
-	if len(s.Fundings) == 0 {
-		return // the seed alone gives neither our salt nor the peer's basepoints
-	}
 	for _, tx := range b.Txs {
 		number, isCommitment := commit.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
 		if !isCommitment {

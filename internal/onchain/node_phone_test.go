@@ -214,10 +214,8 @@ func TestPhoneWithOnlyItsSeed(t *testing.T) {
 	t.Parallel()
 	for name, closedBefore := range map[string]bool{"gets the hub to close": false, "finds a close that it missed": true} {
 		t.Run(name, func(t *testing.T) {
-			w := newPhoneTown(t)
-			w.spliceIn(op.SpliceAuto)
-			w.Mine(3)
-			w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+			// With a key from the pool, it would have swept that close before it was told of its hub.
+			w := busyTown(t, rig.Options{}, rig.Options{KeysByPeer: closedBefore})
 			w.payee.RestoreSeed(1)
 			if closedBefore {
 				w.forceClose(w.payee.Far)

@@ -25,10 +25,10 @@ func (c *Closer) Connect(b *chain.Block) {
 			c.recognise(i, tx, b.Height)
 		}
 	}
-	if s.Close.Kind == Lost {
-		for _, at := range b.Paying(commit.ScriptOutput(c.toRemote)) {
-			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, roleToRemote)
-		}
+	if c.snap.Found != nil {
+		c.followFound(b)
+	} else if c.lostSplice() {
+		c.findTheirs(b)
 		c.findForgotten(b)
 	}
 	for i := 0; i < len(s.Outputs); i++ { // the list grows as HTLC transactions are found
@@ -59,10 +59,8 @@ func (c *Closer) watch(tx *chain.Tx, index int, height int32, r role) *output {
 	return &c.state.Outputs[len(c.state.Outputs)-1]
 }
 
-// Leave stops watching the outputs that someone else claims.
-func (c *Closer) Leave(claimed func(wire.OutPoint) bool) {
-	c.state.Outputs = slices.DeleteFunc(c.state.Outputs, func(o output) bool { return claimed(o.OutPoint) })
-}
+// ClosedBy returns the transaction that spent the funding, or zero.
+func (c *Closer) ClosedBy() chainhash.Hash { return c.state.Close.TxID }
 
 // Claimed lists the transactions that have outputs to resolve: the commitment, and any second stages.
 func (c *Closer) Claimed() (ids []chainhash.Hash) {

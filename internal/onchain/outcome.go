@@ -122,7 +122,9 @@ type Status struct {
 func (t *turn) status() Status {
 	s, closed := &t.state, &t.state.Close
 	status := Status{Kind: closed.Kind, TxID: closed.TxID, Height: closed.Height, NeedsCoins: len(t.shortages) > 0, Final: t.final(closed.Height)}
-	if closed.Height != 0 {
+	if f := t.snap.Found; f != nil {
+		status.Funding = f.Funding
+	} else if closed.Height != 0 {
 		status.Funding = t.snap.Fundings[closed.Funding].OutPoint
 	}
 	last := closed.Height
@@ -143,8 +145,8 @@ func (t *turn) status() Status {
 	for i, h := range t.snap.HTLCs {
 		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
 	}
-	status.Finished = status.Settled && closed.Kind != Lost && chain.Depth(last, t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
-		!t.awaitsWord()
+	status.Finished = status.Settled && !t.lostSplice() && chain.Depth(last, t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
+		!t.awaitsWord() || t.foundNothing()
 	return status
 }
 

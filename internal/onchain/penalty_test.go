@@ -145,23 +145,16 @@ func TestOurOwnCommitmentFromALostStateIsSwept(t *testing.T) {
 }
 
 func TestBalanceIsFoundAfterAForgottenSplice(t *testing.T) {
-	for name, remembered := range map[string]func(n *node) *Snapshot{
-		"old disk":  (*node).latest,
-		"seed only": func(n *node) *Snapshot { return &Snapshot{Peer: n.peer().ring.NodeID(), Sweep: n.sweep} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			w.bob.start(remembered(w.bob))
-			const added ln.Sat = 900_000
-			w.force(w.splice(0, added, 5000, 0).tx)
-			w.mine(5)
-			require.Equal(t, Lost, w.bob.status.Kind)
-			require.False(t, w.bob.status.Settled)
-			w.alice.close()
-			w.settle()
-			w.bob.expectGain(bobStart + added)
-			w.mine(ForgetDepth)
-			require.False(t, w.bob.status.Finished, "another channel with this peer may yet close")
-		})
-	}
+	w := newWorld(t)
+	w.bob.start(w.bob.latest())
+	const added ln.Sat = 900_000
+	w.force(w.splice(0, added, 5000, 0).tx)
+	w.mine(5)
+	require.Equal(t, Lost, w.bob.status.Kind)
+	require.False(t, w.bob.status.Settled)
+	w.alice.close()
+	w.settle()
+	w.bob.expectGain(bobStart + added)
+	w.mine(ForgetDepth)
+	require.False(t, w.bob.status.Finished, "another channel with this peer may yet close")
 }

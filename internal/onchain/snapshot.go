@@ -5,18 +5,21 @@ import (
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 )
 
 // Snapshot is a channel that will sign and revoke nothing more. It holds none of our own secrets,
 // never changes, and can be stored with package codec.
 //
-// One with only Peer and Sweep is a recovery from the seed: it sweeps whatever that peer's
-// commitments pay us, and never finishes.
+// One with no Fundings is a recovery from the seed, and sweeps what was Found.
 type Snapshot struct {
-	// Peer and Salt select the channel's secrets in the key ring.
-	Peer ln.NodeID
-	Salt [32]byte
+	// These select the channel's secrets in the key ring.
+	Peer       ln.NodeID
+	Salt       [32]byte
+	PaymentKey keys.PaymentKey `cbor:",omitzero"`
+	// Found is nil in a recovery of format 4, which finishes with the outputs that it has.
+	Found *Found `cbor:",omitzero"`
 
 	Us, Them commit.Party
 	WeOpened bool

@@ -77,7 +77,7 @@ func newWorld(t *testing.T) *world {
 	w.chain.SetFeeRate(market)
 	w.alice, w.bob, w.funder = w.newNode(0), w.newNode(1), w.newNode(2)
 	for _, n := range w.nodes() {
-		n.secrets = n.ring.Channel(n.peer().ring.NodeID(), salt)
+		n.secrets = n.ring.Channel(n.peer().ring.NodeID(), salt, keys.ByPeer)
 		n.party = commit.Party{Basepoints: n.secrets.Basepoints(w.curve), DustLimit: 354 + ln.Sat(n.side)*192, Delay: 20 + uint16(n.side)*5}
 		n.receive(coinAmount, coinAmount, coinAmount, coinAmount)
 	}

@@ -17,6 +17,7 @@ type Totals struct {
 	QueuedIn, QueuedOut ln.Sat
 	// Opening and Closing are our share of the channels that are not yet, or no longer, open.
 	Opening, Closing ln.Msat
+	Doubts           Doubts
 }
 
 // Count adds one channel.
@@ -53,4 +54,5 @@ func (t *Totals) Add(o *Totals) {
 	t.QueuedOut += o.QueuedOut
 	t.Opening += o.Opening
 	t.Closing += o.Closing
+	t.Doubts |= o.Doubts
 }

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/stray"
 )
 
 // connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
@@ -27,8 +28,12 @@ type remote struct {
 	addrs    []string
 	channels []*entry
 	splicing int // how many of them are mid-splice
-	// payout is what its commitments pay us to, once that has been needed.
-	payout []byte
+	// payout is the script of its keys.ByPeer, once that has been needed.
+	payout *stray.Script
+	// disowned counts the channels of its last connection that we have no record of.
+	disowned int
+	custody  custody
+	quota    blobQuota
 	// link and conn are nil while it is not connected.
 	link   peer.Link
 	conn   *channel.Conn
@@ -65,8 +70,10 @@ func (s *shard) tidy(r *remote) {
 	}
 }
 
+// peerIDs leaves out the zero id, which holds the recovered channels whose peers are unknown.
 func (s *shard) peerIDs() []ln.NodeID {
-	return slices.SortedFunc(maps.Keys(s.peers), func(a, b ln.NodeID) int { return bytes.Compare(a[:], b[:]) })
+	ids := slices.SortedFunc(maps.Keys(s.peers), func(a, b ln.NodeID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(ids, func(id ln.NodeID) bool { return id == ln.NodeID{} })
 }
 
 func (s *shard) loadPeers() {
@@ -84,7 +91,7 @@ func (s *shard) dial(c *op.Connect) {
 func (s *shard) connect(c *op.Connect, call *group.Call) {
 	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
 	s.dial(c)
-	s.recoverIfRestored(s.peers[c.Peer])
+	s.claimFrom(s.peers[c.Peer])
 	if c.Wait {
 		s.connecting = append(s.connecting, &connecting{peer: c.Peer, call: call, deadline: s.shared.Now.Add(connectTimeout)})
 	} else {
@@ -127,6 +134,9 @@ func (s *shard) up(link peer.Link) {
 	r.allowed, r.advised = advice{}, advice{}
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
+	r.disowned = 0
+	s.returnBlob(r)
+	s.claimFrom(r)
 	for _, e := range r.channels {
 		s.touch(e)
 		e.Connect(r.conn)

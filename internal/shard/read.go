@@ -104,6 +104,14 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	case *lnwire.Throttle:
 		r.allowed = advice{float64(m.Share) / lnwire.WholeShare, s.shared.Now}
 		return nil
+	case *lnwire.PeerStorage:
+		s.keepBlob(r, m.Blob)
+		return nil
+	case *lnwire.PeerStorageRetrieval:
+		s.retrieved(r, m.Blob)
+		return nil
+	case *lnwire.ChannelReestablish:
+		r.custody.known = true
 	case *lnwire.AskHeight:
 		s.tellHeight(r)
 		return nil

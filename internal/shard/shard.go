@@ -65,6 +65,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Meters has one for each shard, or none.
 	Meters []meter.Meter
+	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
+	KeysByPeer bool
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
 	Saved func(*channel.Channel)
 }
@@ -108,13 +110,14 @@ type shard struct {
 	load     load
 	round    round
 	survey   survey
+	search   *search
 }
 
 // entry is a channel with the shard's notes on it.
 type entry struct {
 	*channel.Channel
 	remote                   *remote
-	isSplicing               bool
+	isSplicing, isBackedUp   bool
 	isReady, isTouched       bool
 	isTimed, isWaiting, gone bool
 	wake                     time.Time
@@ -155,7 +158,7 @@ func Start(cfg Config) group.Start {
 			s.adopt(c).logged = c.Status()
 		}
 		s.loadParked()
-		s.startRecoveries()
+		s.startSearch()
 		return s
 	}
 }
@@ -176,6 +179,7 @@ func (s *shard) remove(e *entry) {
 	s.channels, e.remote.channels = slices.DeleteFunc(s.channels, same), slices.DeleteFunc(e.remote.channels, same)
 	delete(s.byAlias, e.Alias)
 	e.gone = true
+	s.reviewBlob(e)
 	s.tidy(e.remote)
 }
 
@@ -204,6 +208,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.lookAtChain()
 	caughtUp := s.follower.Deliver(events, s.handle)
 	s.read()
+	s.claimStrays()
 	s.wakeDue()
 	s.collect(s.ready)
 	if caughtUp {
@@ -251,7 +256,7 @@ func (s *shard) handle(event any) {
 	case *probe:
 		s.load.probeReturned(s.shared.Now, s.intake.wait(s.shared.Now))
 	case *rescanned:
-		s.rescanned(e)
+		s.rescanned(e.block)
 	case *overheard:
 		if c := s.use(e.channel); c != nil {
 			c.Overheard(e.txs)
@@ -309,6 +314,9 @@ func (s *shard) save() {
 	for _, e := range s.touched {
 		e.isTouched = false
 		s.keepVigil(e)
+		if !e.isBackedUp {
+			s.backUp(e)
+		}
 		if e.Save() && e.Listed() {
 			s.viewChanged(e)
 		}

@@ -160,7 +160,7 @@ func TestHazard35WorkDoesNotGrowWithTheChannels(t *testing.T) {
 
 	e.Wire.Sent = nil
 	w.Must(records(func() { hub.Crash(); w.Heal() }) < 10, "a restart takes a few records")
-	rig.Equal(w, "messages after a restart", len(e.Wire.Sent), 2*200)
+	rig.Equal(w, "messages after a restart", len(e.Wire.Sent), 2*(200+1)) // each gives back the other's backup
 }
 
 func TestABadPeerCostsOthersNothing(t *testing.T) {

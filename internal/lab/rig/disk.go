@@ -27,8 +27,11 @@ func (n *Node) Restore(d Disk) {
 	n.Restart()
 }
 
+// SetBirth changes the height from which the node looks for its money, as of its next start.
+func (n *Node) SetBirth(birth int32) { n.shard.Birth = birth }
+
 // RestoreSeed restarts the node with an empty disk, to look for its money from that height.
 func (n *Node) RestoreSeed(birth int32) {
-	n.shard.Birth = birth
+	n.SetBirth(birth)
 	n.Restore(make(Disk, len(n.Groups)))
 }

@@ -44,6 +44,8 @@ type Options struct {
 	// Watchful has it judge its chain server, and ask its peers where the chain is.
 	Watchful  bool
 	Deadlines shard.Deadlines
+	// KeysByPeer gives its channels the payment keys of format 4.
+	KeysByPeer bool
 	// Features is what its peers see in init. The default is all that the node offers.
 	Features lnwire.Features
 }
@@ -107,7 +109,7 @@ func (w *World) Node(name string, o Options) *Node {
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery,
 		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, Deadlines: o.Deadlines,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Deadlines: o.Deadlines,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{

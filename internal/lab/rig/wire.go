@@ -354,10 +354,11 @@ func (l *Lane) Names(skip ...lnwire.Type) string {
 }
 
 // Said fails the test unless the Lane's node has sent just these messages, and then forgets them.
-// It passes over channel_update, and the additions to a transaction.
+// It passes over channel_update, peer storage, and the additions to a transaction.
 func (l *Lane) Said(names ...string) {
 	w := l.wire.world
 	w.T.Helper()
-	Equal(w, "what "+l.from.Name+" sent", l.Names(lnwire.TypeChannelUpdate, lnwire.TypeTxAddInput, lnwire.TypeTxAddOutput), strings.Join(names, " "))
+	Equal(w, "what "+l.from.Name+" sent", l.Names(lnwire.TypeChannelUpdate, lnwire.TypeTxAddInput, lnwire.TypeTxAddOutput,
+		lnwire.TypePeerStorage, lnwire.TypePeerStorageRetrieval), strings.Join(names, " "))
 	l.wire.Sent = slices.DeleteFunc(l.wire.Sent, func(p *Packet) bool { return p.From == l.from })
 }

@@ -1,0 +1,141 @@
+package onchain
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/stray"
+)
+
+// Backup is what the seed lacks to spend the delayed outputs of any commitment of ours in one channel.
+// No payment or splice changes it, and it is not enough to sign a commitment. Peers keep it for years,
+// so its fields and their order are fixed.
+type Backup struct {
+	_          struct{} `cbor:",toarray"`
+	ID         ln.ChannelID
+	Salt       [32]byte
+	PaymentKey keys.PaymentKey
+	WeOpened   bool
+	// Delay is ours, and the basepoints are the peer's.
+	Delay               uint16
+	Revocation, Payment curve.Point
+}
+
+func (k *Backup) snapshot(cfg Config, peer ln.NodeID) (*Snapshot, commit.Secrets) {
+	secrets := cfg.Ring.Channel(peer, k.Salt, k.PaymentKey)
+	return &Snapshot{
+		Peer: peer, Salt: k.Salt, PaymentKey: k.PaymentKey, WeOpened: k.WeOpened, Behind: true,
+		Us:   commit.Party{Basepoints: secrets.Basepoints(cfg.Curve), Delay: k.Delay},
+		Them: commit.Party{Basepoints: commit.Basepoints{Revocation: k.Revocation, Payment: k.Payment}},
+	}, secrets
+}
+
+// Hint returns that of the channel's commitments.
+func (k *Backup) Hint(cfg Config, peer ln.NodeID) commit.Hint {
+	s, _ := k.snapshot(cfg, peer)
+	return commit.ChannelHint(&s.Us, &s.Them, s.WeOpened)
+}
+
+// Found is a commitment that pays us, of a channel that we have no record of.
+type Found struct {
+	stray.Commitment
+	// Ours says that we published it. Only then does it have a Point and Keys.
+	Ours  bool
+	Point curve.Point
+	Keys  commit.Keys
+	// HTLCs counts the outputs that surely are HTLCs, and were unspent. We can claim none of them.
+	HTLCs int
+}
+
+// FindOurs returns the snapshot that sweeps a commitment, if it is ours in the channel of the backup and
+// has a delayed output left. Otherwise it returns nil.
+func FindOurs(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) *Snapshot {
+	s, secrets := k.snapshot(cfg, peer)
+	point := curve.Public(commit.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened)))
+	f := &Found{Commitment: *c, Ours: true, Point: point, Keys: commit.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)}
+	ours := stray.ScriptOf(f.Keys.DelayedScript(k.Delay))
+	if !c.Owes(ours) {
+		return nil
+	}
+	f.HTLCs, s.Found = unspentBesides(c, ours, stray.ScriptOf(commit.RemoteScript(k.Payment))), f
+	return s
+}
+
+// FindTheirs returns the snapshot that sweeps what a peer's commitment pays to one of our payment keys.
+// The peer may be zero unless the key is keys.ByPeer.
+func FindTheirs(cfg Config, peer ln.NodeID, key keys.PaymentKey, c *stray.Commitment) *Snapshot {
+	// One of the other outputs may be the peer's balance.
+	htlcs := max(0, unspentBesides(c, Payout(cfg.Ring, peer, key))-1)
+	return &Snapshot{Peer: peer, PaymentKey: key, Behind: true, Found: &Found{Commitment: *c, HTLCs: htlcs}}
+}
+
+// Payout returns the script to which a peer's commitments pay our balance.
+func Payout(ring *keys.Ring, peer ln.NodeID, key keys.PaymentKey) stray.Script {
+	return stray.ScriptOf(commit.RemoteScript(curve.Public(ring.Payment(peer, key))))
+}
+
+func unspentBesides(c *stray.Commitment, scripts ...stray.Script) (n int) {
+	for _, o := range c.Outputs {
+		if o.OutPoint.Hash == c.TxID && o.SpentAt == 0 && !slices.Contains(scripts, o.Script) {
+			n++
+		}
+	}
+	return n
+}
+
+// foundClose describes the found commitment, in a block at that height.
+func (c *Closer) foundClose(height int32) closing {
+	f := c.snap.Found
+	closed := closing{Kind: Theirs, TxID: f.TxID, Height: height, Point: f.Point, Keys: f.Keys}
+	if f.Ours {
+		closed.Kind = Ours
+	}
+	return closed
+}
+
+// foundScript returns the witness script of what the found commitment pays us.
+func (c *Closer) foundScript() ([]byte, role) {
+	if f := c.snap.Found; f.Ours {
+		return f.Keys.DelayedScript(c.snap.Us.Delay), roleOurDelayed
+	}
+	return c.toRemote, roleToRemote
+}
+
+// startFound takes over the outputs from where the index of strays has left them.
+func (c *Closer) startFound() {
+	f := c.snap.Found
+	c.state.Close = c.foundClose(f.Height)
+	script, as := c.foundScript()
+	ours := stray.ScriptOf(script)
+	for _, o := range f.Outputs {
+		if o.Script == ours {
+			c.state.Outputs = append(c.state.Outputs, output{OutPoint: o.OutPoint, Amount: o.Amount, Role: as, At: o.At, SpentAt: o.SpentAt, HTLC: noHTLC})
+		}
+	}
+}
+
+// followFound finds the commitment again after a reorg, and the HTLC transactions that we sent before
+// we lost them. Those pay the same script as our balance.
+func (c *Closer) followFound(b *chain.Block) {
+	f := c.snap.Found
+	if b.Tx(f.TxID) != nil {
+		c.state.Close = c.foundClose(b.Height)
+	}
+	script, as := c.foundScript()
+	for _, at := range b.Paying(commit.ScriptOutput(script)) {
+		if f.Ours || at.Hash == f.TxID {
+			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, as)
+		}
+	}
+}
+
+// foundNothing reports whether a Closer with no funding has no output either, and none to wait for. If
+// its commitment is mined again after all, it is a stray again.
+func (t *turn) foundNothing() bool {
+	f := t.snap.Found
+	return len(t.snap.Fundings) == 0 && len(t.state.Outputs) == 0 && (f == nil || t.Height >= f.Height+ForgetDepth)
+}

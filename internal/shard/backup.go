@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// This file is BOLT 1's peer storage, both ways: we leave a backup of our channels with each peer, and keep the peer's blob.
+
+// blobPrefix is followed by a node id, and holds a keptBlob.
+const blobPrefix = 'S'
+
+const (
+	// maxBackups is how many of a peer's newest channels fit in a blob.
+	maxBackups = 420
+	// maxUnfundedBlob is all that we keep for a peer whose channels have cost it nothing yet.
+	maxUnfundedBlob = 1024
+	// blobBytesPerBlock bounds what a peer can make us write. It sends again when it next connects.
+	blobBytesPerBlock = 256 << 10
+)
+
+// keptBlob outlasts the peer's channels if one was Funded: it may need the blob long after we have our share.
+type keptBlob struct {
+	Blob   []byte
+	Funded bool
+}
+
+// custody is what we know, on one connection, of the backup that the peer holds.
+type custody struct {
+	// known says that the peer has given it back, or has passed the point at which it would.
+	known bool
+	held  []onchain.Backup
+}
+
+// blobQuota counts the bytes that a peer has had us store at one height.
+type blobQuota struct {
+	height int32
+	used   int
+}
+
+func blobKey(id ln.NodeID) []byte { return append([]byte{blobPrefix}, id[:]...) }
+
+func (s *shard) keptBlob(r *remote) *keptBlob {
+	if stored := s.env.Get(blobKey(r.id)); stored != nil {
+		return codec.Stored[keptBlob](stored)
+	}
+	return nil
+}
+
+// returnBlob starts a connection.
+func (s *shard) returnBlob(r *remote) {
+	r.custody = custody{}
+	for _, e := range r.channels {
+		e.isBackedUp = false
+	}
+	if kept := s.keptBlob(r); kept != nil {
+		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorageRetrieval{Blob: kept.Blob})
+		if len(r.channels) == 0 {
+			s.flush(r)
+		}
+	}
+}
+
+func (e *entry) isReal() bool { return e.Stored() && !e.Recovers() }
+
+// isVouched says that a stranger cannot have made the channel for free.
+func (e *entry) isVouched() bool {
+	return e.isReal() && (e.Opener || !e.Unfunded() || len(e.remote.addrs) > 0)
+}
+
+func (s *shard) keepBlob(r *remote, blob []byte) {
+	if r.quota.height != s.shared.Height {
+		r.quota = blobQuota{height: s.shared.Height}
+	}
+	r.quota.used += max(len(blob), maxUnfundedBlob)
+	if r.quota.used > blobBytesPerBlock || !slices.ContainsFunc(r.channels, (*entry).isReal) {
+		return
+	}
+	old := s.keptBlob(r)
+	funded := old != nil && old.Funded || slices.ContainsFunc(r.channels, (*entry).isVouched)
+	if funded || len(blob) <= maxUnfundedBlob {
+		s.env.Put(blobKey(r.id), codec.Marshal(&keptBlob{Blob: blob, Funded: funded}))
+	}
+}
+
+// reviewBlob follows the removal of a channel.
+func (s *shard) reviewBlob(e *entry) {
+	if !e.isReal() {
+		return
+	}
+	switch kept := s.keptBlob(e.remote); {
+	case kept == nil || kept.Funded:
+	case e.isVouched():
+		s.env.Put(blobKey(e.Peer), codec.Marshal(&keptBlob{Blob: kept.Blob, Funded: true}))
+	case !slices.ContainsFunc(e.remote.channels, (*entry).isReal):
+		s.env.Delete(blobKey(e.Peer))
+	}
+}
+
+// retrieved reads our own blob. A peer can withhold it or give an old one, but cannot make one up.
+func (s *shard) retrieved(r *remote, blob []byte) {
+	if r.custody.known {
+		return
+	}
+	r.custody.known = true
+	plain, ok := s.Ring.Unseal(r.id, blob)
+	if !ok || codec.Unmarshal(plain, &r.custody.held) != nil {
+		r.custody.held = nil
+		s.Log.Debug("the peer has returned a backup that is not ours", "peer", r.id)
+	}
+	s.learnOfLost(r, r.custody.held)
+	for _, e := range r.channels {
+		s.touch(e)
+	}
+}
+
+// backUp has the peer hold a channel's backup. It only ever adds to what the peer has given back, so a
+// node with an old or empty disk does not wipe out the channels that it has forgotten.
+func (s *shard) backUp(e *entry) {
+	r := e.remote
+	if r.conn == nil || !r.custody.known && !e.Online() || !e.isVouched() || e.Gone() {
+		return
+	}
+	held, added := r.custody.held, false
+	salts := make(map[[32]byte]bool, len(held))
+	for i := range held {
+		salts[held[i].Salt] = true
+	}
+	for _, e := range r.channels {
+		if e.isVouched() && !e.Gone() {
+			e.isBackedUp = true
+			if !salts[e.Salt] {
+				held, added = append(held, e.Backup()), true
+			}
+		}
+	}
+	if added && r.conn.Init.Has(lnwire.ProvideStorage) {
+		r.custody = custody{known: true, held: r.trimBackups(held)}
+		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: s.Ring.Seal(r.id, codec.Marshal(r.custody.held), s.env.Rand())})
+	}
+}
+
+// trimBackups drops the oldest of too many, and first those of channels that we no longer have.
+func (r *remote) trimBackups(held []onchain.Backup) []onchain.Backup {
+	over := len(held) - maxBackups
+	held = slices.DeleteFunc(held, func(k onchain.Backup) bool {
+		drop := over > 0 && !r.has(&k)
+		if drop {
+			over--
+		}
+		return drop
+	})
+	return held[max(0, over):]
+}
+
+func (r *remote) has(k *onchain.Backup) bool {
+	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Salt == k.Salt })
+}
