@@ -119,6 +119,9 @@ can echo it. Nothing short of a second copy of the state closes that.
 We first took any answer without proof as a confirmation. The simulator found a rolled-back phone that then published a
 commitment that it had revoked, after its peer named one that it had no record of signing.
 
+It later found one whose revocation never reached the hub, so that the hub's numbers agreed with the old disk. The hub now says when it
+awaits a revocation, and that answer confirms nothing.
+
 A closing channel sends its `channel_reestablish` before its error, so that an old peer learns what it is before the error
 invites it to publish.
 

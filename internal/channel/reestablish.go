@@ -61,6 +61,7 @@ func (c *Channel) greet(conn *Conn) {
 func (c *Channel) numbers() *lnwire.ChannelReestablish {
 	c.derivePoints()
 	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.Held.Number + 1, NextRevocation: c.Acked.Number, MyCurrentPoint: c.Held.Point}
+	m.Awaiting = c.Settles && c.Signed != nil
 	if c.Acked.Number > 0 {
 		m.YourLastSecret, _ = c.revocations.Secret(c.Acked.Number - 1)
 	}
@@ -121,6 +122,8 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 		return errBehind
 	case m.NextCommitment > c.latest().Number+1:
 		return errUnsigned
+	case c.Stage == onChain && m.Awaiting && m.NextRevocation == c.Held.Number:
+		return errUnsigned // a state that we have lost may have taken its commitment, and sent our secret
 	case m.NextRevocation+1 < c.Held.Number || m.NextCommitment < least:
 		return errors.New("the peer's state is older than ours")
 	}

@@ -175,6 +175,8 @@ func codeCandidate(c *Coder, h *HeldCandidate) {
 	c.Bool(&h.Dead)
 }
 
+const awaitingRecord = 41057
+
 // ChannelReestablish tells the peer where the sender stands after a reconnection.
 type ChannelReestablish struct {
 	On
@@ -186,6 +188,8 @@ type ChannelReestablish struct {
 	FundingLocked  *FundingRef
 	Candidates     []HeldCandidate // our extension
 	Estimate       ln.FeeRate      // as in ChannelReady
+	// Awaiting says that the sender has signed a commitment, and has no revocation for it yet.
+	Awaiting bool
 	Extension
 }
 
@@ -208,4 +212,5 @@ func (m *ChannelReestablish) layout(c *Coder) {
 		}
 	}
 	nonZero(c, estimateRecord, &m.Estimate)
+	c.Flag(awaitingRecord, &m.Awaiting)
 }
