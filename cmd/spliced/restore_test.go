@@ -82,7 +82,7 @@ func TestHubRestoredFromItsSeedFindsItsChannels(t *testing.T) {
 	v.bob.Kill()
 	v.Mine(3)
 
-	hubs := v.InitNode("found", 3, "--hub", "--shards", "5", "--listen", v.addr+","+clitest.FreeAddrs(2), "--restore", filepath.Join(v.hub.Dir, "seed"))
+	hubs := v.InitNode("found", 3, "--hub", "--shards", "2", "--listen", v.addr+","+clitest.FreeAddrs(2), "--restore", filepath.Join(v.hub.Dir, "seed"))
 	clitest.Start(hubs...)
 	var channels []*pb.Channel
 	v.Until("both channels are swept", func() bool {
