@@ -36,6 +36,7 @@ an older commit, give both the same `--hub-shards` and `--hub-workers`.
 
 **A blind machine refused payments before it gave up its leads.** With `blind` played for the first time, it refused 238 attempts in 2.5 s, and
 the p99 of splicing payments was 2.3 s. The wait before a lead moves began only with the refusals.
+It now begins with the first doubt.
 
 ## Wrong balances, or no drain?
 
@@ -45,3 +46,6 @@ gain differ.
 
 Skipping the balances after a failed drain would hide a real loss in just the runs most likely to have one. So channels at rest stay exact, and
 each other one gets a range from its own unanswered payments and open splices. A millisatoshi outside it is `wrong`. The run fails either way.
+
+`rush.toml --scale 0.06 --load 8 --hub-cores 1`, cut off with 11,447 payments undecided and a bump under way, gave `unfinished`: 1,848 channels
+were within their ranges and the other 1,152 exact.

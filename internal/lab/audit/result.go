@@ -22,7 +22,7 @@ type Result struct {
 	HubMachines   int     `json:"hub_machines"`
 	HubCores      int     `json:"hub_cores"`
 	HubShards     int     `json:"hub_shards"`
-	HubWorkers    int     `json:"hub_workers,omitzero"`
+	HubWorkers    int     `json:"hub_workers"`
 	Channels      int     `json:"channels"`
 	PeerProcesses int     `json:"peer_processes"`
 	LonePeers     int     `json:"lone_peers"`

@@ -71,6 +71,8 @@ func (a *auditor) checkSpends() {
 		}
 		switch {
 		case members == 0:
+		case !released[tx.id] && a.run.Unfinished != "" && tx.At > a.run.Drained && a.run.Drafts[tx.id] != nil:
+			// A round that the drain did not wait for ended after the hub's list was read.
 		case !released[tx.id]:
 			a.fail("Transaction %v, broadcast at %.1f s, spends a channel and is no settlement", tx.id, tx.At.Seconds())
 		case members > workload.PerSettlement:

@@ -23,7 +23,7 @@ type member struct {
 	status op.SpliceStatus
 	// acted says that it has misbehaved as the schedule told it to.
 	acted bool
-	// lodged says that it is to sleep, and that the hub has its request.
+	// lodged says that it is to sleep, and that its request has left.
 	lodged bool
 	// earlier and later are the same channel's neighbouring requests, if it has any.
 	earlier, later *member
@@ -95,7 +95,7 @@ func (p *peer) ask(m *member) {
 	}
 }
 
-// lodge lets a member go to sleep once its request has left on a live link.
+// lodge lets a member go to sleep once its channel is online. It is then needed until the hub has the request.
 func (p *peer) lodge(m *member) error {
 	for ; ; p.clock().Until(p.ctx, p.clock().Now()+recheck) {
 		channels, err := p.node().ListChannels(p.ctx, &op.ListChannels{})
@@ -106,7 +106,6 @@ func (p *peer) lodge(m *member) error {
 			break
 		}
 	}
-	p.clock().Until(p.ctx, p.clock().Now()+p.RTT+recheck)
 	p.locked(func() { m.lodged = true })
 	p.poke()
 	return nil
