@@ -52,7 +52,7 @@ Later wakes go by both clocks. Time alone is too slow for blocks every 3 s, and 
 
 ## The phone's side
 
-A thawed phone's timers fire late. One that had a ping out dropped a link whose pong was waiting unread, shunned that machine, or took the
+A thawed phone's timers fire late. By reading, one that had a ping out dropped a link whose pong was waiting unread, shunned that machine, or took the
 whole suspension for a round trip and grew that patient. One whose link had died waited 8 s to find out. A timer that is 2 s late now means a new ping and 2 s for the answer.
 
 With real processes, a payee that was stopped for 3 and 12 s of a payment was paid 0.1 and 0.2 s after it ran again, released or new.

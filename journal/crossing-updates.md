@@ -4,7 +4,7 @@
 
 The opener pays for every HTLC's output, and may spend down to its reserve while the other side's HTLCs are on their way. Each update is
 affordable alone. Together they left a commitment that pays under 1 sat/vB, which we [refuse](sources.md) to hold. Both ends have signed by then, BOLT 2 has them repeat
-that signature for ever, and the channel closed when an HTLC expired. We had thought that it took 35 unseen HTLCs and so would not happen. A burst of tips to a small channel does it.
+that signature for ever, and the channel closed when an HTLC expired. We had accepted that, since it takes about 35 unseen HTLCs. But a burst of tips to a small channel does it.
 
 ## Options
 
@@ -25,7 +25,7 @@ All of the last three are in the code, since a released or standard peer needs o
 | --- | --- |
 | Shares the fee | Nothing, until the other side too is nearly drained |
 | Does not, and opened | With real processes, 25 of 60 payments sent at once went through, and the rest were refused |
-| Does not, and we opened | About 4,400 sat less to send, by the formula. A new channel accepts 30 HTLCs instead, and keeps nothing more |
+| Does not, and we opened | About 4,500 sat less to send, by the formula. A new channel accepts 30 HTLCs instead, and keeps nothing more |
 
 The price of the third row is that a released phone shows more as receivable than it can be sent. We took that over a closed channel.
 
