@@ -27,9 +27,9 @@ func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 // Recovers reports whether the channel came from Recover.
 func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
 
-// MayBe reports whether a stand-in's commitment fits the channel of a backup, which has that hint.
-func (c *Channel) MayBe(k *onchain.Backup, hint commit.Hint) bool {
-	return c.Recovers() && c.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.frozen.Found.Number.Hint() == hint
+// MayBe reports whether a stand-in's commitment fits the channel of a backup, which began with first.
+func (c *Channel) MayBe(k *onchain.Backup, first commit.Obscured) bool {
+	return c.Recovers() && c.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.frozen.Found.Number.Follows(first)
 }
 
 // Identify tells a stand-in which channel it stands for.

@@ -35,5 +35,8 @@ type Hint uint16
 // Hint returns that of the commitment's channel.
 func (o Obscured) Hint() Hint { return Hint(o >> 36) }
 
-// ChannelHint returns the Hint of the channel between a and b.
-func ChannelHint(a, b *Party, aOpened bool) Hint { return Obscured(obscurer(a, b, aOpened)).Hint() }
+// First returns how commitment 0 of the channel between a and b shows its number.
+func First(a, b *Party, aOpened bool) Obscured { return Obscured(obscurer(a, b, aOpened)) }
+
+// Follows reports whether the commitment is among the 2^24 from first. Another channel's is by a chance of 2^-24.
+func (o Obscured) Follows(first Obscured) bool { return o^first < 1<<24 }

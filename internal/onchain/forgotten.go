@@ -28,7 +28,7 @@ func (c *Closer) lostSplice() bool { return c.state.Close.Kind == Lost && len(c.
 func (c *Closer) findTheirs(b *chain.Block) {
 	for _, at := range b.Paying(commit.ScriptOutput(c.toRemote)) {
 		tx := b.Tx(at.Hash)
-		if number, ok := commit.ObscuredNumber(tx.MsgTx); ok && number.Hint() == commit.ChannelHint(&c.snap.Us, &c.snap.Them, c.snap.WeOpened) {
+		if number, ok := commit.ObscuredNumber(tx.MsgTx); ok && number.Hint() == commit.First(&c.snap.Us, &c.snap.Them, c.snap.WeOpened).Hint() {
 			c.watch(tx, int(at.Index), b.Height, roleToRemote)
 		}
 	}

@@ -1,8 +1,6 @@
 package onchain
 
 import (
-	"slices"
-
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
@@ -34,10 +32,10 @@ func (k *Backup) snapshot(cfg Config, peer ln.NodeID) (*Snapshot, commit.Secrets
 	}, secrets
 }
 
-// Hint returns that of the channel's commitments.
-func (k *Backup) Hint(cfg Config, peer ln.NodeID) commit.Hint {
+// First returns commit.First of the channel.
+func (k *Backup) First(cfg Config, peer ln.NodeID) commit.Obscured {
 	s, _ := k.snapshot(cfg, peer)
-	return commit.ChannelHint(&s.Us, &s.Them, s.WeOpened)
+	return commit.First(&s.Us, &s.Them, s.WeOpened)
 }
 
 // Found is a commitment that pays us, of a channel that we have no record of.
@@ -47,7 +45,7 @@ type Found struct {
 	Ours  bool
 	Point curve.Point
 	Keys  commit.Keys
-	// HTLCs counts the outputs that surely are HTLCs, and were unspent. We can claim none of them.
+	// HTLCs counts the outputs that surely are HTLCs, but for those of ours that were spent. We can claim none of them.
 	HTLCs int
 }
 
@@ -61,16 +59,18 @@ func FindOurs(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) *Snaps
 	if !c.Owes(ours) {
 		return nil
 	}
-	f.HTLCs, s.Found = unspentBesides(c, ours, stray.ScriptOf(commit.RemoteScript(k.Payment))), f
+	theirs := stray.ScriptOf(commit.RemoteScript(k.Payment))
+	f.HTLCs = count(c, func(o stray.Output) bool { return o.SpentAt == 0 && o.Script != ours && o.Script != theirs })
+	s.Found = f
 	return s
 }
 
 // FindTheirs returns the snapshot that sweeps what a peer's commitment pays to one of our payment keys.
 // The peer may be zero unless the key is keys.ByPeer.
-func FindTheirs(cfg Config, peer ln.NodeID, key keys.PaymentKey, c *stray.Commitment) *Snapshot {
-	// One of the other outputs may be the peer's balance.
-	htlcs := max(0, unspentBesides(c, Payout(cfg.Ring, peer, key))-1)
-	return &Snapshot{Peer: peer, PaymentKey: key, Behind: true, Found: &Found{Commitment: *c, HTLCs: htlcs}}
+func FindTheirs(peer ln.NodeID, key keys.PaymentKey, c *stray.Commitment) *Snapshot {
+	const balances = 2
+	htlcs := count(c, func(stray.Output) bool { return true }) - balances
+	return &Snapshot{Peer: peer, PaymentKey: key, Behind: true, Found: &Found{Commitment: *c, HTLCs: max(0, htlcs)}}
 }
 
 // Payout returns the script to which a peer's commitments pay our balance.
@@ -78,9 +78,10 @@ func Payout(ring *keys.Ring, peer ln.NodeID, key keys.PaymentKey) stray.Script {
 	return stray.ScriptOf(commit.RemoteScript(curve.Public(ring.Payment(peer, key))))
 }
 
-func unspentBesides(c *stray.Commitment, scripts ...stray.Script) (n int) {
+// count looks at the commitment's own outputs.
+func count(c *stray.Commitment, match func(stray.Output) bool) (n int) {
 	for _, o := range c.Outputs {
-		if o.OutPoint.Hash == c.TxID && o.SpentAt == 0 && !slices.Contains(scripts, o.Script) {
+		if o.OutPoint.Hash == c.TxID && match(o) {
 			n++
 		}
 	}

@@ -51,6 +51,7 @@ func TestHubWithOnlyItsSeed(t *testing.T) {
 	stories := map[string]func(w *town){
 		"its phones dial in, close, and leave": func(w *town) {
 			w.hub.RestoreSeed(1)
+			w.payer.Crash() // so that it doubts its own disk too
 			w.Heal()
 			for _, e := range w.phones() {
 				e.Wire.Cut()
@@ -211,6 +212,10 @@ func TestRestoredPhoneSaysWhatItCannotFind(t *testing.T) {
 		w.Mine(1)
 		require.Contains(t, w.payee.Channels()[0].Alarm, "payments in flight")
 		require.Equal(t, op.DoubtHTLCs, w.doubts(w.payee.Node))
+		w.Mine(110)
+		w.payee.Crash()
+		w.Heal()
+		require.Equal(t, op.DoubtHTLCs, w.doubts(w.payee.Node), "even once the channel is archived")
 	})
 }
 
@@ -324,4 +329,38 @@ func TestABackupIsSentOnceAndNotWithPayments(t *testing.T) {
 		require.Empty(t, rig.Sent[*lnwire.PeerStorage](lane))
 		require.Len(t, rig.Sent[*lnwire.PeerStorageRetrieval](lane), 1)
 	}
+}
+
+func TestWhatIsKeptForAPeerIsBounded(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	returned := func(x *rig.Wire) (blob []byte) {
+		x.Sent = nil
+		x.Reconnect()
+		w.Run()
+		for _, m := range rig.Sent[*lnwire.PeerStorageRetrieval](x.From(w.hub)) {
+			blob = m.Blob
+		}
+		return blob
+	}
+	for i := range byte(10) {
+		w.payee.Out.Inject(&lnwire.PeerStorage{Blob: slices.Repeat([]byte{i}, 60_000)})
+	}
+	w.Run()
+	w.payee.Out.Hold()
+	require.Equal(t, slices.Repeat([]byte{3}, 60_000), returned(w.payee.Wire), "256 KiB a block")
+
+	stranger := w.Node("stranger", rig.Options{})
+	w.Fund([]*rig.Node{stranger}, rig.Coin)
+	x := w.Connect(stranger, w.hub)
+	stranger.Mute = true
+	stranger.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: w.hub.ID, Capacity: rig.Capacity}}})
+	w.Run()
+	x.From(stranger).Inject(&lnwire.PeerStorage{Blob: make([]byte, 1025)})
+	w.Run()
+	require.InDelta(t, 200, len(returned(x)), 50, "a channel that is not funded buys little room")
+	x.Cut()
+	w.payee.Wire.Cut()
+	w.Mine(2020)
+	require.Empty(t, returned(x), "and none once it is forgotten")
 }

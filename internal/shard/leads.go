@@ -31,7 +31,7 @@ type lead struct {
 
 type lostChannel struct {
 	Backup onchain.Backup
-	Hint   commit.Hint
+	First  commit.Obscured
 	peer   ln.NodeID
 }
 
@@ -61,11 +61,16 @@ func loadLeads(store group.Store, room int) *leads {
 
 func (l *leads) link(d *lead) {
 	l.byPeer[d.Peer], l.byPayout[d.Payout], l.serial = d, d, d.Serial
-	for _, lost := range d.Lost {
-		lost.peer, l.byHint[lost.Hint] = d.Peer, append(l.byHint[lost.Hint], lost)
-	}
+	l.hint(d.Peer, d.Lost)
 	if len(d.Lost) == 0 {
 		l.hearsay = append(l.hearsay, d)
+	}
+}
+
+func (l *leads) hint(peer ln.NodeID, channels []*lostChannel) {
+	for _, lost := range channels {
+		hint := lost.First.Hint()
+		lost.peer, l.byHint[hint] = peer, append(l.byHint[hint], lost)
 	}
 }
 
@@ -103,8 +108,6 @@ func (l *leads) add(peer ln.NodeID, payout stray.Script, channels []*lostChannel
 		l.hearsay = slices.DeleteFunc(l.hearsay, func(other *lead) bool { return other == d })
 	}
 	l.byPeer[peer], l.byPayout[payout], d.Lost = d, d, append(d.Lost, channels...)
-	for _, lost := range channels {
-		lost.peer, l.byHint[lost.Hint] = peer, append(l.byHint[lost.Hint], lost)
-	}
+	l.hint(peer, channels)
 	l.store.Put(leadKey(peer), codec.Marshal(d))
 }

@@ -25,7 +25,7 @@ func TestStrangersCannotPushOutALeadWithABackup(t *testing.T) {
 	l := loadLeads(store, 10)
 	customer := ln.NodeID{2}
 	l.suspect(customer, stray.Script{2})
-	l.add(customer, stray.Script{2}, []*lostChannel{{Hint: 7}})
+	l.add(customer, stray.Script{2}, []*lostChannel{{First: 7}})
 	for i := range byte(100) {
 		l.suspect(ln.NodeID{3, i}, stray.Script{3, i})
 	}

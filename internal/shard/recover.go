@@ -44,7 +44,11 @@ type progress struct {
 	From int32
 	// Behind is the last, while it reads blocks that the shard had passed before the search began.
 	Behind *chain.Cursor `cbor:",omitempty"`
+	// LostHTLCs outlasts the stand-in that had some.
+	LostHTLCs bool `cbor:",omitzero"`
 }
+
+func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
 
 // rescanned is the event that brings a search that is behind its next block.
 type rescanned struct{ block *chain.Block }
@@ -88,11 +92,11 @@ func (s *shard) startSearch() {
 		}
 	}
 	if stored == nil || from < x.From {
-		x.progress = progress{From: from}
+		x.From, x.Behind = from, nil
 		if from <= height {
 			x.Behind = &chain.Cursor{Height: from - 1}
 		}
-		s.env.Put(searchKey, codec.Marshal(&x.progress))
+		x.save(s.env)
 	}
 	s.rescan()
 }
@@ -110,7 +114,7 @@ func (s *shard) rescanned(b *chain.Block) {
 		x.Behind = nil
 	}
 	if changed || x.Behind == nil || b.Height%1000 == 0 {
-		s.env.Put(searchKey, codec.Marshal(&x.progress))
+		x.save(s.env)
 	}
 	s.rescan()
 }
@@ -166,7 +170,7 @@ func (s *shard) claimFrom(r *remote) {
 	case !x.strays.Empty():
 		for _, c := range x.strays.Paying(s.payout(r)) {
 			if c.Owes(s.payout(r)) {
-				s.standIn(c, onchain.FindTheirs(s.deriving(), r.id, keys.ByPeer, c))
+				s.standIn(c, onchain.FindTheirs(r.id, keys.ByPeer, c))
 			}
 		}
 	}
@@ -200,11 +204,11 @@ func (s *shard) claim(c *stray.Commitment) {
 			continue
 		}
 		if key, ours := s.pool()[o.Script]; ours {
-			s.standIn(c, onchain.FindTheirs(cfg, ln.NodeID{}, key, c))
+			s.standIn(c, onchain.FindTheirs(ln.NodeID{}, key, c))
 			return
 		}
 		if d := leads.byPayout[o.Script]; d != nil {
-			s.standIn(c, onchain.FindTheirs(cfg, d.Peer, keys.ByPeer, c))
+			s.standIn(c, onchain.FindTheirs(d.Peer, keys.ByPeer, c))
 			return
 		}
 	}
@@ -219,6 +223,10 @@ func (s *shard) claim(c *stray.Commitment) {
 func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 	s.search.strays.Remove(c)
 	e := s.adopt(channel.Recover(&s.shared, s.newAlias(), found))
+	if e.LostHTLCs() > 0 {
+		s.search.LostHTLCs = true
+		s.search.save(s.env)
+	}
 	for _, lost := range s.search.leads.byHint[c.Number.Hint()] {
 		s.identify(e, lost)
 	}
@@ -229,7 +237,7 @@ func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 // identify gives a stand-in its peer and id, which the chain does not show.
 func (s *shard) identify(e *entry, lost *lostChannel) {
 	from := e.remote
-	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || !e.MayBe(&lost.Backup, lost.Hint) {
+	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || !e.MayBe(&lost.Backup, lost.First) {
 		return
 	}
 	e.Identify(lost.peer, lost.Backup.ID)
@@ -249,7 +257,7 @@ func (s *shard) learnOfLost(r *remote, backups []onchain.Backup) {
 	var news []*lostChannel
 	for _, k := range backups {
 		if !r.has(&k) && !slices.ContainsFunc(x.leads.lost(r.id), func(lost *lostChannel) bool { return lost.Backup.Salt == k.Salt }) {
-			news = append(news, &lostChannel{Backup: k, Hint: k.Hint(s.deriving(), r.id)})
+			news = append(news, &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)})
 		}
 	}
 	if len(news) == 0 {
@@ -258,7 +266,7 @@ func (s *shard) learnOfLost(r *remote, backups []onchain.Backup) {
 	x.leads.add(r.id, s.payout(r), news)
 	x.due = true
 	for _, lost := range news {
-		x.strays.Revisit(lost.Hint)
+		x.strays.Revisit(lost.First.Hint())
 		for _, holder := range []*remote{r, s.peers[ln.NodeID{}]} {
 			if holder != nil {
 				for _, e := range slices.Clone(holder.channels) {
@@ -289,6 +297,9 @@ func (s *shard) doubts() (d op.Doubts) {
 	}
 	if s.Birth == 0 {
 		return d
+	}
+	if s.search.LostHTLCs {
+		d |= op.DoubtHTLCs
 	}
 	if !s.searchIsCurrent() {
 		d |= op.DoubtUnread
