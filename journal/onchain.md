@@ -32,8 +32,7 @@ cheater cannot take one.
 
 A spend that is neither a commitment nor a cooperative close is a splice that our disk has lost. We
 cannot follow the channel further, but our balance in the peer's commitments has a script that depends
-only on the seed and the peer, so we sweep whatever pays it. Recovery from the seed is the same code
-with an empty snapshot.
+on no funding, so we sweep any commitment that pays it and whose number fits the channel.
 
 ## Not trusting the mempool
 
@@ -127,11 +126,8 @@ invites it to publish.
 
 ## Only the seed
 
-A recovery is a channel with no funding, so it is stored, listed and swept by the same code. It reads blocks with its own
-cursor, because the operator names the peer after the shard has passed the block that closed the channel. Starting one
-only on an unknown `channel_reestablish` would miss a peer that closed long ago and has nothing to say, so a restored node
-starts one for every peer that it dials. Peers that we do not dial get none, and that is the bound on what a stranger can
-make us hold.
+A recovery is a channel with no funding, so it is stored, listed and swept by the same code. How its money is found is in
+[only-the-seed.md](only-the-seed.md).
 
 ## A child for a settlement
 
@@ -162,8 +158,6 @@ expiries while catching up; it survives because the Closer publishes nothing unt
 ## Limits
 
 - A preimage claim that passes through our mempool between two looks, or never reaches it, is not seen.
-- A seed recovery and a channel that lost a splice both sweep all that the peer's commitments pay us. If
-  another channel with that peer closes meanwhile, two claims race, and its money shows twice for a block or two.
 - Timeouts with different expiries need a coin each at the same time. With too few, the most urgent
   goes first and the next waits for the wallet to confirm the change.
 - An anchor pays what an unconfirmed settlement lacks only if half of the HTLCs at stake covers it.

@@ -173,6 +173,23 @@ func TestPhoneRestoredAfterItsOwnClose(t *testing.T) {
 	}
 }
 
+func TestARestoredPhoneDoubtsUntilEachLostChannelHasClosed(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.closeUnheard(w.Open(w.payee.Node, rig.Capacity/2, 0, w.hub)[0])
+	w.Mine(5)
+	w.hub.Mute = true
+	w.payee.RestoreSeed(1)
+	w.dialHub(w.payee)
+	w.Heal()
+	require.Len(t, recovered(w.payee.Node), 1)
+	require.Equal(t, op.DoubtOpen, w.doubts(w.payee.Node))
+	w.hub.Mute = false
+	w.balance(gains{})
+	w.Mine(110)
+	require.Zero(t, w.doubts(w.payee.Node))
+}
+
 func TestPhoneRestoredAfterItsHTLCTransaction(t *testing.T) {
 	t.Parallel()
 	for name, blocks := range map[string]int{"in the mempool": 0, "mined": 5} {

@@ -30,7 +30,7 @@ type remote struct {
 	splicing int // how many of them are mid-splice
 	// payout is the script of its keys.ByPeer, once that has been needed.
 	payout *stray.Script
-	// disowned counts the channels of its last connection that we have no record of.
+	// disowned counts the channels of its last connection that we have no record of, and have not found closed.
 	disowned int
 	custody  custody
 	quota    blobQuota

@@ -214,7 +214,7 @@ func (s *shard) claim(c *stray.Commitment) {
 	}
 	for _, lost := range leads.byHint[c.Number.Hint()] {
 		if found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c); found != nil {
-			s.standIn(c, found).Identify(lost.peer, lost.Backup.ID)
+			s.standIn(c, found).Identify(lost.peer, lost.Backup.ID) // this backup is certain
 			return
 		}
 	}
@@ -230,6 +230,7 @@ func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 	for _, lost := range s.search.leads.byHint[c.Number.Hint()] {
 		s.identify(e, lost)
 	}
+	e.remote.disowned = max(0, e.remote.disowned-1)
 	s.Log.Info("found money of a channel that this disk has no record of", "channel", e.Alias, "txid", c.TxID)
 	return e
 }
@@ -284,7 +285,9 @@ func (s *shard) disown(r *remote, m *lnwire.ChannelReestablish) {
 		return
 	}
 	r.conn.Out = append(r.conn.Out, answer...)
-	r.disowned++
+	if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.ID }) {
+		r.disowned++
+	}
 	if s.search != nil {
 		s.search.leads.suspect(r.id, s.payout(r))
 	}
@@ -313,7 +316,7 @@ func (s *shard) doubts() (d op.Doubts) {
 		if len(s.search.leads.lost(r.id)) == 0 {
 			d |= op.DoubtBackup
 		}
-		if r.awaitsClose() {
+		if r.disowned > 0 {
 			d |= op.DoubtOpen
 		}
 	}
@@ -321,15 +324,4 @@ func (s *shard) doubts() (d op.Doubts) {
 		d |= op.DoubtPeers
 	}
 	return d
-}
-
-// awaitsClose reports whether the peer has spoken of more lost channels than we have found.
-func (r *remote) awaitsClose() bool {
-	n := r.disowned
-	for _, e := range r.channels {
-		if e.Recovers() {
-			n--
-		}
-	}
-	return n > 0
 }
