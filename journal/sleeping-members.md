@@ -17,7 +17,7 @@ lock. In `harbor.toml` five vanish mid-round for 45 s, and two bumps 15 s apart 
 | Wait for nobody; sleepers get a later transaction | What we had. A replacement then undoes 270 splices that were already broadcast |
 | Gather everyone, run the round, and start again if one was away | Built (cb610cc), and lost. See below |
 | Let each member catch up alone, while the step waits | Chosen (1efae6b) |
-| Release at once without the absent, and replace again when they return | Not built. The hub pays for each replacement, and a block in between drops them all the same |
+| Release at once without the absent, and replace again when they return | Only for one that falls silent among members who are awake. The hub pays for each replacement, and a block in between drops it all the same |
 | Bump by a child whenever someone is missing | Not built. It drops nobody, and automatic bumps do it already, but an operator who orders a replacement should get one |
 
 Our first plan was the second row, because the wait after a failover already worked that way. Arithmetic spoke against it before it ran. If 300 phones
@@ -42,7 +42,18 @@ cascade can follow the default wait, if phones are suspended at this rate and se
 allowance had run out; e6ac1ee does, so that they hear of it.
 
 On real processes, `pockets.toml --scale 0.065 --load 0.3` passed on a busy host: 300 members in one transaction 17 s after the order, and in the bump 20 s after
-its own. So did `harbor.toml` at that size: the two bumps that its five vanished members hold up went out 16 s and 18 s after the first was ordered.
+its own.
+
+## Waiting for everyone alike was wrong
+
+As first built (1efae6b), every step waited for any member. That passed `pockets.toml` and `harbor.toml`, which were all that we had reasoned about, and failed two of our own
+workloads. In `reorgs.toml` a member vanishes in a bump 11 s before mining, and the bump never went out. In `members.toml`, stalls at several steps delayed a first candidate by
+32 s. Under load, the third wave of `harbor.toml` took 47 s to its first candidate.
+
+We had said that a hub cannot tell the two kinds apart, but it has evidence. A member that answered a moment ago, among others who all did, is seldom asleep, and a round without it is
+cheap. So the full wait is now for the first step, for a member that we have kept waiting, and for settlements in which a fifth have slept, where a second round starts the cascade above.
+The fifth is a guess that the workloads do not test closely: theirs are at 0 to 7%, or 90% and more. Any other member gets the old few seconds, and a replacement of its own if it
+was dropped from a broadcast one and returns. Both workloads pass unchanged. The bump in `reorgs.toml` took 4 s, and the first candidate of `members.toml` 10 s.
 
 ## The bounds
 
@@ -52,7 +63,7 @@ its own. So did `harbor.toml` at that size: the two bumps that its five vanished
 - **A further bump cuts the wait to 15 s.** We first meant it to end the wait, but then two bumps in quick succession drop every sleeper. It also used to raise the rate
   of a round that was being repeated, so that two orders gave one transaction. That was rare while rounds were short.
 
-The price: a member that really vanishes mid-round now delays the others by 22 s, where it cost 3 s. An operator who cannot wait bumps by a child. When all are awake nothing
+The price: a member that is gone when a settlement or a replacement begins delays the others by 22 s, where it cost nothing. An operator who cannot wait bumps by a child. When all are awake nothing
 waits, and no pause is longer, since a channel is paused only for its own attempt.
 
 ## Smaller choices

@@ -47,6 +47,10 @@ func (c *Channel) Obey(o *settlement.Order) {
 			c.Missed = missed{Count: c.Missed.Count + 1, Since: cmp.Or(c.Missed.Since, c.env.Now)}
 		}
 		c.leave(o.Reason, true)
+		p.Dropped = p.Dropped || o.Missed
+		if o.Missed && !p.absent && c.Online() {
+			c.memberHeard() // it came as its time ran out
+		}
 	default:
 		c.step(o)
 	}
@@ -70,7 +74,7 @@ func (c *Channel) step(o *settlement.Order) {
 		c.raise(Refusal(o, c.Alias, "it lost its place in the round"))
 		return
 	}
-	p.Step, p.Held, p.Until = o.Step, true, time.Time{}
+	p.Step, p.Held, p.Dropped, p.Until = o.Step, true, false, time.Time{}
 	if o.Wait > 0 {
 		p.Until = c.env.Now.Add(o.Wait)
 	}

@@ -42,6 +42,8 @@ type part struct {
 	// long it waits for the member to be woken, and zero if it wakes none.
 	Held  bool      `cbor:",omitzero"`
 	Until time.Time `cbor:",omitzero"`
+	// Dropped says that the coordinator went on without the member, and wants to hear when it is back.
+	Dropped bool `cbor:",omitzero"`
 	pursuit
 
 	// checked says that the member has accepted Draft or, on the hub, that it has answered it.

@@ -81,8 +81,10 @@ func (c *Channel) withdraw(id uint64) {
 
 // memberHeard notes that the member is running.
 func (c *Channel) memberHeard() {
-	if c.Part != nil {
-		c.Part.absent = false
+	if p := c.Part; p != nil && (p.absent || p.Dropped) {
+		p.absent, p.Dropped = false, false
+		c.changed()
+		c.raise(&settlement.Report{Roll: p.Roll, Channel: c.Alias, Back: true})
 	}
 	if c.Missed.Count != 0 {
 		c.Missed = missed{}

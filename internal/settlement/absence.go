@@ -18,6 +18,12 @@ const (
 	failoverGrace = 6 * time.Second
 	// maxRecalls is how often a member may cost the others a round by coming back with a new Part.
 	maxRecalls = 3
+	// A member is taken to be running for justHeard after a sign of life. A settlement is one of sleepers
+	// if one member in sleeperShare has slept.
+	justHeard    = 5 * time.Second
+	sleeperShare = 5
+	// maxTakeUps bounds what such members can cost the hub in replacements.
+	maxTakeUps = 2
 )
 
 // absence is what is known, in one step, of a member that is offline or silent. Its channel has woken
@@ -27,6 +33,8 @@ type absence struct {
 	Reason string
 	// grace is set if the hub itself may have cut it off.
 	grace time.Time
+	// benefit is set while it may be running, and only too busy.
+	benefit time.Time
 }
 
 func latest(a, b time.Time) time.Time {
@@ -44,9 +52,36 @@ func (s *settlement) startWakeWait() {
 	s.waitUntil = mail.Sooner(s.c.Env.Now().Add(Silence+s.c.Wait), s.waitsEnd)
 }
 
-func (s *settlement) forgetAbsences() {
-	for _, m := range s.where(func(m *member) bool { return m.Absence != nil }) {
-		m.Absence = nil
+// reviewMembers decides, as a step begins, who would be waited for. One that took the last step and then
+// falls silent is more likely gone than asleep, unless we have kept it waiting since. Among sleepers it is
+// waited for all the same: another round would meet more of them, and so on without end.
+func (s *settlement) reviewMembers() {
+	now := s.c.Env.Now()
+	amongSleepers := sleeperShare*len(s.where(func(m *member) bool { return m.Slept })) >= len(s.members)
+	for _, m := range s.members {
+		m.prompt = !amongSleepers && !m.heard.IsZero() && (!s.overtime || now.Before(m.heard.Add(justHeard)))
+		if m.Absence != nil {
+			m.Absence = nil
+			s.saveMember(m)
+		}
+	}
+	s.overtime = false
+}
+
+func (s *settlement) noteHeard(m *member) {
+	m.heard = s.c.Env.Now()
+	s.overtime = s.overtime || m.Absence != nil && !m.heard.Before(s.deadline)
+	m.Slept = m.Slept || m.Absence != nil && m.Absence.Reason != "" && m.Absence.grace.IsZero()
+}
+
+// noteReturn gives a member that runs again the time to take its step. If its broadcast splice was dropped
+// before it could be woken, it is taken up again.
+func (s *settlement) noteReturn(m *member) {
+	if m.LeftOut == "" && m.Absence != nil {
+		m.Absence.benefit = s.c.Env.Now().Add(justHeard)
+	}
+	if m.Hurried && m.Released && m.Offline {
+		m.Back = true
 		s.saveMember(m)
 	}
 }
@@ -66,6 +101,9 @@ func (s *settlement) noteAbsence(m *member, r *Report) {
 	if r.Refusal != "" {
 		m.Absence.Reason = r.Refusal
 	}
+	if r.Refusal != "" && !r.Offline && !m.Missed {
+		m.Absence.benefit = now.Add(Silence)
+	}
 	if r.Failover && m.Absence.grace.IsZero() {
 		m.Absence.grace = now.Add(failoverGrace)
 	}
@@ -75,7 +113,7 @@ func (s *settlement) noteAbsence(m *member, r *Report) {
 // wakeEnd is when the others stop waiting for a member that was woken.
 func (s *settlement) wakeEnd(m *member) time.Time {
 	switch {
-	case m.Missed || s.confirmed() != nil:
+	case m.Missed || m.prompt || s.confirmed() != nil:
 		return time.Time{}
 	case s.FeeRate > max(s.RoundRate, s.Quoted):
 		// A further bump waits behind this round, so the operator is in a hurry.
@@ -90,6 +128,9 @@ func (s *settlement) timeUp(m *member) time.Time {
 		return s.deadline
 	}
 	end := latest(s.wakeEnd(m), m.Absence.grace)
+	if benefit := m.Absence.benefit; !benefit.IsZero() {
+		end = latest(end, mail.Sooner(benefit, s.waitUntil))
+	}
 	if m.Absence.Reason == "" {
 		return latest(end, s.deadline)
 	}
@@ -107,7 +148,8 @@ func (s *settlement) goWithout(m *member) {
 	if m.Absence.Reason != "" {
 		reason = m.Absence.Reason
 	}
-	m.Missed = true
+	s.overtime = s.overtime || !s.wakeEnd(m).IsZero()
+	m.Missed, m.Hurried = true, m.prompt && s.c.Wait > 0
 	s.markOut(m, reason, true)
 	s.c.order(Order{Step: End, Roll: s.Roll, Reason: reason, Missed: true}, []*member{m})
 }

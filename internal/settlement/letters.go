@@ -90,6 +90,8 @@ type Report struct {
 	Offline bool   `cbor:",omitempty"`
 	// Absent says that the member is offline or silent, and that the channel takes the step once it is back.
 	Absent bool `cbor:",omitempty"`
+	// Back says that a member which was Absent, or left out as Missed, is running again.
+	Back bool `cbor:",omitempty"`
 	// Failover says that it may be offline only because its shard has just changed leader.
 	Failover bool `cbor:",omitempty"`
 	// Objection answers Draft when the member's chain shows a bad input, which may be anyone's.

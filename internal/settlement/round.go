@@ -44,6 +44,10 @@ func (s *settlement) startWaiting() {
 
 func (s *settlement) report(r *Report) {
 	m, step := s.byChannel[r.Channel], stepOf(s.Phase)
+	if r.Back {
+		s.noteReturn(m)
+		return
+	}
 	if step == 0 || m.LeftOut != "" || m.Done == Ask && !m.Recalled || step != Call && r.TxID != s.Draft.TxID {
 		return
 	}
@@ -57,6 +61,7 @@ func (s *settlement) report(r *Report) {
 		s.recall(m, r.Part)
 	case r.Step == step:
 		m.Done, m.Witnesses, m.Objection, m.Missed = step, r.Witnesses, r.Objection, false
+		s.noteHeard(m)
 		if step == Call {
 			m.Part = r.Part
 		}

@@ -60,6 +60,8 @@ type record struct {
 	FundingSince int32
 	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
 	Rounds, Failures uint32
+	// TakeUps counts the replacements that were made only for members that came Back.
+	TakeUps int `cbor:",omitzero"`
 	// Asked is set once any member may hold a signed candidate.
 	Asked    bool
 	Draft    *draft
@@ -97,6 +99,9 @@ type member struct {
 	Absence *absence `cbor:",omitzero"`
 	// Missed says that it was waited for in vain, and has taken no step since.
 	Missed bool `cbor:",omitzero"`
+	// Slept says that it has come when woken. Hurried says that it was left out with no time to, and Back
+	// that it has come since.
+	Slept, Hurried, Back bool `cbor:",omitzero"`
 	// Recalled says that Part is newer than the draft. Recalls counts the rounds in which it was.
 	Recalled bool `cbor:",omitzero"`
 	Recalls  int  `cbor:",omitzero"`
@@ -105,6 +110,10 @@ type member struct {
 	Objections int
 	// Released says that it is in a transaction that has been broadcast.
 	Released bool
+
+	// heard is when it last took a step for this transaction. prompt says that it gets no time to be woken in this one.
+	heard  time.Time
+	prompt bool
 }
 
 type settlement struct {
@@ -118,6 +127,8 @@ type settlement struct {
 	// waitUntil ends this step's wait for sleepers, and waitsEnd all those before the next release. A new
 	// leader has another clock, so it starts both afresh.
 	waitUntil, waitsEnd time.Time
+	// overtime says that this step has kept the others waiting for a sleeper.
+	overtime bool
 	// stepEnd is when the last of them has had its time, sleepers included.
 	stepEnd        time.Time
 	check          *inputsChecked
@@ -262,7 +273,7 @@ func (s *settlement) enter(p phase) {
 	if step := stepOf(p); step != 0 {
 		s.startWaiting()
 		s.startWakeWait()
-		s.forgetAbsences()
+		s.reviewMembers()
 		s.order(step, s.present())
 	}
 }
@@ -297,6 +308,11 @@ func (s *settlement) reserve(amount ln.Sat, maxCoins int) *op.Error {
 // watch starts another round if a bump is due or the newest transaction can no longer confirm.
 func (s *settlement) watch() {
 	d := s.newest()
+	if s.confirmed() == nil && s.TakeUps < maxTakeUps && slices.ContainsFunc(s.members, func(m *member) bool { return m.Back }) {
+		s.TakeUps++
+		s.replace()
+		return
+	}
 	if s.confirmed() != nil || s.FeeRate <= d.FeeRate && d.Fate.ConflictAt == 0 {
 		s.seekParent()
 		return
@@ -315,8 +331,9 @@ func (s *settlement) watch() {
 // replace starts a round after a release, and gives the members that were offline another chance.
 func (s *settlement) replace() {
 	for _, m := range s.members {
+		m.heard = time.Time{} // it was free to go
 		if m.Offline && m.Released {
-			m.LeftOut, m.Offline = "", false
+			m.LeftOut, m.Offline, m.Hurried, m.Back = "", false, false, false
 			s.saveMember(m)
 		}
 	}

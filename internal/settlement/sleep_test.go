@@ -60,6 +60,13 @@ func putAway(phones ...*rig.End) {
 	}
 }
 
+// settleAmongSleepers orders a settlement for which a phone that was put away comes at once.
+func (h *harbor) settleAmongSleepers(sleeper *rig.End) {
+	h.settle(brief / 2)
+	sleeper.Wire.Connect()
+	h.Advance(brief)
+}
+
 func TestSleepersAreWokenForTheSettlementItsBumpAndItsLock(t *testing.T) {
 	h := sleepy(t, 4, 0)
 	sleepers := h.phones[1:]
@@ -100,7 +107,7 @@ func TestNothingWaitsWhenEveryoneIsAwake(t *testing.T) {
 	rig.Equal(h.World, "wakes", len(rig.Events[op.Wake](h.hub)), 0)
 }
 
-func TestAMemberThatFallsAsleepAtEachStepKeepsItsPlace(t *testing.T) {
+func TestAmongSleepersAMemberThatFallsAsleepKeepsItsPlace(t *testing.T) {
 	atEachStep(t, func(t *testing.T, step lnwire.Type) {
 		for _, c := range []struct{ bump, cut bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 			if c.bump && step == lnwire.TypeRollAnswer {
@@ -108,14 +115,15 @@ func TestAMemberThatFallsAsleepAtEachStepKeepsItsPlace(t *testing.T) {
 			}
 			h := sleepy(t, 3, 0)
 			p, other, want := h.phones[0], h.phones[1], []int{3}
+			putAway(h.phones[2])
 			if c.bump {
-				h.settle(2 * brief)
+				h.settleAmongSleepers(h.phones[2])
 				p.Out.HoldAt(step)
 				h.bump(2*market, brief)
 				want = []int{3, 3}
 			} else {
 				p.Out.HoldAt(step)
-				h.settle(brief)
+				h.settleAmongSleepers(h.phones[2])
 			}
 			if p.Far.Out.Hold(); c.cut {
 				p.Crash()
@@ -141,6 +149,7 @@ func TestMembersThatSleepInTurnAllGetIn(t *testing.T) {
 	for i, step := range []lnwire.Type{lnwire.TypeRollAnswer, lnwire.TypeDraftAck, lnwire.TypeAttemptQuiet, lnwire.TypeTxSignatures} {
 		h.phones[i].Out.HoldAt(step)
 	}
+	putAway(h.phones[0])
 	h.settle(0)
 	h.push(45*time.Second, 8*time.Second, h.phones...)
 	h.released(4)
@@ -208,7 +217,9 @@ func TestMembersThatKeepFallingAsleepHoldUpTheRestForAMinute(t *testing.T) {
 	for i, step := range []lnwire.Type{lnwire.TypeRollAnswer, lnwire.TypeDraftAck, lnwire.TypeAttemptQuiet, lnwire.TypeTxSignatures} {
 		h.phones[i].Out.HoldAt(step)
 	}
-	h.settle(75 * time.Second)
+	putAway(h.phones[4])
+	h.settleAmongSleepers(h.phones[4])
+	h.Advance(75 * time.Second)
 	h.released(1)
 	for _, p := range h.phones[:4] {
 		h.Must(len(h.wakes(p, op.WakeSettlement)) > 0, "none is left out without a wake", p.Name)
@@ -218,12 +229,82 @@ func TestMembersThatKeepFallingAsleepHoldUpTheRestForAMinute(t *testing.T) {
 func TestEachBumpGoesOutThoughMembersVanish(t *testing.T) {
 	h := sleepy(t, 3, 0)
 	h.settle(2 * brief)
-	h.phones[0].Out.HoldAt(lnwire.TypeAttemptQuiet)
+	h.phones[0].Out.HoldAt(lnwire.TypeDraftAck)
 	h.bump(2*market, 15*time.Second)
 	h.released(3)
 	h.bump(3*market, 2*brief)
 	h.released(3, 2, 2)
 	rig.Equal(h.World, "the first bump's rate", h.last().Released[1].FeeRate, 2*market)
+}
+
+func TestMembersThatAreAwakeDoNotWaitForOneThatFallsSilent(t *testing.T) {
+	for _, step := range steps[1:] {
+		h := sleepy(t, 3, 0)
+		h.phones[0].Out.HoldAt(step)
+		h.settle(8 * time.Second)
+		h.released(2)
+	}
+}
+
+func TestAMemberThatIsOnlyBusyKeepsItsPlace(t *testing.T) {
+	h := sleepy(t, 2, 0)
+	busy := h.phones[0]
+	late := 0
+	rig.Replace(busy.Out, func(m *lnwire.AttemptSigned) []lnwire.Message {
+		if late++; late < 4 {
+			return nil
+		}
+		return []lnwire.Message{m}
+	})
+	h.settle(15 * time.Second)
+	h.released(2)
+}
+
+func TestAMemberThatWasKeptWaitingIsWaitedFor(t *testing.T) {
+	h := sleepy(t, 6, 0)
+	putAway(h.phones[0])
+	h.phones[1].Out.HoldAt(lnwire.TypeDraftAck)
+	h.settle(0)
+	h.push(30*time.Second, 12*time.Second, h.phones[:2]...)
+	h.released(6)
+}
+
+func TestAMemberThatFallsSilentInABumpIsTakenUpAgain(t *testing.T) {
+	for _, step := range steps[2:] {
+		for _, cut := range []bool{false, true} {
+			h := sleepy(t, 3, 0)
+			p := h.phones[0]
+			h.settle(2 * brief)
+			p.Out.HoldAt(step)
+			h.bump(2*market, brief)
+			if cut {
+				p.Crash()
+			}
+			h.Advance(7 * time.Second)
+			h.released(3, 2)
+			h.hub.Failover(h.hub.Control())
+			h.push(wait, 10*time.Second, p)
+			ids := h.released(3, 2, 3)
+			rig.Equal(h.World, "the mempool", h.Chain.Mempool(), ids[2:])
+			h.Mine(3)
+			h.locked(h.phones...)
+			h.civil()
+		}
+	}
+}
+
+func TestAMemberCannotMakeTheHubReplaceForEver(t *testing.T) {
+	h := sleepy(t, 2, 0)
+	p := h.phones[0]
+	h.settle(2 * brief)
+	p.Out.HoldAt(lnwire.TypeAttemptQuiet)
+	h.bump(2*market, long)
+	for range 5 {
+		p.Wire.Reconnect()
+		p.Out.HoldAt(lnwire.TypeAttemptQuiet)
+		h.Advance(long)
+	}
+	h.released(2, 1, 1, 1)
 }
 
 func TestASecondBumpLeavesSleepersTimeToCome(t *testing.T) {
