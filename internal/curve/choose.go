@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 )
 
 const (
 	// backendVariable names the environment variable that overrides the choice of back end.
 	backendVariable = "SPLICED_CURVE"
 	libsecpName     = "libsecp256k1"
-	vectorName      = "avx512-ifma"
 )
 
 var engine backend
@@ -20,8 +20,7 @@ func Backend() string { return engine.name() }
 
 func init() {
 	startLibsecp()
-	fast, supported := vectorBackend()
-	chosen, err := choose(os.Getenv(backendVariable), fast, supported)
+	chosen, err := choose(os.Getenv(backendVariable), vectorBackends())
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "spliced:", err)
 		os.Exit(2)
@@ -29,23 +28,36 @@ func init() {
 	engine = chosen
 }
 
-// choose prefers the fast back end. If that cannot be used, it is an error only to have asked for it.
-func choose(want string, fast backend, supported bool) (backend, error) {
-	switch {
-	case want == libsecpName, want == "" && !supported:
-		return libsecp{}, nil
-	case want != "" && want != vectorName:
-		return nil, fmt.Errorf("%s is %q, but must be %s, %s or empty", backendVariable, want, libsecpName, vectorName)
-	case !supported:
-		return nil, fmt.Errorf("%s is %s, which this processor lacks", backendVariable, want)
+// A candidate is a back end that not every processor can run.
+type candidate struct {
+	backend
+	supported bool
+}
+
+// choose takes the first candidate that can be used, or else libsecp256k1. That one cannot be used is
+// an error only if it was asked for.
+func choose(want string, candidates []candidate) (backend, error) {
+	names := []string{libsecpName}
+	for _, c := range candidates {
+		names = append(names, c.name())
+		asked := want == c.name()
+		if asked && !c.supported {
+			return nil, fmt.Errorf("%s is %s, which this processor lacks", backendVariable, want)
+		}
+		if !c.supported || !asked && want != "" {
+			continue
+		}
+		err := selfTest(c.backend)
+		if err == nil {
+			return c.backend, nil
+		}
+		if asked {
+			return nil, fmt.Errorf("%s is %s, which failed its self-test: %w", backendVariable, want, err)
+		}
+		slog.Error("a curve back end failed its self-test; using a slower one", "backend", c.name(), "error", err)
 	}
-	err := selfTest(fast)
-	switch {
-	case err == nil:
-		return fast, nil
-	case want == vectorName:
-		return nil, fmt.Errorf("%s is %s, which failed its self-test: %w", backendVariable, want, err)
+	if want != "" && want != libsecpName {
+		return nil, fmt.Errorf("%s is %q, but must be %s or empty", backendVariable, want, strings.Join(names, ", "))
 	}
-	slog.Error("the vector curve back end failed its self-test; using libsecp256k1", "error", err)
 	return libsecp{}, nil
 }

@@ -1,12 +1,15 @@
 package curve
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+const vectorName = "vector"
 
 // altered is libsecp256k1 with a change to each result.
 type altered struct{ change func(j *job) }
@@ -55,7 +58,7 @@ func TestChoiceOfBackend(t *testing.T) {
 		{vectorName, mustNotRun, false, nil, "this processor lacks"},
 		{"off", mustNotRun, true, nil, `SPLICED_CURVE is "off"`},
 	} {
-		chosen, err := choose(c.want, c.fast, c.supported)
+		chosen, err := choose(c.want, []candidate{{c.fast, c.supported}})
 		require.True(t, c.chosen == chosen, "%+v", c)
 		if c.err == "" {
 			require.NoError(t, err)
@@ -65,12 +68,37 @@ func TestChoiceOfBackend(t *testing.T) {
 	}
 }
 
+type renamed struct{ backend }
+
+func (renamed) name() string { return "second" }
+
+func TestSecondBackendStandsIn(t *testing.T) {
+	sound, broken := &altered{func(*job) {}}, &altered{func(j *job) { j.ok = true }}
+	second := renamed{sound}
+	for _, c := range []struct {
+		want   string
+		first  candidate
+		chosen backend
+	}{
+		{"", candidate{sound, true}, sound},
+		{"", candidate{sound, false}, second},
+		{"", candidate{broken, true}, second},
+		{"second", candidate{sound, true}, second},
+		{vectorName, candidate{broken, true}, nil},
+	} {
+		chosen, err := choose(c.want, []candidate{c.first, {second, true}})
+		require.True(t, c.chosen == chosen, "%+v", c)
+		require.Equal(t, c.chosen == nil, err != nil)
+	}
+}
+
 // Without this, a failed self-test would let the other tests pass on libsecp256k1.
 func TestBackendInUse(t *testing.T) {
 	want := libsecpName
-	if _, supported := vectorBackend(); supported && os.Getenv(backendVariable) != libsecpName {
-		want = vectorName
+	if len(vectors) > 0 {
+		want = vectors[0].name()
 	}
+	want = cmp.Or(os.Getenv(backendVariable), want)
 	t.Log("back end:", Backend())
 	require.Equal(t, want, Backend())
 }
@@ -85,7 +113,12 @@ func TestEnvironmentIsReadAtStartUp(t *testing.T) {
 	out, err := start(libsecpName)
 	require.NoError(t, err, out)
 	require.Contains(t, out, "back end: libsecp256k1")
+	for _, c := range vectors {
+		out, err = start(c.name())
+		require.NoError(t, err, out)
+		require.Contains(t, out, "back end: "+c.name())
+	}
 	out, err = start("fastest")
 	require.Error(t, err)
-	require.Contains(t, out, `SPLICED_CURVE is "fastest", but must be libsecp256k1, avx512-ifma or empty`)
+	require.Contains(t, out, `SPLICED_CURVE is "fastest", but must be libsecp256k1, avx512-ifma, avx2 or empty`)
 }

@@ -229,7 +229,7 @@ func FuzzParseDER(f *testing.F) {
 func TestSigningAHashAgainTakesAnotherNonce(t *testing.T) {
 	draw := throwaway()
 	secret, hash := draw(), draw()
-	for _, backend := range []backend{engine, libsecp{}} {
+	for _, backend := range append([]candidate{{backend: libsecp{}}}, vectors...) {
 		sigs := make([]Signature, 24)
 		for some := range slices.Chunk(sigs, 10) {
 			b := NewBatch()

@@ -17,13 +17,20 @@ import (
 
 var operations = flag.Int("operations", 20_000, "how many random operations to compare with libsecp256k1")
 
-// needVector returns the vector back end, whichever one is in use.
-func needVector(t testing.TB) backend {
-	fast, supported := vectorBackend()
-	if !supported {
-		t.Skip("this processor has no AVX-512 IFMA")
+// vectors are the vector back ends that this processor supports, whichever one is in use.
+var vectors = slices.DeleteFunc(vectorBackends(), func(c candidate) bool { return !c.supported })
+
+func needVector(t testing.TB) {
+	if len(vectors) == 0 {
+		t.Skip("this processor supports no vector back end")
 	}
-	return fast
+}
+
+func eachVector(t *testing.T, test func(t *testing.T, fast backend)) {
+	needVector(t)
+	for _, c := range vectors {
+		t.Run(c.name(), func(t *testing.T) { test(t, c.backend) })
+	}
 }
 
 func oracle(jobs []job) []job {
@@ -32,10 +39,13 @@ func oracle(jobs []job) []job {
 	return want
 }
 
-// agree returns the results, on which both back ends must agree.
+// agree returns the results, on which all back ends must agree.
 func agree(t testing.TB, jobs []job) []job {
 	want := oracle(jobs)
-	require.NoError(t, differ(needVector(t), jobs, want))
+	needVector(t)
+	for _, fast := range vectors {
+		require.NoError(t, differ(fast, jobs, want), fast.name())
+	}
 	return want
 }
 
@@ -117,8 +127,9 @@ func (s *source) batch() []job {
 	return jobs
 }
 
-func TestRandomOperationsMatchLibsecp(t *testing.T) {
-	fast := needVector(t)
+func TestRandomOperationsMatchLibsecp(t *testing.T) { eachVector(t, compareRandomOperations) }
+
+func compareRandomOperations(t *testing.T, fast backend) {
 	const share = 5000 // operations from one seed, whatever the number of cores
 	var (
 		seeds             atomic.Uint64
@@ -261,8 +272,10 @@ func (s *source) failures() (all []job) {
 		job{kind: kindVerify, p: key.p, y: negate(MulScalars(r, key.x)), sig: forged.sig})
 }
 
-func TestOneBadJobFailsAlone(t *testing.T) {
-	fast, s := needVector(t), newSource(0)
+func TestOneBadJobFailsAlone(t *testing.T) { eachVector(t, failOneJob) }
+
+func failOneJob(t *testing.T, fast backend) {
+	s := newSource(0)
 	for _, size := range []int{2, 19} {
 		good := make([]job, size)
 		for i := range good {

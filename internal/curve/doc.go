@@ -12,7 +12,7 @@
 //
 // Every operation on a secret takes constant time.
 //
-// There are two back ends, with the same results. The vector one is used where the processor has
-// AVX-512 IFMA and a self-test at start-up passes, and libsecp256k1 elsewhere. To insist on one, set
-// SPLICED_CURVE to avx512-ifma or libsecp256k1; the program exits if it cannot comply.
+// There are three back ends, with the same results: avx512-ifma, avx2 and libsecp256k1. The first that
+// the processor supports and that passes a self-test at start-up is used. To insist on one, set
+// SPLICED_CURVE to its name; the program exits if it cannot comply.
 package curve

@@ -9,7 +9,7 @@ import (
 // selfTest compares a back end with libsecp256k1 on every kind of job, on failures among them, and
 // on additions of equal and opposite points. Each stage gets a full vector and a nearly empty one,
 // which take different paths.
-func selfTest(candidate backend) error {
+func selfTest(b backend) error {
 	var x Scalar
 	draw := func() Scalar { x = sha256.Sum256(x[:]); return x }
 	secret, hash := draw(), draw()
@@ -36,13 +36,13 @@ func selfTest(candidate backend) error {
 	}
 	want := slices.Clone(jobs)
 	libsecp{}.run(want)
-	return differ(candidate, jobs, want)
+	return differ(b, jobs, want)
 }
 
 // differ runs a copy of the jobs, and reports the first result that is not as wanted.
-func differ(candidate backend, jobs, want []job) error {
+func differ(b backend, jobs, want []job) error {
 	got := slices.Clone(jobs)
-	candidate.run(got)
+	b.run(got)
 	for i := range got {
 		if got[i].ok != want[i].ok || got[i].ok && got[i] != want[i] {
 			return fmt.Errorf("job %d of %d, of kind %d, differs from libsecp256k1", i, len(jobs), jobs[i].kind)

@@ -77,7 +77,11 @@ func TestTimingIsIndependentOfSecrets(t *testing.T) {
 	if *timings == 0 {
 		t.Skip("needs -timings and a quiet core")
 	}
-	fast, s := needVector(t), newSource(1)
+	eachVector(t, timeSecrets)
+}
+
+func timeSecrets(t *testing.T, fast backend) {
+	s := newSource(1)
 	public, p := s.scalar(), s.points[0]
 	run := func(k kind) func([]Scalar) {
 		jobs := make([]job, 8)

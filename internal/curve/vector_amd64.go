@@ -9,23 +9,32 @@ import (
 )
 
 // vector turns every job into a sum of multiples of points, so that jobs of all kinds share lanes.
-type vector struct{}
+type vector struct {
+	target *lanes.Target
+	passes sync.Pool
+}
 
-func vectorBackend() (backend, bool) { return vector{}, lanes.Supported() }
+// vectorBackends lists the fastest first.
+func vectorBackends() (all []candidate) {
+	for _, t := range lanes.Targets {
+		v := &vector{target: t}
+		v.passes.New = func() any { return &pass{machine: t.NewMachine()} }
+		all = append(all, candidate{v, t.Supported})
+	}
+	return all
+}
 
-func (vector) name() string { return vectorName }
+func (v *vector) name() string { return v.target.Name }
 
 // passSize bounds the working memory. A longer pass would gain nothing.
 const passSize = 128
 
-var passes = sync.Pool{New: func() any { return &pass{machine: lanes.NewMachine()} }}
-
-func (vector) run(jobs []job) {
-	p := passes.Get().(*pass)
+func (v *vector) run(jobs []job) {
+	p := v.passes.Get().(*pass)
 	for jobs := range slices.Chunk(jobs, passSize) {
 		p.run(jobs)
 	}
-	passes.Put(p)
+	v.passes.Put(p)
 }
 
 // A pass is the working memory for some jobs.

@@ -5,17 +5,16 @@ import (
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/stretchr/testify/require"
-
-	"harborlane.example/spliced/internal/curve/lanes"
 )
 
 // No one can find a hash whose first nonce is out of range, so the nonce is planted.
-func TestUnusableNonceGoesToLibsecp(t *testing.T) {
-	needVector(t)
+func TestUnusableNonceGoesToLibsecp(t *testing.T) { eachVector(t, plantNonces) }
+
+func plantNonces(t *testing.T, fast backend) {
 	s := newSource(0)
 	for _, planted := range []Scalar{{}, order, toScalar(btcec.S256().P)} {
 		jobs := []job{s.job(kindSign), s.job(kindSign), s.job(kindVerify)}
-		want, p := oracle(jobs), &pass{machine: lanes.NewMachine()}
+		want, p := oracle(jobs), &pass{machine: fast.(*vector).target.NewMachine()}
 		for i := range jobs {
 			p.admit(&jobs[i])
 		}

@@ -2,4 +2,4 @@
 
 package curve
 
-func vectorBackend() (backend, bool) { return nil, false }
+func vectorBackends() []candidate { return nil }

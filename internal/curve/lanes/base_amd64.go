@@ -1,15 +1,13 @@
 package lanes
 
-import (
-	"sync"
-
-	"harborlane.example/spliced/internal/curve/modular"
-)
+import "harborlane.example/spliced/internal/curve/modular"
 
 const baseMultiples = 1 << (baseWindow - 1)
 
 // baseRow holds the odd multiples of one window's power of G, by limb.
 type baseRow struct{ x, y [5][baseMultiples]uint64 }
+
+type baseTable [baseWindows]baseRow
 
 var generator = point{
 	x: toElement(modular.FromWords(0x59f2815b16f81798, 0x029bfcdb2dce28d9, 0x55a06295ce870b07, 0x79be667ef9dcbbac)),
@@ -17,30 +15,30 @@ var generator = point{
 	z: one,
 }
 
-var baseTable = sync.OnceValue(func() *[baseWindows]baseRow {
-	rows, m := aligned[[baseWindows]baseRow](), NewMachine()
+func (m *Machine) makeBaseTable() *baseTable {
+	rows := aligned[baseTable]()
 	table := make([]points, baseMultiples)
-	values := make([]point, Width*baseMultiples)
+	values := make([]point, m.width*baseMultiples)
 	var all []*point
 	for i := range values {
 		all = append(all, &values[i])
 	}
 	var power points
 	power.set(0, &generator)
-	for first := 0; first < baseWindows; first += Width {
-		for l := range Width {
+	for first := 0; first < baseWindows; first += m.width {
+		for l := range m.width {
 			p := power.lane(0)
 			table[0].set(l, &p)
 			for range baseWindow {
-				double(&power, &power)
+				m.double(&power, &power)
 			}
 		}
-		extend(table, &m.next)
+		m.extend(table, &m.next)
 		for i := range values {
 			values[i] = table[i%baseMultiples].lane(i / baseMultiples)
 		}
 		m.normalize(all)
-		for i, p := range values[:min(Width, baseWindows-first)*baseMultiples] {
+		for i, p := range values[:min(m.width, baseWindows-first)*baseMultiples] {
 			row := &rows[first+i/baseMultiples]
 			for limb := range p.x {
 				row.x[limb][i%baseMultiples], row.y[limb][i%baseMultiples] = p.x[limb], p.y[limb]
@@ -48,16 +46,16 @@ var baseTable = sync.OnceValue(func() *[baseWindows]baseRow {
 		}
 	}
 	return rows
-})
+}
 
-// addBase adds Base·G to up to Width sums. One table serves both halves of a scalar, since the second
-// half's total can be multiplied by λ afterwards.
+// addBase adds Base·G to a vector's worth of sums. One table serves both halves of a scalar, since
+// the second half's total can be multiplied by λ afterwards.
 func (m *Machine) addBase(sums []*Sum) {
-	apart := len(sums) <= half
+	apart := len(sums) <= m.half()
 	for l, s := range sums {
 		m.total.set(l, s.total())
 		if apart {
-			m.total.set(half+l, &infinity)
+			m.total.set(m.half()+l, &infinity)
 		}
 		m.setDigits(l, baseLadder, s.Base, apart)
 	}
@@ -66,10 +64,10 @@ func (m *Machine) addBase(sums []*Sum) {
 		m.joinHalves()
 	} else {
 		// λ³ is one, so what is there already comes through unchanged.
-		timesLambda(&m.total)
-		timesLambda(&m.total)
+		m.timesLambda(&m.total)
+		m.timesLambda(&m.total)
 		m.addRows(&m.digits[1])
-		timesLambda(&m.total)
+		m.timesLambda(&m.total)
 	}
 	for l, s := range sums {
 		*s.total() = m.total.lane(l)
@@ -77,10 +75,9 @@ func (m *Machine) addBase(sums []*Sum) {
 }
 
 func (m *Machine) addRows(d *digits) {
-	rows := baseTable()
-	for w := range rows {
+	for w := range m.base {
 		word, shift := d.at(baseLadder, w)
-		pickBase(&m.next, &rows[w], word, &shift)
-		m.addNext(addAffine)
+		m.pickBase(&m.next, &m.base[w], word, shift)
+		m.addNext(m.addAffine)
 	}
 }

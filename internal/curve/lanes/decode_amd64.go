@@ -17,16 +17,16 @@ type roots struct {
 // decode sets each term's value and says whether it is valid.
 func (m *Machine) decode(terms []*Term) {
 	r := &m.roots
-	for terms := range slices.Chunk(terms, 2*Width) {
+	for terms := range slices.Chunk(terms, 2*m.width) {
 		for i, t := range terms {
 			x := modular.FromBytes((*[32]byte)(t.Point[1:]))
 			t.valid = t.Point[0]|1 == 3 && modular.P.Holds(x)
 			t.value = point{x: toElement(x), z: one}
-			r.x[i/Width].set(i%Width, &t.value.x)
+			r.x[i/m.width].set(i%m.width, &t.value.x)
 		}
-		r.find((len(terms) + Width - 1) / Width)
+		m.findRoots((len(terms) + m.width - 1) / m.width)
 		for i, t := range terms {
-			v, l := i/Width, i%Width
+			v, l := i/m.width, i%m.width
 			t.valid = t.valid && r.spare[v].lane(l).least() == r.yy[v].lane(l).least()
 			y := r.y[v].lane(l).least()
 			if byte(y.Odd()) != t.Point[0]&1 {
@@ -37,21 +37,22 @@ func (m *Machine) decode(terms []*Term) {
 	}
 }
 
-// find raises x³ + 7 to (p+1)/4 in n vectors, which gives its root y if it has one. It leaves y² in spare.
-func (r *roots) find(n int) {
+// findRoots raises x³ + 7 to (p+1)/4 in n vectors, which gives its root y if it has one. It leaves y² in spare.
+func (m *Machine) findRoots(n int) {
+	r := &m.roots
 	// step sets out to a, squared so many times, times b.
 	step := func(out, a *pair, squarings int, b *pair) {
 		if n == 2 {
-			squareTwo(out, a, squarings)
+			m.squareTwo(out, a, squarings)
 		} else {
-			squareOne(&out[0], &a[0], squarings)
+			m.squareOne(&out[0], &a[0], squarings)
 		}
 		for v := 0; v < n && b != nil; v++ {
-			mul(&out[v], &out[v], &b[v])
+			m.mul(&out[v], &out[v], &b[v])
 		}
 	}
 	for v := range n {
-		ySquared(&r.yy[v], &r.x[v])
+		m.ySquared(&r.yy[v], &r.x[v])
 	}
 	y, spare := &r.y, &r.spare
 	step(&r.x2, &r.yy, 1, &r.yy)

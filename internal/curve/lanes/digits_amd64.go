@@ -34,16 +34,25 @@ func (m *Machine) setDigits(lane int, l ladder, k modular.Int, apart bool) {
 	v1, v2 := l.split(k)
 	m.digits[0].set(lane, l, v1)
 	if apart {
-		m.digits[0].set(half+lane, l, v2)
+		m.digits[0].set(m.half()+lane, l, v2)
 	} else {
 		m.digits[1].set(lane, l, v2)
 	}
 }
 
+// shifts holds each count in every lane.
+var shifts = func() *[64]vector {
+	all := aligned[[64]vector]()
+	for i := range 64 * maxWidth {
+		all[i/maxWidth][i%maxWidth] = uint64(i / maxWidth)
+	}
+	return all
+}()
+
 // at locates window w.
-func (d *digits) at(l ladder, w int) (word *vector, shift uint64) {
+func (d *digits) at(l ladder, w int) (word, shift *vector) {
 	perWord := 64 / l.window
-	return &d[w/perWord], uint64(w % perWord * l.window)
+	return &d[w/perWord], &shifts[w%perWord*l.window]
 }
 
 // The curve has λ·(x, y) = (β·x, y). The vectors (a1, -b1) and (a2, a1) are a short basis of the

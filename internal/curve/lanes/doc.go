@@ -1,8 +1,10 @@
-// Package lanes computes sums of multiples of secp256k1 points, eight at a time, with AVX-512 IFMA.
-// It is empty on processors other than amd64.
+// Package lanes computes sums of multiples of secp256k1 points, eight at a time with AVX-512 IFMA or
+// four with AVX2. It is empty on processors other than amd64.
 //
 // Branches and addresses depend only on the shape of each sum and on whether its input points are
 // valid, never on a scalar or a result.
 package lanes
 
-//go:generate go run -C gen . -out ../kernels_amd64.s
+//go:generate go run -C gen . -part ifma -out ../ifma_amd64.s
+//go:generate go run -C gen . -part avx2 -out ../avx2_amd64.s
+//go:generate go run -C gen . -part sha -out ../sha_amd64.s

@@ -12,7 +12,7 @@ func (m *Machine) normalize(all []*point) {
 	if len(all) == 0 {
 		return
 	}
-	n := (len(all) + Width - 1) / Width
+	n := (len(all) + m.width - 1) / m.width
 	zs := slices.Grow(m.zs[:0], n)[:n]
 	before := slices.Grow(m.products[:0], n)[:n]
 	m.zs, m.products = zs, before
@@ -23,7 +23,7 @@ func (m *Machine) normalize(all []*point) {
 		zero := z.Zero()
 		p.z = toElement(z)
 		p.z[0] |= zero
-		zs[i/Width].set(i%Width, &p.z)
+		zs[i/m.width].set(i%m.width, &p.z)
 		p.z = element{1 - zero}
 	}
 
@@ -31,10 +31,10 @@ func (m *Machine) normalize(all []*point) {
 	running.fill(one)
 	for v := range zs {
 		before[v] = *running
-		mul(running, running, &zs[v])
+		m.mul(running, running, &zs[v])
 	}
-	var lanes, scratch [Width]modular.Int
-	used := min(len(all), Width)
+	var lanes, scratch [maxWidth]modular.Int
+	used := min(len(all), m.width)
 	for l := range used {
 		lanes[l] = running.lane(l).least()
 	}
@@ -45,15 +45,15 @@ func (m *Machine) normalize(all []*point) {
 	}
 
 	for v := n - 1; v >= 0; v-- {
-		mul(inverse, running, &before[v])
-		mul(running, running, &zs[v])
-		chunk := all[v*Width : min(len(all), (v+1)*Width)]
+		m.mul(inverse, running, &before[v])
+		m.mul(running, running, &zs[v])
+		chunk := all[v*m.width : min(len(all), (v+1)*m.width)]
 		for l, p := range chunk {
 			m.total.x.set(l, &p.x)
 			m.total.y.set(l, &p.y)
 		}
-		mul(&m.total.x, &m.total.x, inverse)
-		mul(&m.total.y, &m.total.y, inverse)
+		m.mul(&m.total.x, &m.total.x, inverse)
+		m.mul(&m.total.y, &m.total.y, inverse)
 		for l, p := range chunk {
 			p.x, p.y = m.total.x.lane(l), m.total.y.lane(l)
 		}

@@ -6,13 +6,13 @@ import (
 	"harborlane.example/spliced/internal/curve/modular"
 )
 
-// Width is the number of lanes.
-const Width = 8
+// maxWidth is the number of lanes in memory. A target may use only the first few.
+const maxWidth = 8
 
 const limbBits = 52
 
 type (
-	vector [Width]uint64
+	vector [maxWidth]uint64
 	// element is a number modulo p, not always the least, in four limbs of 52 bits and one of 49.
 	element [5]uint64
 	// elements holds one element in each lane.
@@ -49,7 +49,7 @@ func (v *elements) set(l int, e *element) {
 }
 
 func (v *elements) fill(e element) {
-	for l := range Width {
+	for l := range maxWidth {
 		v.set(l, &e)
 	}
 }

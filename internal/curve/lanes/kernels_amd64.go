@@ -1,56 +1,70 @@
 package lanes
 
-import "golang.org/x/sys/cpu"
+import (
+	"sync"
 
-// Supported reports whether this processor can run the kernels.
-func Supported() bool {
-	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA && hasSHA()
+	"golang.org/x/sys/cpu"
+)
+
+// A Target is the kernels for one instruction set. The output of a kernel may be one of its inputs.
+type Target struct {
+	Name      string
+	Supported bool // by this processor
+	width     int  // how many of a vector's lanes it uses
+
+	mul func(out, a, b *elements)
+	// squareOne squares a one or more times, and squareTwo does so for two vectors.
+	squareOne func(out, a *elements, times int)
+	squareTwo func(out, a *pair, times int)
+	// ySquared computes x³ + 7.
+	ySquared func(out, x *elements)
+	// add is right for all points, whether equal, opposite or at infinity.
+	add func(out, p, q *points)
+	// addAffine is add for a q whose z is one. It does not read that z.
+	addAffine func(out, p, q *points)
+	double    func(out, p *points)
+	// pickPoint gives each lane the multiple for the digit at a shift in its word, reading all the table.
+	pickPoint func(out *points, table *oddMultiples, word, shift *vector)
+	// pickBase is pickPoint for a table that the lanes share. It does not write z.
+	pickBase func(out *points, table *baseRow, word, shift *vector)
+
+	built sync.Once
+	base  *baseTable
 }
 
-func hasSHA() bool
+// Targets lists the fastest first.
+var Targets = []*Target{
+	{
+		Name: "avx512-ifma", Supported: cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA, width: 8,
+		mul: mulIFMA, squareOne: squareOneIFMA, squareTwo: squareTwoIFMA, ySquared: ySquaredIFMA,
+		add: addIFMA, addAffine: addAffineIFMA, double: doubleIFMA, pickPoint: pickPointIFMA, pickBase: pickBaseIFMA,
+	},
+	{
+		Name: "avx2", Supported: cpu.X86.HasAVX2 && cpu.X86.HasFMA, width: 4,
+		mul: mulAVX2, squareOne: squareOneAVX2, squareTwo: squareTwoAVX2, ySquared: ySquaredAVX2,
+		add: addAVX2, addAffine: addAffineAVX2, double: doubleAVX2, pickPoint: pickPointAVX2, pickBase: pickBaseAVX2,
+	},
+}
 
-// The output of a kernel may be one of its inputs.
+// half is the distance between the two lanes that take the halves of one scalar.
+func (t *Target) half() int { return t.width / 2 }
 
-//go:noescape
-func mul(out, a, b *elements)
+func mulIFMA(out, a, b *elements)
+func squareOneIFMA(out, a *elements, times int)
+func squareTwoIFMA(out, a *pair, times int)
+func ySquaredIFMA(out, x *elements)
+func addIFMA(out, p, q *points)
+func addAffineIFMA(out, p, q *points)
+func doubleIFMA(out, p *points)
+func pickPointIFMA(out *points, table *oddMultiples, word, shift *vector)
+func pickBaseIFMA(out *points, table *baseRow, word, shift *vector)
 
-// squareOne squares a one or more times, and squareTwo does so for two vectors.
-//
-//go:noescape
-func squareOne(out, a *elements, times int)
-
-//go:noescape
-func squareTwo(out, a *pair, times int)
-
-// ySquared computes x³ + 7.
-//
-//go:noescape
-func ySquared(out, x *elements)
-
-// add is right for all points, whether equal, opposite or at infinity.
-//
-//go:noescape
-func add(out, p, q *points)
-
-// addAffine is add for a q whose z is one. It does not read that z.
-//
-//go:noescape
-func addAffine(out, p, q *points)
-
-//go:noescape
-func double(out, p *points)
-
-// pickPoint gives each lane the multiple for the digit at a shift in its word, reading all the table.
-//
-//go:noescape
-func pickPoint(out *points, table *oddMultiples, word *vector, shift *uint64)
-
-// pickBase is pickPoint for a table that the lanes share. It does not write z.
-//
-//go:noescape
-func pickBase(out *points, table *baseRow, word *vector, shift *uint64)
-
-// compress runs SHA-256 on one block, given in two halves.
-//
-//go:noescape
-func compress(out, state, first, second *words)
+func mulAVX2(out, a, b *elements)
+func squareOneAVX2(out, a *elements, times int)
+func squareTwoAVX2(out, a *pair, times int)
+func ySquaredAVX2(out, x *elements)
+func addAVX2(out, p, q *points)
+func addAffineAVX2(out, p, q *points)
+func doubleAVX2(out, p *points)
+func pickPointAVX2(out *points, table *oddMultiples, word, shift *vector)
+func pickBaseAVX2(out *points, table *baseRow, word, shift *vector)

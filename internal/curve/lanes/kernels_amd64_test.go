@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -19,7 +20,7 @@ var tight = element{1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<49 - 1}
 // stressed gives limbs at the ends of their range, which bytes from outside cannot be steered to.
 func stressed(random *rand.Rand) (v elements) {
 	p := element{0xffffefffffc2f, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}
-	for l := range Width {
+	for l := range maxWidth {
 		var e element
 		for i, most := range tight {
 			near := []uint64{0, most, most, p[i], 1 << random.IntN(52), random.Uint64()}
@@ -32,78 +33,88 @@ func stressed(random *rand.Rand) (v elements) {
 }
 
 func TestKernelsOnExtremeLimbs(t *testing.T) {
-	needLanes(t)
-	random, n := rand.New(rand.NewPCG(1, 1)), big.NewInt
-	draw := func() points { return points{stressed(random), stressed(random), stressed(random)} }
-	for range 500 {
-		p, q := draw(), draw()
-		var mixed, sum, twice, field points
-		var squares pair
-		mul(&field.x, &p.x, &q.x)
-		squareOne(&field.y, &p.x, 1)
-		ySquared(&field.z, &p.x)
-		squareTwo(&squares, &pair{p.x, p.y}, 2)
-		add(&sum, &p, &q)
-		addAffine(&mixed, &p, &q)
-		double(&twice, &p)
-		for l := range Width {
-			same := func(name string, want *big.Int, v *elements) {
-				got := v.lane(l)
-				for i := range got {
-					if got[i] > tight[i] {
-						t.Fatalf("%s of %x and %x: limb %d is too large", name, p.lane(l), q.lane(l), i)
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		random, n := rand.New(rand.NewPCG(1, 1)), big.NewInt
+		draw := func() points { return points{stressed(random), stressed(random), stressed(random)} }
+		for range 4000 / m.width {
+			p, q := draw(), draw()
+			var mixed, sum, twice, field points
+			var squares pair
+			m.mul(&field.x, &p.x, &q.x)
+			m.squareOne(&field.y, &p.x, 1)
+			m.ySquared(&field.z, &p.x)
+			m.squareTwo(&squares, &pair{p.x, p.y}, 2)
+			m.add(&sum, &p, &q)
+			m.addAffine(&mixed, &p, &q)
+			m.double(&twice, &p)
+			for l := range m.width {
+				same := func(name string, want *big.Int, v *elements) {
+					got := v.lane(l)
+					for i := range got {
+						if got[i] > tight[i] {
+							t.Fatalf("%s of %x and %x: limb %d is too large", name, p.lane(l), q.lane(l), i)
+						}
+					}
+					if want.Cmp(got.big()) != 0 || want.Cmp(toBig(got.least())) != 0 {
+						t.Fatalf("%s of %x and %x gave %x", name, p.lane(l), q.lane(l), got)
 					}
 				}
-				if want.Cmp(got.big()) != 0 || want.Cmp(toBig(got.least())) != 0 {
-					t.Fatalf("%s of %x and %x gave %x", name, p.lane(l), q.lane(l), got)
+				x, y, z := p.x.lane(l).big(), p.y.lane(l).big(), p.z.lane(l).big()
+				x2, y2 := q.x.lane(l).big(), q.y.lane(l).big()
+				same("least", x, &p.x)
+				same("mul", product(x, x2), &field.x)
+				same("squareOne", product(x, x), &field.y)
+				same("ySquared", total(product(x, x, x), n(7)), &field.z)
+				same("squareTwo", product(x, x, x, x), &squares[0])
+				same("squareTwo", product(y, y, y, y), &squares[1])
+				// These are no points, so the formulas are checked as polynomials.
+				for got, z2 := range map[*points]*big.Int{&sum: q.z.lane(l).big(), &mixed: n(1)} {
+					xy, xz, yz := total(product(x, y2), product(x2, y)), total(product(x, z2), product(x2, z)), total(product(y, z2), product(y2, z))
+					more, less := total(product(y, y2), product(n(21), z, z2)), total(product(y, y2), product(n(-21), z, z2))
+					same("add's x", total(product(xy, less), product(n(-21), yz, xz)), &got.x)
+					same("add's y", total(product(more, less), product(n(63), x, x2, xz)), &got.y)
+					same("add's z", total(product(yz, more), product(n(3), x, x2, xy)), &got.z)
 				}
+				less := total(product(y, y), product(n(-63), z, z))
+				same("double's x", product(n(2), x, y, less), &twice.x)
+				same("double's y", total(product(less, total(product(y, y), product(n(21), z, z))), product(n(168), y, y, z, z)), &twice.y)
+				same("double's z", product(n(8), y, y, y, z), &twice.z)
 			}
-			x, y, z := p.x.lane(l).big(), p.y.lane(l).big(), p.z.lane(l).big()
-			x2, y2 := q.x.lane(l).big(), q.y.lane(l).big()
-			same("least", x, &p.x)
-			same("mul", product(x, x2), &field.x)
-			same("squareOne", product(x, x), &field.y)
-			same("ySquared", total(product(x, x, x), n(7)), &field.z)
-			same("squareTwo", product(x, x, x, x), &squares[0])
-			same("squareTwo", product(y, y, y, y), &squares[1])
-			// These are no points, so the formulas are checked as polynomials.
-			for got, z2 := range map[*points]*big.Int{&sum: q.z.lane(l).big(), &mixed: n(1)} {
-				xy, xz, yz := total(product(x, y2), product(x2, y)), total(product(x, z2), product(x2, z)), total(product(y, z2), product(y2, z))
-				more, less := total(product(y, y2), product(n(21), z, z2)), total(product(y, y2), product(n(-21), z, z2))
-				same("add's x", total(product(xy, less), product(n(-21), yz, xz)), &got.x)
-				same("add's y", total(product(more, less), product(n(63), x, x2, xz)), &got.y)
-				same("add's z", total(product(yz, more), product(n(3), x, x2, xy)), &got.z)
+			first, second := p, q
+			m.add(&first, &first, &q)
+			m.add(&second, &p, &second)
+			for l := range m.width {
+				require.True(t, first.lane(l) == sum.lane(l) && second.lane(l) == sum.lane(l), "an output may be an input")
 			}
-			less := total(product(y, y), product(n(-63), z, z))
-			same("double's x", product(n(2), x, y, less), &twice.x)
-			same("double's y", total(product(less, total(product(y, y), product(n(21), z, z))), product(n(168), y, y, z, z)), &twice.y)
-			same("double's z", product(n(8), y, y, y, z), &twice.z)
 		}
-		first, second := p, q
-		add(&first, &first, &q)
-		add(&second, &p, &second)
-		require.True(t, first == sum && second == sum, "an output may be an input")
-	}
+	})
 }
 
 // A secret lives only in vector registers and memory. It could reach a branch or an address only
 // through an instruction that writes a general register, a flag or a mask, so each of those is listed.
 func TestKernelsCannotBranchOrIndexOnData(t *testing.T) {
-	source, err := os.ReadFile("kernels_amd64.s")
+	files, err := filepath.Glob("*.s")
 	require.NoError(t, err)
+	var source []byte
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		source = append(source, text...)
+	}
 	code, cpuid, found := strings.Cut(string(source), "TEXT ·hasSHA")
 	require.True(t, found)
 	require.NotContains(t, cpuid, "TEXT")
 	const (
-		vector  = `[XZ]\d+`
+		vector  = `[XYZ]\d+`
 		operand = `(` + vector + `|\$0x\w+|\d*\((AX|BX|CX|DX|R8)\)|\w+<>(\+\d+)?\(SB\))`
-		opcode  = `(VP(ADD[DQ]|SUBQ|ANDQ|XORQ|TERNLOGQ|S[LR][LA]V?Q|ERMT2Q|MULLQ|MADD52[LH]UQ|BROADCASTQ|ALIGNR|SHUFD)` +
-			`|VMOVDQ[AU](64)?|VSHUFPS|SHA256(MSG[12]|RNDS2))(\.BCST)?`
+		opcode  = `(VP(ADD[DQ]|SUBQ|ANDQ?|OR|XORQ?|ERMD|MULUDQ|TERNLOGQ|S[LR][LA]V?Q|ERMT2Q|MULLQ|MADD52[LH]UQ|BROADCASTQ|ALIGNR|SHUFD)` +
+			`|V(FN?MADD231|SUB|BLENDV)PD|VMOVDQ[AU](64)?|VSHUFPS|SHA256(MSG[12]|RNDS2))(\.BCST)?`
 	)
 	allowed := regexp.MustCompile(`^(` + opcode + ` (` + operand + `, )+` + operand +
-		`|MOVQ \w+\+\d+\(FP\), [A-D]X|LEAQ 63\(SP\), R8|ANDQ \$-64, R8|DECQ CX|JNZ again|again:|VZEROUPPER|RET` +
+		`|MOVQ \w+\+\d+\(FP\), [A-D]X|LEAQ (31|63)\(SP\), R8|ANDQ \$-(32|64), R8|DECQ CX|JNZ again|again:|VZEROUPPER|RET` +
 		`|(//|#include|DATA|GLOBL|TEXT).*|)$`)
 	require.Greater(t, strings.Count(code, "VPMADD52"), 1000)
+	require.Greater(t, strings.Count(code, "VFMADD"), 500)
 	for line := range strings.Lines(code) {
 		if line = strings.Join(strings.Fields(line), " "); !allowed.MatchString(line) {
 			t.Errorf("not known to be safe: %s", line)
@@ -112,35 +123,40 @@ func TestKernelsCannotBranchOrIndexOnData(t *testing.T) {
 }
 
 func TestBaseTable(t *testing.T) {
-	needLanes(t)
-	power := modelG
-	for _, row := range baseTable() {
-		want, twice := power, power.plus(power)
-		for i := range baseMultiples {
-			got := point{z: one}
-			for limb := range got.x {
-				got.x[limb], got.y[limb] = row.x[limb][i], row.y[limb][i]
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		power := modelG
+		for _, row := range m.base {
+			want, twice := power, power.plus(power)
+			for i := range baseMultiples {
+				got := point{z: one}
+				for limb := range got.x {
+					got.x[limb], got.y[limb] = row.x[limb][i], row.y[limb][i]
+				}
+				require.Equal(t, want, got.model(t))
+				want = want.plus(twice)
 			}
-			require.Equal(t, want, got.model(t))
-			want = want.plus(twice)
+			power = power.times(modular.Small(1 << baseWindow))
 		}
-		power = power.times(modular.Small(1 << baseWindow))
-	}
+	})
 }
 
 func TestNoncesAreThoseOfRFC6979(t *testing.T) {
-	needLanes(t)
-	random, m := rand.New(rand.NewPCG(1, 1)), NewMachine()
-	for count := range 10 {
-		nonces := make([]Nonce, count)
-		for i := range nonces {
-			nonces[i] = Nonce{Secret: drawScalar(random), Hash: drawScalar(random), Entropy: drawScalar(random)}
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		random, has := rand.New(rand.NewPCG(1, 1)), shaSupported
+		defer func() { shaSupported = has }()
+		for round := range 20 {
+			count := round / 2
+			shaSupported = has && round%2 == 0
+			nonces := make([]Nonce, count)
+			for i := range nonces {
+				nonces[i] = Nonce{Secret: drawScalar(random), Hash: drawScalar(random), Entropy: drawScalar(random)}
+			}
+			m.Nonces(nonces)
+			for _, n := range nonces {
+				secret, hash, entropy := n.Secret.Bytes(), n.Hash.Bytes(), n.Entropy.Bytes()
+				require.Equal(t, btcec.NonceRFC6979(secret[:], hash[:], entropy[:], nil, 0).Bytes(), n.K.Bytes())
+			}
+			require.Zero(t, m.drawings)
 		}
-		m.Nonces(nonces)
-		for _, n := range nonces {
-			secret, hash, entropy := n.Secret.Bytes(), n.Hash.Bytes(), n.Entropy.Bytes()
-			require.Equal(t, btcec.NonceRFC6979(secret[:], hash[:], entropy[:], nil, 0).Bytes(), n.K.Bytes())
-		}
-		require.Zero(t, m.drawings)
-	}
+	})
 }

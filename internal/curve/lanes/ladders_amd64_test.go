@@ -59,8 +59,7 @@ var exceptions = map[string]func(next model) (total model){
 }
 
 // observe returns what the first lane's additions meet during a stage.
-func observe(t *testing.T, stage func(m *Machine)) (met []meeting) {
-	m := NewMachine()
+func observe(t *testing.T, m *Machine, stage func()) (met []meeting) {
 	m.watch = func() {
 		next := m.next.lane(0)
 		if btcec.S256().IsOnCurve(next.x.big(), next.y.big()) {
@@ -68,21 +67,22 @@ func observe(t *testing.T, stage func(m *Machine)) (met []meeting) {
 		}
 		met = append(met, meeting{m.total.lane(0).model(t), next.model(t)})
 	}
-	stage(m)
+	stage()
 	return met
 }
 
 // bothLayouts runs a test with a scalar's halves in two lanes, and in one.
-func bothLayouts(t *testing.T, test func(t *testing.T, count int)) {
-	needLanes(t)
-	for _, count := range []int{half, Width} {
-		t.Run(fmt.Sprint(count, " at once"), func(t *testing.T) { test(t, count) })
-	}
+func bothLayouts(t *testing.T, test func(t *testing.T, m *Machine, count int)) {
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		for _, count := range []int{m.half(), m.width} {
+			t.Run(fmt.Sprint(count, " at once"), func(t *testing.T) { test(t, m, count) })
+		}
+	})
 }
 
 // The point that the fixed-base ladder starts from is free, so any of its additions can be steered.
 func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
-	bothLayouts(t, func(t *testing.T, count int) {
+	bothLayouts(t, func(t *testing.T, m *Machine, count int) {
 		random := rand.New(rand.NewPCG(1, 1))
 		k, start := drawScalar(random), modelG.times(drawScalar(random))
 		kG := modelG.times(k)
@@ -91,7 +91,7 @@ func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
 			for i := range sums {
 				sums[i] = &Sum{Base: k, Terms: [2]Term{{value: start.point()}}}
 			}
-			met := observe(t, func(m *Machine) { m.addBase(sums) })
+			met := observe(t, m, func() { m.addBase(sums) })
 			for _, s := range sums {
 				require.Equal(t, start.plus(kG), s.total().model(t))
 			}
@@ -102,7 +102,7 @@ func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
 		for i, was := range ordinary {
 			for name, wanted := range exceptions {
 				nudge := wanted(was.next).plus(was.total.negated())
-				if count > half && i >= baseWindows {
+				if count > m.half() && i >= baseWindows {
 					nudge = nudge.times(lambda) // by then the start has been multiplied by λ²
 				}
 				require.Equal(t, meeting{wanted(was.next), was.next}, run(start.plus(nudge))[i], "%s at addition %d", name, i)
@@ -113,14 +113,14 @@ func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
 
 // Here the total is a multiple of P too small to wrap around the group until the last window.
 func TestVariableBaseLadderMeetsEveryException(t *testing.T) {
-	bothLayouts(t, func(t *testing.T, count int) {
+	bothLayouts(t, func(t *testing.T, m *Machine, count int) {
 		p, seen := modelG.times(modular.Small(7)), map[string]bool{}
 		run := func(p model, k modular.Int) {
 			terms := make([]*Term, count)
 			for i := range terms {
 				terms[i] = &Term{Factor: k, value: p.point()}
 			}
-			for _, met := range observe(t, func(m *Machine) { m.scale(terms) }) {
+			for _, met := range observe(t, m, func() { m.scale(terms) }) {
 				for name, wanted := range exceptions {
 					seen[name] = seen[name] || met.total == wanted(met.next)
 				}
@@ -148,38 +148,40 @@ func TestVariableBaseLadderMeetsEveryException(t *testing.T) {
 }
 
 func TestPairsMeetEveryException(t *testing.T) {
-	needLanes(t)
-	all := []model{{}, modelG, modelG.negated(), modelG.times(lambda), modelG.times(lambda).negated()}
-	for _, p := range all {
-		for _, q := range all {
-			s := &Sum{Terms: [2]Term{{value: p.point()}, {value: q.point()}}}
-			NewMachine().addPairs([]*Sum{s})
-			require.Equal(t, p.plus(q), s.total().model(t))
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		all := []model{{}, modelG, modelG.negated(), modelG.times(lambda), modelG.times(lambda).negated()}
+		for _, p := range all {
+			for _, q := range all {
+				s := &Sum{Terms: [2]Term{{value: p.point()}, {value: q.point()}}}
+				m.addPairs([]*Sum{s})
+				require.Equal(t, p.plus(q), s.total().model(t))
+			}
 		}
-	}
+	})
 }
 
 func TestInfinitySpoilsNoOtherInverse(t *testing.T) {
-	needLanes(t)
-	// Zero has several forms: 0, p and 2p.
-	zeros := []element{{}, {0xffffefffffc2f, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}, {0xffffdfffff85e, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<49 - 1}}
-	const count = 2*Width + 3
-	for at := range count {
-		for _, zero := range zeros {
-			require.Zero(t, zero.big().Sign())
-			var all []*point
-			for i := range uint64(count) {
-				z := modular.Small(i + 2)
-				all = append(all, &point{toElement(modular.P.Mul(modelG.x, z)), toElement(modular.P.Mul(modelG.y, z)), toElement(z)})
-			}
-			all[at] = &point{y: one, z: zero}
-			NewMachine().normalize(all)
-			_, finite := all[at].encode()
-			require.False(t, finite)
-			for _, p := range slices.Delete(all, at, at+1) {
-				require.Equal(t, one, p.z)
-				require.Equal(t, modelG, p.model(t))
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		// Zero has several forms: 0, p and 2p.
+		zeros := []element{{}, {0xffffefffffc2f, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}, {0xffffdfffff85e, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<49 - 1}}
+		count := 2*m.width + 3
+		for at := range count {
+			for _, zero := range zeros {
+				require.Zero(t, zero.big().Sign())
+				var all []*point
+				for i := range uint64(count) {
+					z := modular.Small(i + 2)
+					all = append(all, &point{toElement(modular.P.Mul(modelG.x, z)), toElement(modular.P.Mul(modelG.y, z)), toElement(z)})
+				}
+				all[at] = &point{y: one, z: zero}
+				m.normalize(all)
+				_, finite := all[at].encode()
+				require.False(t, finite)
+				for _, p := range slices.Delete(all, at, at+1) {
+					require.Equal(t, one, p.z)
+					require.Equal(t, modelG, p.model(t))
+				}
 			}
 		}
-	}
+	})
 }

@@ -10,9 +10,15 @@ import (
 	"harborlane.example/spliced/internal/curve/modular"
 )
 
-func needLanes(t *testing.T) {
-	if !Supported() {
-		t.Skip("this processor has no AVX-512 IFMA")
+// eachTarget runs a test on every target that this processor supports.
+func eachTarget(t *testing.T, test func(t *testing.T, m *Machine)) {
+	for _, target := range Targets {
+		t.Run(target.Name, func(t *testing.T) {
+			if !target.Supported {
+				t.Skip("this processor lacks it")
+			}
+			test(t, target.NewMachine())
+		})
 	}
 }
 

@@ -13,6 +13,15 @@ type Nonce struct{ Secret, Hash, Entropy, K modular.Int }
 // words is a state of SHA-256, or half of a block.
 type words [8]uint32
 
+var shaSupported = hasSHA()
+
+func hasSHA() bool
+
+// compress runs SHA-256 on one block, given in two halves.
+//
+//go:noescape
+func compress(out, state, first, second *words)
+
 func repeated(w uint32) words { return words{w, w, w, w, w, w, w, w} }
 
 var (
@@ -32,6 +41,12 @@ type drawing struct {
 
 // Nonces sets each K. A hash is one long chain, so a few advance in step for the processor to overlap.
 func (m *Machine) Nonces(nonces []Nonce) {
+	if !shaSupported {
+		for i := range nonces {
+			nonces[i].drawPlainly()
+		}
+		return
+	}
 	for nonces := range slices.Chunk(nonces, len(m.drawings)) {
 		all := drawings(m.drawings[:len(nonces)])
 		for i, n := range nonces {

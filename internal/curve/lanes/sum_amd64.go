@@ -34,6 +34,7 @@ func (s *Sum) total() *point { return &s.Terms[0].value }
 
 // Machine holds working memory. It is not safe for concurrent use.
 type Machine struct {
+	*Target
 	*registers
 	terms, scaled        []*Term
 	paired, based, moved []*Sum
@@ -51,8 +52,12 @@ type registers struct {
 	drawings    [4]drawing
 }
 
-// NewMachine must be called only where Supported.
-func NewMachine() *Machine { return &Machine{registers: aligned[registers]()} }
+// NewMachine must be called only if the target is Supported.
+func (t *Target) NewMachine() *Machine {
+	m := &Machine{Target: t, registers: aligned[registers]()}
+	t.built.Do(func() { t.base = m.makeBaseTable() })
+	return m
+}
 
 // Run computes the sums. Each stage fills its lanes from all the sums that need it.
 func (m *Machine) Run(sums []Sum) {
@@ -67,13 +72,13 @@ func (m *Machine) Run(sums []Sum) {
 	for i := range sums {
 		m.plan(&sums[i])
 	}
-	for terms := range slices.Chunk(m.scaled, Width) {
+	for terms := range slices.Chunk(m.scaled, m.width) {
 		m.scale(terms)
 	}
-	for sums := range slices.Chunk(m.paired, Width) {
+	for sums := range slices.Chunk(m.paired, m.width) {
 		m.addPairs(sums)
 	}
-	for sums := range slices.Chunk(m.based, Width) {
+	for sums := range slices.Chunk(m.based, m.width) {
 		m.addBase(sums)
 	}
 	m.normalize(m.totals)
@@ -116,7 +121,7 @@ func (m *Machine) addPairs(sums []*Sum) {
 		m.total.set(l, &s.Terms[0].value)
 		m.next.set(l, &s.Terms[1].value)
 	}
-	m.addNext(add)
+	m.addNext(m.add)
 	for l, s := range sums {
 		*s.total() = m.total.lane(l)
 	}

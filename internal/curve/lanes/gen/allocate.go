@@ -21,7 +21,25 @@ type allocator struct {
 
 var spillBase = reg.R8
 
-func zmm(r int) reg.Register { return reg.Vector.Lookup(reg.Index(r), reg.S512) }
+// pool holds the constants that the kernels read, and pooled is how many bytes of it they fill.
+var (
+	pool   operand.Mem
+	pooled int
+)
+
+// address says where a value lies outside the registers. A constant joins the pool when first read.
+func (v *value) address() operand.Op {
+	if v.home == nil {
+		v.home = pool.Offset(pooled)
+		for end := pooled + cpu.bytes(); pooled < end; {
+			build.DATA(pooled, operand.U64(v.max))
+			if pooled += 8; v.broadcast {
+				break
+			}
+		}
+	}
+	return v.home
+}
 
 // emit writes the operations in the given order, in the first so many registers.
 func emit(order []*value, registers int) {
@@ -35,9 +53,9 @@ func emit(order []*value, registers int) {
 		a.place(at, v)
 	}
 	if len(a.slots) > 0 {
-		frame := build.AllocLocal((len(a.slots) + 1) * vectorSize)
-		build.LEAQ(frame.Offset(vectorSize-1), spillBase)
-		build.ANDQ(operand.I8(-vectorSize), spillBase)
+		frame := build.AllocLocal((len(a.slots) + 1) * cpu.bytes())
+		build.LEAQ(frame.Offset(cpu.bytes()-1), spillBase)
+		build.ANDQ(operand.I8(-cpu.bytes()), spillBase)
 	}
 	for _, write := range a.code {
 		write()
@@ -64,13 +82,13 @@ func (a *allocator) vacate(keep []*value) int {
 			best = r
 		}
 	}
-	if v := a.holds[best]; v.home == nil {
+	if v := a.holds[best]; v.op != nil && v.home == nil {
 		slot := slices.IndexFunc(a.slots, func(old *value) bool { return a.dead(old) && !slices.Contains(keep, old) })
 		if slot < 0 {
 			slot, a.slots = len(a.slots), append(a.slots, nil)
 		}
-		a.slots[slot], v.home = v, operand.Mem{Base: spillBase, Disp: slot * vectorSize}
-		a.write(build.VMOVDQU64, zmm(best), v.home)
+		a.slots[slot], v.home = v, operand.Mem{Base: spillBase, Disp: slot * cpu.bytes()}
+		a.write(cpu.move, cpu.vector(best), v.home)
 	}
 	return best
 }
@@ -79,13 +97,13 @@ func (a *allocator) vacate(keep []*value) int {
 func (a *allocator) fetch(v *value, r int) {
 	switch from := a.register(v); {
 	case v.max == 0:
-		a.write(build.VPXORQ, zmm(r), zmm(r), zmm(r))
+		a.write(cpu.xor, cpu.vector(r), cpu.vector(r), cpu.vector(r))
 	case from >= 0:
-		a.write(build.VMOVDQA64, zmm(from), zmm(r))
+		a.write(cpu.move, cpu.vector(from), cpu.vector(r))
 	case v.broadcast:
-		a.write(build.VPBROADCASTQ, v.home, zmm(r))
+		a.write(build.VPBROADCASTQ, v.address(), cpu.vector(r))
 	default:
-		a.write(build.VMOVDQU64, v.home, zmm(r))
+		a.write(cpu.move, v.address(), cpu.vector(r))
 	}
 }
 
@@ -95,7 +113,7 @@ func (a *allocator) inRegister(v *value, keep []*value) reg.Register {
 		a.fetch(v, r)
 		a.holds[r] = v
 	}
-	return zmm(a.register(v))
+	return cpu.vector(a.register(v))
 }
 
 func (a *allocator) place(at int, v *value) {
@@ -103,7 +121,7 @@ func (a *allocator) place(at int, v *value) {
 		a.uses[arg] = a.uses[arg][1:]
 	}
 	if v.op == opStore {
-		a.write(build.VMOVDQU64, a.inRegister(v.args[0], v.args), v.home)
+		a.write(cpu.move, a.inRegister(v.args[0], v.args), v.home)
 		return
 	}
 	// Go's assembler lists the sources last to first, and only the last may be in memory.
@@ -126,18 +144,22 @@ func (a *allocator) place(at int, v *value) {
 			operands = append(operands, a.inRegister(s, v.args))
 			continue
 		}
-		operands = append(operands, s.home)
+		operands = append(operands, s.address())
 		if s.broadcast {
 			instruction = v.op.emitBroadcast
 		}
 	}
-	r := a.register(v.args[0])
-	if r < 0 || !a.dead(v.args[0]) {
+	reusable := v.args
+	if v.op.overwrites {
+		reusable = v.args[:1]
+	}
+	r := slices.IndexFunc(a.holds, func(old *value) bool { return slices.Contains(reusable, old) && a.dead(old) })
+	if r < 0 {
 		r = a.vacate(v.args)
 		if v.op.overwrites {
 			a.fetch(v.args[0], r)
 		}
 	}
 	a.holds[r] = v
-	a.write(instruction, append(operands, zmm(r))...)
+	a.write(instruction, append(operands, cpu.vector(r))...)
 }

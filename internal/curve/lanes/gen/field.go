@@ -1,16 +1,23 @@
 package main
 
-import "github.com/mmcloughlin/avo/operand"
+import (
+	"math/big"
+
+	"github.com/mmcloughlin/avo/operand"
+)
 
 // An element is a number modulo p in five limbs of weight 2^52, each of any size that fits a lane.
 // In memory it is tight: four limbs of 52 bits and one of 49. Factors need limbs of at most 52 bits.
 type element [5]*value
 
 // A wide is a sum of products that has not been reduced.
-type wide [10]*value
+type wide struct {
+	column  [10]*value
+	surplus *big.Int // by how much the columns overstate it
+}
 
 const (
-	vectorSize  = 64
+	vectorSize  = 64 // in memory, where a target of four lanes uses the first half
 	elementSize = 5 * vectorSize
 	topBits     = 256 - 4*limbBits
 	wrap256     = 0x1000003d1 // 2^256 modulo p
@@ -73,26 +80,27 @@ func (a element) minus(b element) element { return a.plus(b.negated()) }
 
 // carried moves each limb's excess to the next. The last limb keeps its own.
 func (a element) carried() element {
+	w := a.widened()
 	for i := range 4 {
-		a[i+1] = add(a[i+1], above(a[i], limbBits))
-		a[i] = below(a[i], limbBits)
+		w.carry(i)
 	}
-	return a
+	return w.low()
 }
 
 func (a element) tightened() element {
 	excess := above(a[4], topBits)
 	a[4] = below(a[4], topBits)
-	a[0] = mulLow(a[0], excess, constant(wrap256))
-	a[1] = mulHigh(a[1], excess, constant(wrap256))
-	return a.carried()
+	w := a.widened()
+	cpu.addWrapped(&w, 0, excess, 0)
+	return w.low().carried()
 }
 
-func (a element) widened() (w wide) {
-	for i := range w {
-		w[i] = constant(0)
+func (a element) widened() wide {
+	w := wide{surplus: new(big.Int)}
+	for i := range w.column {
+		w.column[i] = constant(0)
 	}
-	copy(w[:], a[:])
+	copy(w.column[:], a[:])
 	return w
 }
 
@@ -101,16 +109,34 @@ func small(c uint64) element {
 	return element{constant(c), zero, zero, zero, zero}
 }
 
-func (w *wide) addLimbProduct(column int, a, b *value) {
-	w[column] = mulLow(w[column], a, b)
-	w[column+1] = mulHigh(w[column+1], a, b)
+func (w *wide) add(column int, v *value) { w.column[column] = add(w.column[column], v) }
+
+func (w *wide) carry(column int) {
+	w.add(column+1, above(w.column[column], limbBits))
+	w.column[column] = below(w.column[column], limbBits)
+}
+
+// overstate records that a column was given so much more than it should have been.
+func (w *wide) overstate(column int, by int64) {
+	extra := new(big.Int).Lsh(big.NewInt(by), uint(column*limbBits))
+	w.surplus = extra.Add(extra, w.surplus)
+}
+
+// low returns the low five columns, with the surplus taken off modulo p.
+func (w wide) low() element {
+	p := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 256), big.NewInt(wrap256))
+	correction := new(big.Int).Mod(new(big.Int).Neg(w.surplus), p)
+	return limbwise(func(i int) *value {
+		limb := new(big.Int).Rsh(correction, uint(i*limbBits))
+		return add(w.column[i], constant(limb.And(limb, big.NewInt(limbMask)).Uint64()))
+	})
 }
 
 // plusProduct starts with the high columns, which the reduction needs first.
 func (w wide) plusProduct(a, b element) wide {
 	for j := 4; j >= 0; j-- {
 		for i := 4; i >= 0; i-- {
-			w.addLimbProduct(i+j, a[i], b[j])
+			cpu.addLimbProduct(&w, i+j, a[i], b[j])
 		}
 	}
 	return w
@@ -122,30 +148,22 @@ func square(a element) wide {
 	w := small(0).widened()
 	for j := 4; j >= 0; j-- {
 		for i := j - 1; i >= 0; i-- {
-			w.addLimbProduct(i+j, a[i], a[j])
+			cpu.addLimbProduct(&w, i+j, a[i], a[j])
 		}
 	}
-	for i := range w {
-		w[i] = times(w[i], 2)
+	for i, column := range w.column {
+		w.add(i, column)
 	}
+	w.surplus = new(big.Int).Lsh(w.surplus, 1)
 	for i := 4; i >= 0; i-- {
-		w.addLimbProduct(2*i, a[i], a[i])
+		cpu.addLimbProduct(&w, 2*i, a[i], a[i])
 	}
 	return w
 }
 
-// reduced folds the high columns onto the low ones. Folding each column's excess by itself takes
-// three more multiplications than carrying it would, but leaves no chain to wait for.
 func (w wide) reduced() element {
-	wrap := constant(wrap260)
-	w[9] = add(w[9], above(w[8], limbBits))
-	w[8] = below(w[8], limbBits)
-	w.addLimbProduct(4, w[9], wrap)
-	for i := 8; i >= 5; i-- {
-		w.addLimbProduct(i-5, below(w[i], limbBits), wrap)
-		w.addLimbProduct(i-4, above(w[i], limbBits), wrap)
-	}
-	return element(w[:5])
+	cpu.fold(&w)
+	return w.low()
 }
 
 func (w wide) tightened() element { return w.reduced().tightened() }

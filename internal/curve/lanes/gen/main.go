@@ -3,7 +3,7 @@
 package main
 
 import (
-	"math"
+	"flag"
 	"strings"
 
 	"github.com/mmcloughlin/avo/attr"
@@ -12,34 +12,34 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-const (
-	reach     = 140 // how far the scheduler looks ahead
-	registers = 32
-)
-
 // kernel writes a function of pointers. Its output may be the same as an input of the same type.
 func kernel(name, params string, body func(p []operand.Mem) []*value) {
-	build.TEXT(name, 0, "func("+params+" *byte)")
+	build.TEXT(name+cpu.suffix, 0, "func("+params+" *byte)")
 	var pointers []operand.Mem
 	for i, param := range strings.Split(params, ", ") {
 		r := []reg.Register{reg.RAX, reg.RBX, reg.RCX, reg.RDX}[i]
 		pointers = append(pointers, operand.Mem{Base: build.Load(build.Param(param), r)})
 	}
-	emit(schedule(body(pointers), reach), registers)
+	emit(schedule(body(pointers), cpu.reach), cpu.registers)
 	build.VZEROUPPER()
 	build.RET()
 }
 
-// squarings writes a loop that keeps its vectors in registers, since a trip through memory would add
-// a seventh to each squaring's latency.
+// squarings writes a loop. With registers to spare it keeps its vectors there, since a trip through
+// memory would add a seventh to each squaring's latency.
 func squarings(name string, vectors int) {
-	build.TEXT(name, 0, "func(out, a *byte, times int)")
+	build.TEXT(name+cpu.suffix, 0, "func(out, a *byte, times int)")
 	out := operand.Mem{Base: build.Load(build.Param("out"), reg.RAX)}
 	a := operand.Mem{Base: build.Load(build.Param("a"), reg.RBX)}
 	count := build.Load(build.Param("times"), reg.RCX)
-	held := func(limb int) reg.Register { return zmm(registers - 1 - limb) }
+	spare := cpu.registers > 16
+	held, free := func(limb int) operand.Op { return out.Offset(limb * vectorSize) }, cpu.registers
+	if spare {
+		held, free = func(limb int) operand.Op { return cpu.vector(cpu.registers - 1 - limb) }, free-5*vectors
+	}
 	for limb := range 5 * vectors {
-		build.VMOVDQU64(a.Offset(limb*vectorSize), held(limb))
+		cpu.move(a.Offset(limb*vectorSize), cpu.vector(0))
+		cpu.move(cpu.vector(0), held(limb))
 	}
 	var stores []*value
 	for v := range vectors {
@@ -49,23 +49,31 @@ func squarings(name string, vectors int) {
 		}
 	}
 	build.Label("again")
-	emit(schedule(stores, reach), registers-5*vectors)
+	emit(schedule(stores, cpu.reach), free)
 	build.DECQ(count)
 	build.JNZ(operand.LabelRef("again"))
-	for limb := range 5 * vectors {
-		build.VMOVDQU64(held(limb), out.Offset(limb*vectorSize))
+	for limb := 0; spare && limb < 5*vectors; limb++ {
+		cpu.move(held(limb), out.Offset(limb*vectorSize))
 	}
 	build.VZEROUPPER()
 	build.RET()
 }
 
-func loadShift(from operand.Mem) *value {
-	shift := load(from, math.MaxUint64)
-	shift.broadcast = true
-	return shift
+func main() {
+	part := flag.String("part", "", "what to write: ifma, avx2 or sha")
+	flag.Parse()
+	if *part == "sha" {
+		compress()
+		hasSHA()
+	} else {
+		cpu = map[string]processor{"ifma": ifmaProcessor, "avx2": avx2Processor}[*part]
+		must(cpu.target != nil, "no such part")
+		kernels()
+	}
+	build.Generate()
 }
 
-func main() {
+func kernels() {
 	pool = build.GLOBL("constants", attr.RODATA|attr.NOPTR)
 	kernel("mul", "out, a, b", func(p []operand.Mem) []*value {
 		return storeElements(p[0], product(loadElement(p[1]), loadElement(p[2])).tightened())
@@ -87,13 +95,10 @@ func main() {
 		return loadPoint(p[1]).doubled().store(p[0])
 	})
 	kernel("pickPoint", "out, table, word, shift", func(p []operand.Mem) []*value {
-		return pickPoint(p[1], loadDigit(p[2], loadShift(p[3]), pointWindow)).store(p[0])
+		return pickPoint(p[1], loadDigit(p[2], p[3], pointWindow)).store(p[0])
 	})
 	kernel("pickBase", "out, table, word, shift", func(p []operand.Mem) []*value {
-		x, y := pickBase(p[1], loadDigit(p[2], loadShift(p[3]), baseWindow))
+		x, y := pickBase(p[1], loadDigit(p[2], p[3], baseWindow))
 		return storeElements(p[0], x, y)
 	})
-	compress()
-	hasSHA()
-	build.Generate()
 }

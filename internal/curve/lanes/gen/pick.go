@@ -19,19 +19,20 @@ type digit struct {
 	bits     []*value // the index as masks, lowest first
 }
 
-func loadDigit(word operand.Mem, shift *value, width int) digit {
-	b := apply(opRightBy, math.MaxUint64, load(word, math.MaxUint64), shift)
-	d := digit{positive: bitMask(b, width-1)}
-	d.index = xor(xor(b, constant(math.MaxUint64)), d.positive)
+func loadDigit(word, shift operand.Mem, width int) digit {
+	b := wrapping(opRightBy, load(word, math.MaxUint64), load(shift, math.MaxUint64))
+	// A negative digit counts down, so its bits are flipped.
+	d := digit{positive: cpu.bitMask(b, width-1)}
+	d.index = cpu.choose(d.positive, xor(b, constant(math.MaxUint64)), b)
 	for n := range width - 1 {
-		d.bits = append(d.bits, bitMask(d.index, n))
+		d.bits = append(d.bits, cpu.bitMask(d.index, n))
 	}
 	return d
 }
 
 func (d digit) signed(y element) element {
 	negated := y.negated()
-	return limbwise(func(i int) *value { return choose(d.positive, negated[i], y[i]) }).tightened()
+	return limbwise(func(i int) *value { return cpu.choose(d.positive, negated[i], y[i]) }).tightened()
 }
 
 // among reads every candidate from first on, and keeps the one that the masks spell.
@@ -40,7 +41,7 @@ func among(masks []*value, first int, candidate func(n int) *value) *value {
 		return candidate(first)
 	}
 	top := len(masks) - 1
-	return choose(masks[top], among(masks[:top], first, candidate), among(masks[:top], first+1<<top, candidate))
+	return cpu.choose(masks[top], among(masks[:top], first, candidate), among(masks[:top], first+1<<top, candidate))
 }
 
 // pickPoint reads a table in which each lane has its own multiples.
@@ -58,11 +59,11 @@ func pickPoint(table operand.Mem, d digit) point {
 // pickBase reads a table that the lanes share, with a row for each limb and a column for each multiple.
 func pickBase(table operand.Mem, d digit) (x, y element) {
 	const rowSize = 8 << (baseWindow - 1)
+	bits, lookup := cpu.lookup(d.index)
 	coordinate := func(c int) element {
 		return limbwise(func(i int) *value {
-			return among(d.bits[4:], 0, func(n int) *value {
-				at := table.Offset((5*c+i)*rowSize + 2*n*vectorSize)
-				return permute(d.index, load(at, tight[i]), load(at.Offset(vectorSize), tight[i]))
+			return among(d.bits[bits:], 0, func(n int) *value {
+				return lookup(table.Offset((5*c+i)*rowSize+8*n<<bits), tight[i])
 			})
 		})
 	}

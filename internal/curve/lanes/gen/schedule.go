@@ -74,7 +74,7 @@ func overwritten(all []*value) map[*value][]*value {
 	readers := map[operand.Op][]*value{}
 	for _, v := range all {
 		for _, arg := range v.args {
-			if arg.op == nil && !arg.broadcast {
+			if arg.op == nil && arg.min != arg.max {
 				readers[place(arg)] = append(readers[place(arg)], v)
 			}
 		}
