@@ -26,6 +26,8 @@ type channel struct {
 	funded bool
 	// closing and forcing say that an operator has asked for that kind of close.
 	closing, forcing bool
+	// flooded says that it has had as many payments at once as its opener could pay the fee for.
+	flooded bool
 }
 
 // funding is an output that a channel's commitments spend.
@@ -54,6 +56,8 @@ type end struct {
 	// old holds those commitments to cheat with, and revokedTx is the one that it has used.
 	old       []*wire.MsgTx
 	revokedTx *wire.MsgTx
+	// ordered says that its own operator has told it to force-close.
+	ordered bool
 	// held has the fundings on which it has ever stored a commitment, and owed those on which it must.
 	held map[*funding]bool
 	owed []*funding

@@ -71,7 +71,7 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 	w, forwarded := p.from.world, p.from.channel != p.to.channel
 	in, first := p.from.fateOf(p.order.Hash)
 	out, last := p.to.other().fateOf(p.order.Hash)
-	payee, small := p.to.node, p.order.Amount.Sat() <= uneconomic
+	payee := p.to.node
 	story := func(what string) {
 		w.fail("%v, of %d msat, %s: it is %s and its invoice %q; the payer's HTLC was %s, and the payee's %s", p, p.order.Amount, what, status, invoice, in, out)
 	}
@@ -82,7 +82,7 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("is misreported to its payee")
 	case invoice == op.InvoicePaid && out != delivered && status == op.PaymentFailed:
 		story("is paid at one end and failed at the other")
-	case forwarded && in == delivered && out == returned && !small && !payee.wasGone:
+	case forwarded && in == delivered && out == returned:
 		story("stayed with the hub")
 	case forwarded && out == delivered && in != delivered:
 		// The hub has paid for it. That is its choice for a small one, and its due if it has been away.

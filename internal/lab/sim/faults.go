@@ -37,7 +37,7 @@ var faults = []fault{
 	{"vanish", 120 * time.Second, (*world).vanish},
 	{"lie", 90 * time.Second, (*world).corrupt},
 	{"cheat", 120 * time.Second, (*world).cheat},
-	{"drain", 60 * time.Second, (*world).drain},
+	{"drain", 30 * time.Second, (*world).drain},
 	{"suspend", 30 * time.Second, (*world).suspend},
 	{"chain-server", 40 * time.Second, (*world).sickenServers},
 }
@@ -46,8 +46,8 @@ var faults = []fault{
 var longFaults = []fault{
 	{"suspend", 10 * time.Second, (*world).suspend},
 	{"chain-server", 30 * time.Second, (*world).sickenServers},
-	{"offline", 10 * time.Second, (*world).goOffline},
-	{"force-close", 40 * time.Second, (*world).closeAmidPayments},
+	{"offline", 6 * time.Second, (*world).goOffline},
+	{"force-close", 20 * time.Second, (*world).closeAmidPayments},
 	{"old-phone", 50 * time.Second, (*world).restoreAndClose},
 	{"long-death", 50 * time.Second, (*world).killForLong},
 }
@@ -70,7 +70,9 @@ type tripwire struct {
 	types []lnwire.Type
 	skip  int
 	// on, if set, is the peer whose link it lies on.
-	on     *node
+	on *node
+	// prompt makes it strike the sender, before the message has left.
+	prompt bool
 	strike func(*link)
 }
 
@@ -104,9 +106,11 @@ func (w *world) onMachine(strike func(*machine)) {
 }
 
 func (w *world) trip(k *link, m lnwire.Message) {
-	i := slices.IndexFunc(w.tripwires, func(t *tripwire) bool {
-		return slices.Contains(t.types, m.Type()) && (t.on == nil || k.conn.joins(t.on))
-	})
+	// One that lies on this link was set for the traffic that it carries now, and so goes first.
+	i := slices.IndexFunc(w.tripwires, func(t *tripwire) bool { return slices.Contains(t.types, m.Type()) && k.conn.joins(t.on) })
+	if i < 0 {
+		i = slices.IndexFunc(w.tripwires, func(t *tripwire) bool { return slices.Contains(t.types, m.Type()) && t.on == nil })
+	}
 	if i < 0 || !w.storming {
 		return
 	}
@@ -115,7 +119,9 @@ func (w *world) trip(k *link, m lnwire.Message) {
 		return
 	}
 	w.tripwires = slices.Delete(w.tripwires, i, i+1)
-	if victim := pick(w, k, k.other); w.oneIn(2) {
+	if t.prompt {
+		t.strike(k)
+	} else if victim := pick(w, k, k.other); w.oneIn(2) {
 		t.strike(victim)
 	} else {
 		// About when the message has arrived, and its effects are on their way to a disk.
@@ -141,7 +147,7 @@ func (w *world) longOutage() time.Duration {
 	if !w.long {
 		return min(w.upTo(w.paced(20*time.Second)), max(0, w.calmAt-w.now))
 	}
-	return min(w.between(10*w.blockGap, pick[time.Duration](w, 40, 70, 70, 140)*w.blockGap), max(0, w.calmAt-w.now))
+	return min(w.between(10*w.blockGap, pick[time.Duration](w, 40, 70, 100, 140)*w.blockGap), max(0, w.calmAt-w.now))
 }
 
 func (m *machine) reboot() {
@@ -306,6 +312,9 @@ func (w *world) restoreAndClose() {
 			return
 		}
 		n.amnesiac = true
+		if m.ancient != nil {
+			m.backup = m.ancient
+		}
 		n.keepOffline(w.longOutage())
 		if !w.oneIn(3) {
 			m.sicken(syncing, min(w.upTo(20*time.Second), w.calmAt-w.now), w.rand.Int32N(200))

@@ -130,10 +130,12 @@ func (l *life) knownBlind(from time.Duration) bool {
 	case dead, hung:
 		return known+15*time.Second < from
 	case pruned:
-		return known+starving < from
+		// A new leader starts from where the last one had read to, and misses nothing until the next block.
+		starved := l.chain.Tip().Height
+		for l.minedAt[starved-1] > max(known, l.promoted) {
+			starved--
+		}
+		return l.minedAt[starved] > max(known, l.promoted) && l.minedAt[starved]+15*time.Second < from
 	}
 	return known < from && l.minedAt[l.serverHeight()]+l.watch.lookout.MaxTipAge+2*l.blockGap < from
 }
-
-// starving is how long a node may wait for a block that its server has told of, before it is blind.
-const starving = 45 * time.Second

@@ -27,9 +27,10 @@ type machine struct {
 	number int
 	disk   disk
 	db     *store.DB
-	backup *disk
-	life   *life // nil while it is down
-	server server
+	// backup is a recent copy of its disk, and ancient one from long before the storm.
+	backup, ancient *disk
+	life            *life // nil while it is down
+	server          server
 
 	flush  time.Duration // the longest that a flush takes
 	skew   time.Duration // its clock's error
@@ -80,9 +81,11 @@ type life struct {
 	*machine
 	core    *core.Core
 	leaders map[group.Index]int
-	terms   map[group.Index]uint64
-	inputs  []core.Input
-	wake    time.Duration // of the next turn, or -1
+	// promoted is when it last began to lead a group.
+	promoted time.Duration
+	terms    map[group.Index]uint64
+	inputs   []core.Input
+	wake     time.Duration // of the next turn, or -1
 
 	watch watch
 	unfit bool
@@ -93,6 +96,9 @@ type life struct {
 
 	unflushed []write
 	jobs      []func() error
+
+	// vouched has the commitment that each peer has last told this process is its current one.
+	vouched map[*end]uint64
 
 	links map[*node]*link
 	keeps map[*node]bool
@@ -122,7 +128,7 @@ func (m *machine) start() {
 	m.say(m, "starts")
 	l := &life{
 		machine: m, wake: -1, startHeight: m.chain.Tip().Height, leaders: map[group.Index]int{}, terms: map[group.Index]uint64{},
-		links: map[*node]*link{}, keeps: map[*node]bool{}, needed: map[ln.ShortID]bool{},
+		links: map[*node]*link{}, keeps: map[*node]bool{}, vouched: map[*end]uint64{}, needed: map[ln.ShortID]bool{},
 	}
 	l.core = core.New(core.Config{
 		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Seed: m.secret(),
@@ -290,7 +296,12 @@ func (l *life) checkpoint() {
 }
 
 // SetLeader implements core.Outside.
-func (l *life) SetLeader(id core.GroupID, machine int) { l.leaders[id.Index] = machine }
+func (l *life) SetLeader(id core.GroupID, machine int) {
+	if machine == l.number && !l.leads(id.Index) {
+		l.promoted = l.now
+	}
+	l.leaders[id.Index] = machine
+}
 
 // Leader implements core.Outside.
 func (l *life) Leader(id core.GroupID) (int, bool) {

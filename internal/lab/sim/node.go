@@ -100,8 +100,8 @@ func (w *world) populate() {
 		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
 		n.deadlines = phones
-		n.older = n.standard || w.oneIn(6)
-		if w.has("no-coin") && !n.older && (w.long && w.oneIn(2) || w.oneIn(8)) {
+		n.older = n.standard || w.oneIn(4)
+		if w.has("no-coin") && (w.long && w.oneIn(2) || w.oneIn(8)) {
 			n.coinless, n.anchorReserve = true, 0
 		}
 	}

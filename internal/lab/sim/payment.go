@@ -59,7 +59,7 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	// Only in a long storm has an HTLC between honest nodes any reason to expire.
 	finalDelta, hold := uint32(120), 8*time.Second
 	if w.long {
-		finalDelta, hold = pick[uint32](w, 40, 40, 40, 70, 144), pick(w, hold, hold, 40*w.blockGap)
+		finalDelta, hold = pick[uint32](w, 24, 24, 40, 40, 144), pick(w, hold, hold, 40*w.blockGap)
 	}
 	p.order = &op.Pay{
 		Key: w.newKey(), Payee: to.node.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
@@ -252,7 +252,7 @@ func (e *end) sheet() sheet {
 // payeeWasAway reports whether the payee could not have enforced its claim before the HTLC expired.
 func (p *payment) payeeWasAway() bool {
 	payee, expiry := p.to.node, p.to.other().offered[p.order.Hash].expiry
-	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3 || payee.coinless && p.outbid(expiry)
+	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3 || payee.coinless && (payee.older || p.outbid(expiry))
 }
 
 // outbid reports whether the market has left behind the fees that were signed for a payee with no coin:

@@ -85,6 +85,7 @@ func (k *link) noteReceived(message lnwire.Message) {
 		k.talk(e.channel).noteReset()
 	case *lnwire.ChannelReestablish:
 		k.resumeTalk(e, m)
+		k.vouched[e] = m.NextRevocation
 		if m.FundingLocked != nil {
 			e.heard[m.FundingLocked.TxID] = true
 		}
@@ -135,8 +136,12 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 			c.ends[0].checkSigned(id)
 			c.ends[1].checkSigned(id)
 		case spends && e != nil && !l.liar:
+			vouched, asked := l.vouched[e]
 			switch number, own := e.numbers[id]; {
 			case !own || number >= e.revoked:
+			case l.amnesiac && e.ordered && asked && vouched == number:
+				// The revocation was lost both on the way and with the disk, so nobody has it.
+				l.count("old disks that a peer vouched for")
 			case l.amnesiac && e.mayRisk(number):
 				l.count("old disks that took the risk")
 				e.revokedTx, l.liar = tx, true

@@ -25,7 +25,7 @@ func (n *node) asleep() bool { return n.pocket != nil && n.pocket.asleep }
 
 // suspend puts a phone away, after a request for a splice or in the midst of payments.
 func (w *world) suspend() {
-	n, deaf := pick(w, w.peers()...), w.oneIn(3)
+	n, deaf := pick(w, w.peers()...), w.oneIn(2)
 	putAway := func(*link) { n.putAway(w.longOutage(), deaf) }
 	switch e := pick(w, w.endsOf(n)...); {
 	case e != nil && w.oneIn(4):
@@ -95,7 +95,11 @@ func (n *node) takeOut() {
 func (n *node) push() {
 	n.after(n.between(100*ms, 1500*ms), func() {
 		p := n.pocket
-		if p == nil || p.deaf || n.now < n.offline {
+		if p == nil || p.deaf {
+			return
+		}
+		if n.now < n.offline {
+			n.after(n.offline-n.now, n.push) // the push service keeps it
 			return
 		}
 		if p.asleep {

@@ -71,6 +71,20 @@ func (w *world) setUp() {
 		}
 		return ""
 	})
+	if w.long && w.has("old-phone") && w.oneIn(2) {
+		w.age()
+	}
+}
+
+// age copies the phones' disks, and lets more blocks pass than a node waits for its peer's word on one.
+func (w *world) age() {
+	for _, n := range w.peers() {
+		m := n.machines[0]
+		m.takeBackup()
+		m.ancient, m.backup = m.backup, nil
+	}
+	w.miner.gap = func() time.Duration { return 25 * ms }
+	w.sleep(4 * time.Second)
 }
 
 func (w *world) newChannel(to *node) op.NewChannel {
@@ -269,7 +283,7 @@ func (w *world) closeAny(force bool) {
 
 func (e *end) close(force bool) {
 	if force {
-		e.forcing = true
+		e.forcing, e.ordered = true, true
 	}
 	e.closing = true
 	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force}, nil)
