@@ -3,6 +3,8 @@ package settlement
 import (
 	"slices"
 	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
 )
 
 const (
@@ -164,11 +166,14 @@ func (s *settlement) release() {
 	d, present := s.Draft, s.present()
 	tx := d.tx.Copy()
 	s.c.signCoins(tx, s.Coins)
-	next := len(s.Coins)
+	// A new leader loads the members in another order than the draft may have them in.
+	first := make(map[wire.OutPoint]int, len(tx.TxIn))
+	for i, in := range tx.TxIn {
+		first[in.PreviousOutPoint] = i
+	}
 	for _, m := range present {
-		for _, witness := range m.Witnesses {
-			tx.TxIn[next].Witness = witness
-			next++
+		for i, witness := range m.Witnesses {
+			tx.TxIn[first[m.Part.Spends]+i].Witness = witness
 		}
 		m.Witnesses, m.Released = nil, true
 		s.saveMember(m)
