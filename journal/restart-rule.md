@@ -18,7 +18,7 @@ revoked state.
 
 So a starting replica stays out of Raft until both others have reported, copies the best log, and
 starts at the highest term with its vote spent. The price is that a replica which restarts while
-another is down waits for it, or for the operator.
+another is down waits for it, or for the operator, unless that one has been [sidelined](one-down-another-restarts.md).
 
 ## What the model left out
 
