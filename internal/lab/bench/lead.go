@@ -93,7 +93,12 @@ func (l *lead) say(format string, args ...any) {
 
 // patiently bounds a part of the run that the workload gives no limit for.
 func (l *lead) patiently(ctx context.Context, what string) (context.Context, context.CancelFunc) {
-	limit := 2*time.Minute + time.Duration(len(l.Plan.Channels))*20*time.Millisecond + time.Duration(l.Plan.Count/l.PeerHosts)*200*time.Microsecond
+	return l.within(ctx, 2*time.Minute, what)
+}
+
+// within allows for the size of the run on top of the least time.
+func (l *lead) within(ctx context.Context, least time.Duration, what string) (context.Context, context.CancelFunc) {
+	limit := least + time.Duration(len(l.Plan.Channels))*20*time.Millisecond + time.Duration(l.Plan.Count/l.PeerHosts)*200*time.Microsecond
 	return context.WithTimeoutCause(ctx, limit, fmt.Errorf("%s took over %v", what, limit.Round(time.Second)))
 }
 

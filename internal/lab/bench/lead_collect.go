@@ -20,6 +20,8 @@ const (
 	closeDelay = 2016
 	// closeRounds of a few blocks each are allowed before that wait, and again after it.
 	closeRounds = 6
+	// blockPatience is allowed for each block of the delay, which every node has to read.
+	blockPatience = time.Second / 6
 )
 
 // collect stops the chain and gathers every record but those of payments.
@@ -147,7 +149,7 @@ func (l *lead) closeSample(ctx context.Context) error {
 	if l.Close == 0 || l.run.Unfinished != "" {
 		return nil
 	}
-	ctx, cancel := l.patiently(ctx, "closing channels")
+	ctx, cancel := l.within(ctx, closeDelay*blockPatience, "closing channels")
 	defer cancel()
 	picked := pickToClose(l.Plan, l.Close)
 	l.say("force-closing %s", count(len(picked), "channel"))

@@ -53,6 +53,8 @@ func TestWorkloads(t *testing.T) {
 			case "quick.toml":
 				require.GreaterOrEqual(t, result.Pauses, len(b.Plan.Waves[0].Members)-1)
 				return
+			case "survivors.toml":
+				require.Zero(t, result.Overrides)
 			case "pocketed.toml":
 				checkPocketed(t, b, result)
 			}
