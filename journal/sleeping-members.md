@@ -53,7 +53,8 @@ workloads. In `reorgs.toml` a member vanishes in a bump 11 s before mining, and 
 We had said that a hub cannot tell the two kinds apart, but it has evidence. A member that answered a moment ago, among others who all did, is seldom asleep, and a round without it is
 cheap. So the full wait is now for the first step, for a member that we have kept waiting, and for settlements in which a fifth have slept, where a second round starts the cascade above.
 The fifth is a guess that the workloads do not test closely: theirs are at 0 to 7%, or 90% and more. Any other member gets the old few seconds, and a replacement of its own if it
-was dropped from a broadcast one and returns. Both workloads pass unchanged. The bump in `reorgs.toml` took 4 s, and the first candidate of `members.toml` 10 s.
+was dropped from a broadcast one and returns. Both workloads pass unchanged. The bump in `reorgs.toml` took 4 s, and the first candidate of `members.toml` 10 s. At `--scale 0.065 --load 0.3`,
+`pockets.toml` took as long as before, and the first bump of the third wave of `harbor.toml` 5 s where it had taken 16.
 
 ## The bounds
 
