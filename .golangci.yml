@@ -9,12 +9,15 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - gochecksumtype
     - misspell
     - nilerr
     - nolintlint
     - unconvert
     - wastedassign
   settings:
+    gochecksumtype:
+      default-signifies-exhaustive: false
     depguard:
       rules:
         node:
@@ -22,6 +25,22 @@ linters:
           deny:
             - pkg: harborlane.example/spliced/internal/lab
               desc: the node never imports the lab
+        channel:
+          files: ["**/internal/channel/*.go", "**/internal/channel/**/*.go"]
+          deny:
+            - pkg: harborlane.example/spliced/internal/router
+              desc: a channel raises events, and shares types through htlc, letters and splice
+            - pkg: harborlane.example/spliced/internal/settlement
+              desc: a channel raises events, and shares types through htlc, letters and splice
+            - pkg: harborlane.example/spliced/internal/mail
+              desc: a channel raises events, and shares types through htlc, letters and splice
+        shard:
+          files: ["**/internal/shard/*.go"]
+          deny:
+            - pkg: harborlane.example/spliced/internal/control
+              desc: groups know each other only by their letters
+            - pkg: harborlane.example/spliced/internal/settlement
+              desc: groups know each other only by their letters
         check:
           files: ["**/check/*.go", "**/check/*/*.go"]
           deny:

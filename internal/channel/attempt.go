@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/settlement"
 )
 
 // attempt is the one step of a settlement that pauses the channel. Both sides stop making updates at
@@ -87,7 +87,7 @@ func (c *Channel) advanceAttempt() (wake time.Time) {
 	if s.called != nil {
 		wake = c.answerCall()
 	}
-	if p != nil && p.Step >= settlement.Commit && p.checked && !s.pause.on() && c.candidate(p.Draft) == nil {
+	if p != nil && p.Step >= letters.Commit && p.checked && !s.pause.on() && c.candidate(p.Draft) == nil {
 		if ok, at := c.rested(); !ok {
 			return at
 		}
@@ -152,8 +152,8 @@ func (c *Channel) receiveAttemptSigned(m *lnwire.AttemptSigned) error {
 func (c *Channel) finishAttempt() {
 	if k := c.session.attempt.candidate; k.Sent && k.Got {
 		c.resume()
-		if c.Part.Step == settlement.Commit {
-			c.report(&settlement.Report{})
+		if c.Part.Step == letters.Commit {
+			c.report(&letters.Report{})
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // loss describes an HTLC that ended on this channel otherwise than the router was told.
@@ -27,7 +26,7 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 	}
 	if lost {
 		c.Risks[i].At = c.env.Now
-		c.raise(c.Risks[i])
+		c.raise((*Loss)(c.Risks[i]))
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 	c.changed()
@@ -53,9 +52,9 @@ func (c *Channel) rebook(h *htlc, lost ln.Msat) {
 	c.touch(h)
 	loss := c.loss(h)
 	loss.Amount = lost
-	c.raise(loss)
+	c.raise((*Loss)(loss))
 	if h.Removal.Outcome.Invoiced {
-		c.raise(&router.Reversal{Hash: h.Hash, Amount: lost})
+		c.raise(&Reversed{Hash: h.Hash, Amount: lost})
 	}
 }
 

@@ -9,13 +9,13 @@ import (
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // stage is where a channel is in its life.
@@ -83,8 +83,8 @@ type book struct {
 	PeerRequest *peerRequest `cbor:",omitzero"`
 	Missed      missed       `cbor:",omitzero"`
 	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
-	Schedule    settlement.Schedule `cbor:",omitzero"`
-	NoticeUntil uint64              `cbor:",omitzero"`
+	Schedule    splice.Schedule `cbor:",omitzero"`
+	NoticeUntil uint64          `cbor:",omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
 	Risks []*op.Loss `cbor:",omitempty"`
 }
@@ -168,7 +168,7 @@ type Channel struct {
 	// These are what the store has of the peer's points, and of the txids in sigs.
 	savedPoints points
 	savedSigned txidList
-	events      []any
+	events      []Event
 }
 
 // secrets derives the channel's keys on first use, so that loading many channels costs little.
@@ -225,10 +225,10 @@ func (c *Channel) send(messages ...lnwire.Message) {
 	}
 }
 
-func (c *Channel) raise(event any) { c.events = append(c.events, event) }
+func (c *Channel) raise(event Event) { c.events = append(c.events, event) }
 
 // Events returns what the channel has raised since the last call.
-func (c *Channel) Events() []any {
+func (c *Channel) Events() []Event {
 	events := c.events
 	c.events = nil
 	return events
@@ -338,27 +338,27 @@ func (c *Channel) Advance() (wake time.Time) {
 		c.pursue()
 		c.answerRoll()
 		c.sendUpdates()
-		wake = mail.Sooner(wake, mail.Sooner(c.advanceAttempt(), c.advanceStandard()))
+		wake = group.Sooner(wake, group.Sooner(c.advanceAttempt(), c.advanceStandard()))
 		// Ending a pause releases the removals that it held.
-		wake = mail.Sooner(wake, c.sendUpdates())
+		wake = group.Sooner(wake, c.sendUpdates())
 		c.noteSynced()
-		wake = mail.Sooner(wake, c.noteSilence())
-		wake = mail.Sooner(wake, c.session.pause.until)
+		wake = group.Sooner(wake, c.noteSilence())
+		wake = group.Sooner(wake, c.session.pause.until)
 	}
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()
 	}
 	if c.Request != nil && c.Stage == active {
-		wake = mail.Sooner(wake, c.reviewRequest())
+		wake = group.Sooner(wake, c.reviewRequest())
 	}
 	if c.Stage == active {
-		wake = mail.Sooner(wake, c.remind())
+		wake = group.Sooner(wake, c.remind())
 	}
-	wake = mail.Sooner(wake, c.announceRequest())
+	wake = group.Sooner(wake, c.announceRequest())
 	if c.Stage == onChain {
 		wake = c.advanceOnChain()
 	}
 	c.returnCoins()
 	c.noteRequest()
-	return mail.Sooner(wake, retry)
+	return group.Sooner(wake, retry)
 }

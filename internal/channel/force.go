@@ -9,11 +9,11 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/commit"
+	htlcpkg "harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // ForceClose puts the channel on chain.
@@ -113,7 +113,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 	for _, h := range c.htlcs {
 		s.HTLCs = append(s.HTLCs, onchain.HTLC{
 			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin, Fee: h.feeOn(true),
-			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !router.IsForward(h.Origin),
+			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlcpkg.IsForward(h.Origin),
 		})
 	}
 	c.derivePoints()

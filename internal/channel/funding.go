@@ -253,7 +253,7 @@ func (c *Channel) adopt(k *candidate) {
 	c.dropLosers(k)
 	k.ConfirmedAt = c.env.Ledger.Fate(k.OutPoint.Hash).ConfirmedAt
 
-	c.raise(c.resized(k))
+	c.raise((*Resized)(c.resized(k)))
 	moved := k.Stake
 	c.Retired = append(c.Retired, &retired{funding: *c.Funding, Height: c.env.Height})
 	for _, old := range c.Retired {

@@ -5,13 +5,13 @@ import (
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
+	htlcpkg "harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/router"
 )
 
 // Outcome is how an HTLC was removed.
-type Outcome = router.Outcome
+type Outcome = htlcpkg.Outcome
 
 // badOnion is the bit of a failure code that update_fail_malformed_htlc must set.
 const badOnion = 0x8000
@@ -213,7 +213,7 @@ func (c *Channel) fold() {
 		case h.Preimage == nil:
 			c.raise(&Ended{Origin: h.Origin, Outcome: h.Removal.Outcome})
 		default:
-			c.raise(c.loss(h))
+			c.raise((*Loss)(c.loss(h)))
 		}
 		c.retire(h)
 		return true
@@ -233,7 +233,7 @@ func (c *Channel) passOn(before cut) {
 			if tooMuchDust {
 				exposure -= h.Amount
 			}
-			c.raise(&router.Incoming{
+			c.raise(&Committed{
 				Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.onion,
 				Refuse: tooMuchDust || c.session.shutdownSent || c.uprooted() || c.unenforceable(h),
 			})

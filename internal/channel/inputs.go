@@ -10,8 +10,8 @@ import (
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -76,9 +76,9 @@ func (c *Channel) receiveMemberSignatures(k *candidate, m *lnwire.TxSignatures) 
 		m.Witnesses[i] = commit.KeyWitness(coin.Key, sig)
 	}
 	ours := c.signInputs(k, at.Input, at.Coins[len(p.Member.Coins):], p.Hub.Coins)
-	if p.Step == settlement.Ask && p.Draft == m.TxID {
+	if p.Step == letters.Ask && p.Draft == m.TxID {
 		shared := commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
-		c.report(&settlement.Report{Witnesses: slices.Concat([]wire.TxWitness{shared}, m.Witnesses, ours.Witnesses)})
+		c.report(&letters.Report{Witnesses: slices.Concat([]wire.TxWitness{shared}, m.Witnesses, ours.Witnesses)})
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -22,7 +23,7 @@ const smallChannel ln.Sat = 1 << 24
 // opening is what is kept of how the channel began.
 type opening struct {
 	// Ticket is the opener's name for the request that made it.
-	Ticket Ticket
+	Ticket letters.Ticket
 	TempID ln.ChannelID
 	Start  op.Start
 	// Since is the height at which it began, and Height that at which its funding was mined.
@@ -34,12 +35,6 @@ type opening struct {
 	Aliased bool
 	// GivenUp, if not empty, is why the channel closes as soon as its funding is mined.
 	GivenUp string
-}
-
-// Ticket names one channel of a funding transaction that the control group is building.
-type Ticket struct {
-	Open  uint64
-	Index int
 }
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat) *Channel {
@@ -126,7 +121,7 @@ func checkFunds(capacity ln.Sat, push ln.Msat, rate ln.FeeRate) error {
 }
 
 // Propose starts to open a channel. It raises Accepted and then FundingSigned, or OpenFailed.
-func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket Ticket, n op.NewChannel) (*Channel, error) {
+func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op.NewChannel) (*Channel, error) {
 	rate := env.openingRate(conn.Init, n.Capacity, n.Push)
 	switch err := checkFunds(n.Capacity, n.Push, rate); {
 	case err != nil:

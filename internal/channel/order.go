@@ -8,15 +8,15 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/settlement"
 )
 
 // Obey takes one of the coordinator's steps with the member. For the four that are reported on, a
 // Report follows. A draft's transaction must be in the Ledger.
-func (c *Channel) Obey(o *settlement.Order) {
-	if o.Step == settlement.Call && c.Waiting() {
+func (c *Channel) Obey(o *letters.Order) {
+	if o.Step == letters.Call && c.Waiting() {
 		c.join(o.Roll, o.FeeRate)
 		c.callAgain()
 		c.step(o)
@@ -24,24 +24,24 @@ func (c *Channel) Obey(o *settlement.Order) {
 	}
 	p := c.partOf(o.Roll)
 	if p == nil || c.Stage != active {
-		if o.Step <= settlement.Ask {
-			c.raise(Refusal(o, c.Alias, "it has left the settlement, or is offline"))
+		if o.Step <= letters.Ask {
+			c.raise((*Report)(Refusal(o, c.Alias, "it has left the settlement, or is offline")))
 		}
 		return
 	}
 	c.changed()
 	switch o.Step {
-	case settlement.Abort:
+	case letters.Abort:
 		const why = "the settlement is changing its transaction"
 		p.Step = 0
 		c.abortAttempt(why)
 		c.abortUnasked(func(k *candidate) bool { return k.OutPoint.Hash == o.TxID }, why)
-	case settlement.Sent:
+	case letters.Sent:
 		p.Held, p.raw = false, nil
 		if c.Online() {
 			c.send(&lnwire.CandidateSent{On: c.on(), TxID: o.TxID})
 		}
-	case settlement.End:
+	case letters.End:
 		p.Step = 0
 		if o.Missed {
 			c.Missed = missed{Count: c.Missed.Count + 1, Since: cmp.Or(c.Missed.Since, c.env.Now)}
@@ -57,21 +57,21 @@ func (c *Channel) Obey(o *settlement.Order) {
 }
 
 // Refusal is the report of a channel that cannot start on an order.
-func Refusal(o *settlement.Order, alias ln.ShortID, reason string) *settlement.Report {
-	return &settlement.Report{Step: o.Step, Roll: o.Roll, Channel: alias, TxID: o.TxID, Refusal: reason, Offline: true}
+func Refusal(o *letters.Order, alias ln.ShortID, reason string) *letters.Report {
+	return &letters.Report{Step: o.Step, Roll: o.Roll, Channel: alias, TxID: o.TxID, Refusal: reason, Offline: true}
 }
 
 // step takes on an order that is reported on. Advance carries it out, now or once the member is back.
-func (c *Channel) step(o *settlement.Order) {
+func (c *Channel) step(o *letters.Order) {
 	p := c.Part
 	switch {
 	case c.Closing.Wanted:
-		c.raise(Refusal(o, c.Alias, "it is closing"))
+		c.raise((*Report)(Refusal(o, c.Alias, "it is closing")))
 		return
-	case o.Step == settlement.Draft:
+	case o.Step == letters.Draft:
 		p.Draft, p.raw, p.sent, p.checked, p.tries = o.TxID, o.Tx, false, false, 0
-	case o.Step != settlement.Call && (p.Step != o.Step-1 || p.Draft != o.TxID):
-		c.raise(Refusal(o, c.Alias, "it lost its place in the round"))
+	case o.Step != letters.Call && (p.Step != o.Step-1 || p.Draft != o.TxID):
+		c.raise((*Report)(Refusal(o, c.Alias, "it lost its place in the round")))
 		return
 	}
 	p.Step, p.Held, p.Dropped, p.Until = o.Step, true, false, time.Time{}
@@ -87,8 +87,8 @@ func (c *Channel) step(o *settlement.Order) {
 		c.reportAbsent(peerOffline)
 	case wasAbsent:
 		c.reportAbsent(peerSilent)
-	case o.Step == settlement.Call && p.Agreed:
-		c.report(&settlement.Report{Part: c.layout()})
+	case o.Step == letters.Call && p.Agreed:
+		c.report(&letters.Report{Part: c.layout()})
 	}
 }
 
@@ -100,10 +100,10 @@ func (c *Channel) inDraft(id chainhash.Hash) bool {
 }
 
 // report tells the coordinator about the step that it last ordered, if it is counting on us.
-func (c *Channel) report(r *settlement.Report) {
+func (c *Channel) report(r *letters.Report) {
 	if p := c.Part; p != nil && p.Step != 0 {
 		r.Step, r.Roll, r.Channel, r.TxID = p.Step, p.Roll, c.Alias, p.Draft
-		c.raise(r)
+		c.raise((*Report)(r))
 		p.answerDue = time.Time{}
 		if r.Refusal != "" || r.Witnesses != nil {
 			p.Step = 0
@@ -113,7 +113,7 @@ func (c *Channel) report(r *settlement.Report) {
 }
 
 func (c *Channel) refuse(reason string, offline bool) {
-	c.report(&settlement.Report{Refusal: cmp.Or(reason, "it left"), Offline: offline})
+	c.report(&letters.Report{Refusal: cmp.Or(reason, "it left"), Offline: offline})
 }
 
 // receiveSettlement handles our extension's messages. Those that are out of date are ignored, since
@@ -163,14 +163,14 @@ func (c *Channel) receiveRollEnd(m *lnwire.RollEnd) {
 
 func (c *Channel) receiveDraftAck(m *lnwire.DraftAck) {
 	p := c.Part
-	if p == nil || p.Step <= settlement.Call || p.Draft != m.TxID || p.checked || !p.Agreed || !c.inDraft(m.TxID) {
+	if p == nil || p.Step <= letters.Call || p.Draft != m.TxID || p.checked || !p.Agreed || !c.inDraft(m.TxID) {
 		return
 	}
 	p.checked = true
-	if p.Step == settlement.Draft || m.Refusal != "" {
-		c.report(&settlement.Report{Objection: peerText(m.Refusal)})
+	if p.Step == letters.Draft || m.Refusal != "" {
+		c.report(&letters.Report{Objection: peerText(m.Refusal)})
 	}
-	if p.Step > settlement.Draft && m.Refusal != "" {
+	if p.Step > letters.Draft && m.Refusal != "" {
 		p.Step = 0 // it was catching up, and another round follows
 		c.changed()
 	}

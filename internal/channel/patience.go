@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/router"
+	htlcpkg "harborlane.example/spliced/internal/htlc"
 )
 
 // Two things make a channel wait for its peer before it goes on chain. After any gap in running, the peer
@@ -111,7 +111,7 @@ func (c *Channel) leeway(h *htlc) int64 {
 	switch {
 	case h.Incoming:
 		return left
-	case !router.IsForward(h.Origin):
+	case !htlcpkg.IsForward(h.Origin):
 		return ample
 	}
 	// The close and the timeout must be mined before the incoming side expires.
@@ -130,7 +130,7 @@ func (c *Channel) urgent(h *htlc) bool {
 	case h.Incoming:
 		return left > 0
 	default:
-		return router.IsForward(h.Origin) && (left > -int64(c.env.Policy.ExpiryDelta) || c.env.watched >= askPatience)
+		return htlcpkg.IsForward(h.Origin) && (left > -int64(c.env.Policy.ExpiryDelta) || c.env.watched >= askPatience)
 	}
 }
 

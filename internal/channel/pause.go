@@ -46,7 +46,7 @@ func (c *Channel) resume() {
 	if s.attempt != nil && c.Part != nil {
 		ended.Settlement = c.Part.Roll
 	}
-	c.raise(ended)
+	c.raise((*Paused)(ended))
 	s.pause, s.attempt, s.negotiation, c.resumed = pause{}, nil, nil, c.env.Now
 }
 

@@ -4,12 +4,11 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/router"
 )
 
 // told is the last channel_update that we made for the peer.
 type told struct {
-	router.Terms
+	Terms
 	// Round is the last commitment that we had signed. The peer has the update once it holds a later one.
 	Round uint64
 }
@@ -19,14 +18,14 @@ type told struct {
 func (c *Channel) announcePolicy() {
 	s := c.session
 	most := ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
-	terms := router.Terms{Policy: c.env.Policy, Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
+	terms := Terms{Policy: c.env.Policy, Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
 	if c.Told.Terms != terms {
 		c.Told, s.told = told{Terms: terms, Round: c.latest().Number}, false
 		c.changed()
 	}
 	if !s.told && c.Acked.Number <= c.Told.Round {
 		s.told = true
-		c.send(router.ChannelUpdate(c.env.Curve, c.env.Ring, c.env.Chain, c.Hint.Channel, c.Peer, terms, c.env.Now))
+		c.send(ChannelUpdate(c.env.Curve, c.env.Ring, c.env.Chain, c.Hint.Channel, c.Peer, terms, c.env.Now))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -23,20 +24,8 @@ type purse struct {
 	Passing bool `cbor:",omitzero"`
 }
 
-// Grant is the wallet's answer to NeedCoins.
-type Grant struct {
-	Ticket  uint64
-	Coins   []wallet.Coin
-	Parents [][]byte
-	Script  []byte
-	Refusal string
-	// Passing says that the wallet will have the coins once some that it has are deep enough, or free.
-	Passing bool `cbor:",omitzero"`
-	Claims  bool
-}
-
 // Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
-func (c *Channel) Granted(g *Grant) {
+func (c *Channel) Granted(g *letters.Grant) {
 	if g.Claims {
 		c.closer.Grant(g.Coins, c.env.Height)
 		return

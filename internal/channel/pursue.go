@@ -7,9 +7,9 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -49,11 +49,11 @@ func (c *Channel) pursue() {
 	if p.lapsed {
 		c.rejoin()
 	}
-	if c.Part == nil || p.Step <= settlement.Call || !p.Agreed || c.running() != nil {
+	if c.Part == nil || p.Step <= letters.Call || !p.Agreed || c.running() != nil {
 		return
 	}
 	switch k := c.candidate(p.Draft); {
-	case k != nil && (k.Asked || p.Step != settlement.Ask) || k == nil && p.sent:
+	case k != nil && (k.Asked || p.Step != letters.Ask) || k == nil && p.sent:
 	case c.Closing.Wanted:
 		c.refuse("it is closing", true)
 	case k != nil:
@@ -65,7 +65,7 @@ func (c *Channel) pursue() {
 		c.request(&lnwire.Draft{On: c.on(), Settlement: p.Roll, Tx: c.rawDraft()})
 	default:
 		p.sent = true
-		c.report(&settlement.Report{Part: c.layout()})
+		c.report(&letters.Report{Part: c.layout()})
 	}
 }
 
@@ -109,7 +109,7 @@ func (c *Channel) callAgain() {
 
 // request sends a message that the member must answer.
 func (c *Channel) request(m lnwire.Message) {
-	c.Part.answerDue = c.env.Now.Add(settlement.Silence)
+	c.Part.answerDue = c.env.Now.Add(splice.Silence)
 	c.send(m)
 }
 
@@ -138,10 +138,10 @@ func (c *Channel) reportAbsent(reason string) {
 		return
 	}
 	if !p.absent && !p.Until.IsZero() {
-		c.raise(&op.Wake{Reason: op.WakeSettlement, Until: p.Until})
+		c.raise(&Wake{Reason: op.WakeSettlement, Until: p.Until})
 	}
 	p.absent, p.answerDue = true, time.Time{}
-	c.raise(&settlement.Report{Step: p.Step, Roll: p.Roll, Channel: c.Alias, TxID: p.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
+	c.raise(&Report{Step: p.Step, Roll: p.Roll, Channel: c.Alias, TxID: p.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
 }
 
 // reminder paces the wakes of a peer that a splice waits for.
@@ -160,7 +160,7 @@ func (c *Channel) remind() (wake time.Time) {
 		c.reminder = &reminder{at: c.env.Now.Add(lockPatience)}
 	}
 	if r := c.reminder; !c.env.Now.Before(r.at) || r.gap == 0 && c.session == nil {
-		c.raise(&op.Wake{Reason: op.WakeSplice})
+		c.raise(&Wake{Reason: op.WakeSplice})
 		r.gap = min(max(2*r.gap, firstReminder), lastReminder)
 		r.at = c.env.Now.Add(r.gap)
 	}

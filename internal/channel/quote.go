@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -35,7 +34,7 @@ func Plan(p *op.PriceSplice, coins []wallet.Coin) (splice.Share, *wallet.Need) {
 	}
 	need := &wallet.Need{Amount: short, FeeRate: p.Quote.FeeRate, WithPrevTx: !p.Quote.InSettlement}
 	if p.Quote.InSettlement {
-		need.MaxCoins = settlement.MaxCoins
+		need.MaxCoins = splice.MaxCoins
 	}
 	return share, need
 }

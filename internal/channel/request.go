@@ -92,7 +92,7 @@ func (c *Channel) noteRequest() {
 	if v := c.Splice(); v != nil && v.Status != c.Request.Status {
 		c.Request.Status = v.Status
 		c.changed()
-		c.raise(v)
+		c.raise((*SpliceChanged)(v))
 	}
 }
 
@@ -130,7 +130,7 @@ func (c *Channel) finishRequest(status op.SpliceStatus, reason string) *op.Splic
 		c.Purse.Script = nil
 	}
 	c.changed()
-	c.raise(&v)
+	c.raise((*SpliceChanged)(&v))
 	return &v
 }
 

@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // The events of a channel that is closing on chain.
@@ -60,7 +59,7 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 		c.regain(c.find(true, id))
 	}
 	for _, id := range r.Unclaimable {
-		c.raise(&router.Unclaimable{Channel: c.Alias, ID: id, Hash: c.find(true, id).Hash})
+		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.find(true, id).Hash})
 	}
 	c.tellPaid()
 	if r.Release {

@@ -11,11 +11,11 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -37,7 +37,7 @@ type part struct {
 	Planned, Agreed bool
 	Draft           chainhash.Hash
 	// Step is the coordinator's last order, while it counts on this channel. Hub only.
-	Step settlement.Step
+	Step letters.Step
 	// Held says that the coordinator may order more, so the part outlives a connection. Until is how
 	// long it waits for the member to be woken, and zero if it wakes none.
 	Held  bool      `cbor:",omitzero"`
@@ -64,9 +64,9 @@ func (c *Channel) ownShare() *splice.Share {
 }
 
 // layout is the part as it appears in a transaction.
-func (c *Channel) layout() *settlement.Part {
+func (c *Channel) layout() *splice.Part {
 	p := c.Part
-	return &settlement.Part{Spends: c.Funding.OutPoint, Capacity: c.Funding.Capacity, Funding: p.output(), Member: p.Member, Hub: p.Hub}
+	return &splice.Part{Spends: c.Funding.OutPoint, Capacity: c.Funding.Capacity, Funding: p.output(), Member: p.Member, Hub: p.Hub}
 }
 
 // free says why the channel cannot enter a settlement, or returns "".
@@ -130,7 +130,7 @@ func (c *Channel) answerRoll() {
 	c.agree()
 	m := &lnwire.RollAnswer{On: c.on(), Settlement: p.Roll, Delta: share.Delta, FundingKey: p.LocalKey, Outputs: share.Outputs}
 	for _, coin := range share.Coins {
-		proof := c.sign(c.env.Ring.Wallet(coin.Path.Change, coin.Path.Index), settlement.ProofHash(c.ID, p.Roll, coin.OutPoint))
+		proof := c.sign(c.env.Ring.Wallet(coin.Path.Change, coin.Path.Index), splice.ProofHash(c.ID, p.Roll, coin.OutPoint))
 		m.Inputs = append(m.Inputs, lnwire.ProvenInput{OutPoint: coin.OutPoint, Amount: coin.Amount, Key: coin.Key, Proof: proof})
 	}
 	c.send(m)
@@ -188,7 +188,7 @@ func (c *Channel) receiveRollAnswer(m *lnwire.RollAnswer) {
 	}
 	c.agree()
 	p.sent = true // no draft so far holds this answer
-	c.report(&settlement.Report{Part: c.layout()})
+	c.report(&letters.Report{Part: c.layout()})
 }
 
 func (c *Channel) takeAnswer(m *lnwire.RollAnswer) (err error) {
@@ -199,11 +199,11 @@ func (c *Channel) takeAnswer(m *lnwire.RollAnswer) (err error) {
 	if p.PeerRequest == 0 {
 		common = 0
 	}
-	if share.Fee, err = settlement.CheckShare(share, p.Rate, common); err != nil {
+	if share.Fee, err = splice.CheckShare(share, p.Rate, common); err != nil {
 		return err
 	}
 	for _, in := range m.Inputs {
-		if !c.verify(in.Key, settlement.ProofHash(c.ID, p.Roll, in.OutPoint), in.Proof) {
+		if !c.verify(in.Key, splice.ProofHash(c.ID, p.Roll, in.OutPoint), in.Proof) {
 			return errors.New("a coin has no proof of ownership")
 		}
 	}
@@ -324,14 +324,14 @@ func (c *Channel) expireSettlement() (wake time.Time) {
 		c.abortUnasked(func(k *candidate) bool { return !c.env.Now.Before(k.made.Add(askTimeout)) }, "the hub did not ask for signatures")
 		for _, k := range c.Candidates {
 			if !k.Signed {
-				wake = mail.Sooner(wake, k.made.Add(askTimeout))
+				wake = group.Sooner(wake, k.made.Add(askTimeout))
 			}
 		}
 	}
 	if !c.env.Now.Before(p.expires) {
 		c.setInRound(false)
 	} else if c.session != nil && c.session.inRound {
-		wake = mail.Sooner(wake, p.expires)
+		wake = group.Sooner(wake, p.expires)
 	}
 	switch {
 	case len(c.Candidates) > 0 || c.running() != nil:

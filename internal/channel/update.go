@@ -10,15 +10,15 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
+	"harborlane.example/spliced/internal/group"
+	htlcpkg "harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // Offer adds an HTLC, or says why not. Exactly one Ended follows an offer that is taken.
-func (c *Channel) Offer(o router.Offer) *op.Error {
+func (c *Channel) Offer(o htlcpkg.Offer) *op.Error {
 	switch {
 	case c.Closed() || c.Recovers():
 		return op.Errorf(op.NotFound, "channel %v is closed", c.Alias)
@@ -112,7 +112,7 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	if lingers.IsZero() {
 		c.signNext()
 	}
-	return mail.Sooner(until, lingers)
+	return group.Sooner(until, lingers)
 }
 
 // mayUpdate says whether the peer has promised to be quiet.

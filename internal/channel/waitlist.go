@@ -9,7 +9,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
 )
 
 const (
@@ -84,7 +84,7 @@ func (c *Channel) memberHeard() {
 	if p := c.Part; p != nil && (p.absent || p.Dropped) {
 		p.absent, p.Dropped = false, false
 		c.changed()
-		c.raise(&settlement.Report{Roll: p.Roll, Channel: c.Alias, Back: true})
+		c.raise(&Report{Roll: p.Roll, Channel: c.Alias, Back: true})
 	}
 	if c.Missed.Count != 0 {
 		c.Missed = missed{}
@@ -137,9 +137,9 @@ func (c *Channel) announceSchedule() {
 
 func (c *Channel) receiveNotice(m *lnwire.SettlementNotice) {
 	const longest = uint64(366 * 24 * time.Hour)
-	var schedule settlement.Schedule
+	var schedule splice.Schedule
 	if m.Period <= longest && m.Offset < m.Period {
-		schedule = settlement.Schedule{Period: time.Duration(m.Period), Offset: time.Duration(m.Offset)}
+		schedule = splice.Schedule{Period: time.Duration(m.Period), Offset: time.Duration(m.Offset)}
 	}
 	if c.Schedule != schedule {
 		c.Schedule = schedule
@@ -206,7 +206,7 @@ func (c *Channel) needed() bool {
 		return true
 	}
 	next := c.Schedule.Next(c.env.Now.Add(-callDelay))
-	return c.settling() != nil && c.Part == nil && !next.IsZero() && next.Sub(c.env.Now) <= settlement.MaxWait
+	return c.settling() != nil && c.Part == nil && !next.IsZero() && next.Sub(c.env.Now) <= splice.MaxWait
 }
 
 // peerSplice describes the member's request, or returns nil.

@@ -11,7 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
-	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
 )
 
 const (
@@ -124,7 +124,7 @@ func (p Period) checkWait(key string, most time.Duration) error {
 
 func (s Settlement) check() error {
 	err := cmp.Or(
-		s.WaitFor.checkWait("settlement.wait_for", settlement.MaxWait),
+		s.WaitFor.checkWait("settlement.wait_for", splice.MaxWait),
 		within("settlement.max_members", s.MaxMembers, 1, maxMembers),
 		within("settlement.fee_budget_sat", s.FeeBudgetSat, minFeeBudget, int64(ln.MaxMoney)),
 		within("settlement.deadline_blocks", s.DeadlineBlocks, 0, 1008),

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
@@ -67,7 +67,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Resume(c.follower.Height())
 		c.coordinator = settlement.Load(settlement.Config{
-			Env: env, Box: c.box, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
+			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
 			Height: c.follower.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
@@ -82,9 +82,9 @@ func (c *control) Step(events []any) (wake time.Time) {
 	if !c.follower.Deliver(events, c.handle) {
 		wake = c.follower.Retry()
 	} else {
-		wake = mail.Sooner(c.tickOpens(), c.coordinator.Tick())
+		wake = group.Sooner(c.tickOpens(), c.coordinator.Tick())
 	}
-	return mail.Sooner(wake, c.box.Flush())
+	return group.Sooner(wake, c.box.Flush())
 }
 
 // Stop implements group.App.
@@ -123,24 +123,30 @@ func (c *control) call(call *group.Call) {
 	}
 }
 
+func (c *control) tell(shard group.Index, letter letters.ToShard) { c.box.Send(shard, letter) }
+
 func (c *control) letter(from group.Index, body any) {
-	switch m := body.(type) {
-	case *Opening:
+	switch m := body.(letters.ToControl).(type) {
+	case *letters.Opening:
 		c.opening(m)
-	case *NeedCoins:
-		c.box.Send(from, &Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
-	case *ReleaseCoins:
+	case *letters.NeedCoins:
+		c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
+	case *letters.ReleaseCoins:
 		c.wallet.ReleaseAt(channelOwner(m.Channel, m.Claims), m.Height)
-	case *Earmark:
+	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
-	case *Publish:
+	case *letters.Publish:
 		c.wallet.Publish(m.Tx, m.Funding)
-	case *Forget:
+	case *letters.Forget:
 		for _, id := range m.TxIDs {
 			c.wallet.Forget(id)
 		}
-	default:
-		c.coordinator.Letter(from, body)
+	case *letters.Waiting:
+		c.coordinator.Waiting(from, m.Count)
+	case *letters.Mustered:
+		c.coordinator.Mustered(m)
+	case *letters.Report:
+		c.coordinator.Report(m)
 	}
 }
 
@@ -151,8 +157,8 @@ func channelOwner(alias ln.ShortID, claims bool) string {
 	return "channel " + alias.String()
 }
 
-func (c *control) grant(alias ln.ShortID, n channel.NeedCoins) channel.Grant {
-	g := channel.Grant{Ticket: n.Ticket, Claims: n.Claims}
+func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
+	g := letters.Grant{Ticket: n.Ticket, Claims: n.Claims}
 	if n.Script {
 		g.Script = c.wallet.NewScript(true)
 	}

@@ -9,11 +9,10 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -75,11 +74,11 @@ func (c *control) open(r *op.Open, call *group.Call) {
 	c.opens = append(c.opens, o)
 	c.env.Put(o.key(), codec.Marshal(&o.openRecord))
 	for i, ch := range r.Channels {
-		c.box.Send(c.shardOf(ch.Peer), &Propose{Ticket: channel.Ticket{Open: o.ID, Index: i}, Channel: ch})
+		c.tell(c.shardOf(ch.Peer), &letters.Propose{Ticket: letters.Ticket{Open: o.ID, Index: i}, Channel: ch})
 	}
 }
 
-func (c *control) opening(m *Opening) {
+func (c *control) opening(m *letters.Opening) {
 	i := slices.IndexFunc(c.opens, func(o *open) bool { return o.ID == m.Ticket.Open })
 	if i < 0 {
 		return
@@ -115,13 +114,13 @@ func (c *control) fund(o *open) {
 	id := o.tx.TxHash()
 	o.waiting = len(o.aliases)
 	for i, ch := range o.Request.Channels {
-		c.box.Send(c.shardOf(ch.Peer), &Fund{Channel: o.aliases[i], At: wire.OutPoint{Hash: id, Index: uint32(i)}})
+		c.tell(c.shardOf(ch.Peer), &letters.Fund{Channel: o.aliases[i], At: wire.OutPoint{Hash: id, Index: uint32(i)}})
 	}
 }
 
 func (c *control) failOpen(o *open, err *op.Error) {
 	for i, ch := range o.Request.Channels {
-		c.box.Send(c.shardOf(ch.Peer), &Abandon{Ticket: channel.Ticket{Open: o.ID, Index: i}, Peer: ch.Peer, Reason: "the funding transaction was abandoned"})
+		c.tell(c.shardOf(ch.Peer), &letters.Abandon{Ticket: letters.Ticket{Open: o.ID, Index: i}, Peer: ch.Peer, Reason: "the funding transaction was abandoned"})
 	}
 	c.endOpen(o, err)
 }
@@ -144,7 +143,7 @@ func (c *control) abandonOldOpens() {
 func (c *control) tickOpens() (wake time.Time) {
 	for _, o := range slices.Clone(c.opens) {
 		if c.env.Now().Before(o.deadline) {
-			wake = mail.Sooner(wake, o.deadline)
+			wake = group.Sooner(wake, o.deadline)
 		} else {
 			c.failOpen(o, op.Errorf(op.Unavailable, "%d of the peers did not answer within %v", o.waiting, openTimeout))
 		}

@@ -93,7 +93,7 @@ func (l *link) receive(p *packet, now time.Time) [][]byte {
 		l.expected += uint64(len(fresh))
 		l.inGap = false
 		l.ackBytes += size(fresh)
-		l.ackAt = Sooner(l.ackAt, now.Add(ackDelay))
+		l.ackAt = group.Sooner(l.ackAt, now.Add(ackDelay))
 	}
 	if p.Poll || len(fresh) < len(p.Letters) || l.ackBytes >= windowBytes/4 {
 		l.ackAt = now
@@ -111,7 +111,7 @@ func (l *link) acknowledge(p *packet, now time.Time) {
 		l.flying -= size(l.queue[:landed])
 		clear(l.queue[:n])
 		l.queue, l.acked = l.queue[n:], p.Expected
-		l.pruneAt = Sooner(l.pruneAt, now.Add(pruneDelay))
+		l.pruneAt = group.Sooner(l.pruneAt, now.Add(pruneDelay))
 	}
 	if p.Missing {
 		l.sent, l.flying = 0, 0
@@ -147,7 +147,7 @@ func (l *link) wake(now time.Time) time.Time {
 	if l.canSend() {
 		return now
 	}
-	return Sooner(l.pollAt, Sooner(l.ackAt, l.pruneAt))
+	return group.Sooner(l.pollAt, group.Sooner(l.ackAt, l.pruneAt))
 }
 
 func size(letters [][]byte) (bytes int) {

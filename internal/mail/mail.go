@@ -146,7 +146,7 @@ func (b *Box) Flush() (wake time.Time) {
 			b.post(l.peer, p)
 		}
 		at := l.wake(now)
-		wake = Sooner(wake, at)
+		wake = group.Sooner(wake, at)
 		l.busy = !at.IsZero()
 		return !l.busy
 	})
@@ -176,14 +176,6 @@ func (b *Box) post(to group.Index, p *packet) {
 	} else {
 		env.Send(to, p)
 	}
-}
-
-// Sooner returns the earlier of two wake times, where the zero time means never.
-func Sooner(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
 }
 
 func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
@@ -29,7 +30,7 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 
 // explain turns the failure of a payment's current attempt into an error for the payer. stop says
 // that the payee itself refused, so that no other route would do better.
-func (p *payment) explain(rt route, o Outcome) (err *op.Error, stop bool) {
+func (p *payment) explain(rt route, o htlc.Outcome) (err *op.Error, stop bool) {
 	if o.Malformed != 0 {
 		return op.Errorf(op.NoRoute, "peer %v could not read the payment (%v)", rt.node(0), onion.Code(o.Malformed)), false
 	}

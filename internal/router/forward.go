@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
@@ -12,7 +13,7 @@ import (
 
 // Committed takes incoming HTLCs. It must be told of each one once, in the Step that stores that it
 // is irrevocably committed.
-func (r *Router) Committed(htlcs []Incoming) {
+func (r *Router) Committed(htlcs []htlc.Incoming) {
 	layers, codes := make([]onion.Layer, len(htlcs)), make([]onion.Code, len(htlcs))
 	b := r.env.Curve()
 	b.Each(len(htlcs), func(i int) { layers[i], codes[i] = onion.Peel(b, r.key, htlcs[i].Onion, htlcs[i].Hash[:]) })
@@ -21,7 +22,7 @@ func (r *Router) Committed(htlcs []Incoming) {
 		in, layer := &htlcs[i], layers[i]
 		from := upstream{HTLC: htlcID{Channel: in.Channel, ID: in.ID}, Secret: layer.Secret}
 		if codes[i].Malformed() {
-			r.answer(from, Outcome{Malformed: uint16(codes[i]), OnionHash: sha256.Sum256(in.Onion)})
+			r.answer(from, htlc.Outcome{Malformed: uint16(codes[i]), OnionHash: sha256.Sum256(in.Onion)})
 			continue
 		}
 		if f := r.dispatch(from, in, layer); f != nil {
@@ -35,7 +36,7 @@ func (r *Router) Committed(htlcs []Incoming) {
 
 // dispatch passes an HTLC on, or returns why not. Only the onion decides whether it is for us: the
 // hash of a forwarded HTLC is never looked up among our invoices.
-func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion.Failure {
+func (r *Router) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) *onion.Failure {
 	p, err := onion.DecodePayload(layer.Payload)
 	switch {
 	case err != nil:
@@ -61,7 +62,7 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 	case in.Refuse:
 		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
 	}
-	refusal := r.offer(&Offer{
+	refusal := r.offer(&htlc.Offer{
 		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Origin: from.origin(p.Amount, in.Amount-p.Amount),
 	})
 	if refusal != nil {
@@ -71,7 +72,7 @@ func (r *Router) dispatch(from upstream, in *Incoming, layer onion.Layer) *onion
 }
 
 // offer returns a refusal that is known at once. Otherwise the outcome comes through Resolved.
-func (r *Router) offer(o *Offer) *op.Error {
+func (r *Router) offer(o *htlc.Offer) *op.Error {
 	to, ok := r.shardOfChannel(o.Channel, o.Peer)
 	if !ok {
 		to = r.shardOfPlace(o.Channel)
@@ -82,7 +83,7 @@ func (r *Router) offer(o *Offer) *op.Error {
 	case r.congested(to):
 		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
 	}
-	r.box.Send(to, o)
+	r.box.Send(to, &offer{*o})
 	return nil
 }
 
@@ -94,7 +95,7 @@ func (r *Router) shardOfChannel(channel ln.ShortID, peer ln.NodeID) (group.Index
 	return r.shardOfAlias(channel)
 }
 
-func (r *Router) offerHere(o *Offer) *op.Error {
+func (r *Router) offerHere(o *htlc.Offer) *op.Error {
 	if err := r.blind(); err != nil {
 		return err
 	}
@@ -106,34 +107,34 @@ func (r *Router) offerHere(o *Offer) *op.Error {
 		return r.offerByPlace(*o)
 	}
 	refusal := r.channels.Offer(*o)
-	if refusal == nil && IsForward(o.Origin) {
+	if refusal == nil && htlc.IsForward(o.Origin) {
 		r.offeredAt[incomingOf(o.Origin)] = r.env.Now()
 	}
 	return refusal
 }
 
-func (r *Router) forwardEnded(from upstream, amount ln.Msat, o Outcome) {
+func (r *Router) forwardEnded(from upstream, amount ln.Msat, o htlc.Outcome) {
 	r.cfg.Meter.Forwarded(o.Preimage != nil, r.offeredAt[from.HTLC], r.env.Now())
 	delete(r.offeredAt, from.HTLC)
 	switch {
 	case o.Preimage != nil:
-		r.answer(from, Outcome{Preimage: o.Preimage})
+		r.answer(from, htlc.Outcome{Preimage: o.Preimage})
 	case o.Local != nil:
 		r.fail(from, failureFor(o.Local, amount))
 	case onion.Code(o.Malformed).Malformed():
 		r.fail(from, onion.Failure{Code: onion.Code(o.Malformed), OnionHash: o.OnionHash})
 	case len(o.Reason) > 0:
-		r.answer(from, Outcome{Reason: onion.Wrap(from.Secret, o.Reason)})
+		r.answer(from, htlc.Outcome{Reason: onion.Wrap(from.Secret, o.Reason)})
 	default:
 		r.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure})
 	}
 }
 
 func (r *Router) fail(from upstream, f onion.Failure) {
-	r.answer(from, Outcome{Reason: onion.Fail(from.Secret, f)})
+	r.answer(from, htlc.Outcome{Reason: onion.Fail(from.Secret, f)})
 }
 
-func (r *Router) answer(from upstream, o Outcome) {
+func (r *Router) answer(from upstream, o htlc.Outcome) {
 	to, _ := r.shardOfAlias(from.HTLC.Channel)
 	r.deliver(to, &resolution{HTLC: from.HTLC, Outcome: o})
 }

@@ -5,40 +5,41 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
 // forward hands the hub a keysend from a to b that pays exactly its fee and delta, unless edited.
-func forward(a, b *end, edit func(*Incoming, *onion.Payload)) htlc {
+func forward(a, b *end, edit func(*htlc.Incoming, *onion.Payload)) injected {
 	preimage := a.node.net.newPreimage()
-	in := Incoming{Amount: 1_001_100, Hash: preimage.Hash(), Expiry: 1130}
+	in := htlc.Incoming{Amount: 1_001_100, Hash: preimage.Hash(), Expiry: 1130}
 	next := onion.Payload{Amount: 1e6, Expiry: 1050, Channel: new(b.far.alias)}
 	edit(&in, &next)
 	last := onion.Payload{Amount: next.Amount, Expiry: next.Expiry, Keysend: &preimage}
 	return a.far.inject(in, onion.Hop{Node: a.far.node.id, Payload: next.Encode()}, onion.Hop{Node: b.node.id, Payload: last.Encode()})
 }
 
-func unchanged(*Incoming, *onion.Payload) {}
+func unchanged(*htlc.Incoming, *onion.Payload) {}
 
 func TestForwardingChecks(t *testing.T) {
 	_, _, a, b := twoPhones(t)
 	for _, test := range []struct {
 		want onion.Code
-		edit func(*Incoming, *onion.Payload)
+		edit func(*htlc.Incoming, *onion.Payload)
 	}{
-		{onion.FeeInsufficient, func(in *Incoming, _ *onion.Payload) { in.Amount-- }},
-		{onion.FeeInsufficient, func(_ *Incoming, p *onion.Payload) { p.Amount = ln.MaxMoney.Msat() }},
-		{onion.IncorrectExpiry, func(in *Incoming, _ *onion.Payload) { in.Expiry-- }},
-		{onion.IncorrectExpiry, func(_ *Incoming, p *onion.Payload) { p.Expiry = 1<<32 - 1 }},
-		{onion.ExpiryTooSoon, func(_ *Incoming, p *onion.Payload) { p.Expiry = 1003 }},
-		{onion.AmountBelowMinimum, func(_ *Incoming, p *onion.Payload) { p.Amount = 0 }},
-		{onion.InvalidPayload, func(_ *Incoming, p *onion.Payload) { p.Channel = nil }},
-		{onion.UnknownNextPeer, func(_ *Incoming, p *onion.Payload) { *p.Channel = 0 }},
-		{onion.UnknownNextPeer, func(_ *Incoming, p *onion.Payload) { *p.Channel += 77 }},
-		{onion.UnknownNextPeer, func(_ *Incoming, p *onion.Payload) { *p.Channel = ln.NewAlias(4, 1) }},
-		{onion.TemporaryChannelFailure, func(in *Incoming, _ *onion.Payload) { in.Refuse = true }},
+		{onion.FeeInsufficient, func(in *htlc.Incoming, _ *onion.Payload) { in.Amount-- }},
+		{onion.FeeInsufficient, func(_ *htlc.Incoming, p *onion.Payload) { p.Amount = ln.MaxMoney.Msat() }},
+		{onion.IncorrectExpiry, func(in *htlc.Incoming, _ *onion.Payload) { in.Expiry-- }},
+		{onion.IncorrectExpiry, func(_ *htlc.Incoming, p *onion.Payload) { p.Expiry = 1<<32 - 1 }},
+		{onion.ExpiryTooSoon, func(_ *htlc.Incoming, p *onion.Payload) { p.Expiry = 1003 }},
+		{onion.AmountBelowMinimum, func(_ *htlc.Incoming, p *onion.Payload) { p.Amount = 0 }},
+		{onion.InvalidPayload, func(_ *htlc.Incoming, p *onion.Payload) { p.Channel = nil }},
+		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel = 0 }},
+		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel += 77 }},
+		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel = ln.NewAlias(4, 1) }},
+		{onion.TemporaryChannelFailure, func(in *htlc.Incoming, _ *onion.Payload) { in.Refuse = true }},
 	} {
 		expect(t, forward(a, b, test.edit), test.want.String())
 	}
@@ -48,15 +49,15 @@ func TestForwardingChecks(t *testing.T) {
 
 func TestMalformedOnions(t *testing.T) {
 	_, _, a, b := twoPhones(t)
-	expect(t, a.far.inject(Incoming{}, onion.Hop{Node: b.node.id, Payload: []byte{1, 0}}), "malformed invalid_onion_hmac")
+	expect(t, a.far.inject(htlc.Incoming{}, onion.Hop{Node: b.node.id, Payload: []byte{1, 0}}), "malformed invalid_onion_hmac")
 	// The hub turns the next hop's complaint into a failure that the payer can read.
-	expect(t, forward(a, b, func(_ *Incoming, p *onion.Payload) { *p.Channel = a.far.alias }), "invalid_onion_hmac")
+	expect(t, forward(a, b, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel = a.far.alias }), "invalid_onion_hmac")
 }
 
 func TestHazard50ExpiryTooFarIsFailed(t *testing.T) {
 	_, _, a, b := twoPhones(t)
-	expect(t, forward(a, b, func(in *Incoming, _ *onion.Payload) { in.Expiry = 1000 + MaxExpiry + 1 }), "expiry_too_far")
-	expect(t, forward(a, b, func(in *Incoming, _ *onion.Payload) { in.Expiry = 1000 + MaxExpiry }), "claimed")
+	expect(t, forward(a, b, func(in *htlc.Incoming, _ *onion.Payload) { in.Expiry = 1000 + MaxExpiry + 1 }), "expiry_too_far")
+	expect(t, forward(a, b, func(in *htlc.Incoming, _ *onion.Payload) { in.Expiry = 1000 + MaxExpiry }), "claimed")
 }
 
 func TestHazard50ForwardThatWaitedTooLongIsNotOffered(t *testing.T) {
@@ -80,7 +81,7 @@ func TestHazard45FailsBackOnlyOnAnAnswer(t *testing.T) {
 	n.pass(time.Hour)
 	n.mine(200)
 	expect(t, []any{h, len(b.far.offers())}, "[pending 1]")
-	b.far.finish(0, Outcome{Local: op.Errorf(op.Rejected, "timed out on chain")})
+	b.far.finish(0, htlc.Outcome{Local: op.Errorf(op.Rejected, "timed out on chain")})
 	n.flow()
 	expect(t, h, "permanent_channel_failure")
 }
@@ -115,7 +116,7 @@ func TestHazard47PreimageWinsOverAFailure(t *testing.T) {
 	pay, preimage := b.node.bill(hold, b.far.hint())
 	expect(t, a.node.pay(pay), "pending")
 	origin := a.offers()[0].Origin
-	for _, o := range []Outcome{{Local: op.Errorf(op.PeerOffline, "gone")}, {Preimage: &preimage}, {Reason: []byte{1}}} {
+	for _, o := range []htlc.Outcome{{Local: op.Errorf(op.PeerOffline, "gone")}, {Preimage: &preimage}, {Reason: []byte{1}}} {
 		a.group.Submit(func(s *testShard) { s.Resolved(origin, o) })
 		n.Run()
 		a.group.Crash()

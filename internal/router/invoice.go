@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -117,17 +118,10 @@ func (r *Router) cancel(inv *invoice) *op.Error {
 	return nil
 }
 
-// Reversal is a part of a paid invoice that a close has lost. A negative Amount says that it was paid after all.
-type Reversal struct {
-	_      struct{} `cbor:",toarray"`
-	Hash   ln.Hash
-	Amount ln.Msat
-}
-
 // Reverse must be called once for each such part, in the Step that stores the fact.
-func (r *Router) Reverse(part *Reversal) {
+func (r *Router) Reverse(part *htlc.Reversal) {
 	if to := r.shardOf(part.Hash[:]); to != r.env.Self() {
-		r.box.Send(to, part)
+		r.box.Send(to, (*reversal)(part))
 		return
 	}
 	inv := r.invoice(part.Hash)
@@ -153,7 +147,7 @@ func (r *Router) setStatus(inv *invoice, status op.InvoiceStatus) {
 	if at := expiryTime(inv.Expires); !inv.Expires.IsZero() {
 		if status == op.InvoiceOpen {
 			r.env.Put(expiryKey(at, inv.Hash), []byte{0})
-			r.nextExpiry = mail.Sooner(r.nextExpiry, at)
+			r.nextExpiry = group.Sooner(r.nextExpiry, at)
 		} else if inv.Status == op.InvoiceOpen {
 			r.env.Delete(expiryKey(at, inv.Hash))
 		}

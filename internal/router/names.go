@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -26,7 +27,7 @@ func (r *Router) Name(place, alias ln.ShortID) {
 	r.deliver(r.shardOfPlace(place), &naming{Place: place, Alias: alias})
 }
 
-func (r *Router) offerByPlace(o Offer) *op.Error {
+func (r *Router) offerByPlace(o htlc.Offer) *op.Error {
 	n := load[naming](r.env, nameKey(o.Channel))
 	if n == nil {
 		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
@@ -59,17 +60,17 @@ func (e *end) prefix(kind string) string { return fmt.Sprintf("%s%v/", kind, e.a
 
 func (e *end) key(kind string, id uint64) string { return fmt.Sprintf("%s%06d", e.prefix(kind), id) }
 
-func (e *end) offers() (offers []*Offer) {
+func (e *end) offers() (offers []*htlc.Offer) {
 	for _, key := range e.group.Keys(e.prefix(offered)) {
-		offers = append(offers, codec.Stored[Offer](e.group.Committed(key)))
+		offers = append(offers, codec.Stored[htlc.Offer](e.group.Committed(key)))
 	}
 	return offers
 }
 
 // outcome is this end's committed answer to an HTLC of the far end, or nil.
-func (e *end) outcome(id uint64) *Outcome {
+func (e *end) outcome(id uint64) *htlc.Outcome {
 	if data := e.group.Committed(e.key(resolved, id)); data != nil {
-		return codec.Stored[Outcome](data)
+		return codec.Stored[htlc.Outcome](data)
 	}
 	return nil
 }
@@ -99,7 +100,7 @@ func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {
 	return nil
 }
 
-func (s *testShard) Offer(o Offer) *op.Error {
+func (s *testShard) Offer(o htlc.Offer) *op.Error {
 	e := s.end(o.Channel, o.Peer)
 	if e == nil {
 		return op.Errorf(op.NotFound, "no such channel")
@@ -113,7 +114,7 @@ func (s *testShard) Offer(o Offer) *op.Error {
 	}
 }
 
-func (s *testShard) Resolve(channel ln.ShortID, id uint64, o Outcome) {
+func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
 	if o.Local != nil || !s.once(s.end(channel, ln.NodeID{}).key(resolved, id), &o) {
 		s.node.net.t.Fatalf("HTLC %d of %v was resolved twice, or with a local error", id, channel)
 	}
@@ -129,14 +130,14 @@ func (s *testShard) once(key string, value any) bool {
 }
 
 func (s *testShard) Step(events []any) time.Time {
-	var committed []Incoming
+	var committed []htlc.Incoming
 	for _, event := range events {
 		switch event := event.(type) {
 		case *group.Call:
 			s.Call(event)
 		case *group.Message:
-			s.box.Receive(event, func(from group.Index, body any) { s.Letter(from, body) })
-		case Incoming:
+			s.box.Receive(event, func(_ group.Index, body any) { s.Receive(body.(Letter)) })
+		case htlc.Incoming:
 			if s.once(s.end(event.Channel, ln.NodeID{}).key(arrived, event.ID), true) {
 				committed = append(committed, event)
 			}
@@ -146,7 +147,7 @@ func (s *testShard) Step(events []any) time.Time {
 	}
 	s.Committed(committed)
 	wake := s.Tick()
-	return mail.Sooner(wake, s.box.Flush())
+	return group.Sooner(wake, s.box.Flush())
 }
 
 func newNetwork(t *testing.T, seed uint64) *network {
@@ -201,13 +202,13 @@ func (n *network) carry() (news bool) {
 			if e.group.Committed(e.key(ended, id)) != nil {
 				continue
 			}
-			o := codec.Stored[Offer](e.group.Committed(e.key(offered, id)))
+			o := codec.Stored[htlc.Offer](e.group.Committed(e.key(offered, id)))
 			if outcome := e.far.outcome(id); outcome != nil {
 				news = news || e.group.App() != nil
 				e.finish(id, *outcome)
 			} else if e.far.group.Committed(e.far.key(arrived, id)) == nil {
 				news = news || e.far.group.App() != nil
-				e.far.group.Submit(Incoming{Channel: e.far.alias, ID: id, Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion})
+				e.far.group.Submit(htlc.Incoming{Channel: e.far.alias, ID: id, Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion})
 			}
 		}
 	}
@@ -215,8 +216,8 @@ func (n *network) carry() (news bool) {
 }
 
 // finish ends an HTLC that this end offered.
-func (e *end) finish(id uint64, outcome Outcome) {
-	origin := codec.Stored[Offer](e.group.Committed(e.key(offered, id))).Origin
+func (e *end) finish(id uint64, outcome htlc.Outcome) {
+	origin := codec.Stored[htlc.Offer](e.group.Committed(e.key(offered, id))).Origin
 	e.group.Submit(func(s *testShard) {
 		if s.once(e.key(ended, id), true) {
 			s.Resolved(origin, outcome)
@@ -297,14 +298,14 @@ func (nd *node) bill(edit func(*op.AddInvoice), hints ...[]ln.Hop) (*op.Pay, ln.
 func hold(add *op.AddInvoice) { add.Preimage = nil }
 
 // htlc is one that a test made by hand, for what our own payer would never send.
-type htlc struct {
+type injected struct {
 	to      *end
 	id      uint64
 	secrets []onion.Secret
 }
 
 // inject commits an HTLC to this end, without the far end's Router.
-func (e *end) inject(in Incoming, hops ...onion.Hop) htlc {
+func (e *end) inject(in htlc.Incoming, hops ...onion.Hop) injected {
 	n := e.node.net
 	n.serial++
 	in.Channel, in.ID = e.alias, uint64(100_000+n.serial)
@@ -315,11 +316,11 @@ func (e *end) inject(in Incoming, hops ...onion.Hop) htlc {
 	in.Onion = packet
 	e.group.Submit(in)
 	n.flow()
-	return htlc{e, in.ID, secrets}
+	return injected{e, in.ID, secrets}
 }
 
 // String returns "pending", "claimed", or the name of the failure.
-func (h htlc) String() string {
+func (h injected) String() string {
 	switch o := h.to.outcome(h.id); {
 	case o == nil:
 		return "pending"

@@ -4,18 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 )
 
-// An origin is all that is remembered about why an HTLC was offered. Its first byte is its kind.
-const (
-	originForward = 'f' // channel, id, shared secret, amount, fee
-	originPayment = 'p' // hash, round, route
-)
-
-// IsForward reports whether an offered HTLC has an incoming one waiting on it.
-func IsForward(origin []byte) bool { return origin[0] == originForward }
+// An origin is all that is remembered about why an HTLC was offered. After the byte for its kind, a
+// forward's has the incoming channel and id, the shared secret, the amount and the fee. A payment's has an attemptID.
 
 // htlcID names an incoming HTLC.
 type htlcID struct {
@@ -44,30 +39,30 @@ type attemptID struct {
 }
 
 func (u upstream) origin(amount, fee ln.Msat) []byte {
-	origin := append(make([]byte, 0, 64), originForward)
+	origin := append(make([]byte, 0, 64), htlc.OriginForward)
 	origin = binary.BigEndian.AppendUint64(origin, uint64(u.HTLC.Channel))
 	origin = append(binary.BigEndian.AppendUint64(origin, u.HTLC.ID), u.Secret[:]...)
 	return binary.AppendUvarint(binary.AppendUvarint(origin, uint64(amount)), uint64(fee))
 }
 
 func (a attemptID) origin() []byte {
-	origin := append(append(make([]byte, 0, 41), originPayment), a.Hash[:]...)
+	origin := append(append(make([]byte, 0, 41), htlc.OriginPayment), a.Hash[:]...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(origin, a.Round), a.Route)
 }
 
 // Resolved takes the end of an HTLC that was offered: a preimage as soon as it is known, or a failure
 // once that is irrevocable. It must be called once, in the Step that stores the fact. Only a payment of
 // ours that was given op.OutcomeUnknown may have one more.
-func (r *Router) Resolved(origin []byte, o Outcome) {
+func (r *Router) Resolved(origin []byte, o htlc.Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
-	case originForward:
+	case htlc.OriginForward:
 		amount, size := binary.Uvarint(data[48:])
 		r.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, ln.Msat(amount), o)
 		if o.Preimage != nil {
 			fee, _ := binary.Uvarint(data[48+size:])
 			r.cfg.Feed.Forwarded(ln.Msat(amount), ln.Msat(fee))
 		}
-	case originPayment:
+	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		r.deliver(r.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
 	default:

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
@@ -192,7 +193,7 @@ func (r *Router) barred(rt route) *op.Error {
 	return nil
 }
 
-func (r *Router) prepare(p *payment, rt route) (*Offer, *op.Error) {
+func (r *Router) prepare(p *payment, rt route) (*htlc.Offer, *op.Error) {
 	if err := r.blind(); err != nil {
 		return nil, err
 	}
@@ -210,7 +211,7 @@ func (r *Router) prepare(p *payment, rt route) (*Offer, *op.Error) {
 		return nil, op.Errorf(op.NoRoute, "%v", err)
 	}
 	p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = plan.amount-p.Amount, secrets, plan.finalExpiry
-	return &Offer{
+	return &htlc.Offer{
 		Channel: rt.channel, Peer: rt.node(0), Amount: plan.amount, Hash: p.Hash, Expiry: plan.expiry,
 		Onion: packet, Origin: p.attempt().origin(),
 	}, nil
@@ -237,7 +238,7 @@ func (p *payment) refused(routes []route, err *op.Error) {
 	}
 }
 
-func (r *Router) attemptEnded(a attemptID, o Outcome) {
+func (r *Router) attemptEnded(a attemptID, o htlc.Outcome) {
 	p := load[payment](r.env, hashKey(paymentPrefix, a.Hash))
 	if p != nil && o.Preimage != nil && p.Status != op.PaymentSucceeded {
 		// Whatever else is believed about the payment, a preimage means that the money has gone.

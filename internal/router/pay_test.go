@@ -4,12 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -193,17 +188,6 @@ func TestLateArrivalIsRetryable(t *testing.T) {
 	n.mine(expirySlack + 1)
 	expect(t, verdict(call.Answer), "unavailable")
 	expect(t, a.node.pay(pay), "succeeded")
-}
-
-func TestChannelUpdateIsSignedAndDirected(t *testing.T) {
-	a, b := keys.NewRing(keys.Seed{1}), keys.NewRing(keys.Seed{2})
-	fromA := ChannelUpdate(curve.NewBatch(), a, chainhash.Hash{}, 1, b.NodeID(), Terms{Policy: testPolicy}, time.Unix(5, 0))
-	fromB := ChannelUpdate(curve.NewBatch(), b, chainhash.Hash{}, 1, a.NodeID(), Terms{Policy: testPolicy}, time.Unix(5, 0))
-	second := a.NodeID().String() > b.NodeID().String()
-	if !curve.Verify(a.NodeID(), fromA.SigHash(), fromA.Signature) ||
-		(fromA.ChannelFlags == lnwire.UpdateFromSecondNode) != second || fromA.ChannelFlags == fromB.ChannelFlags {
-		t.Fatalf("%+v\n%+v", fromA, fromB)
-	}
 }
 
 func TestLateCopyOfAFailedAttemptDoesNotPay(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
@@ -77,7 +78,7 @@ func (r *Router) loadSets() {
 }
 
 // arrive runs on the shard of the HTLC's channel.
-func (r *Router) arrive(from upstream, in *Incoming, payload *onion.Payload) *onion.Failure {
+func (r *Router) arrive(from upstream, in *htlc.Incoming, payload *onion.Payload) *onion.Failure {
 	to := r.shardOf(in.Hash[:])
 	switch {
 	case in.Amount < payload.Amount:
@@ -154,7 +155,7 @@ func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
 
 func (r *Router) claim(inv *invoice, s *set) {
 	for _, p := range s.Parts {
-		r.answer(p.From, Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1})
+		r.answer(p.From, htlc.Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1})
 	}
 	r.forget(s)
 	_, inv.Received = s.sum()
@@ -205,18 +206,10 @@ func (r *Router) Block(height int32) {
 	}
 }
 
-// Unclaimable is an unanswered HTLC whose channel is closing in a way that would not bring us its money.
-type Unclaimable struct {
-	_       struct{} `cbor:",toarray"`
-	Channel ln.ShortID
-	ID      uint64
-	Hash    ln.Hash
-}
-
 // Withdraw gives back the payment that such an HTLC is a part of, if we hold one.
-func (r *Router) Withdraw(h *Unclaimable) {
+func (r *Router) Withdraw(h *htlc.Unclaimable) {
 	if to := r.shardOf(h.Hash[:]); to != r.env.Self() {
-		r.box.Send(to, h)
+		r.box.Send(to, (*unclaimable)(h))
 		return
 	}
 	id := htlcID{Channel: h.Channel, ID: h.ID}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
@@ -12,8 +13,8 @@ import (
 const rejected = "incorrect_or_unknown_payment_details"
 
 // sendPart hands an end's node a part of a payment, which is in order unless edited.
-func sendPart(to *end, pay *op.Pay, amount ln.Msat, edits ...func(*Incoming, *onion.Payload)) htlc {
-	in := Incoming{Amount: amount, Hash: pay.Hash, Expiry: uint32(to.node.net.height) + DefaultFinalDelta}
+func sendPart(to *end, pay *op.Pay, amount ln.Msat, edits ...func(*htlc.Incoming, *onion.Payload)) injected {
+	in := htlc.Incoming{Amount: amount, Hash: pay.Hash, Expiry: uint32(to.node.net.height) + DefaultFinalDelta}
 	p := onion.Payload{Amount: amount, Expiry: in.Expiry, Payment: &onion.PaymentData{Secret: pay.Secret, Total: pay.Amount}}
 	for _, edit := range edits {
 		edit(&in, &p)
@@ -26,24 +27,24 @@ func TestHazard49PreimageGoesOnlyToAProperPayment(t *testing.T) {
 	pay, preimage := hub.bill(nil)
 	for _, test := range []struct {
 		want string
-		edit func(*Incoming, *onion.Payload)
+		edit func(*htlc.Incoming, *onion.Payload)
 	}{
-		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment.Secret[31]++ }},
-		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment = nil }},
-		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment, p.Keysend = nil, &preimage }},
-		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment.Total-- }},
-		{rejected, func(_ *Incoming, p *onion.Payload) { p.Payment.Total = 2e6 + 1 }},
-		{rejected, func(in *Incoming, p *onion.Payload) { in.Expiry--; p.Expiry-- }},
-		{rejected, func(in *Incoming, _ *onion.Payload) { in.Expiry += MaxExpiry }},
-		{rejected, func(in *Incoming, _ *onion.Payload) { in.Hash[0]++ }},
-		{rejected, func(in *Incoming, p *onion.Payload) { in.Hash[0]++; p.Keysend = &preimage }},
-		{"final_incorrect_htlc_amount", func(in *Incoming, _ *onion.Payload) { in.Amount-- }},
-		{"final_incorrect_cltv_expiry", func(_ *Incoming, p *onion.Payload) { p.Expiry++ }},
-		{"temporary_node_failure", func(in *Incoming, _ *onion.Payload) { in.Refuse = true }},
+		{rejected, func(_ *htlc.Incoming, p *onion.Payload) { p.Payment.Secret[31]++ }},
+		{rejected, func(_ *htlc.Incoming, p *onion.Payload) { p.Payment = nil }},
+		{rejected, func(_ *htlc.Incoming, p *onion.Payload) { p.Payment, p.Keysend = nil, &preimage }},
+		{rejected, func(_ *htlc.Incoming, p *onion.Payload) { p.Payment.Total-- }},
+		{rejected, func(_ *htlc.Incoming, p *onion.Payload) { p.Payment.Total = 2e6 + 1 }},
+		{rejected, func(in *htlc.Incoming, p *onion.Payload) { in.Expiry--; p.Expiry-- }},
+		{rejected, func(in *htlc.Incoming, _ *onion.Payload) { in.Expiry += MaxExpiry }},
+		{rejected, func(in *htlc.Incoming, _ *onion.Payload) { in.Hash[0]++ }},
+		{rejected, func(in *htlc.Incoming, p *onion.Payload) { in.Hash[0]++; p.Keysend = &preimage }},
+		{"final_incorrect_htlc_amount", func(in *htlc.Incoming, _ *onion.Payload) { in.Amount-- }},
+		{"final_incorrect_cltv_expiry", func(_ *htlc.Incoming, p *onion.Payload) { p.Expiry++ }},
+		{"temporary_node_failure", func(in *htlc.Incoming, _ *onion.Payload) { in.Refuse = true }},
 	} {
 		expect(t, sendPart(a.far, pay, 1e6, test.edit), test.want)
 	}
-	expect(t, forward(a, b, func(in *Incoming, p *onion.Payload) {
+	expect(t, forward(a, b, func(in *htlc.Incoming, p *onion.Payload) {
 		in.Hash, p.Payment = pay.Hash, &onion.PaymentData{Secret: pay.Secret, Total: pay.Amount}
 	}), rejected)
 	expect(t, []any{len(b.far.offers()), hub.invoiceOf(pay.Hash).Status}, "[1 open]")
@@ -86,20 +87,20 @@ func TestIncompleteSetIsGivenBack(t *testing.T) {
 	restart(hub)
 	second := sendPart(b.far, pay, 599_999)
 	n.pass(29 * time.Second)
-	expect(t, []htlc{first, second}, "[pending pending]")
+	expect(t, []injected{first, second}, "[pending pending]")
 	n.pass(time.Second)
-	expect(t, []htlc{first, second}, "[mpp_timeout mpp_timeout]")
+	expect(t, []injected{first, second}, "[mpp_timeout mpp_timeout]")
 
 	first = sendPart(a.far, pay, 400_000)
 	n.mine(DefaultFinalDelta - HoldMargin)
 	expect(t, first, "mpp_timeout")
 
 	first = sendPart(a.far, pay, 400_000)
-	second = sendPart(b.far, pay, 700_000, func(_ *Incoming, p *onion.Payload) { p.Payment.Total++ })
-	expect(t, []htlc{first, second}, "["+rejected+" "+rejected+"]")
+	second = sendPart(b.far, pay, 700_000, func(_ *htlc.Incoming, p *onion.Payload) { p.Payment.Total++ })
+	expect(t, []injected{first, second}, "["+rejected+" "+rejected+"]")
 
 	first, second = sendPart(a.far, pay, 400_000), sendPart(b.far, pay, 600_000)
-	expect(t, []htlc{first, second}, "[claimed claimed]")
+	expect(t, []injected{first, second}, "[claimed claimed]")
 	expect(t, hub.shard(pay.Hash[:]).Keys("h"), "[]")
 }
 
@@ -107,7 +108,7 @@ func TestAPaymentHasAtMost128Parts(t *testing.T) {
 	for count, want := range map[int]string{128: "claimed", 129: rejected} {
 		_, hub, a, _ := twoPhones(t)
 		pay, _ := hub.bill(nil)
-		var parts []htlc
+		var parts []injected
 		for range count - 1 {
 			parts = append(parts, sendPart(a.far, pay, 1000))
 		}
@@ -181,7 +182,7 @@ func TestInvoicesExpire(t *testing.T) {
 	if len(a.node.events) != expiriesPerStep+10 || verdict(a.node.events[0]) != "expired" || !a.group.Wake().IsZero() {
 		t.Fatalf("%d events, and a wake time of %v", len(a.node.events), a.group.Wake())
 	}
-	expect(t, []htlc{early, sendPart(a, pay, 1e6), sendPart(a, lasting, 1e6)}, "["+rejected+" "+rejected+" claimed]")
+	expect(t, []injected{early, sendPart(a, pay, 1e6), sendPart(a, lasting, 1e6)}, "["+rejected+" "+rejected+" claimed]")
 }
 
 func TestAddInvoice(t *testing.T) {
@@ -212,11 +213,11 @@ func TestAPartThatACloseHasLostGivesBackItsWholePayment(t *testing.T) {
 		pay, preimage := hub.bill(hold)
 		first, second := sendPart(a.far, pay, 400_000), sendPart(b.far, pay, last)
 		lose := func(id uint64) {
-			b.far.group.Submit(func(s *testShard) { s.Withdraw(&Unclaimable{Channel: b.far.alias, ID: id, Hash: pay.Hash}) })
+			b.far.group.Submit(func(s *testShard) { s.Withdraw(&htlc.Unclaimable{Channel: b.far.alias, ID: id, Hash: pay.Hash}) })
 			n.flow()
 		}
 		lose(second.id + 1)
-		expect(t, []htlc{first, second}, "[pending pending]")
+		expect(t, []injected{first, second}, "[pending pending]")
 		lose(second.id)
 		answer := hub.ask(pay.Hash, &op.SettleInvoice{Preimage: preimage})
 		expect(t, []any{first, second, verdict(answer), hub.invoiceOf(pay.Hash).Status}, want)

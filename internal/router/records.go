@@ -2,39 +2,10 @@ package router
 
 import (
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 )
 
 // The layouts of the letters and records that every payment writes.
-
-// Walk implements codec.Flat.
-func (o *Offer) Walk(w *codec.Walker) {
-	codec.Number(w, &o.Channel)
-	named := o.Peer != ln.NodeID{}
-	if w.Flags(&named); named {
-		w.Array(o.Peer[:])
-	}
-	codec.Number(w, &o.Amount)
-	w.Array(o.Hash[:])
-	codec.Number(w, &o.Expiry)
-	codec.Bytes(w, &o.Onion)
-	codec.Bytes(w, &o.Origin)
-}
-
-// Walk implements codec.Flat.
-func (o *Outcome) Walk(w *codec.Walker) {
-	if codec.Present(w, &o.Preimage) {
-		w.Array(o.Preimage[:])
-	}
-	codec.Bytes(w, &o.Reason)
-	codec.Number(w, &o.Malformed)
-	w.Sparse(&o.OnionHash)
-	if codec.Present(w, &o.Local) {
-		o.Local.Walk(w)
-	}
-	w.Flags(&o.OnChain, &o.Invoiced, &o.Split)
-}
 
 func (r *resolution) Walk(w *codec.Walker) {
 	codec.Number(w, &r.HTLC.Channel)

@@ -12,10 +12,10 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
@@ -42,62 +42,17 @@ const (
 // Answers are never refused; the HTLCs in flight bound those.
 const maxBacklog = 8192
 
-// Offer is an HTLC to add to one of our channels.
-type Offer struct {
-	// Channel is our alias, or a place in the chain that was given to Name. Channels only sees aliases.
-	// If it is zero, any usable channel of Peer will do. If both are set, the
-	// channel must be that peer's.
-	Channel ln.ShortID
-	Peer    ln.NodeID
-	Amount  ln.Msat
-	Hash    ln.Hash
-	Expiry  uint32
-	Onion   []byte
-	// Origin is stored with the HTLC and handed back to Resolved.
-	Origin []byte
-}
-
-// Incoming is an HTLC that a peer has irrevocably committed to.
-type Incoming struct {
-	Channel ln.ShortID
-	ID      uint64
-	Amount  ln.Msat
-	Hash    ln.Hash
-	Expiry  uint32
-	Onion   []byte
-	// Refuse has it failed as temporary: it is over the dust cap, or the channel is closing.
-	Refuse bool
-}
-
-// Outcome is how an HTLC ended. Only one of Preimage, Reason, Malformed and Local is set.
-type Outcome struct {
-	_        struct{} `cbor:",toarray"`
-	Preimage *ln.Preimage
-	Reason   []byte
-	// Malformed is the code of update_fail_malformed_htlc, which goes with OnionHash.
-	Malformed uint16
-	OnionHash [32]byte
-	// Local says that the HTLC never reached the peer, or timed out on chain.
-	Local *op.Error
-	// OnChain marks a Local failure that came from a close. It is too late then to try another route.
-	OnChain bool
-	// Invoiced marks a Preimage that pays an invoice of ours. A forward may have the same hash.
-	Invoiced bool
-	// Split says that the invoice is paid in several parts.
-	Split bool `cbor:"-"`
-}
-
 // Channels is the shard's channels. The Router calls it from inside any of its own methods, so it
 // must not call the Router in turn.
 type Channels interface {
 	// Offer refuses with NotFound, Paused, PeerOffline, Busy (slots or the dust cap),
 	// InsufficientFunds, Invalid (below the peer's minimum), Unsupported (a short onion) or Rejected (closing).
-	Offer(Offer) *op.Error
+	Offer(htlc.Offer) *op.Error
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
 	Bars(channel ln.ShortID, peer ln.NodeID) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
-	Resolve(channel ln.ShortID, id uint64, o Outcome)
+	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
 	Height() int32
 	// Blind says why Height cannot be taken for the present, or is empty if it can.
 	Blind() string
@@ -152,50 +107,6 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 	return r
 }
 
-// The letters between routers are Offer, part, naming, Reversal, Unclaimable and these two.
-type (
-	// resolution goes to the shard of an incoming HTLC.
-	resolution struct {
-		HTLC    htlcID
-		Outcome Outcome
-	}
-	// result goes to the shard of one of our own payments.
-	result struct {
-		_       struct{} `cbor:",toarray"`
-		Attempt attemptID
-		Outcome Outcome
-	}
-)
-
-func init() {
-	codec.Register(320, &Offer{}, &part{}, &resolution{}, &result{}, &naming{}, &Reversal{}, &Unclaimable{})
-}
-
-// Letter handles a letter, or returns false if it is not the Router's.
-func (r *Router) Letter(_ group.Index, body any) bool {
-	switch letter := body.(type) {
-	case *Offer:
-		if err := r.offerHere(letter); err != nil {
-			r.Resolved(letter.Origin, Outcome{Local: err})
-		}
-	case *naming:
-		r.env.Put(nameKey(letter.Place), codec.Marshal(letter))
-	case *part:
-		r.receiveIfSeeing(letter)
-	case *resolution:
-		r.channels.Resolve(letter.HTLC.Channel, letter.HTLC.ID, letter.Outcome)
-	case *Reversal:
-		r.Reverse(letter)
-	case *Unclaimable:
-		r.Withdraw(letter)
-	case *result:
-		r.attemptEnded(letter.Attempt, letter.Outcome)
-	default:
-		return false
-	}
-	return true
-}
-
 // Call handles a request, or returns false if it is not the Router's.
 func (r *Router) Call(c *group.Call) bool {
 	switch request := c.Request.(type) {
@@ -226,13 +137,13 @@ func (r *Router) Call(c *group.Call) bool {
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
 func (r *Router) Tick() (wake time.Time) {
 	r.expireInvoices()
-	return mail.Sooner(r.timeOutSets(), r.nextExpiry)
+	return group.Sooner(r.timeOutSets(), r.nextExpiry)
 }
 
 // deliver hands a letter to a shard's Router, which may be this one.
-func (r *Router) deliver(to group.Index, letter any) {
+func (r *Router) deliver(to group.Index, letter Letter) {
 	if to == r.env.Self() {
-		r.Letter(to, letter)
+		r.Receive(letter)
 	} else {
 		r.box.Send(to, letter)
 	}

@@ -4,14 +4,11 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/splice"
 )
 
 const (
-	// Silence is how long a connected member may owe an answer before it is taken to be asleep.
-	Silence = 2 * time.Second
-	// MaxWait bounds Config.Wait. Members drop a candidate that they are not asked to sign within 30 s.
-	MaxWait = 25 * time.Second
 	// waitsPerOrder bounds the waits of all the steps and rounds that lead to one transaction.
 	waitsPerOrder = 3
 	// failoverGrace is the time for members to find a shard's new leader, whatever else has run out.
@@ -49,7 +46,7 @@ func (s *settlement) allowWaits() { s.waitsEnd = s.c.Env.Now().Add(waitsPerOrder
 
 // startWakeWait starts a step's wait for sleepers.
 func (s *settlement) startWakeWait() {
-	s.waitUntil = mail.Sooner(s.c.Env.Now().Add(Silence+s.c.Wait), s.waitsEnd)
+	s.waitUntil = group.Sooner(s.c.Env.Now().Add(splice.Silence+s.c.Wait), s.waitsEnd)
 }
 
 // reviewMembers decides, as a step begins, who would be waited for. One that took the last step and then
@@ -87,7 +84,7 @@ func (s *settlement) noteReturn(m *member) {
 }
 
 // noteAbsence takes in a report that a member is not there.
-func (s *settlement) noteAbsence(m *member, r *Report) {
+func (s *settlement) noteAbsence(m *member, r *letters.Report) {
 	now := s.c.Env.Now()
 	if m.Done == stepOf(s.Phase) {
 		if now.Before(s.wakeEnd(m)) {
@@ -102,7 +99,7 @@ func (s *settlement) noteAbsence(m *member, r *Report) {
 		m.Absence.Reason = r.Refusal
 	}
 	if r.Refusal != "" && !r.Offline && !m.Missed {
-		m.Absence.benefit = now.Add(Silence)
+		m.Absence.benefit = now.Add(splice.Silence)
 	}
 	if r.Failover && m.Absence.grace.IsZero() {
 		m.Absence.grace = now.Add(failoverGrace)
@@ -117,7 +114,7 @@ func (s *settlement) wakeEnd(m *member) time.Time {
 		return time.Time{}
 	case s.FeeRate > max(s.RoundRate, s.Quoted):
 		// A further bump waits behind this round, so the operator is in a hurry.
-		return s.waitUntil.Add(-Silence - s.c.Wait/4)
+		return s.waitUntil.Add(-splice.Silence - s.c.Wait/4)
 	}
 	return s.waitUntil
 }
@@ -129,7 +126,7 @@ func (s *settlement) timeUp(m *member) time.Time {
 	}
 	end := latest(s.wakeEnd(m), m.Absence.grace)
 	if benefit := m.Absence.benefit; !benefit.IsZero() {
-		end = latest(end, mail.Sooner(benefit, s.waitUntil))
+		end = latest(end, group.Sooner(benefit, s.waitUntil))
 	}
 	if m.Absence.Reason == "" {
 		return latest(end, s.deadline)
@@ -151,12 +148,12 @@ func (s *settlement) goWithout(m *member) {
 	s.overtime = s.overtime || !s.wakeEnd(m).IsZero()
 	m.Missed, m.Hurried = true, m.prompt && s.c.Wait > 0
 	s.markOut(m, reason, true)
-	s.c.order(Order{Step: End, Roll: s.Roll, Reason: reason, Missed: true}, []*member{m})
+	s.c.order(letters.Order{Step: letters.End, Roll: s.Roll, Reason: reason, Missed: true}, []*member{m})
 }
 
 // recall takes the Part of a member that was called again, having dropped the first with its
 // connection. The draft does not hold it, so another round must follow.
-func (s *settlement) recall(m *member, part *Part) {
+func (s *settlement) recall(m *member, part *splice.Part) {
 	if !m.Recalled {
 		m.Recalls++
 	}
@@ -184,7 +181,7 @@ func (c *Coordinator) forewarn() (wake time.Time) {
 	c.head.Forewarned = due
 	c.saveHead()
 	for shard := range c.Shards {
-		c.Box.Send(group.Shard(shard), &Forewarn{Wait: due.Sub(c.Env.Now()) + c.Wait})
+		c.Tell(group.Shard(shard), &letters.Forewarn{Wait: due.Sub(c.Env.Now()) + c.Wait})
 	}
 	return wake
 }

@@ -69,7 +69,7 @@ func (s *settlement) mempoolSeen(txs []*wire.MsgTx) {
 func (s *settlement) payFor(parent *draft) {
 	tx, coins, fee, short := s.buildChild(parent)
 	if short > 0 {
-		more, _ := s.c.Wallet.Reserve(s.owner(), wallet.Need{Amount: short + short/4, FeeRate: s.highest(), MaxCoins: MaxCoins})
+		more, _ := s.c.Wallet.Reserve(s.owner(), wallet.Need{Amount: short + short/4, FeeRate: s.highest(), MaxCoins: splice.MaxCoins})
 		s.ChildCoins = append(s.ChildCoins, more...)
 		tx, coins, fee, short = s.buildChild(parent)
 	}

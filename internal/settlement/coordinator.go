@@ -11,16 +11,17 @@ import (
 	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
 
 // Config is what a Coordinator works with.
 type Config struct {
 	Env    group.Env
-	Box    *mail.Box
+	Tell   func(group.Index, letters.ToShard)
 	Wallet *wallet.Wallet
 	Ring   *keys.Ring
 	Chain  chain.Source
@@ -102,24 +103,19 @@ func (c *Coordinator) Event(event any) {
 	}
 }
 
-// Letter handles mail from a shard, and reports whether it was the coordinator's.
-func (c *Coordinator) Letter(from group.Index, body any) bool {
-	switch m := body.(type) {
-	case *Waiting:
-		c.head.Waiting[from] = m.Count
-		c.saveHead()
-	case *Mustered:
-		c.mustered(m)
-	case *Report:
-		for _, s := range c.open {
-			if s.Roll == m.Roll && s.byChannel[m.Channel] != nil {
-				s.report(m)
-			}
+// Waiting takes a shard's count of the channels that wait for a settlement.
+func (c *Coordinator) Waiting(shard group.Index, count int) {
+	c.head.Waiting[shard] = count
+	c.saveHead()
+}
+
+// Report takes a channel's answer to an order.
+func (c *Coordinator) Report(m *letters.Report) {
+	for _, s := range c.open {
+		if s.Roll == m.Roll && s.byChannel[m.Channel] != nil {
+			s.report(m)
 		}
-	default:
-		return false
 	}
-	return true
 }
 
 // Call handles a request, and reports whether it was the coordinator's.
@@ -193,7 +189,7 @@ func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 }
 
 func (c *Coordinator) listing() *op.Settlements {
-	return &op.Settlements{Waiting: c.waiting(), Next: Every(c.Every).Next(c.Env.Now())}
+	return &op.Settlements{Waiting: c.waiting(), Next: splice.Every(c.Every).Next(c.Env.Now())}
 }
 
 func (c *Coordinator) waiting() (n int) {
@@ -217,15 +213,15 @@ func (c *Coordinator) Block(b *chain.Block) (changed bool) {
 
 // Tick moves everything on as far as it can go. It runs once in each Step.
 func (c *Coordinator) Tick() (wake time.Time) {
-	wake = mail.Sooner(c.tickTimer(), c.tickMusters())
+	wake = group.Sooner(c.tickTimer(), c.tickMusters())
 	// By index, because a settlement that splits adds another.
 	for i := 0; i < len(c.open); i++ {
 		c.open[i].advance()
 	}
-	wake = mail.Sooner(wake, c.admit())
+	wake = group.Sooner(wake, c.admit())
 	for _, s := range c.open {
 		s.save()
-		wake = mail.Sooner(wake, cmp.Or(s.stepEnd, s.deadline))
+		wake = group.Sooner(wake, cmp.Or(s.stepEnd, s.deadline))
 	}
 	c.open = slices.DeleteFunc(c.open, func(s *settlement) bool { return s.Phase == finished })
 	return wake
@@ -236,7 +232,7 @@ func (c *Coordinator) tickTimer() time.Time {
 		return time.Time{}
 	}
 	now := c.Env.Now()
-	next := Every(c.Every).Next(now)
+	next := splice.Every(c.Every).Next(now)
 	if !c.head.Due.Equal(next) {
 		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
 			c.head.Mustering = true
@@ -245,11 +241,11 @@ func (c *Coordinator) tickTimer() time.Time {
 		c.head.Due = next
 		c.saveHead()
 	}
-	return mail.Sooner(next, c.forewarn())
+	return group.Sooner(next, c.forewarn())
 }
 
 // order mails a step to the shards of the given members, one letter to each shard.
-func (c *Coordinator) order(o Order, members []*member) {
+func (c *Coordinator) order(o letters.Order, members []*member) {
 	byShard := make([][]ln.ShortID, c.Shards)
 	for _, m := range members {
 		shard, _ := m.Channel.Shard()
@@ -259,7 +255,7 @@ func (c *Coordinator) order(o Order, members []*member) {
 		if len(channels) > 0 {
 			letter := o
 			letter.Channels = channels
-			c.Box.Send(group.Shard(shard), &letter)
+			c.Tell(group.Shard(shard), &letter)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -59,7 +60,7 @@ func (s *settlement) draft() {
 		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(view.Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
 	}
 	d, short := s.build(present)
-	if short > 0 && len(s.Coins) < 3*MaxCoins && s.reserve(short+short/4, MaxCoins) == nil {
+	if short > 0 && len(s.Coins) < 3*splice.MaxCoins && s.reserve(short+short/4, splice.MaxCoins) == nil {
 		d, short = s.build(present)
 	}
 	if short > 0 && s.Anchors > 0 {
@@ -85,7 +86,7 @@ func (s *settlement) draft() {
 	s.Draft = d
 	s.Rounds++
 	for _, m := range present {
-		m.Done, m.Witnesses, m.Objection, m.Recalled = Call, nil, "", false
+		m.Done, m.Witnesses, m.Objection, m.Recalled = letters.Call, nil, "", false
 		s.saveMember(m)
 	}
 	s.enter(drafting)

@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // inputsChecked is the event that brings the chain's word on every input of the next round.
@@ -25,7 +26,7 @@ func (s *settlement) checkInputs() {
 	s.deadline = time.Time{}
 	check := &inputsChecked{settlement: s, asked: []wire.OutPoint{s.Coins[0].OutPoint}}
 	for _, m := range s.present() {
-		check.asked = append(check.asked, m.Part.inputs()...)
+		check.asked = append(check.asked, m.Part.Inputs()...)
 	}
 	s.check = check
 	env := s.c.Env
@@ -74,7 +75,7 @@ func (s *settlement) inputsChecked(check *inputsChecked) {
 
 // takeInputs removes the part's coins from unspent, so that no other part can use them, or says what
 // is wrong with one of its inputs.
-func takeInputs(p *Part, unspent map[wire.OutPoint]chain.Output) (fault string) {
+func takeInputs(p *splice.Part, unspent map[wire.OutPoint]chain.Output) (fault string) {
 	if _, ok := unspent[p.Spends]; !ok {
 		return "its funding is spent"
 	}

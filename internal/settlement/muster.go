@@ -7,8 +7,8 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -30,7 +30,7 @@ type muster struct {
 	deadline time.Time
 	asked    bool
 	answers  int
-	waiters  []Waiter
+	waiters  []letters.Waiter
 }
 
 func (c *Coordinator) settle(r *op.Settle, call *group.Call) {
@@ -53,7 +53,8 @@ func (c *Coordinator) startMuster(r *op.Settle) {
 	})
 }
 
-func (c *Coordinator) mustered(answer *Mustered) {
+// Mustered takes a shard's answer to a muster.
+func (c *Coordinator) Mustered(answer *letters.Mustered) {
 	for _, m := range c.musters {
 		if m.id == answer.ID {
 			m.answers++
@@ -69,13 +70,13 @@ func (c *Coordinator) tickMusters() (wake time.Time) {
 		if !m.asked && late {
 			m.asked, m.deadline = true, now.Add(musterTimeout)
 			for shard := range c.Shards {
-				c.Box.Send(group.Shard(shard), &Muster{ID: m.id, Sleepers: c.Wait > 0})
+				c.Tell(group.Shard(shard), &letters.Muster{ID: m.id, Sleepers: c.Wait > 0})
 			}
 		} else if late || m.answers == c.Shards {
 			c.finishMuster(m)
 			return true
 		}
-		wake = mail.Sooner(wake, m.deadline)
+		wake = group.Sooner(wake, m.deadline)
 		return false
 	})
 	return wake
@@ -83,16 +84,16 @@ func (c *Coordinator) tickMusters() (wake time.Time) {
 
 func (c *Coordinator) finishMuster(m *muster) {
 	// A settlement that is still looking for its coin has not told its channels that they are taken.
-	waiters := slices.DeleteFunc(m.waiters, func(w Waiter) bool {
+	waiters := slices.DeleteFunc(m.waiters, func(w letters.Waiter) bool {
 		return slices.ContainsFunc(c.open, func(s *settlement) bool {
 			m := s.byChannel[w.Channel]
 			return s.Phase <= calling && m != nil && m.LeftOut == ""
 		})
 	})
-	slices.SortFunc(waiters, func(a, b Waiter) int { return cmp.Compare(a.Channel, b.Channel) })
+	slices.SortFunc(waiters, func(a, b letters.Waiter) int { return cmp.Compare(a.Channel, b.Channel) })
 	// Sleepers go last, so that as few settlements as possible wait for them.
-	waiters = append(slices.DeleteFunc(slices.Clone(waiters), func(w Waiter) bool { return w.Asleep }),
-		slices.DeleteFunc(waiters, func(w Waiter) bool { return !w.Asleep })...)
+	waiters = append(slices.DeleteFunc(slices.Clone(waiters), func(w letters.Waiter) bool { return w.Asleep }),
+		slices.DeleteFunc(waiters, func(w letters.Waiter) bool { return !w.Asleep })...)
 	ids := []uint64{}
 	for batch := range slices.Chunk(waiters, c.MaxMembers) {
 		members := make([]*member, len(batch))

@@ -22,7 +22,7 @@ func (s *settlement) included() []*member {
 func (s *settlement) seekRivals() {
 	var inputs []wire.OutPoint
 	for _, m := range s.included() {
-		inputs = append(inputs, m.Part.inputs()...)
+		inputs = append(inputs, m.Part.Inputs()...)
 	}
 	env := s.c.Env
 	s.c.Chain.Mempool(inputs, func(txs []*wire.MsgTx) { env.Post(&rivalsSeen{s, txs}) })
@@ -44,7 +44,7 @@ func (s *settlement) rivalsSeen(txs []*wire.MsgTx) {
 	}
 	found := false
 	for _, m := range s.included() {
-		if slices.ContainsFunc(m.Part.inputs(), func(o wire.OutPoint) bool { return taken[o] }) {
+		if slices.ContainsFunc(m.Part.Inputs(), func(o wire.OutPoint) bool { return taken[o] }) {
 			s.leaveOut(m, "the mempool holds another spend of one of its inputs", false)
 			found = true
 		}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/letters"
 )
 
 const (
@@ -21,16 +23,16 @@ const (
 )
 
 // stepOf returns the step whose reports a phase waits for, if any.
-func stepOf(p phase) Step {
+func stepOf(p phase) letters.Step {
 	switch p {
 	case calling:
-		return Call
+		return letters.Call
 	case drafting:
-		return Draft
+		return letters.Draft
 	case committing:
-		return Commit
+		return letters.Commit
 	case asking:
-		return Ask
+		return letters.Ask
 	}
 	return 0
 }
@@ -44,13 +46,13 @@ func (s *settlement) startWaiting() {
 	}
 }
 
-func (s *settlement) report(r *Report) {
+func (s *settlement) report(r *letters.Report) {
 	m, step := s.byChannel[r.Channel], stepOf(s.Phase)
 	if r.Back {
 		s.noteReturn(m)
 		return
 	}
-	if step == 0 || m.LeftOut != "" || m.Done == Ask && !m.Recalled || step != Call && r.TxID != s.Draft.TxID {
+	if step == 0 || m.LeftOut != "" || m.Done == letters.Ask && !m.Recalled || step != letters.Call && r.TxID != s.Draft.TxID {
 		return
 	}
 	switch {
@@ -59,12 +61,12 @@ func (s *settlement) report(r *Report) {
 		return
 	case r.Refusal != "":
 		s.leaveOut(m, r.Refusal, r.Offline)
-	case r.Part != nil && step != Call:
+	case r.Part != nil && step != letters.Call:
 		s.recall(m, r.Part)
 	case r.Step == step:
 		m.Done, m.Witnesses, m.Objection, m.Missed = step, r.Witnesses, r.Objection, false
 		s.noteHeard(m)
-		if step == Call {
+		if step == letters.Call {
 			m.Part = r.Part
 		}
 		s.saveMember(m)
@@ -105,15 +107,15 @@ func (s *settlement) collect() {
 		s.goWithout(m)
 	}
 	switch {
-	case step == Call && len(s.present()) == 0:
+	case step == letters.Call && len(s.present()) == 0:
 		s.giveUp("no member is left")
-	case step == Call:
+	case step == letters.Call:
 		s.enter(checking)
 	case len(s.where(func(m *member) bool { return m.LeftOut == "" && m.Objection == "" && !m.Recalled })) < s.Draft.Members:
 		s.redo()
-	case step == Draft:
+	case step == letters.Draft:
 		s.enter(committing)
-	case step == Commit:
+	case step == letters.Commit:
 		s.Asked = true
 		s.enter(asking)
 	default:
@@ -127,7 +129,7 @@ func (s *settlement) abortRound() {
 		return
 	}
 	if s.Phase != asking {
-		s.order(Abort, s.members)
+		s.order(letters.Abort, s.members)
 	}
 	s.c.Env.Delete(txKey(s.ID, s.Draft.TxID))
 	s.Draft = nil
@@ -180,7 +182,7 @@ func (s *settlement) release() {
 	}
 	if s.confirmed() == nil {
 		s.c.Wallet.Publish(tx)
-		s.order(Sent, present)
+		s.order(letters.Sent, present)
 	}
 	if len(s.Released) == 0 {
 		s.ReleasedAt = s.c.present()

@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -88,10 +89,10 @@ type draft struct {
 
 // member is the stored state of one channel in a settlement.
 type member struct {
-	Waiter
-	Part *Part
+	letters.Waiter
+	Part *splice.Part
 	// Done is the last step that it has taken in this round.
-	Done      Step
+	Done      letters.Step
 	Witnesses []wire.TxWitness
 	// LeftOut says why it is not in this round. It comes back for a later bump if it was only Offline.
 	LeftOut string
@@ -169,25 +170,25 @@ func (s *settlement) present() []*member {
 	return s.where(func(m *member) bool { return m.LeftOut == "" })
 }
 
-func (s *settlement) order(step Step, members []*member) {
-	o := Order{Step: step, Roll: s.Roll}
+func (s *settlement) order(step letters.Step, members []*member) {
+	o := letters.Order{Step: step, Roll: s.Roll}
 	if s.c.Wait > 0 {
 		// A member that can no longer be waited for is still woken, to hear that.
 		o.Wait = max(s.waitUntil.Sub(s.c.Env.Now()), time.Millisecond)
 	}
-	if step == Call {
+	if step == letters.Call {
 		o.FeeRate = s.Quoted
 	} else {
 		o.TxID = s.Draft.TxID
 	}
-	if step == Draft {
+	if step == letters.Draft {
 		o.Tx = s.c.Env.Get(txKey(s.ID, s.Draft.TxID))
 	}
 	s.c.order(o, members)
 }
 
 func (s *settlement) dismiss(members []*member, reason string) {
-	s.c.order(Order{Step: End, Roll: s.Roll, Reason: reason}, members)
+	s.c.order(letters.Order{Step: letters.End, Roll: s.Roll, Reason: reason}, members)
 }
 
 // confirmed returns the released transaction that is in a block, if any.
@@ -284,7 +285,7 @@ func (s *settlement) fund() {
 	weight := ln.Weight(len(s.members)) * 2 * splice.ChannelWeight
 	err := s.reserve(max(8*s.FeeRate.Fee(weight), 2*minCoin), 1)
 	if err != nil {
-		err = s.reserve(minCoin, MaxCoins)
+		err = s.reserve(minCoin, splice.MaxCoins)
 	}
 	switch {
 	case err == nil:

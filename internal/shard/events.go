@@ -4,15 +4,15 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/control"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
-	"harborlane.example/spliced/internal/settlement"
 )
 
 // reconnectTime is how long a shard's peers may take to find its new leader.
@@ -27,57 +27,57 @@ type inputsChecked struct {
 
 // collect acts on what the channels have raised, in the Step that stores its cause.
 func (s *shard) collect(channels []*entry) {
-	var committed []router.Incoming
 	for _, e := range channels {
 		for _, event := range e.Events() {
-			if in, ok := event.(*router.Incoming); ok {
-				in.Refuse = in.Refuse || !s.admits(e.remote)
-				committed = append(committed, *in)
-			} else {
-				s.act(e, event)
-			}
+			s.act(e, event)
 		}
 	}
-	if len(committed) > 0 {
-		s.router.Committed(committed)
+	if len(s.committed) > 0 {
+		s.router.Committed(s.committed)
+		clear(s.committed)
+		s.committed = s.committed[:0]
 	}
 }
 
-func (s *shard) act(e *entry, event any) {
-	opening := control.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias}
+func (s *shard) act(e *entry, event channel.Event) {
 	switch ev := event.(type) {
+	case *channel.Committed:
+		ev.Refuse = ev.Refuse || !s.admits(e.remote)
+		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
 		s.router.Resolved(ev.Origin, ev.Outcome)
-	case *router.Reversal:
-		s.router.Reverse(ev)
-	case *op.Pause:
+	case *channel.Reversed:
+		s.router.Reverse((*htlc.Reversal)(ev))
+	case *channel.Unclaimable:
+		s.router.Withdraw((*htlc.Unclaimable)(ev))
+	case *channel.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
-		s.observe(ev)
-	case *op.Splice, *op.Resized:
-		s.report(ev)
-	case *op.Wake:
-		s.wake(e, *ev)
-	case *op.Loss:
-		s.feed.File(ev)
-	case *settlement.Report:
+		s.observe((*op.Pause)(ev))
+	case *channel.SpliceChanged:
+		s.report((*op.Splice)(ev))
+	case *channel.Resized:
+		s.report((*op.Resized)(ev))
+	case *channel.Wake:
+		s.wake(e, op.Wake(*ev))
+	case *channel.Loss:
+		s.feed.File((*op.Loss)(ev))
+	case *channel.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
-		s.box.Send(group.Control, ev)
+		s.tell((*letters.Report)(ev))
 	case *channel.NeedCoins:
-		s.box.Send(group.Control, &control.NeedCoins{Channel: e.Alias, Need: *ev})
+		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
 	case *channel.ReleaseCoins:
-		s.box.Send(group.Control, &control.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height})
+		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height})
 	case *channel.Earmark:
-		s.box.Send(group.Control, &control.Earmark{Channel: e.Alias, Amount: ev.Amount})
+		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
 	case *channel.Publish:
-		s.box.Send(group.Control, &control.Publish{Tx: ev.Tx, Funding: ev.Funding})
+		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding})
 	case *channel.Accepted:
-		opening.Output = &ev.Output
-		s.box.Send(group.Control, new(opening))
+		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Output: &ev.Output})
 	case *channel.FundingSigned:
-		s.box.Send(group.Control, new(opening))
+		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias})
 	case *channel.OpenFailed:
-		opening.Failure = ev.Err
-		s.box.Send(group.Control, new(opening))
+		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Failure: ev.Err})
 	case *channel.CheckInputs:
 		env, alias := s.env, e.Alias
 		s.Chain.Outputs(ev.Inputs, func(outputs []chain.Output) { env.Post(&inputsChecked{channel: alias, id: ev.TxID, outputs: outputs}) })
@@ -94,8 +94,19 @@ func (s *shard) act(e *entry, event any) {
 			call.Reply(answer)
 		}
 		e.bumps = nil
-	default:
-		s.actOnClose(e, event)
+	case *channel.Broadcast:
+		s.broadcastClose(e.Alias, ev.Txs)
+	case *channel.Tell:
+		if conn := e.remote.conn; conn != nil && conn.Init.Has(lnwire.Settlements) {
+			conn.Out = append(conn.Out, ev.Message)
+		}
+	case *channel.Peek:
+		env, alias := s.env, e.Alias
+		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
+	case *channel.Lost:
+		s.tell(&letters.Forget{TxIDs: ev.TxIDs})
+	case *channel.Spent:
+		s.fundingSpent(e, ev)
 	}
 }
 
@@ -109,7 +120,7 @@ func (l *links) Height() int32 { return l.follower.Tip() }
 func (l *links) Blind() string { return l.follower.Blind() }
 
 // Resolve implements router.Channels.
-func (l *links) Resolve(alias ln.ShortID, id uint64, o router.Outcome) {
+func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
 	if e := (*shard)(l).use(alias); e != nil {
 		e.Resolve(id, o)
 	}
@@ -129,7 +140,7 @@ func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
 }
 
 // Offer implements router.Channels. Of several refusals, it reports one that is worth retrying.
-func (l *links) Offer(o router.Offer) (refusal *op.Error) {
+func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {
 		return errNoChannel

@@ -7,10 +7,9 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // The most payments that wait for one channel, and in one shard. Further ones are refused at once.
@@ -32,7 +31,7 @@ type parked struct {
 	serial uint64
 	// until ends the hold. It is zero during the probe.
 	until time.Time
-	offer router.Offer
+	offer htlc.Offer
 
 	due    time.Time
 	remote *remote // nil once it is gone
@@ -77,7 +76,7 @@ func (s *shard) loadParked() {
 }
 
 // park stores a payment, unless that would make more than most for its channel.
-func (s *shard) park(r *remote, o router.Offer, until time.Time, most int) bool {
+func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
 	for _, p := range r.parked {
 		if p.offer.Channel == o.Channel {
 			most--
@@ -94,9 +93,9 @@ func (s *shard) park(r *remote, o router.Offer, until time.Time, most int) bool 
 
 // doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
 // takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
-func (s *shard) doubted(choices []*entry, o router.Offer) *entry {
+func (s *shard) doubted(choices []*entry, o htlc.Offer) *entry {
 	r := choices[0].remote
-	if !s.Coordinator && !router.IsForward(o.Origin) || r.link == nil || s.heardLately(r) {
+	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.heardLately(r) {
 		return nil
 	}
 	for _, e := range choices {
@@ -108,7 +107,7 @@ func (s *shard) doubted(choices []*entry, o router.Offer) *entry {
 }
 
 // awaitAnswer keeps a payment from being signed to a quiet peer, since it could not be taken back.
-func (s *shard) awaitAnswer(e *entry, o router.Offer) *op.Error {
+func (s *shard) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
 	s.probe(e.remote)
 	switch {
 	case s.silent(e.remote) && !s.hold(e, o):
@@ -121,8 +120,8 @@ func (s *shard) awaitAnswer(e *entry, o router.Offer) *op.Error {
 
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
 // instead would cost us a whole round of commitments each time.
-func (s *shard) hold(e *entry, o router.Offer) bool {
-	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !router.IsForward(o.Origin)) {
+func (s *shard) hold(e *entry, o htlc.Offer) bool {
+	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) {
 		return false
 	}
 	until := s.shared.Now.Add(s.HoldFor)
@@ -140,7 +139,7 @@ func errAbsent(channel ln.ShortID) *op.Error {
 	return op.Errorf(op.PeerOffline, "the peer of channel %v is offline or does not answer", channel)
 }
 
-func (s *shard) unpark(p *parked) *router.Offer {
+func (s *shard) unpark(p *parked) *htlc.Offer {
 	o, r := p.offer, p.remote
 	s.env.Delete(p.key())
 	r.parked = slices.DeleteFunc(r.parked, func(q *parked) bool { return q == p })
@@ -157,7 +156,7 @@ func (s *shard) releaseParked(channels []*entry) {
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
 			if p.offer.Channel == e.Alias || p.offer.Channel == 0 {
-				s.router.Letter(s.env.Self(), s.unpark(p))
+				s.router.Offer(s.unpark(p))
 			}
 		}
 	}
@@ -167,11 +166,11 @@ func (s *shard) releaseParked(channels []*entry) {
 // those that have been held long enough.
 func (s *shard) expireParked() {
 	for p := s.overdue(&s.lot.probing); p != nil; p = s.overdue(&s.lot.probing) {
-		s.router.Letter(s.env.Self(), s.unpark(p))
+		s.router.Offer(s.unpark(p))
 	}
 	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
 		o := s.unpark(p)
-		s.router.Resolved(o.Origin, router.Outcome{Local: errAbsent(o.Channel)})
+		s.router.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
 	}
 }
 
@@ -190,7 +189,7 @@ func (s *shard) overdue(queue *[]*parked) *parked {
 func (l *lot) due() (at time.Time) {
 	for _, queue := range [...][]*parked{l.probing, l.held} {
 		if len(queue) > 0 {
-			at = mail.Sooner(at, queue[0].due)
+			at = group.Sooner(at, queue[0].due)
 		}
 	}
 	return at

@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/stray"
@@ -107,7 +106,7 @@ func (s *shard) tickConnecting() (wake time.Time) {
 		case !s.shared.Now.Before(c.deadline):
 			c.call.Reply(op.Errorf(op.PeerOffline, "no connection within %v; still trying", connectTimeout))
 		default:
-			wake = mail.Sooner(wake, c.deadline)
+			wake = group.Sooner(wake, c.deadline)
 			return false
 		}
 		return true

@@ -20,14 +20,16 @@ import (
 	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/router"
-	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // Config is the same for all of a node's shards. Observer and Log may be nil.
@@ -90,6 +92,8 @@ type shard struct {
 	// The work of this Step: peers with unread messages, channels to advance, and all to save.
 	reading        []*remote
 	ready, touched []*entry
+	// committed gathers incoming HTLCs for the router, which peels their onions in one batch.
+	committed []htlc.Incoming
 	// timed holds the channels that have a wake time, the earliest of which is due.
 	timed []*entry
 	due   time.Time
@@ -142,7 +146,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.shared.Tip = s.follower.Tip()
 		s.shared.Resume()
-		s.shared.Schedule = settlement.Every(cfg.SettleEvery)
+		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)
 		}
@@ -214,27 +218,27 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if caughtUp {
 		s.releaseParked(s.ready)
 		s.expireParked()
-		wake = mail.Sooner(s.router.Tick(), s.tickConnecting())
+		wake = group.Sooner(s.router.Tick(), s.tickConnecting())
 	}
-	wake = mail.Sooner(wake, s.tickSight(caughtUp))
+	wake = group.Sooner(wake, s.tickSight(caughtUp))
 	for len(s.ready) > 0 {
 		s.advance()
 	}
 	s.save()
 	if caughtUp {
 		s.lookIn()
-		wake = mail.Sooner(wake, mail.Sooner(s.lot.due(), s.vigils.due))
+		wake = group.Sooner(wake, group.Sooner(s.lot.due(), s.vigils.due))
 	}
 	s.feed.Flush()
 	if s.Coordinator {
-		wake = mail.Sooner(wake, s.shedLoad())
+		wake = group.Sooner(wake, s.shedLoad())
 	}
-	wake = mail.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
+	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
 	if s.shared.Ledger.Cluttered() {
 		s.sweep()
 	}
-	wake = mail.Sooner(wake, mail.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
-	s.lateness.asked = mail.Sooner(mail.Sooner(wake, s.due), s.box.Flush())
+	wake = group.Sooner(wake, group.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
+	s.lateness.asked = group.Sooner(group.Sooner(wake, s.due), s.box.Flush())
 	return s.lateness.asked
 }
 
@@ -287,7 +291,7 @@ func (s *shard) advance() {
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
 		if !e.wake.IsZero() {
-			if s.due = mail.Sooner(s.due, e.wake); !e.isTimed {
+			if s.due = group.Sooner(s.due, e.wake); !e.isTimed {
 				e.isTimed, s.timed = true, append(s.timed, e)
 			}
 		}
@@ -302,7 +306,7 @@ func (s *shard) wakeDue() {
 	s.due = time.Time{}
 	s.timed = slices.DeleteFunc(s.timed, func(e *entry) bool {
 		if e.isTimed = !e.gone && e.wake.After(s.shared.Now); e.isTimed {
-			s.due = mail.Sooner(s.due, e.wake)
+			s.due = group.Sooner(s.due, e.wake)
 		} else if !e.gone && !e.wake.IsZero() {
 			s.touch(e)
 		}
@@ -340,7 +344,7 @@ func (s *shard) save() {
 	s.touched = s.touched[:0]
 	if s.Coordinator && s.told != s.waiting {
 		s.told = s.waiting
-		s.box.Send(group.Control, &settlement.Waiting{Count: s.waiting})
+		s.tell(&letters.Waiting{Count: s.waiting})
 	}
 }
 

@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -54,7 +54,7 @@ func (s *shard) askHeights() (wake time.Time) {
 	}
 	due := v.asked.Add(every.inDoubt)
 	if v.moved.After(v.asked) && s.follower.Blind() == "" {
-		due = mail.Sooner(v.moved.Add(every.inDoubt), v.asked.Add(every.otherwise))
+		due = group.Sooner(v.moved.Add(every.inDoubt), v.asked.Add(every.otherwise))
 	}
 	if now.Before(due) {
 		return due

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/mail"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -47,8 +47,8 @@ func (s *shard) keepVigil(e *entry) {
 	if v.due.IsZero() {
 		v.height, s.vigils.watched = math.MaxInt32, append(s.vigils.watched, e)
 	}
-	v.since, v.due = now, mail.Sooner(v.due, now.Add(quietFor))
-	s.vigils.due = mail.Sooner(s.vigils.due, v.due)
+	v.since, v.due = now, group.Sooner(v.due, now.Add(quietFor))
+	s.vigils.due = group.Sooner(s.vigils.due, v.due)
 }
 
 // lookIn visits the channels that are due.
@@ -63,7 +63,7 @@ func (s *shard) lookIn() {
 		if !now.Before(v.due) || s.shared.Height >= v.height {
 			v.due = s.look(e)
 		}
-		all.due = mail.Sooner(all.due, v.due)
+		all.due = group.Sooner(all.due, v.due)
 		return v.due.IsZero()
 	})
 	if soonest := now.Add(vigilEvery); !all.due.IsZero() && all.due.Before(soonest) {

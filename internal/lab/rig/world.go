@@ -17,10 +17,10 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/group/grouptest"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -107,11 +107,11 @@ func (w *World) Advance(d time.Duration) {
 		next := end
 		for _, n := range w.nodes {
 			for _, g := range n.Groups {
-				next = mail.Sooner(next, g.Wake())
+				next = group.Sooner(next, g.Wake())
 			}
 		}
 		for _, x := range w.wires {
-			next = mail.Sooner(next, mail.Sooner(x.lanes[0].due(), x.lanes[1].due()))
+			next = group.Sooner(next, group.Sooner(x.lanes[0].due(), x.lanes[1].due()))
 		}
 		w.Sim.Skip(max(0, next.Sub(w.Now())))
 	}

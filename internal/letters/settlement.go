@@ -1,4 +1,4 @@
-package settlement
+package letters
 
 import (
 	"time"
@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // Muster asks a shard which of its channels could join a settlement now.
@@ -82,7 +83,7 @@ type Report struct {
 	Channel ln.ShortID
 	TxID    chainhash.Hash `cbor:",omitzero"`
 	// Part answers Call, or a later step if the member had to be called again.
-	Part *Part `cbor:",omitempty"`
+	Part *splice.Part `cbor:",omitempty"`
 	// Witnesses answer Ask: the funding's, then one for each of Part.Coins.
 	Witnesses []wire.TxWitness `cbor:",omitempty"`
 	// Refusal says why the channel is out of this round. If it is only Offline, it may be in a later one.

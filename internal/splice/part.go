@@ -1,4 +1,4 @@
-package settlement
+package splice
 
 import (
 	"bytes"
@@ -12,7 +12,6 @@ import (
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -29,14 +28,14 @@ type Part struct {
 	Capacity ln.Sat
 	// Funding is the new funding output.
 	Funding     wire.TxOut
-	Member, Hub splice.Share
+	Member, Hub Share
 }
 
 // Coins returns the inputs besides the funding, in the order that they appear.
 func (p *Part) Coins() []wallet.Coin { return slices.Concat(p.Member.Coins, p.Hub.Coins) }
 
-// inputs returns all that the part spends.
-func (p *Part) inputs() []wire.OutPoint {
+// Inputs returns all that the part spends.
+func (p *Part) Inputs() []wire.OutPoint {
 	inputs := []wire.OutPoint{p.Spends}
 	for _, coin := range p.Coins() {
 		inputs = append(inputs, coin.OutPoint)
@@ -51,11 +50,11 @@ func (p *Part) Outputs() []wire.TxOut {
 
 // Weight is what the part adds to the signed transaction, at most.
 func (p *Part) Weight() ln.Weight {
-	return splice.ChannelWeight + ShareWeight(p.Member) + ShareWeight(p.Hub)
+	return ChannelWeight + ShareWeight(p.Member) + ShareWeight(p.Hub)
 }
 
 // ShareWeight is what a side's own coins and outputs weigh.
-func ShareWeight(s splice.Share) ln.Weight {
+func ShareWeight(s Share) ln.Weight {
 	weight := ln.Weight(len(s.Coins)) * commit.KeyInputWeight
 	for _, out := range s.Outputs {
 		weight += commit.OutputWeight(out.PkScript)
@@ -99,13 +98,13 @@ func (p *Part) Locate(tx *wire.MsgTx) (Place, error) {
 
 // CheckShare is the hub's check that a member's answer is well formed and pays its quoted fee. It
 // returns the fee that the answer pays.
-func CheckShare(s splice.Share, rate ln.FeeRate, common ln.Weight) (ln.Sat, error) {
+func CheckShare(s Share, rate ln.FeeRate, common ln.Weight) (ln.Sat, error) {
 	if len(s.Coins) > MaxCoins || len(s.Outputs) > MaxOutputs {
 		return 0, fmt.Errorf("more than %d inputs or %d outputs", MaxCoins, MaxOutputs)
 	}
 	fee := wallet.Sum(s.Coins) - s.Delta
 	for _, out := range s.Outputs {
-		if !splice.Relays(out) {
+		if !Relays(out) {
 			return 0, errors.New("an output is dust or not standard")
 		}
 		fee -= ln.Sat(out.Value)
@@ -113,7 +112,7 @@ func CheckShare(s splice.Share, rate ln.FeeRate, common ln.Weight) (ln.Sat, erro
 	// Change that is too small for an output goes to the fee. Any more would fall to the hub, if it had
 	// to outbid the transaction without this member.
 	quoted := rate.Fee(common + ShareWeight(s))
-	if fee < quoted || fee > quoted+rate.Fee(commit.FundingOutputWeight)+splice.MinOutput {
+	if fee < quoted || fee > quoted+rate.Fee(commit.FundingOutputWeight)+MinOutput {
 		return 0, fmt.Errorf("it pays %d sat of a quoted %d", fee, quoted)
 	}
 	return fee, nil

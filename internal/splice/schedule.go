@@ -1,6 +1,13 @@
-package settlement
+package splice
 
 import "time"
+
+const (
+	// Silence is how long a connected member may owe an answer before it is taken to be asleep.
+	Silence = 2 * time.Second
+	// MaxWait bounds the wait for a member that has to be woken. Members drop a candidate that they are not asked to sign within 30 s.
+	MaxWait = 25 * time.Second
+)
 
 // Schedule says when a hub settles: at Unix time Offset, and at every Period from it. The zero value
 // means only on command.

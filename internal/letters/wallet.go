@@ -1,20 +1,20 @@
-package control
+package letters
 
 import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Letters from the control group to a shard.
 type (
 	// Propose has the shard propose a channel. Opening answers it.
 	Propose struct {
-		Ticket  channel.Ticket
+		Ticket  Ticket
 		Channel op.NewChannel
 	}
 	// Fund gives a proposal its funding output. Opening answers it.
@@ -24,14 +24,14 @@ type (
 	}
 	// Abandon drops a channel whose funding transaction will never be signed.
 	Abandon struct {
-		Ticket channel.Ticket
+		Ticket Ticket
 		Peer   ln.NodeID
 		Reason string
 	}
 	// Granted answers NeedCoins.
 	Granted struct {
 		Channel ln.ShortID
-		Grant   channel.Grant
+		Grant   Grant
 	}
 )
 
@@ -39,7 +39,7 @@ type (
 type (
 	// Opening reports that a proposal was accepted with an Output, has failed, or else is signed.
 	Opening struct {
-		Ticket  channel.Ticket
+		Ticket  Ticket
 		Channel ln.ShortID
 		Output  *wire.TxOut
 		Failure *op.Error
@@ -47,7 +47,7 @@ type (
 	// NeedCoins asks the wallet to hold coins for a channel.
 	NeedCoins struct {
 		Channel ln.ShortID
-		Need    channel.NeedCoins
+		Need    CoinRequest
 	}
 	// ReleaseCoins ends a channel's reservations for its splice, or for its claims.
 	ReleaseCoins struct {
@@ -70,6 +70,34 @@ type (
 	// Forget names transactions that can never confirm.
 	Forget struct{ TxIDs []chainhash.Hash }
 )
+
+// Ticket names one channel of a funding transaction that the control group is building.
+type Ticket struct {
+	Open  uint64
+	Index int
+}
+
+// CoinRequest asks the wallet for a script and, if the amount is positive, coins.
+type CoinRequest struct {
+	Ticket uint64
+	Need   wallet.Need
+	// Script is false if the channel has one already.
+	Script bool
+	// Claims says that the coins pay the fees of a close. They are held apart from a splice's.
+	Claims bool
+}
+
+// Grant is the wallet's answer to a CoinRequest.
+type Grant struct {
+	Ticket  uint64
+	Coins   []wallet.Coin
+	Parents [][]byte
+	Script  []byte
+	Refusal string
+	// Passing says that the wallet will have the coins once some that it has are deep enough, or free.
+	Passing bool `cbor:",omitzero"`
+	Claims  bool
+}
 
 func init() {
 	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{})

@@ -1,0 +1,98 @@
+package channel
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	htlcpkg "harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Event is something that a channel needs its shard to do or know. The shard acts on it in the Step that
+// stores its cause.
+//
+//sumtype:decl
+type Event interface{ event() }
+
+// The events, besides those that are declared with the code that raises them.
+type (
+	// Committed says that an incoming HTLC is irrevocably in both commitments.
+	Committed htlcpkg.Incoming
+	// Reversed says that a close has taken back a part of a paid invoice.
+	Reversed htlcpkg.Reversal
+	// Unclaimable says that a close would not bring us the money of an unanswered HTLC.
+	Unclaimable htlcpkg.Unclaimable
+	// Ended says what became of an HTLC that we offered: once, or again after op.OutcomeUnknown.
+	Ended struct {
+		Origin  []byte
+		Outcome Outcome
+	}
+	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
+	NeedCoins letters.CoinRequest
+	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or for its claims.
+	ReleaseCoins struct{ Claims bool }
+	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
+	Earmark struct{ Amount ln.Sat }
+	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.
+	CheckInputs struct {
+		TxID   chainhash.Hash
+		Inputs []wire.OutPoint
+	}
+	// Publish hands over a complete transaction, to be broadcast until it or a conflict confirms.
+	// Funding is the channel's output that it spends.
+	Publish struct {
+		Tx      *wire.MsgTx
+		Funding wire.OutPoint
+	}
+	// Accepted says that the peer agreed to our proposal, and gives the output to fund.
+	Accepted struct{ Output wire.TxOut }
+	// OpenFailed says that our proposal came to nothing.
+	OpenFailed struct{ Err *op.Error }
+	// FundingSigned says that we hold our first commitment, so the funding may be broadcast.
+	FundingSigned struct{}
+	// Placed says that payments may name the channel by this place in the chain, as well as by its alias.
+	Placed struct{ ShortID ln.ShortID }
+	// Bumped ends a BumpSplice. Err is nil if the replacement is signed.
+	Bumped struct{ Err *op.Error }
+	// Report is for the coordinator of a settlement.
+	Report letters.Report
+	// Wake asks for the peer's app to be woken.
+	Wake op.Wake
+	// Paused tells of a pause that has ended.
+	Paused op.Pause
+	// SpliceChanged gives a request's new state.
+	SpliceChanged op.Splice
+	// Resized says that a splice has locked.
+	Resized op.Resized
+	// Loss is for the books.
+	Loss op.Loss
+)
+
+func (*Committed) event()     {}
+func (*Ended) event()         {}
+func (*Reversed) event()      {}
+func (*Unclaimable) event()   {}
+func (*NeedCoins) event()     {}
+func (*ReleaseCoins) event()  {}
+func (*Earmark) event()       {}
+func (*CheckInputs) event()   {}
+func (*Publish) event()       {}
+func (*Accepted) event()      {}
+func (*OpenFailed) event()    {}
+func (*FundingSigned) event() {}
+func (*Placed) event()        {}
+func (*Bumped) event()        {}
+func (*Report) event()        {}
+func (*Wake) event()          {}
+func (*Paused) event()        {}
+func (*SpliceChanged) event() {}
+func (*Resized) event()       {}
+func (*Loss) event()          {}
+func (*CameBack) event()      {}
+func (*Tell) event()          {}
+func (*Broadcast) event()     {}
+func (*Peek) event()          {}
+func (*Lost) event()          {}
+func (*Spent) event()         {}

@@ -1,0 +1,77 @@
+// Package htlc holds what channels and the router say to each other about an HTLC.
+package htlc
+
+import (
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Offer is an HTLC to add to one of our channels.
+type Offer struct {
+	// Channel is our alias, or a place in the chain that was given to the router. A channel only sees aliases.
+	// If it is zero, any usable channel of Peer will do. If both are set, the
+	// channel must be that peer's.
+	Channel ln.ShortID
+	Peer    ln.NodeID
+	Amount  ln.Msat
+	Hash    ln.Hash
+	Expiry  uint32
+	Onion   []byte
+	// Origin is stored with the HTLC and handed back with its Outcome.
+	Origin []byte
+}
+
+// Incoming is an HTLC that a peer has irrevocably committed to.
+type Incoming struct {
+	Channel ln.ShortID
+	ID      uint64
+	Amount  ln.Msat
+	Hash    ln.Hash
+	Expiry  uint32
+	Onion   []byte
+	// Refuse has it failed as temporary: it is over the dust cap, or the channel is closing.
+	Refuse bool
+}
+
+// Outcome is how an HTLC ended. Only one of Preimage, Reason, Malformed and Local is set.
+type Outcome struct {
+	_        struct{} `cbor:",toarray"`
+	Preimage *ln.Preimage
+	Reason   []byte
+	// Malformed is the code of update_fail_malformed_htlc, which goes with OnionHash.
+	Malformed uint16
+	OnionHash [32]byte
+	// Local says that the HTLC never reached the peer, or timed out on chain.
+	Local *op.Error
+	// OnChain marks a Local failure that came from a close. It is too late then to try another route.
+	OnChain bool
+	// Invoiced marks a Preimage that pays an invoice of ours. A forward may have the same hash.
+	Invoiced bool
+	// Split says that the invoice is paid in several parts.
+	Split bool `cbor:"-"`
+}
+
+// Reversal is a part of a paid invoice that a close has lost. A negative Amount says that it was paid after all.
+type Reversal struct {
+	_      struct{} `cbor:",toarray"`
+	Hash   ln.Hash
+	Amount ln.Msat
+}
+
+// Unclaimable is an unanswered HTLC whose channel is closing in a way that would not bring us its money.
+type Unclaimable struct {
+	_       struct{} `cbor:",toarray"`
+	Channel ln.ShortID
+	ID      uint64
+	Hash    ln.Hash
+}
+
+// An Offer's Origin is the router's note of why it was made, and only the router reads past the first byte,
+// which is one of these.
+const (
+	OriginForward = 'f'
+	OriginPayment = 'p'
+)
+
+// IsForward reports whether an offered HTLC has an incoming one waiting on it.
+func IsForward(origin []byte) bool { return origin[0] == OriginForward }
