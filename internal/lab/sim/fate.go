@@ -75,6 +75,8 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 	story := func(what string) {
 		w.fail("%v, of %d msat, %s: it is %s and its invoice %q; the payer's HTLC was %s, and the payee's %s", p, p.order.Amount, what, status, invoice, in, out)
 	}
+	// What the chain cannot show, the ends of a closed channel tell each other, unless one is older or stays away.
+	told := !slices.ContainsFunc([]*node{p.from.node, payee}, func(n *node) bool { return n.older || n.wasGone })
 	switch {
 	case status == op.PaymentFailed && in == delivered:
 		story("cost its payer the money")
@@ -84,6 +86,8 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("is paid at one end and failed at the other")
 	case forwarded && in == delivered && out == returned:
 		story("stayed with the hub")
+	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
+		story("is paid at one end only, though both have heard from the hub since")
 	case forwarded && out == delivered && in != delivered:
 		// The hub has paid for it. That is its choice for a small one, and its due if it has been away.
 		if p.order.Amount.Sat() > unenforced && w.hub.missed(last.expiry-claimAhead, first.expiry) < claimAhead {

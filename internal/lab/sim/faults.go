@@ -147,7 +147,7 @@ func (w *world) longOutage() time.Duration {
 	if !w.long {
 		return min(w.upTo(w.paced(20*time.Second)), max(0, w.calmAt-w.now))
 	}
-	return min(w.between(10*w.blockGap, pick[time.Duration](w, 40, 70, 100, 140)*w.blockGap), max(0, w.calmAt-w.now))
+	return min(w.between(w.blocks(10), w.blocks(pick[int64](w, 40, 70, 100, 140))), max(0, w.calmAt-w.now))
 }
 
 func (m *machine) reboot() {

@@ -61,8 +61,9 @@ type node struct {
 	// followed to their end have brought it.
 	coinless bool
 	earned   ln.Msat
-	// hasty is sabotage: its disks report a flush before they make it.
-	hasty bool
+	// These are sabotage. A hasty node's disks report a flush before they make it, a trusting one takes its
+	// chain server's word, and an unpushed phone's wakes are never passed on.
+	hasty, trusting, unpushed bool
 }
 
 func (n *node) String() string { return n.name }

@@ -70,7 +70,7 @@ func (w *world) amidPayments(n *node, strike func(*link)) {
 		strike(k)
 		w.after(w.upTo(w.paced(5*time.Second)), func() { w.volley(n) })
 		if w.long && w.oneIn(2) {
-			w.after(w.upTo(pick(w, 100*ms, time.Second, 30*w.blockGap)), func() { w.followUp(n) })
+			w.after(w.upTo(pick(w, 100*ms, time.Second, w.blocks(30))), func() { w.followUp(n) })
 		}
 	}})
 }

@@ -59,7 +59,7 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	// Only in a long storm has an HTLC between honest nodes any reason to expire.
 	finalDelta, hold := uint32(120), 8*time.Second
 	if w.long {
-		finalDelta, hold = pick[uint32](w, 24, 24, 40, 40, 144), pick(w, hold, hold, 40*w.blockGap)
+		finalDelta, hold = pick[uint32](w, 24, 24, 40, 40, 144), pick(w, hold, hold, w.blocks(40))
 	}
 	p.order = &op.Pay{
 		Key: w.newKey(), Payee: to.node.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),

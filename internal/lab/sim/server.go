@@ -187,6 +187,9 @@ func (l *life) whenServed(call func(), despite ...ailment) {
 type source struct{ *life }
 
 func (s source) Lookout() *chain.Lookout {
+	if s.trusting {
+		return nil
+	}
 	s.poll()
 	return s.watch.lookout
 }

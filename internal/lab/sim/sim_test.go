@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,7 +39,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 			"third or later candidates", "writes lost in crashes", "snapshots copied",
 			"hub disks rolled back", "hub disks wiped", "peer disks rolled back", "peer disks wiped",
 			"phones woken", "closes for a deadline", "payments left to the miners", "machines long dead",
-			"chain servers stalled", "chain servers syncing", "chain servers lagging")
+			"chain servers stalled", "chain servers syncing", "chain servers lagging", "channels drained", "members asleep at a settlement")
 	}
 	for _, name := range want {
 		require.Positive(t, reached[name], name)
@@ -90,13 +91,57 @@ func TestTheChecksCanFail(t *testing.T) {
 				}})
 			}, "nobody asked for that",
 		},
+		"the hub trusts chain servers that have died": {
+			func(w *world) {
+				w.hub.trusting = true
+				w.inLongStorm(func() {
+					for _, m := range w.hub.machines {
+						m.sicken(dead, time.Minute, 0)
+					}
+					w.after(30*time.Second, func() { w.payEveryPhone(keysend) })
+				})
+			}, "its chain server has been dead",
+		},
+		"phones are not woken for their payments": {
+			func(w *world) {
+				w.inLongStorm(func() {
+					w.payEveryPhone(holdThenCancel)
+					for _, n := range w.peers() {
+						n.unpushed = true
+						w.tripwires = append(w.tripwires, &tripwire{
+							types: []lnwire.Type{lnwire.TypeCommitmentSigned}, on: n, prompt: true,
+							strike: func(*link) { n.putAway(w.calmAt-w.now, false) },
+						})
+					}
+				})
+			}, "had only to wake its peer",
+		},
 		"a deposit is smaller than the books say": {
 			func(w *world) { w.nodes[1].deposited += 500_000 }, "less than its due",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			require.ErrorContains(t, Run(1, Options{Without: Faults(), sabotage: c.sabotage}).Err, c.want)
 		})
+	}
+}
+
+// inLongStorm makes the storm a long one, and does something as it begins.
+func (w *world) inLongStorm(do func()) {
+	w.pace, w.blockGap, w.long = 10, 2*time.Second, true
+	if w.storming {
+		do()
+	} else {
+		w.after(100*ms, func() { w.inLongStorm(do) })
+	}
+}
+
+func (w *world) payEveryPhone(intent intent) {
+	for _, e := range w.endsOf(w.hub) {
+		for range 3 {
+			w.start(e, e.other(), 5_000_000, intent)
+		}
 	}
 }
 

@@ -95,7 +95,7 @@ func (n *node) takeOut() {
 func (n *node) push() {
 	n.after(n.between(100*ms, 1500*ms), func() {
 		p := n.pocket
-		if p == nil || p.deaf {
+		if p == nil || p.deaf || n.unpushed {
 			return
 		}
 		if n.now < n.offline {

@@ -103,13 +103,11 @@ func (w *world) storm() {
 	w.storming = true
 	w.calmAt = w.now + w.paced(stormLength)
 	w.miner = miner{gap: func() time.Duration { return w.blockGap/4 + w.around(w.blockGap*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
-	rarer := time.Duration(1)
 	if w.long {
 		// Deadlines in blocks allow for no two coming faster than a node can sign.
 		w.miner = miner{gap: func() time.Duration { return w.between(w.blockGap*3/4, w.blockGap*5/4) }, lag: pick(w, 20*ms, 300*ms)}
-		rarer = 3
 		for _, f := range longFaults {
-			w.strikeOften(f, 1)
+			w.strikeOften(f, f.every)
 		}
 		w.repeatedly(2*time.Second, w.reopen)
 	}
@@ -129,18 +127,18 @@ func (w *world) storm() {
 		{60 * time.Second, func() { w.closeAny(false) }},
 		{150 * time.Second, func() { w.closeAny(true) }},
 	} {
-		w.repeatedly(rarer*t.every, t.do)
+		w.repeatedly(w.thinned(t.every), t.do)
 	}
 	for _, f := range faults {
-		w.strikeOften(f, rarer)
+		w.strikeOften(f, w.thinned(f.every))
 	}
 	w.sleep(w.calmAt - w.now)
 	w.storming = false
 }
 
-func (w *world) strikeOften(f fault, rarer time.Duration) {
+func (w *world) strikeOften(f fault, every time.Duration) {
 	if w.has(f.name) && !w.oneIn(3) {
-		w.repeatedly(rarer*f.every, func() { f.strike(w) })
+		w.repeatedly(every, func() { f.strike(w) })
 	}
 }
 
@@ -298,3 +296,13 @@ func (w *world) lasting(d time.Duration) time.Duration {
 	}
 	return w.paced(d)
 }
+
+// thinned gives a long storm a third of the usual events, to pay for its own.
+func (w *world) thinned(every time.Duration) time.Duration {
+	if w.long {
+		return 3 * every
+	}
+	return every
+}
+
+func (w *world) blocks(n int64) time.Duration { return time.Duration(n * int64(w.blockGap)) }
