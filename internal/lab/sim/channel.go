@@ -22,6 +22,8 @@ type channel struct {
 	proposal *lnwire.OpenChannel
 	first    *funding
 	fundings map[chainhash.Hash]*funding
+	// added has the coins that the latest standard negotiation has named.
+	added []wire.OutPoint
 	// funded says that its first funding has been broadcast.
 	funded bool
 	// closing and forcing say that an operator has asked for that kind of close.
@@ -37,6 +39,8 @@ type funding struct {
 	// balances are what the sides would own if no payment had ever been made.
 	balances [2]ln.Msat
 	dead     bool
+	// coins are those that a standard splice spends. A node does not broadcast one that it knows to be beaten.
+	coins []wire.OutPoint
 }
 
 // end is one side of a channel.
@@ -142,6 +146,10 @@ func (w *world) beaten(f *funding) bool {
 			inputs = append(inputs, in.PreviousOutPoint)
 		}
 	}
+	return w.spentElsewhere(f, inputs)
+}
+
+func (w *world) spentElsewhere(f *funding, inputs []wire.OutPoint) bool {
 	for _, o := range inputs {
 		if tx, depth := w.spender(o); depth >= chain.FinalDepth && tx.TxHash() != f.at.Hash {
 			return true

@@ -153,7 +153,8 @@ func (e *end) stuck() bool {
 	}
 	candidates := e.stored.Channel.Candidates
 	return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(k op.Candidate) bool {
-		return k.Settlement != 0 || !e.beaten(e.fundings[k.Funding.Hash])
+		f := e.fundings[k.Funding.Hash]
+		return k.Settlement != 0 || !e.beaten(f) && !e.spentElsewhere(f, f.coins)
 	})
 }
 

@@ -46,6 +46,7 @@ func (k *link) checkSent(message lnwire.Message) {
 		return
 	}
 	k.transcribe(e, message)
+	e.noteCoins(message)
 	if !k.sound() {
 		return
 	}
@@ -69,6 +70,17 @@ func (k *link) checkSent(message lnwire.Message) {
 	case *lnwire.CandidateDead:
 		if f := e.fundings[m.TxID]; f != nil && !e.beaten(f) {
 			e.fail("%v calls %v dead, and it can still confirm", e, m.TxID)
+		}
+	}
+}
+
+func (c *channel) noteCoins(message lnwire.Message) {
+	switch m := message.(type) {
+	case *lnwire.SpliceAck, *lnwire.TxAckRBF:
+		c.added = nil
+	case *lnwire.TxAddInput:
+		if tx, err := chain.DecodeTx(m.PrevTx); err == nil {
+			c.added = append(c.added, wire.OutPoint{Hash: tx.TxHash(), Index: m.PrevIndex})
 		}
 	}
 }

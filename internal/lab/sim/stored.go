@@ -64,7 +64,7 @@ func (e *end) noteFundings(before *op.Commitments) {
 	}
 	pending := v.Pending == 0
 	for _, k := range v.Candidates {
-		f := &funding{at: k.Funding, parent: current, balances: current.balances}
+		f := &funding{at: k.Funding, parent: current, balances: current.balances, coins: e.added}
 		f.balances[e.side] += k.LocalDelta.Msat()
 		f.balances[1-e.side] += k.RemoteDelta.Msat()
 		known := e.fundings[k.Funding.Hash]
