@@ -55,7 +55,9 @@ var queues = sync.Pool{New: func() any { return new(queue) }}
 //
 // Operations copy their inputs, and their outputs are valid after Wait. One that fails, through a
 // bad point, a bad scalar or a result at infinity, gives the zero value.
-type Batch struct {
+type Batch struct{ *batchState }
+
+type batchState struct {
 	engine  backend
 	entropy io.Reader
 	queue   *queue
@@ -66,7 +68,12 @@ type Batch struct {
 func NewBatch() *Batch { return NewBatchFrom(rand.Reader) }
 
 // NewBatchFrom returns an empty batch whose signatures draw on entropy, for runs that must replay.
-func NewBatchFrom(entropy io.Reader) *Batch { return &Batch{engine: engine, entropy: entropy} }
+func NewBatchFrom(entropy io.Reader) *Batch {
+	return &Batch{&batchState{engine: engine, entropy: entropy}}
+}
+
+// Join makes b another name for other, until the next call. b may be the zero Batch, and must hold no work.
+func (b *Batch) Join(other *Batch) { b.batchState = other.batchState }
 
 func (b *Batch) add(j job, out any) {
 	if b.queue == nil {

@@ -21,7 +21,7 @@ func (c *counting) run(jobs []job) {
 
 func countingBatch() (*Batch, *counting) {
 	c := new(counting)
-	return &Batch{engine: c}, c
+	return &Batch{&batchState{engine: c}}, c
 }
 
 // roundTrip waits for one operation and checks that the result is its own.

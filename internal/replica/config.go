@@ -35,9 +35,9 @@ type Config struct {
 	Listener net.Listener
 	// Dial defaults to TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
-	// Workers is how many goroutines run groups. The default is two for every three cores, up to 16:
-	// sockets, the log and the collector need the third, and fewer workers make fuller batches. A
-	// cluster's machine has twice as many again for its followers.
+	// Workers is the most goroutines that share a turn. Only as many do as it has work for. The default
+	// is one for each core in a cluster. On one machine it is two for every three, up to 16: sockets,
+	// the log and the collector need the third.
 	Workers int
 	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
 	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
@@ -62,6 +62,9 @@ const MaxMachines = min(core.MaxMachines, mesh.MaxMachines)
 func (c *Config) machines() int { return cmp.Or(c.Founders, len(c.Machines), 1) }
 
 func (c *Config) clustered() bool { return c.machines() > 1 }
+
+// cores counts the machine's Cores, each of which has a worker.
+func (c *Config) cores() int { return int(c.bySize(core.Replicas, int64(c.Workers))) }
 
 // bySize picks a default for a cluster's machine or for a single one, which may be a phone.
 func (c *Config) bySize(clustered, single int64) int64 {
@@ -92,7 +95,8 @@ func (c *Config) complete() error {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	c.Workers = cmp.Or(c.Workers, int(c.bySize(3, 1))*min((2*runtime.GOMAXPROCS(0)+2)/3, 16))
+	threads := int64(runtime.GOMAXPROCS(0))
+	c.Workers = cmp.Or(c.Workers, int(c.bySize(threads, min((2*threads+2)/3, 16))))
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
 	c.SegmentLife = cmp.Or(c.SegmentLife, 2*time.Minute)
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))

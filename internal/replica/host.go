@@ -108,11 +108,15 @@ func (h *Host) open() (err error) {
 	}
 	h.db = db
 	beat := time.Now()
-	for range cfg.Workers {
+	for i := range cfg.cores() {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log,
+		}
+		// The many nodes that can share a single machine fill its workers by themselves.
+		if cfg.clustered() || i == 0 {
+			c.Threads, c.Parallel = cfg.Workers, parallel(cfg.Workers)
 		}
 		rand.Read(c.Seed[:])
 		w.core = core.New(c)
@@ -144,14 +148,15 @@ func (h *Host) receive(from int, packet []byte) {
 	}
 }
 
-// worker gives a third of a cluster machine's workers to the groups that it is first in line for, and a
-// third to each of the next two ranks. No acknowledgement then waits for a Step, and a lead that moves
-// here does not land on a worker that is busy already.
+// worker gives all the groups that a cluster's machine is first in line for to one worker, so that a turn
+// of theirs takes one flush, and one packet to each machine. The next two ranks have a worker each. No
+// acknowledgement then waits for a Step, and a lead that moves here does not land on a worker that is
+// busy already.
 func (h *Host) worker(id GroupID) *worker {
-	machines, workers := h.cfg.machines(), len(h.workers)
-	round := (int(id.Node) + int(id.Index)) / machines
-	each := max(1, workers/min(machines, 3))
-	return h.workers[(round%each+core.Rank(id, h.cfg.Self, machines)*each)%workers]
+	if !h.cfg.clustered() {
+		return h.workers[int(id.Node)%len(h.workers)]
+	}
+	return h.workers[core.Rank(id, h.cfg.Self, h.cfg.machines())%len(h.workers)]
 }
 
 func (h *Host) stop(err error) {

@@ -130,6 +130,6 @@ func (g *reign) serveRemote(machine int, e *exchange, request any) {
 	c.highest, c.held[id] = id, struct{}{}
 	g.serve(request, func(answer any) {
 		delete(c.held, id)
-		g.replica.send(machine, answerPacket, &exchange{ID: id, Body: codec.Pack(answer)})
+		g.outbox.add(machine, pack(answerPacket, g.replica.id, &exchange{ID: id, Body: codec.Pack(answer)}))
 	})
 }

@@ -7,7 +7,6 @@ package core
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -78,9 +77,13 @@ type Config struct {
 	Beat time.Time
 	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind.
 	RetainBytes int
-	DB          *store.DB
-	Outside     Outside
-	Log         *slog.Logger
+	// Threads is how many tasks Parallel can run at once. Parallel calls task(0) to task(n-1), beginning
+	// them in that order, and returns when all have. Without it, they run one after another.
+	Threads  int
+	Parallel func(n int, task func(i int))
+	DB       *store.DB
+	Outside  Outside
+	Log      *slog.Logger
 }
 
 // maxUnflushed is how much a Core may have waiting for the disk before it takes on no more.
@@ -90,7 +93,7 @@ const maxUnflushed = 32 << 20
 type Core struct {
 	Config
 	rand    *rand.ChaCha8
-	curve   *curve.Batch
+	batches []*curve.Batch // one for each share of a turn
 	now     time.Time
 	err     error
 	known   int          // how many machines there are by now
@@ -101,6 +104,7 @@ type Core struct {
 	nextTick time.Time
 	changed  []*replica // since the last checkpoint
 	stirred  []*seat    // Raft may have work for these
+	opening  []*reign   // their gates have effects to let out
 	runnable runQueue
 	stalled  []*replica // would be runnable, but for maxUnflushed
 	pace     pace
@@ -125,7 +129,7 @@ type write struct {
 // New makes a Core. Replay must see the whole log before anything else is called.
 func New(cfg Config) *Core {
 	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}, stopped: map[int]bool{}}
-	c.curve = curve.NewBatchFrom(rand.NewChaCha8(sha256.Sum256(cfg.Seed[:])))
+	c.Threads = max(1, c.Threads)
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
 	c.life, c.known = c.lastCall, cfg.Machines
 	return c
@@ -236,6 +240,7 @@ func (c *Core) settle() {
 	if c.Err() != nil {
 		return
 	}
+	c.openGates()
 	c.outbox.send(c.Outside)
 	c.outbox = nil
 	if len(c.write.then) == 0 && c.write.packets == nil {

@@ -7,6 +7,8 @@ package core
 // with it, so an index here can only be reached by the very entry that this leader proposed.
 type gate struct {
 	held []heldStep
+	// committed is the last entry that is known to be.
+	committed uint64
 }
 
 type heldStep struct {
@@ -20,8 +22,16 @@ func (g *gate) hold(index uint64, effects []func()) {
 	}
 }
 
-func (g *gate) open(committed uint64) {
-	for len(g.held) > 0 && g.held[0].index <= committed {
+// passed counts the effects that open would let out.
+func (g *gate) passed() (effects int) {
+	for i := 0; i < len(g.held) && g.held[i].index <= g.committed; i++ {
+		effects += len(g.held[i].effects)
+	}
+	return effects
+}
+
+func (g *gate) open() {
+	for len(g.held) > 0 && g.held[0].index <= g.committed {
 		for _, effect := range g.held[0].effects {
 			effect()
 		}

@@ -82,6 +82,17 @@ func (o *outbox) add(machine int, packet []byte) {
 	(*o)[machine] = append((*o)[machine], packet)
 }
 
+// take moves all that another holds to the end of this one.
+func (o *outbox) take(other *outbox) {
+	for machine, packets := range *other {
+		for _, packet := range packets {
+			o.add(machine, packet)
+		}
+		clear(packets)
+		(*other)[machine] = packets[:0]
+	}
+}
+
 func (o outbox) send(outside Outside) {
 	for machine, packets := range o {
 		if len(packets) > 0 {

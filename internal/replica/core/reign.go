@@ -26,9 +26,12 @@ type reign struct {
 	handover     *handover
 	change       uint64 // the last entry that changes the Crew
 	app          group.App
+	rand         *rand.ChaCha8
+	curve        curve.Batch // joined to that of its share, in each turn
 
 	inbox   []any
 	hurried bool               // as the App said after its last Step
+	behind  bool               // its last Step asked for the next at once
 	due     bool               // wants a Step even without events
 	wake    time.Time          // zero unless it is in Core.alarms
 	alarm   int                // its place there
@@ -42,10 +45,12 @@ type reign struct {
 	proposed     uint64 // the last entry
 	backlogBytes int
 	gate         gate
+	opening      bool   // listed in Core.opening
+	outbox       outbox // for its effects, which run beside those of other reigns
 }
 
 func (r *replica) lead() {
-	r.reign = &reign{Draft: store.NewDraft(r.data), replica: r, term: r.term}
+	r.reign = &reign{Draft: store.NewDraft(r.data), replica: r, term: r.term, rand: r.core.newRand()}
 	if r.core.alone() {
 		r.reign.begin()
 	} else {
@@ -58,6 +63,10 @@ func (r *replica) depose() {
 	g := r.reign
 	if g == nil {
 		return
+	}
+	if r.core.Err() == nil {
+		g.gate.open()
+		r.core.outbox.take(&g.outbox)
 	}
 	r.reign = nil
 	r.follow(Nobody, 0)
@@ -113,17 +122,23 @@ func (g *reign) finishStep() {
 	g.release()
 }
 
+// release has what is committed let out before this Run ends, or the reign does.
 func (g *reign) release() {
-	if g.replica.core.Err() == nil {
-		g.gate.open(g.replica.committed())
-		g.replica.schedule()
+	c := g.replica.core
+	if c.Err() != nil {
+		return
 	}
+	g.gate.committed = g.replica.committed()
+	if !g.opening && g.gate.passed() > 0 {
+		g.opening, c.opening = true, append(c.opening, g)
+	}
+	g.replica.schedule()
 }
 
 func (g *reign) Self() group.Index   { return g.replica.id.Index }
 func (g *reign) Now() time.Time      { return g.replica.core.now }
-func (g *reign) Rand() *rand.ChaCha8 { return g.replica.core.rand }
-func (g *reign) Curve() *curve.Batch { return g.replica.core.curve }
+func (g *reign) Rand() *rand.ChaCha8 { return g.rand }
+func (g *reign) Curve() *curve.Batch { return &g.curve }
 func (g *reign) After(effect func()) { g.effects = append(g.effects, effect) }
 func (g *reign) Fence()              { g.fenced = true }
 
@@ -131,7 +146,7 @@ func (g *reign) Send(to group.Index, message any) {
 	g.After(func() {
 		c, id := g.replica.core, GroupID{g.replica.id.Node, to}
 		if machine, ok := c.Outside.Leader(id); ok && machine != c.Self {
-			c.outbox.add(machine, pack(messagePacket, id, &letter{From: g.Self(), Body: codec.Pack(message)}))
+			g.outbox.add(machine, pack(messagePacket, id, &letter{From: g.Self(), Body: codec.Pack(message)}))
 		} else {
 			c.Outside.Submit(id, &group.Message{From: g.Self(), Body: message})
 		}

@@ -14,8 +14,8 @@ const (
 	maxBacklogBytes = 16 << 20
 	// maxInbox is how many events may wait before those that can be refused or lost are.
 	maxInbox = 1 << 16
-	// A Step gets this many events at most, and a turn takes on no further App once it has as many,
-	// so that acknowledgements and heartbeats never wait long.
+	// A Step gets this many events at most, and a turn takes on no further App once it has as many for
+	// each thread, so that acknowledgements and heartbeats never wait long.
 	maxTurnEvents = 512
 )
 
@@ -55,7 +55,7 @@ func (r *replica) schedule() {
 	}
 }
 
-// stepApps gives a Step to the Apps that have waited longest, all inside one curve batch.
+// stepApps gives a Step to the Apps that have waited longest.
 func (c *Core) stepApps() {
 	if c.Resting() {
 		return
@@ -73,7 +73,7 @@ func (c *Core) stepApps() {
 	if len(turn) == 0 || c.Err() != nil {
 		return
 	}
-	c.curve.Each(len(turn), func(i int) { turn[i].step() })
+	c.stepAll(turn)
 	if c.Err() != nil {
 		return // An App may have been told that a key is absent when it could not be read.
 	}
@@ -81,14 +81,14 @@ func (c *Core) stepApps() {
 		g.finishStep()
 	}
 	c.pace.took(c.now, events)
-	if !c.runnable.empty() || slices.ContainsFunc(turn, (*reign).hasMore) {
+	if !c.runnable.empty() || slices.ContainsFunc(turn, func(g *reign) bool { return g.behind }) {
 		c.pace.rest = 0 // The turn was full.
 	}
 }
 
 // nextTurn takes Apps from the queue until the turn is full.
 func (c *Core) nextTurn() (turn []*reign, events int) {
-	for load := 0; !c.runnable.empty() && load < maxTurnEvents; {
+	for load := 0; !c.runnable.empty() && load < c.Threads*maxTurnEvents; {
 		r := c.runnable.next()
 		if r.queued = false; !r.wantsStep() {
 			continue
@@ -96,11 +96,11 @@ func (c *Core) nextTurn() (turn []*reign, events int) {
 		g := r.reign
 		turn = append(turn, g)
 		weight := min(max(1, len(g.inbox)), maxTurnEvents)
-		load, events = load+weight, events+min(len(g.inbox), maxTurnEvents)
 		c.runnable.charge(g.hurried, weight)
-		if g.app == nil && r.seat != nil {
-			break // Loading a shard is slow, and several in a row could cost an election.
+		if g.loads() {
+			weight = maxTurnEvents // Several in a row could cost an election.
 		}
+		load, events = load+weight, events+min(len(g.inbox), maxTurnEvents)
 	}
 	return turn, events
 }
@@ -143,8 +143,8 @@ func (q *runQueue) charge(hurried bool, events int) {
 	}
 }
 
-// hasMore reports whether the App's last Step asked for the next at once.
-func (g *reign) hasMore() bool { return !g.next.IsZero() && !g.next.After(g.Now()) }
+// loads reports whether the next Step begins by loading a replicated group, which is slow.
+func (g *reign) loads() bool { return g.app == nil && g.replica.seat != nil }
 
 func (g *reign) step() {
 	if r := g.replica; g.app == nil {
@@ -157,6 +157,7 @@ func (g *reign) step() {
 	}
 	g.due = false
 	g.next = g.app.Step(events)
+	g.behind = !g.next.IsZero() && !g.next.After(g.Now())
 	app, ok := g.app.(group.Hurried)
 	g.hurried = ok && app.Hurried()
 }

@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// parallel returns a core.Config.Parallel that uses up to so many goroutines, the caller's included.
+// Each takes the next task when it is free, so the caller never waits for one that found no core.
+func parallel(threads int) func(n int, task func(i int)) {
+	return func(n int, task func(i int)) {
+		var (
+			next atomic.Int64
+			left sync.WaitGroup
+		)
+		work := func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				task(i)
+				left.Done()
+			}
+		}
+		left.Add(n)
+		for range min(n, threads) - 1 {
+			go work()
+		}
+		work()
+		left.Wait()
+	}
+}
