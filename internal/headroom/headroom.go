@@ -15,6 +15,9 @@ const (
 	collectEvery = 5 * time.Second
 	// leastLive bounds the percentage, which could otherwise be far too high once the heap has grown.
 	leastLive = 32 << 20
+	// Memory that has not been needed for spareFor goes back to the system, if it is at least leastSpare.
+	spareFor   = 5 * time.Second
+	leastSpare = 64 << 20
 )
 
 // Keep lets the heap grow between collections by up to so many bytes, or double if that is more, for the
@@ -25,7 +28,8 @@ func Keep(most int64) {
 	}
 	go func() {
 		set, last, recent := 100, Read(), int64(0)
-		for range time.Tick(adjustEvery) {
+		needed := time.Now()
+		for now := range time.Tick(adjustEvery) {
 			heap := Read()
 			recent += heap.Allocated - last.Allocated - recent/int64(collectEvery/adjustEvery)
 			last = heap
@@ -34,28 +38,42 @@ func Keep(most int64) {
 				set = want
 				debug.SetGCPercent(set)
 			}
+			// The runtime would wait for its next collection, which can be two minutes off, and then take more.
+			if !oversized(heap, set) {
+				needed = now
+			} else if now.Sub(needed) >= spareFor {
+				debug.FreeOSMemory()
+				needed = now
+			}
 		}
 	}()
 }
 
 // room follows what was allocated in about the last collectEvery, so that a quiet process stays small.
-func room(recent, most int64) int64 { return min(max(recent, most/4), most) }
+func room(recent, most int64) int64 { return min(recent, most) }
+
+// oversized reports whether the process holds half as much again as its heap will grow to.
+func oversized(heap Heap, percent int) bool {
+	goal := heap.Live + heap.Live*int64(percent)/100
+	return heap.Held-goal > max(goal/2, leastSpare)
+}
 
 func percent(bytes, live int64) int { return int(max(100, 100*bytes/max(live, leastLive))) }
 
 // Heap is in bytes. Live is what the last collection kept, and InUse adds all that was allocated since.
-// Allocated counts from the start of the process.
-type Heap struct{ InUse, Live, Allocated int64 }
+// Allocated counts from the start of the process. Held is InUse and what is free but still resident.
+type Heap struct{ InUse, Live, Allocated, Held int64 }
 
 // Read measures this process's heap.
 func Read() Heap {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	bytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	return Heap{InUse: bytes(0) + bytes(1), Live: bytes(2), Allocated: bytes(3)}
+	inUse := bytes(0) + bytes(1)
+	return Heap{InUse: inUse, Live: bytes(2), Allocated: bytes(3), Held: inUse + bytes(4)}
 }
 
 // ForHub is the most headroom of a hub's process that has that many threads.

@@ -14,7 +14,13 @@ func TestASmallHeapGetsTheHeadroomAndALargeOneDoubles(t *testing.T) {
 }
 
 func TestOnlyABusyProcessGetsAllItsHeadroom(t *testing.T) {
-	require.Equal(t, []int64{256, 600, 1024}, []int64{room(10, 1024), room(600, 1024), room(5000, 1024)})
+	require.Equal(t, []int64{10, 600, 1024}, []int64{room(10, 1024), room(600, 1024), room(5000, 1024)})
+}
+
+func TestWhatABurstLeftIsGivenBack(t *testing.T) {
+	require.True(t, oversized(Heap{Live: 100 << 20, Held: 2 << 30}, 100))
+	require.False(t, oversized(Heap{Live: 100 << 20, Held: 2 << 30}, 1500), "it is still allocating")
+	require.False(t, oversized(Heap{Live: 10 << 20, Held: 60 << 20}, 100), "it is not worth a collection")
 }
 
 func TestReadSeesWhatIsKept(t *testing.T) {
