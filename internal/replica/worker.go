@@ -196,10 +196,15 @@ func (w *worker) receive(from int, packet []byte) {
 		return
 	}
 	w.packetBytes.Add(size)
-	w.Resume(core.Do(func(c *core.Core) {
+	input := core.Do(func(c *core.Core) {
 		w.packetBytes.Add(-size)
 		c.Receive(from, packet)
-	}))
+	})
+	if core.ForApp(packet) {
+		w.offer(input)
+	} else {
+		w.Resume(input)
+	}
 }
 
 // submission is an event on its way to a group.

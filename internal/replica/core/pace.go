@@ -21,6 +21,10 @@ type pace struct {
 	rate float64
 	last time.Time
 	rest time.Duration
+
+	thrift thrift
+	// hurried is when an App last had a deadline near.
+	hurried time.Time
 }
 
 // took notes a turn that handled some events.
@@ -29,6 +33,17 @@ func (p *pace) took(now time.Time, events int) {
 	p.rate = p.rate*math.Exp(-age) + float64(events)/rateMemory.Seconds()
 	busy := min(max(p.rate-calmRate, 0)/(busyRate-calmRate), 1)
 	p.last, p.rest = now, time.Duration(busy*float64(longestRest))
+}
+
+// economize lengthens the rest after a replicated turn, if that would otherwise have too little to do.
+func (p *pace) economize(events, bytes int, hurried bool) {
+	p.thrift.took(p.last, events, bytes)
+	if hurried {
+		p.hurried = p.last
+	}
+	if p.last.Sub(p.hurried).Abs() > thriftPeriod {
+		p.rest = max(p.rest, p.thrift.rest)
+	}
 }
 
 // restsUntil returns the time of the next turn, if that is still to come.

@@ -72,6 +72,9 @@ func PacketGroup(packet []byte) (id GroupID, ok bool) {
 	return GroupID{binary.BigEndian.Uint32(packet[1:]), group.Index(binary.BigEndian.Uint16(packet[5:]))}, true
 }
 
+// ForApp reports whether only an App's Step can act on a packet, so that it need not end a rest.
+func ForApp(packet []byte) bool { return packetKind(packet[0]) == messagePacket }
+
 // outbox holds packets by machine.
 type outbox [][][]byte
 

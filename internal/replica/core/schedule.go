@@ -77,10 +77,14 @@ func (c *Core) stepApps() {
 	if c.Err() != nil {
 		return // An App may have been told that a key is absent when it could not be read.
 	}
+	bytes := 0
 	for _, g := range turn {
-		g.finishStep()
+		bytes += g.finishStep()
 	}
 	c.pace.took(c.now, events)
+	if !c.alone() {
+		c.pace.economize(events, bytes, slices.ContainsFunc(turn, func(g *reign) bool { return g.hurried }))
+	}
 	if !c.runnable.empty() || slices.ContainsFunc(turn, func(g *reign) bool { return g.behind }) {
 		c.pace.rest = 0 // The turn was full.
 	}

@@ -1,0 +1,74 @@
+package core
+
+import "time"
+
+const (
+	// thriftPeriod is the time over which traffic is judged. Thrift begins after steadyPeriods in a row
+	// with steadyRate events a second, and ends with one that has half as many.
+	thriftPeriod  = 250 * time.Millisecond
+	steadyPeriods = 3
+	steadyRate    = 160
+	// A replicated turn costs about as much as the work that writes 8 kB. It waits for worthyBytes,
+	// but no longer than thriftyRest.
+	worthyBytes = 24 << 10
+	thriftyRest = 20 * time.Millisecond
+	// After it has held someone up, thrift keeps away for leastRespite, doubled at each relapse.
+	leastRespite, mostRespite = 2 * time.Second, time.Minute
+)
+
+// thrift spaces the turns of a cluster's machine whose traffic is steady but light. Without it nearly
+// every event has three flushes and six packets to itself, which cost ten times the event.
+//
+// A rest helps only if events come regardless. If they dwindle once it begins, their senders were waiting
+// for our answers, and it ends. See journal/quiet-hub.md.
+type thrift struct {
+	rest time.Duration
+	// The period under way.
+	began         time.Time
+	events, bytes int
+
+	// steady counts the periods in a row, and unhindered is the lowest rate of those without a rest.
+	steady     int
+	unhindered float64
+
+	respite time.Duration
+	resumes time.Time
+}
+
+// took notes a turn that handled some events and wrote some bytes.
+func (t *thrift) took(now time.Time, events, bytes int) {
+	if length := now.Sub(t.began).Abs(); length >= thriftPeriod {
+		t.judge(now, length)
+		t.began, t.events, t.bytes = now, 0, 0
+	}
+	t.events, t.bytes = t.events+events, t.bytes+bytes
+}
+
+func (t *thrift) judge(now time.Time, length time.Duration) {
+	rate, resting := float64(t.events)/length.Seconds(), t.rest > 0
+	t.steady++
+	switch {
+	case !resting && (rate < steadyRate || t.inRespite(now)):
+		t.steady = 0
+	case !resting:
+		if t.steady == 1 || rate < t.unhindered {
+			t.unhindered = rate
+		}
+	case t.steady <= steadyPeriods+2 && rate < t.unhindered/2:
+		t.respite = min(max(2*t.respite, leastRespite), mostRespite)
+		t.steady, t.resumes = 0, now.Add(t.respite)
+	case rate < steadyRate/2:
+		t.steady = 0
+	case t.steady > steadyPeriods+2:
+		t.respite = 0
+	}
+	t.rest = 0
+	if t.steady >= steadyPeriods {
+		t.rest = min(length*worthyBytes/time.Duration(max(1, t.bytes)), thriftyRest)
+	}
+}
+
+// inRespite is false if the clock has been set far back.
+func (t *thrift) inRespite(now time.Time) bool {
+	return now.Before(t.resumes) && t.resumes.Sub(now) <= t.respite
+}
