@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -101,12 +102,11 @@ func (c *Channel) advanceAttempt() (wake time.Time) {
 	}
 	// Drained: the last commitment that we signed holds every update. No revocation is waited for.
 	a := s.attempt
-	if a == nil || a.candidate.Sent || !s.pause.peerQuiet || c.latest().Cut != c.Next {
+	if a == nil || a.candidate.Sent || !s.pause.peerQuiet || !c.commits.AllSigned() {
 		return wake
 	}
 	if c.holdCandidate() {
-		a.candidate.Sent = true
-		sigs := c.signRemote(c.latest(), &a.candidate.funding)[0]
+		sigs := c.commits.SignFirst(&a.candidate.Funding)
 		c.send(&lnwire.AttemptSigned{On: c.on(), Attempt: a.number, Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs})
 		c.finishAttempt()
 	}
@@ -116,7 +116,7 @@ func (c *Channel) advanceAttempt() (wake time.Time) {
 // holdCandidate lists the attempt's candidate if the drained balances allow it, or aborts.
 func (c *Channel) holdCandidate() bool {
 	k := c.session.attempt.candidate
-	if err := c.checkStake(k.Stake, c.view(c.Next)); err != nil {
+	if err := c.commits.CheckStake(k.Stake); err != nil {
 		c.abortAttempt(err.Error())
 		return false
 	}
@@ -134,16 +134,15 @@ func (c *Channel) receiveAttemptSigned(m *lnwire.AttemptSigned) error {
 		return nil
 	case a.candidate.Got || !c.session.pause.peerQuiet:
 		return errors.New("attempt_signed out of order")
-	case c.Held.Cut != c.Next:
+	case !c.commits.AllHeld():
 		c.abortAttempt("the signature came before the channel had drained")
 		return nil
 	case !c.holdCandidate():
 		return nil
 	}
-	if err := c.verifyFirst(&a.candidate.funding, m.Signature, m.HTLCSignatures); err != nil {
+	if err := c.commits.AcceptFirst(&a.candidate.Funding, commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
 		return fmt.Errorf("attempt %d: %w", a.number, err)
 	}
-	a.candidate.Got = true
 	c.finishAttempt()
 	return nil
 }

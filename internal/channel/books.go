@@ -5,12 +5,13 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
 // loss describes an HTLC that ended on this channel otherwise than the router was told.
-func (c *Channel) loss(h *htlc) *op.Loss {
+func (c *Channel) loss(h *commitments.HTLC) *op.Loss {
 	l := &op.Loss{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.Amount, At: c.env.Now}
 	if !h.Incoming {
 		l.Amount = -l.Amount
@@ -33,7 +34,7 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 }
 
 // lapse takes back what the books and the router were told of an incoming HTLC that a close has lost.
-func (c *Channel) lapse(h *htlc) {
+func (c *Channel) lapse(h *commitments.HTLC) {
 	if h.Preimage != nil { // or we had failed it before its preimage came
 		h.Preimage = nil
 		c.rebook(h, h.Amount)
@@ -41,19 +42,18 @@ func (c *Channel) lapse(h *htlc) {
 }
 
 // regain undoes lapse.
-func (c *Channel) regain(h *htlc) {
-	if preimage := h.Removal.Outcome.Preimage; preimage != nil {
+func (c *Channel) regain(h *commitments.HTLC) {
+	if preimage := h.Outcome().Preimage; preimage != nil {
 		h.Preimage = preimage
 		c.rebook(h, -h.Amount)
 	}
 }
 
-func (c *Channel) rebook(h *htlc, lost ln.Msat) {
-	c.touch(h)
+func (c *Channel) rebook(h *commitments.HTLC, lost ln.Msat) {
 	loss := c.loss(h)
 	loss.Amount = lost
 	c.raise((*Loss)(loss))
-	if h.Removal.Outcome.Invoiced {
+	if h.Outcome().Invoiced {
 		c.raise(&Reversed{Hash: h.Hash, Amount: lost})
 	}
 }
@@ -61,7 +61,7 @@ func (c *Channel) rebook(h *htlc, lost ln.Msat) {
 // fundAt names the first funding output.
 func (c *Channel) fundAt(at wire.OutPoint) {
 	c.Funding.OutPoint = at
-	c.Opening.Start = op.Start{TxID: at.Hash, Capacity: c.Funding.Capacity, Share: c.Ours, At: c.env.Now}
+	c.Opening.Start = op.Start{TxID: at.Hash, Capacity: c.Funding.Capacity, Share: c.Balance(), At: c.env.Now}
 }
 
 // resized says what a candidate does when it locks.
@@ -79,20 +79,11 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 // Books describes the channel for an export.
 func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
-		Channel: c.Alias, Opener: c.Opener, Funded: !c.Unfunded(), Start: c.Opening.Start, Balance: c.Ours,
+		Channel: c.Alias, Opener: c.Opener, Funded: !c.Unfunded(), Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
 		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
 	if c.closer != nil {
 		b.Claimed = c.closer.Claimed()
-	}
-	for _, h := range c.htlcs {
-		switch {
-		case h.Preimage == nil:
-		case h.Incoming:
-			b.Balance += h.Amount
-		default:
-			b.Balance -= h.Amount
-		}
 	}
 	for _, k := range c.Candidates {
 		b.Candidates = append(b.Candidates, *c.resized(k))

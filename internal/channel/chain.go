@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/onion"
 )
 
@@ -53,7 +54,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Stage == active {
 		c.checkExpiries()
 	}
-	return c.Stage != active || len(c.Candidates) > 0 || c.direct() != nil || c.unsaved.book || c.unsaved.round
+	return c.Stage != active || len(c.Candidates) > 0 || c.direct() != nil || c.bookChanged() || c.commits.Changed()
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.
@@ -104,22 +105,21 @@ func (c *Channel) forgetRetired(height int32) {
 	if len(c.Retired) == 0 || c.Retired[0].Height+keepRetired > height || c.uprooted() {
 		return
 	}
-	id := c.Retired[0].OutPoint.Hash
-	c.sigs, c.unsaved.sigs = slices.DeleteFunc(c.sigs, func(s fundingSigs) bool { return s.TxID == id }), true
+	c.commits.Drop(&c.Retired[0].Funding)
 	c.Retired = slices.Delete(c.Retired, 0, 1)
 	c.changed()
 	c.env.Pruner.add(c.Alias, c.lineage()[0].Since)
 }
 
 func (c *Channel) checkExpiries() {
-	for _, h := range c.htlcs {
+	for _, h := range c.commits.HTLCs() {
 		if c.overdue(h) && (!c.unsure || c.urgent(h)) && !c.hearsFirst(c.leeway(h)) {
 			c.fail(fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry))
 			return
 		}
 		// Its forward is stuck on chain. The sender can now take the money back whatever we do, and
 		// would close this channel to get it.
-		if h.Incoming && h.Removal == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() {
+		if h.Incoming && h.Outcome() == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
 			c.changed()
@@ -134,12 +134,12 @@ func (c *Channel) unreadableFailure() []byte {
 	return onion.Fail(secret, onion.Failure{Code: onion.TemporaryChannelFailure})
 }
 
-func (c *Channel) blocksLeft(h *htlc) int64 { return int64(h.Expiry) - int64(c.env.Height) }
+func (c *Channel) blocksLeft(h *commitments.HTLC) int64 { return int64(h.Expiry) - int64(c.env.Height) }
 
 // overdue reports whether an HTLC calls for the chain. An incoming one that has no output there does
 // not, since closing would give it to the miners. Nor does an outgoing one whose preimage we have: the
 // money is the peer's, and closing would take it from a payee that has only gone to sleep.
-func (c *Channel) overdue(h *htlc) bool {
+func (c *Channel) overdue(h *commitments.HTLC) bool {
 	left := c.blocksLeft(h)
 	switch {
 	case !h.Incoming:
@@ -149,5 +149,5 @@ func (c *Channel) overdue(h *htlc) bool {
 	case len(c.Candidates) > 0:
 		left -= spliceLead
 	}
-	return left <= claimLatest || left <= claimAhead && c.env.Height >= h.claimedAt+settleGrace
+	return left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
@@ -32,30 +33,18 @@ const (
 	forgotten // it never held money, and leaves no record
 )
 
-// side is what one end fixed when the channel opened. The limits apply to HTLCs offered to it.
-type side struct {
-	_ struct{} `cbor:",toarray"`
-	commit.Party
-	MaxInFlight uint64
-	MaxHTLCs    uint16
-	MinHTLC     ln.Msat
-	// Reserve is what this side was asked to keep.
-	Reserve ln.Sat
-}
-
 // book is the stored state that payments do not change.
 type book struct {
-	Alias  ln.ShortID
-	ID     ln.ChannelID
-	Peer   ln.NodeID
-	Opener bool
-	Salt   [32]byte
-	Stage  stage
+	Alias ln.ShortID
+	ID    ln.ChannelID
+	Peer  ln.NodeID
+	Salt  [32]byte
+	Stage stage
 	// PaymentKey is what the peer's commitments pay us to.
 	PaymentKey keys.PaymentKey `cbor:",omitzero"`
 
-	Local, Remote side
-	Opening       opening
+	commitments.Terms
+	Opening opening
 	// Hint is the peer's alias and policy for this channel.
 	Hint ln.Hop
 	Told told
@@ -64,8 +53,7 @@ type book struct {
 	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
 	Prepays bool `cbor:",omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
-	FeeFloor  ln.FeeRate `cbor:",omitzero"`
-	SharesFee bool       `cbor:",omitzero"`
+	FeeFloor ln.FeeRate `cbor:",omitzero"`
 
 	Funding    *funding
 	Candidates []*candidate `cbor:",omitzero"`
@@ -135,15 +123,10 @@ type session struct {
 // Channel is one channel. It is not safe for concurrent use.
 type Channel struct {
 	book
-	round
-	// sigs are the peer's for our current commitment.
-	sigs        sigList
-	revocations commit.Revocations
-	htlcs       []*htlc
+	commits commitments.State
 
 	env     *Env
 	keys    *commit.Secrets
-	chain   commit.Generator
 	session *session
 	dispute *dispute
 	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
@@ -165,10 +148,9 @@ type Channel struct {
 	// resumed is when the last pause ended.
 	resumed time.Time
 	unsaved unsaved
-	// These are what the store has of the peer's points, and of the txids in sigs.
-	savedPoints points
-	savedSigned txidList
-	events      []Event
+	// savedBook is the digest of the book that the store has.
+	savedBook uint64
+	events    []Event
 }
 
 // secrets derives the channel's keys on first use, so that loading many channels costs little.
@@ -178,18 +160,6 @@ func (c *Channel) secrets() *commit.Secrets {
 		c.keys = &secrets
 	}
 	return c.keys
-}
-
-// secret returns the per-commitment secret of one of our commitments.
-func (c *Channel) secret(number uint64) curve.Scalar { return c.chain.Secret(c.secrets().Seed, number) }
-
-// derivePoints fills in our own two per-commitment points, which a channel that was just loaded lacks.
-func (c *Channel) derivePoints() {
-	if c.Held.Point == (curve.Point{}) {
-		c.env.Curve.Public(c.secret(c.Held.Number), &c.Held.Point)
-		c.env.Curve.Public(c.secret(c.Held.Number+1), &c.NextLocalPoint)
-		c.env.Curve.Wait()
-	}
 }
 
 func (c *Channel) serial() uint64 {
@@ -301,7 +271,7 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.CommitmentSigned:
 		return c.receiveCommitmentSigned(m)
 	case *lnwire.RevokeAndAck:
-		return c.receiveRevocation(m)
+		return c.commits.Revoke(m.Secret, m.NextPoint)
 	case *lnwire.SpliceLocked:
 		c.receiveLock(m.TxID)
 		return nil

@@ -85,7 +85,7 @@ func (c *Channel) advanceClosing() {
 	if !c.Online() || s.pause.on() {
 		return
 	}
-	if !s.shutdownSent && c.latest().Cut.Own == c.Next.Own {
+	if !s.shutdownSent && c.commits.OwnSigned() {
 		s.shutdownSent = true
 		c.send(&lnwire.Shutdown{On: c.on(), Script: c.Closing.LocalScript})
 	}
@@ -109,7 +109,7 @@ func (c *Channel) haveScript() bool {
 }
 
 func (c *Channel) readyToClose() bool {
-	return c.session.shutdownSent && c.session.shutdownGot && len(c.htlcs) == 0 && c.settled()
+	return c.session.shutdownSent && c.session.shutdownGot && len(c.commits.HTLCs()) == 0 && c.commits.Settled()
 }
 
 func (c *Channel) closingWeight() ln.Weight {
@@ -130,16 +130,16 @@ func (c *Channel) stallClose(reason string) {
 func (c *Channel) closingFees() (ln.Sat, lnwire.FeeRange) {
 	weight := c.closingWeight()
 	rate := max(c.env.FeeRate, ln.MinFeeRate)
-	most := c.Theirs.Sat()
+	most := c.commits.Folded().Theirs.Sat()
 	if c.Opener {
-		most = min(c.Ours.Sat(), (3 * rate).Fee(weight))
+		most = min(c.Balance().Sat(), (3 * rate).Fee(weight))
 	}
 	return min(rate.Fee(weight), most), lnwire.FeeRange{Min: min(max(c.leastClosingFee(), (rate/5).Fee(weight)), most), Max: most}
 }
 
 // closingTx leaves out outputs below dust, and the peer's if it gives that up.
 func (c *Channel) closingTx(fee, dust ln.Sat, withoutPeer bool) *wire.MsgTx {
-	ours, theirs := c.Ours.Sat(), c.Theirs.Sat()
+	ours, theirs := c.Balance().Sat(), c.commits.Folded().Theirs.Sat()
 	if c.Opener {
 		ours -= fee
 	} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
@@ -51,8 +52,11 @@ type Env struct {
 	// how far the last block has raised Height without being one of them.
 	watched, missed int32
 
-	key    [32]byte
-	record codec.Walker
+	key      [32]byte
+	past     pastHTLC
+	record   codec.Walker
+	writer   commitments.Writer
+	digester codec.Digester
 }
 
 // Conn is one connection to a peer, shared by all its channels.

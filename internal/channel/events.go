@@ -4,7 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	htlcpkg "harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -19,11 +19,11 @@ type Event interface{ event() }
 // The events, besides those that are declared with the code that raises them.
 type (
 	// Committed says that an incoming HTLC is irrevocably in both commitments.
-	Committed htlcpkg.Incoming
+	Committed htlc.Incoming
 	// Reversed says that a close has taken back a part of a paid invoice.
-	Reversed htlcpkg.Reversal
+	Reversed htlc.Reversal
 	// Unclaimable says that a close would not bring us the money of an unanswered HTLC.
-	Unclaimable htlcpkg.Unclaimable
+	Unclaimable htlc.Unclaimable
 	// Ended says what became of an HTLC that we offered: once, or again after op.OutcomeUnknown.
 	Ended struct {
 		Origin  []byte

@@ -3,7 +3,6 @@ package channel
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/commit"
@@ -76,14 +75,14 @@ func (c *Channel) tellEstimate() ln.FeeRate {
 	if c.env.unreserved() && c.Prepays {
 		s.estimates.ours = c.env.market()
 	}
-	c.setFeeFloor(min(c.FeeFloor, s.estimates.ours))
+	c.FeeFloor = min(c.FeeFloor, s.estimates.ours)
 	return s.estimates.ours
 }
 
 // updateEstimate tells the peer when the market has left the commitment behind, or has halved.
 func (c *Channel) updateEstimate() {
 	told, market := c.session.estimates.ours, c.env.market()
-	if told != 0 && (market > c.Rate && 8*market > 9*told || 2*market < told) {
+	if told != 0 && (market > c.commits.Rate() && 8*market > 9*told || 2*market < told) {
 		c.send(&lnwire.FeeEstimate{On: c.on(), Estimate: c.tellEstimate()})
 	}
 }
@@ -105,41 +104,31 @@ func (c *Channel) raiseFeeFloor() {
 	if c.session == nil || c.Opener {
 		return
 	}
-	settled := c.Rate
-	if len(c.Fees) > 0 {
+	settled := c.commits.Rate()
+	if c.commits.RateMoving() {
 		settled = ln.MinFeeRate
 	}
-	c.setFeeFloor(max(c.FeeFloor, min(c.session.estimates.ours, settled)))
+	c.FeeFloor = max(c.FeeFloor, min(c.session.estimates.ours, settled))
 }
 
-func (c *Channel) setFeeFloor(rate ln.FeeRate) {
-	if rate != c.FeeFloor {
-		c.FeeFloor, c.unsaved.book = rate, true
-	}
-}
-
-// nextRate returns the fee rate that the opener would move to, which is c.Rate for none. stale says that the
+// nextRate returns the fee rate that the opener would move to, which is the present one for none. stale says that the
 // move is worth a round of its own. Smaller ones wait for a commitment that is being signed anyway.
 func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
+	now := c.commits.Rate()
 	if !c.selfPaid() {
-		if rate = c.env.commitRate(); 4*max(rate-c.Rate, c.Rate-rate) <= c.Rate {
-			return c.Rate, false
+		if rate = c.env.commitRate(); 4*max(rate-now, now-rate) <= now {
+			return now, false
 		}
-		return rate, rate > 2*c.Rate
+		return rate, rate > 2*now
 	}
 	switch rate = c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate()); {
-	case 4*rate > 5*c.Rate:
-		return rate, 3*rate > 4*c.Rate
-	case c.Rate/2 >= max(rate, c.session.estimates.theirs) && !holds(c.htlcs, false, c.latest().Cut):
-		return c.Rate / 2, false
+	case 4*rate > 5*now:
+		return rate, 3*rate > 4*now
+	// An HTLC's receiver judges it by the rate of the first commitment that has it, so the rate may not fall from then on.
+	case now/2 >= max(rate, c.session.estimates.theirs) && !c.commits.HasSignedOffer():
+		return now / 2, false
 	}
-	return c.Rate, false
-}
-
-// holds reports whether an HTLC in one direction was added by a cut. Its receiver judges it by the rate of
-// the first commitment that has it, so the rate may not fall from then on.
-func holds(htlcs []*htlc, incoming bool, at cut) bool {
-	return slices.ContainsFunc(htlcs, func(h *htlc) bool { return h.Incoming == incoming && h.addedBy(at) })
+	return now, false
 }
 
 // FeeIsStale reports whether an idle channel should spend a round on raising its fee.
@@ -154,44 +143,32 @@ func (c *Channel) FeeIsStale() bool {
 // updateFee follows the market. It returns the time for which it puts that off, or the zero time.
 func (c *Channel) updateFee() (until time.Time) {
 	c.updateEstimate()
-	if !c.Opener || len(c.Fees) > 0 || c.Closing.Wanted {
+	if !c.Opener || c.commits.RateMoving() || c.Closing.Wanted {
 		return until
 	}
 	rate, stale := c.nextRate()
-	switch idle := c.Next.Own == c.latest().Cut.Own; {
-	case rate == c.Rate || idle && !stale || rate > c.Rate && c.room(rate).send < 0:
+	switch idle := c.commits.OwnSigned(); {
+	case rate == c.commits.Rate() || idle && !stale || rate > c.commits.Rate() && c.room(rate).Send < 0:
 		return until
 	case idle && c.selfPaid() && c.env.Now.Before(c.session.estimates.idleFrom):
 		return c.session.estimates.idleFrom
 	}
-	c.Fees = append(c.Fees, feeUpdate{Seq: c.Next.Own, Rate: rate})
-	c.Next.Own++
-	c.unsaved.round = true
+	c.commits.SetRate(rate)
 	c.send(&lnwire.UpdateFee{On: c.on(), FeeRate: rate})
 	return until
 }
 
 func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
-	before := c.view(c.nextHeld())
+	before := c.commits.NewestRate()
 	switch err := c.mayUpdate(); {
 	case err != nil:
 		return err
-	case c.Opener:
-		return errors.New("update_fee from the side that does not pay")
 	case m.FeeRate < ln.MinFeeRate || m.FeeRate > c.env.maxCommitRateOf(c.session.conn.Init):
 		return fmt.Errorf("commitment fee rate of %d sat/kw", m.FeeRate)
-	case m.FeeRate < min(before.rate, c.FeeFloor/2):
+	case m.FeeRate < min(before, c.FeeFloor/2):
 		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, c.FeeFloor)
-	case m.FeeRate < before.rate && c.FeeFloor != 0 && holds(before.htlcs, true, c.Held.Cut):
+	case m.FeeRate < before && c.FeeFloor != 0 && c.commits.MayClaim():
 		return errors.New("a lower commitment fee rate while we may have to claim an HTLC")
-	case len(c.Fees) >= maxFeeUpdates:
-		return errors.New("too many fee updates")
 	}
-	c.Fees = append(c.Fees, feeUpdate{Seq: c.Next.Peer, Rate: m.FeeRate})
-	c.Next.Peer++
-	c.unsaved.round = true
-	if m.FeeRate <= before.rate {
-		return nil
-	}
-	return c.checkPeerBalance(c.view(c.nextHeld()), false)
+	return c.commits.ReceiveRate(m.FeeRate)
 }

@@ -7,9 +7,10 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/commit"
-	htlcpkg "harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -91,15 +92,12 @@ func (c *Channel) startCloser(saved []byte) {
 func (c *Channel) snapshot() *onchain.Snapshot {
 	s := &onchain.Snapshot{
 		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
-		Revocations: c.revocations, Behind: c.Closing.Behind, Sweep: c.Closing.LocalScript,
+		Revocations: *c.commits.Revocations(), Behind: c.Closing.Behind, Sweep: c.Closing.LocalScript,
 	}
 	for i, f := range c.lineage() {
 		frozen := onchain.Funding{
 			OutPoint: f.OutPoint, Capacity: f.Capacity, OurKey: f.KeyIndex, TheirKey: f.RemoteKey, ConfirmedAt: f.ConfirmedAt,
-			OurDelta: f.Stake.LocalDelta.Msat(), TheirDelta: f.Stake.RemoteDelta.Msat(),
-		}
-		if sigs := c.sigsOn(f); sigs != nil {
-			frozen.Sigs = new(*sigs) // the list is edited in place when a candidate goes
+			OurDelta: f.Stake.LocalDelta.Msat(), TheirDelta: f.Stake.RemoteDelta.Msat(), Sigs: c.commits.SigsOn(&f.Funding),
 		}
 		if i > 0 {
 			frozen.Spends = s.Fundings[min(i-1, len(c.Retired))].OutPoint
@@ -110,16 +108,16 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 		}
 		s.Fundings = append(s.Fundings, frozen)
 	}
-	for _, h := range c.htlcs {
+	for _, h := range c.commits.HTLCs() {
 		s.HTLCs = append(s.HTLCs, onchain.HTLC{
-			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin, Fee: h.feeOn(true),
-			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlcpkg.IsForward(h.Origin),
+			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin, Fee: h.FeeOn(true),
+			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlc.IsForward(h.Origin),
 		})
 	}
-	c.derivePoints()
-	s.Ours, s.Theirs = c.frozenCommitment(c.Held), []onchain.Commitment{c.frozenCommitment(c.Acked)}
-	if c.Signed != nil {
-		s.Theirs = append(s.Theirs, c.frozenCommitment(*c.Signed))
+	ours, theirs := c.commits.Unrevoked()
+	s.Ours = frozenCommitment(ours)
+	for _, at := range theirs {
+		s.Theirs = append(s.Theirs, frozenCommitment(at))
 	}
 	return s
 }
@@ -138,13 +136,8 @@ func (c *Channel) estimate(k *candidate) (ln.Weight, ln.Sat) {
 	return 0, 0
 }
 
-func (c *Channel) frozenCommitment(at commitment) onchain.Commitment {
-	v := c.view(at.Cut)
-	frozen := onchain.Commitment{Number: at.Number, Point: at.Point, FeeRate: v.rate, ToUs: v.ours, ToThem: v.theirs}
-	for _, h := range v.htlcs {
-		frozen.HTLCs = append(frozen.HTLCs, slices.Index(c.htlcs, h))
-	}
-	return frozen
+func frozenCommitment(at commitments.Commitment) onchain.Commitment {
+	return onchain.Commitment{Number: at.Number, Point: at.Point, FeeRate: at.Rate, ToUs: at.Ours, ToThem: at.Theirs, HTLCs: at.HTLCs}
 }
 
 // loadCloser reads the two records of a frozen channel, of which the snapshot sorts first.

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
@@ -15,21 +16,11 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// stake is how a funding differs from the current one in who owns what.
-type stake struct {
-	_                       struct{} `cbor:",toarray"`
-	LocalDelta, RemoteDelta ln.Sat
-	// What each side must keep.
-	LocalReserve, RemoteReserve ln.Sat
-}
+type stake = commitments.Stake
 
 // funding is an output that commitments spend.
 type funding struct {
-	OutPoint            wire.OutPoint
-	Capacity            ln.Sat
-	Stake               stake
-	KeyIndex            uint64
-	LocalKey, RemoteKey curve.Point
+	commitments.Funding
 	// ShortID is where a splice was last mined, if payments may name the channel so.
 	ShortID ln.ShortID `cbor:",omitzero"`
 	// Since is the first of the peer's commitments that we may have signed on it.
@@ -38,15 +29,11 @@ type funding struct {
 	ConfirmedAt int32 `cbor:",omitzero"`
 	// Signatures are ours for the standard splice that made it, in case the peer asks again.
 	Signatures *lnwire.TxSignatures `cbor:",omitzero"`
-
-	secret *curve.Scalar
 }
 
 // candidate is a funding that may replace the current one.
 type candidate struct {
 	funding
-	// Sent and Got say that a first commitment signature has gone each way.
-	Sent, Got bool
 	// Signed says that input signatures exist: ours, or on the hub the member's. From then on only
 	// a lock or death removes the candidate.
 	Signed bool
@@ -81,29 +68,24 @@ func (f *funding) spendHash(h *commit.Hasher, input int) [32]byte {
 	return h.SigHash(input, commit.FundingScript(f.LocalKey, f.RemoteKey), f.Capacity)
 }
 
-func (c *Channel) fundingKey(f *funding) curve.Scalar {
-	if f.secret == nil {
-		f.secret = new(c.env.Ring.Funding(c.Salt, f.KeyIndex))
-	}
-	return *f.secret
-}
+func (c *Channel) fundingKey(f *funding) curve.Scalar { return c.commits.FundingKey(&f.Funding) }
 
 // newFunding starts a funding with a fresh key of ours.
 func (c *Channel) newFunding() funding {
-	f := funding{KeyIndex: c.serial(), Since: c.Acked.Number}
+	f := funding{Funding: commitments.Funding{KeyIndex: c.serial()}, Since: c.commits.AckedNumber()}
 	f.LocalKey = c.public(c.fundingKey(&f))
 	return f
 }
 
-// fundings returns the current funding, then the candidates that match.
-func (c *Channel) fundings(match func(*candidate) bool) []*funding {
-	list := append(make([]*funding, 0, 1+len(c.Candidates)), c.Funding)
+// restoreFundings gives the commitments of a channel that was just loaded what the book holds for them.
+func (c *Channel) restoreFundings() {
+	c.commits.Restore(&c.Terms, (*host)(c), &c.Funding.Funding)
 	for _, k := range c.Candidates {
-		if match(k) {
-			list = append(list, &k.funding)
+		c.commits.AddCandidate(&k.Funding)
+		if k.DeadSent {
+			c.commits.Waive(&k.Funding)
 		}
 	}
-	return list
 }
 
 func (c *Channel) candidate(id chainhash.Hash) *candidate {
@@ -118,6 +100,7 @@ func (c *Channel) candidate(id chainhash.Hash) *candidate {
 func (c *Channel) addCandidate(k *candidate) {
 	k.made, k.Height = c.env.Now, c.env.Height
 	c.Candidates = append(c.Candidates, k)
+	c.commits.AddCandidate(&k.Funding)
 	c.changed()
 }
 
@@ -128,12 +111,11 @@ func (c *Channel) drop(match func(*candidate) bool) {
 			return false
 		}
 		id := k.OutPoint.Hash
-		c.sigs = slices.DeleteFunc(c.sigs, func(s fundingSigs) bool { return s.TxID == id })
+		c.commits.Drop(&k.Funding)
 		if c.LockGot == id {
 			c.LockGot = chainhash.Hash{}
 		}
 		c.withhold(id)
-		c.unsaved.sigs = true
 		c.changed()
 		return true
 	})
@@ -182,6 +164,7 @@ func (c *Channel) announceFates() {
 	for _, k := range c.Candidates {
 		if k.Standard == nil && !k.DeadSent && c.final(c.env.Ledger.Fate(k.OutPoint.Hash).ConflictAt) {
 			k.DeadSent = true
+			c.commits.Waive(&k.Funding)
 			c.changed()
 			c.send(&lnwire.CandidateDead{On: c.on(), TxID: k.OutPoint.Hash})
 		}
@@ -260,12 +243,9 @@ func (c *Channel) adopt(k *candidate) {
 		old.Stake.LocalDelta -= moved.LocalDelta
 		old.Stake.RemoteDelta -= moved.RemoteDelta
 	}
-	c.Ours += moved.LocalDelta.Msat()
-	c.Theirs += moved.RemoteDelta.Msat()
-	k.Stake.LocalDelta, k.Stake.RemoteDelta = 0, 0
+	c.commits.Lock(&k.Funding)
 	c.Funding, c.Candidates = &k.funding, nil
 	c.LockSent, c.LockGot = chainhash.Hash{}, chainhash.Hash{}
-	c.unsaved.round, c.unsaved.sigs = true, true
 	c.changed()
 
 	if c.Part != nil {

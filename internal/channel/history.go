@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
@@ -19,14 +20,37 @@ func historyKey(alias ln.ShortID, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(aliasKey(historyPrefix, alias), number)
 }
 
+// pastHTLC is what punishing a revoked commitment needs to know of an HTLC that it may hold. The
+// amount is in the commitment itself.
+type pastHTLC struct {
+	Hash   ln.Hash
+	Expiry uint32
+	Since  uint64
+}
+
+func (h *pastHTLC) Walk(w *codec.Walker) {
+	w.Array(h.Hash[:])
+	codec.Number(w, &h.Expiry)
+	codec.Number(w, &h.Since)
+}
+
+// remember keeps an HTLC that has left the peer's commitments, for punishing those that held it.
+func (c *Channel) remember(h *commitments.HTLC) {
+	if c.Remote.Trims(h.Amount) {
+		return
+	}
+	direction := byte(0)
+	if h.Incoming {
+		direction = 1
+	}
+	key := binary.BigEndian.AppendUint64(c.prefix(historyPrefix), c.commits.AckedNumber())
+	c.env.past = pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since()}
+	c.env.Store.Put(binary.AppendUvarint(append(key, direction), h.ID), c.env.record.Flatten(&c.env.past))
+}
+
 // past lists the finished HTLCs that the peer's commitment with that number may have held.
 func (c *Channel) past(number uint64) iter.Seq[onchain.PastHTLC] {
 	return func(yield func(onchain.PastHTLC) bool) {
-		for _, h := range c.unsaved.retired {
-			if !yield(onchain.PastHTLC{Offered: !h.Incoming, Hash: h.Hash, Expiry: h.Expiry}) {
-				return
-			}
-		}
 		from := historyKey(c.Alias, number)
 		c.env.Store.Scan(aliasKey(historyPrefix, c.Alias), from, func(key, value []byte) bool {
 			h := codec.Stored[pastHTLC](value)

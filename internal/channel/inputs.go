@@ -18,7 +18,7 @@ import (
 // signable reports whether input signatures for k may be made or accepted: only while we hold the
 // peer's signature on our current commitment for it.
 func (c *Channel) signable(k *candidate) bool {
-	return k != nil && k.Sent && k.Got && !k.DeadSent && c.sigsOn(&k.funding) != nil
+	return k != nil && k.Sent && k.Got && !k.DeadSent && c.commits.SigsOn(&k.Funding) != nil
 }
 
 // signInputs signs the channel's funding, at input shared of k's transaction, and our coins.

@@ -15,12 +15,10 @@ func (c *Channel) Commitments() *op.Commitments {
 
 func (c *Channel) commitments() *op.Commitments {
 	list := &op.Commitments{Channel: *c.View()}
-	fundings := c.fundings(func(k *candidate) bool { return c.sigsOn(&k.funding) != nil })
-	c.derivePoints()
-	t, on := c.template(true, c.Held, fundings)
-	for i, f := range fundings {
-		tx, toLocal := t.Signed(c.env.Curve, on[i], c.fundingKey(f), c.sigsOn(f).Commit)
-		list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.output(), Tx: tx, ToLocal: toLocal})
+	for _, f := range c.lineage()[len(c.Retired):] {
+		if tx, toLocal := c.commits.Signed(&f.Funding); tx != nil {
+			list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.output(), Tx: tx, ToLocal: toLocal})
+		}
 	}
 	return list
 }

@@ -29,15 +29,8 @@ const (
 	forgetAfter = 2016
 )
 
-// Fees and dust.
-const (
-	// An anchor commitment needs only to get into mempools, since its child pays for the rest.
-	maxCommitRate ln.FeeRate = 2500
-	// maxDustExposure caps what HTLCs without an output could burn as fees.
-	maxDustExposure ln.Msat = 100_000_000
-	// maxFeeUpdates bounds those that are not yet irrevocable.
-	maxFeeUpdates = 32
-)
+// An anchor commitment needs only to get into mempools, since its child pays for the rest.
+const maxCommitRate ln.FeeRate = 2500
 
 // Splices.
 const (
@@ -60,3 +53,13 @@ const (
 	// keepRetired is how many blocks a replaced funding is remembered for, in case of a deep reorg.
 	keepRetired = 100
 )
+
+// acceptedHTLCs is our limit for a channel that we open. Without a shared fee we keep the fee for every
+// HTLC that the peer could add, so it is about what our reserve can pay for.
+func acceptedHTLCs(capacity ln.Sat, sharesFee bool) uint16 {
+	const least, capacityForEach = 30, 4000
+	if sharesFee {
+		return maxHTLCs
+	}
+	return uint16(min(max(capacity/capacityForEach, least), maxHTLCs))
+}

@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
@@ -31,19 +30,13 @@ func (t *traffic) steady() bool { return t.last.Sub(t.first) >= steadyAfter }
 
 func (c *Channel) mayLinger() bool {
 	s := c.session
-	return s.traffic.steady() && c.env.Now.Sub(s.traffic.last).Abs() < lingerFor && !s.pause.on() && !c.Closing.Wanted && len(c.Fees) == 0
+	return s.traffic.steady() && c.env.Now.Sub(s.traffic.last).Abs() < lingerFor && !s.pause.on() && !c.Closing.Wanted
 }
 
 // lingersUntil returns the time for which a signature that could be sent is held back, or the zero time.
 func (c *Channel) lingersUntil() (at time.Time) {
-	if !c.canSign() || !c.mayLinger() {
-		return at
-	}
-	next, last := c.nextSigned(), c.Acked.Cut
 	// The peer's own updates never wait, since it may need them committed before it can pause.
-	if next.Peer != last.Peer || slices.ContainsFunc(c.htlcs, func(h *htlc) bool {
-		return h.addedBy(next) && !h.addedBy(last) || h.removedBy(next) && !h.removedBy(last) && h.Removal.Outcome.Preimage == nil
-	}) {
+	if !c.commits.CanSign() || !c.mayLinger() || !c.commits.OnlyProofsWait() {
 		return at
 	}
 	return c.session.traffic.last.Add(lingerFor)
@@ -51,7 +44,7 @@ func (c *Channel) lingersUntil() (at time.Time) {
 
 // lingering is what we have been paid and, while we linger, cannot spend yet.
 func (c *Channel) lingering() (sum ln.Msat) {
-	for _, h := range c.htlcs {
+	for _, h := range c.commits.HTLCs() {
 		if h.Incoming && h.Preimage != nil && c.session.traffic.steady() {
 			sum += h.Amount
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
@@ -103,7 +104,7 @@ func (c *Channel) plan() *negotiation {
 func (c *Channel) contribute(n *negotiation, r *request, common ln.Weight) error {
 	share, err := c.share(r, n.rate, common)
 	if err == nil {
-		err = c.checkOwnDelta(share.Delta, c.view(c.Next), false)
+		err = c.checkOwnDelta(share.Delta, c.commits.Newest(), false)
 		if err != nil && r != nil && c.couldAfford(r.Amount, share.Fee, false) == nil {
 			err = fmt.Errorf("%w for the payments in flight: %w", errPassing, err)
 		}
@@ -117,12 +118,12 @@ func (c *Channel) contribute(n *negotiation, r *request, common ln.Weight) error
 }
 
 // checkOwnDelta allows for other nodes, which want the reserve even of a side that adds money.
-func (c *Channel) checkOwnDelta(delta ln.Sat, v view, inSettlement bool) error {
+func (c *Channel) checkOwnDelta(delta ln.Sat, v commitments.View, inSettlement bool) error {
 	s := c.ownStake(delta, inSettlement)
-	if delta > 0 && !inSettlement && c.peerMovesReserves() && v.ours.Sat()+delta < s.LocalReserve {
+	if delta > 0 && !inSettlement && c.peerMovesReserves() && v.Ours.Sat()+delta < s.LocalReserve {
 		return fmt.Errorf("our balance would still be below its reserve of %d sat", s.LocalReserve)
 	}
-	return c.checkStake(s, v)
+	return c.commits.CheckStakeIn(v, s)
 }
 
 // ownStake is that of a splice to which the peer adds nothing.
@@ -171,7 +172,7 @@ func (c *Channel) advanceStandard() (wake time.Time) {
 		c.beginTry()
 	}
 	c.sendStfu()
-	if p := &s.pause; p.ours && p.quiet && p.peerQuiet && c.settled() && c.unfinished() == nil {
+	if p := &s.pause; p.ours && p.quiet && p.peerQuiet && c.commits.Settled() && c.unfinished() == nil {
 		if s.negotiation = c.plan(); s.negotiation != nil {
 			c.propose(s.negotiation)
 		} else {
@@ -199,7 +200,7 @@ func (c *Channel) beginTry() {
 // nextFunding returns our half of the new funding. Replacements keep the first candidate's keys.
 func (c *Channel) nextFunding() funding {
 	if last := c.lastStandard(); last != nil {
-		return funding{KeyIndex: last.KeyIndex, LocalKey: last.LocalKey, RemoteKey: last.RemoteKey, Since: last.Since}
+		return funding{Funding: commitments.Funding{KeyIndex: last.KeyIndex, LocalKey: last.LocalKey, RemoteKey: last.RemoteKey}, Since: last.Since}
 	}
 	return c.newFunding()
 }
@@ -266,7 +267,7 @@ func (c *Channel) receiveStandard(m lnwire.Message) error {
 func (c *Channel) receiveProposal(n *negotiation, delta ln.Sat, key *curve.Point) error {
 	s := c.session
 	c.sendStfu()
-	if p := s.pause; !p.quiet || !p.peerQuiet || p.ours || s.attempt != nil || s.negotiation != nil || !c.settled() {
+	if p := s.pause; !p.quiet || !p.peerQuiet || p.ours || s.attempt != nil || s.negotiation != nil || !c.commits.Settled() {
 		return errors.New("a splice was proposed on a channel that is not quiet for it")
 	}
 	if err := c.consider(n, key == nil); err != nil {
@@ -315,7 +316,7 @@ func (c *Channel) beginTurns(delta ln.Sat, key *curve.Point) error {
 		}
 	}
 	f.Stake, f.Capacity = c.standardStake(n.share.Delta, delta), c.Funding.Capacity+n.share.Delta+delta
-	if err := cmp.Or(c.checkStake(f.Stake, c.view(c.Next)), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
+	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
 		return err
 	}
 	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.output())

@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/letters"
@@ -37,17 +38,18 @@ type opening struct {
 	GivenUp string
 }
 
-func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat) *Channel {
+func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
 	c := &Channel{env: env, session: &session{conn: conn, live: true}}
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth}
 	c.noteFeatures(conn.Init)
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.PaymentKey = env.PaymentKeys.draw(env)
-	c.Funding = new(c.newFunding())
+	c.Funding = &funding{}
+	c.commits.Open(&c.Terms, (*host)(c), &c.Funding.Funding, ours, rate)
+	*c.Funding = c.newFunding()
 	c.Funding.Capacity = capacity
-	c.derivePoints()
-	c.Local = side{
+	c.Local = commitments.Side{
 		Party:       commit.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
 		MaxInFlight: math.MaxUint64, MaxHTLCs: maxHTLCs, MinHTLC: 1,
 	}
@@ -57,12 +59,13 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 
 func (c *Channel) terms(kind lnwire.Features) (lnwire.ChannelTerms, lnwire.ChannelKeys) {
 	l := &c.Local
+	first, _ := c.commits.LocalPoints()
 	return lnwire.ChannelTerms{
 			DustLimit: l.DustLimit, MaxInFlight: l.MaxInFlight, Reserve: c.Remote.Reserve, HTLCMinimum: l.MinHTLC,
 			ToSelfDelay: c.Remote.Delay, MaxAcceptedHTLCs: l.MaxHTLCs, UpfrontShutdown: &[]byte{}, ChannelType: &kind,
 		}, lnwire.ChannelKeys{
 			FundingKey: c.Funding.LocalKey, RevocationBasepoint: l.Revocation, PaymentBasepoint: l.Payment,
-			DelayedBasepoint: l.Delayed, HTLCBasepoint: l.HTLC, FirstPoint: c.Held.Point,
+			DelayedBasepoint: l.Delayed, HTLCBasepoint: l.HTLC, FirstPoint: first,
 		}
 }
 
@@ -101,7 +104,8 @@ func (c *Channel) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 	r.DustLimit, r.MaxInFlight, r.MaxHTLCs, r.MinHTLC = t.DustLimit, t.MaxInFlight, t.MaxAcceptedHTLCs, t.HTLCMinimum
 	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
 	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
-	c.Acked.Point, c.Opening.Aliased = k.FirstPoint, t.ChannelType.Has(lnwire.ScidAlias)
+	c.commits.SetFirstPoint(k.FirstPoint)
+	c.Opening.Aliased = t.ChannelType.Has(lnwire.ScidAlias)
 	return nil
 }
 
@@ -131,10 +135,9 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	case n.Capacity >= smallChannel && !conn.Init.Has(lnwire.LargeChannels):
 		return nil, fmt.Errorf("the peer takes no channel of %d sat or more", smallChannel)
 	}
-	c := newChannel(env, conn, n.Peer, alias, n.Capacity)
+	c := newChannel(env, conn, n.Peer, alias, n.Capacity, n.Capacity.Msat()-n.Push, rate)
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
-	c.Ours, c.Theirs, c.Rate = n.Capacity.Msat()-n.Push, n.Push, rate
 	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, c.SharesFee)
 	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate}
 	m.ChannelTerms, m.ChannelKeys = c.terms(channelType(conn.Init))
@@ -159,12 +162,11 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	if err := env.Accept.checkOpen(peer, m.Funding); err != nil {
 		return nil, err
 	}
-	c := newChannel(env, conn, peer, alias, m.Funding)
+	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
 	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return nil, err
 	}
 	c.ID, c.Opening.TempID, c.Stage = m.ID, m.ID, accepted
-	c.Ours, c.Theirs, c.Rate = m.Push, m.Funding.Msat()-m.Push, m.FeeRate
 	answer := &lnwire.AcceptChannel{On: c.on(), MinimumDepth: c.Opening.Depth}
 	answer.ChannelTerms, answer.ChannelKeys = c.terms(*m.ChannelType)
 	c.send(answer)
@@ -228,7 +230,7 @@ func (c *Channel) Fund(at wire.OutPoint) {
 		return
 	}
 	c.fundAt(at)
-	c.send(&lnwire.FundingCreated{On: c.on(), TxID: at.Hash, Index: uint16(at.Index), Signature: c.signRemote(c.Acked, c.Funding)[0].Commit})
+	c.send(&lnwire.FundingCreated{On: c.on(), TxID: at.Hash, Index: uint16(at.Index), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
 	c.ID, c.Stage = ln.NewChannelID(at), created
 }
 
@@ -238,16 +240,16 @@ func (c *Channel) receiveFundingCreated(m *lnwire.FundingCreated) error {
 		return err
 	}
 	c.ID = ln.NewChannelID(c.Funding.OutPoint)
-	c.send(&lnwire.FundingSigned{On: c.on(), Signature: c.signRemote(c.Acked, c.Funding)[0].Commit})
+	c.send(&lnwire.FundingSigned{On: c.on(), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
 	return nil
 }
 
 // begin takes the signature on our first commitment. From then on the channel is stored.
 func (c *Channel) begin(sig curve.Signature) error {
-	if err := c.verifyFirst(c.Funding, sig, nil); err != nil {
+	if err := c.commits.AcceptFirst(&c.Funding.Funding, commit.Sigs{Commit: sig}); err != nil {
 		return err
 	}
-	c.Stage, c.unsaved.round = confirming, true
+	c.Stage = confirming
 	c.changed()
 	return nil
 }
@@ -297,7 +299,8 @@ func (c *Channel) advanceOpening() {
 }
 
 func (c *Channel) sendReady() {
-	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: c.NextLocalPoint, Alias: new(c.Alias), Estimate: c.tellEstimate()})
+	_, next := c.commits.LocalPoints()
+	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: next, Alias: new(c.Alias), Estimate: c.tellEstimate()})
 }
 
 func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
@@ -311,7 +314,8 @@ func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
 		c.Hint.Channel = *m.Alias
 	}
 	c.receiveEstimate(m.Estimate)
-	c.Opening.ReadyGot, c.NextRemotePoint, c.unsaved.round = true, m.NextPoint, true
+	c.Opening.ReadyGot = true
+	c.commits.SetSecondPoint(m.NextPoint)
 	c.changed()
 	c.activate()
 	return nil

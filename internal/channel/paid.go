@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -22,11 +23,11 @@ type telling struct {
 
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
 func (c *Channel) tellPaid() {
-	if len(c.htlcs) == 0 && !c.telling.asked {
+	if len(c.commits.HTLCs()) == 0 && !c.telling.asked {
 		return
 	}
 	m := &lnwire.PaidHTLCs{On: c.on(), Reply: c.telling.asked}
-	for _, h := range c.htlcs {
+	for _, h := range c.commits.HTLCs() {
 		if preimage := c.proof(h); preimage != nil {
 			m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{Offered: !h.Incoming, ID: h.ID, Preimage: *preimage})
 		}
@@ -39,12 +40,12 @@ func (c *Channel) tellPaid() {
 
 // proof returns the preimage to show for an HTLC, or nil. If an invoice's money may never reach us, its
 // payer is better refunded than given a proof of payment, unless another part gives it one anyway.
-func (c *Channel) proof(h *htlc) *ln.Preimage {
-	if !h.Incoming || h.Removal == nil {
+func (c *Channel) proof(h *commitments.HTLC) *ln.Preimage {
+	if !h.Incoming || h.Outcome() == nil {
 		return h.Preimage
 	}
-	o := h.Removal.Outcome
-	if o.Invoiced && !o.Split && (h.Preimage == nil || c.isDust(h.Amount) || c.Closing.Behind) {
+	o := h.Outcome()
+	if o.Invoiced && !o.Split && (h.Preimage == nil || c.IsDust(h.Amount) || c.Closing.Behind) {
 		return nil
 	}
 	return o.Preimage

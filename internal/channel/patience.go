@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	htlcpkg "harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/htlc"
 )
 
 // Two things make a channel wait for its peer before it goes on chain. After any gap in running, the peer
@@ -76,7 +77,7 @@ func (env *Env) Pass(height int32, news bool) {
 
 // Reconsider does what was put off for a Hearing, and reports whether the channel must be advanced.
 func (c *Channel) Reconsider() (touched bool) {
-	if c.Stage == active && len(c.htlcs) > 0 {
+	if c.Stage == active && len(c.commits.HTLCs()) > 0 {
 		c.checkExpiries()
 		return true
 	}
@@ -106,12 +107,12 @@ func (c *Channel) justResumed() bool {
 }
 
 // leeway returns the blocks from the start of the Hearing until an overdue HTLC costs us money.
-func (c *Channel) leeway(h *htlc) int64 {
+func (c *Channel) leeway(h *commitments.HTLC) int64 {
 	left := int64(h.Expiry) - int64(c.env.Hearing.height)
 	switch {
 	case h.Incoming:
 		return left
-	case !htlcpkg.IsForward(h.Origin):
+	case !htlc.IsForward(h.Origin):
 		return ample
 	}
 	// The close and the timeout must be mined before the incoming side expires.
@@ -122,7 +123,7 @@ func (c *Channel) leeway(h *htlc) int64 {
 // urgent reports whether an HTLC is worth the risk of publishing a state that the peer has not
 // confirmed. A payment of our own loses nothing by waiting. A deadline that has passed is just what
 // an old disk would show, so it calls for no haste either.
-func (c *Channel) urgent(h *htlc) bool {
+func (c *Channel) urgent(h *commitments.HTLC) bool {
 	// An HTLC that looks urgent in the middle of a catch-up may have expired long ago.
 	switch left := int64(h.Expiry) - int64(max(c.env.Height, c.env.Tip)); {
 	case !c.overdue(h) || c.env.watched < askBriefly:
@@ -130,7 +131,7 @@ func (c *Channel) urgent(h *htlc) bool {
 	case h.Incoming:
 		return left > 0
 	default:
-		return htlcpkg.IsForward(h.Origin) && (left > -int64(c.env.Policy.ExpiryDelta) || c.env.watched >= askPatience)
+		return htlc.IsForward(h.Origin) && (left > -int64(c.env.Policy.ExpiryDelta) || c.env.watched >= askPatience)
 	}
 }
 
@@ -152,5 +153,5 @@ func (c *Channel) askedEnough() bool {
 	if c.env.Height >= max(c.Closing.AskUntil, c.env.Tip) {
 		return true
 	}
-	return slices.ContainsFunc(c.htlcs, func(h *htlc) bool { return c.urgent(h) && !c.hearsFirst(c.leeway(h)) })
+	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return c.urgent(h) && !c.hearsFirst(c.leeway(h)) })
 }

@@ -95,7 +95,7 @@ func (c *Channel) receiveStfu(m *lnwire.Stfu) error {
 // sendStfu goes quiet as BOLT 2 does: only once our updates are in both commitments. We must also have
 // signed for the peer's, or Core Lightning hangs up.
 func (c *Channel) sendStfu() {
-	if p := &c.session.pause; p.on() && !p.quiet && c.Held.Cut.Own == c.Next.Own && c.latest().Cut.Peer >= c.Held.Cut.Peer {
+	if p := &c.session.pause; p.on() && !p.quiet && c.commits.OwnCommitted() {
 		p.quiet = true
 		c.send(&lnwire.Stfu{On: c.on(), Initiator: p.ours})
 	}

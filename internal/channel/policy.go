@@ -20,10 +20,10 @@ func (c *Channel) announcePolicy() {
 	most := ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
 	terms := Terms{Policy: c.env.Policy, Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
 	if c.Told.Terms != terms {
-		c.Told, s.told = told{Terms: terms, Round: c.latest().Number}, false
+		c.Told, s.told = told{Terms: terms, Round: c.commits.RemoteNumber()}, false
 		c.changed()
 	}
-	if !s.told && c.Acked.Number <= c.Told.Round {
+	if !s.told && c.commits.AckedNumber() <= c.Told.Round {
 		s.told = true
 		c.send(ChannelUpdate(c.env.Curve, c.env.Ring, c.env.Chain, c.Hint.Channel, c.Peer, terms, c.env.Now))
 	}

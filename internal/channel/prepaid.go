@@ -3,6 +3,7 @@ package channel
 import (
 	"errors"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -24,15 +25,15 @@ const (
 )
 
 // claimFees chooses the fees for an HTLC that we are about to offer.
-func (c *Channel) claimFees(amount ln.Msat) (fees lnwire.ClaimFees) {
+func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 	told := c.session.estimates
 	if told.theirs != 0 {
-		modest := max(minClaimRate, 3*c.peerEstimate()/2, c.Rate)
+		modest := max(minClaimRate, 3*c.peerEstimate()/2, c.commits.Rate())
 		own := min(claimMargin*c.env.market(), 5*max(c.peerEstimate(), maxCommitRate)) // within its maxPeerRate
 		fees.Success = claimFee(&c.Remote.Party, amount, max(own.Fee(commit.SuccessWeight), modestFee(modest, commit.SuccessWeight, amount)))
 	}
 	// A timeout of our own has no deadline, so it can wait until our balance is out of the channel and pay from that.
-	if told.ours != 0 && c.session.conn.Init.Has(lnwire.PrepaidClaims) && (amount >= largeSum || c.room(c.Rate).send-amount < largeSum) {
+	if told.ours != 0 && c.session.conn.Init.Has(lnwire.PrepaidClaims) && (amount >= largeSum || spendable-amount < largeSum) {
 		rate := max(claimMargin*c.env.market(), minClaimRate)
 		fees.Timeout = claimFee(&c.Local.Party, amount, min(rate.Fee(commit.TimeoutWeight), maxTimeoutFee(amount)))
 	}
@@ -69,30 +70,22 @@ func (c *Channel) checkClaimFees(m *lnwire.UpdateAddHTLC) error {
 	return nil
 }
 
-// feeOn returns the fee of the HTLC's prepaid transaction on our commitment, or on the peer's.
-func (h *htlc) feeOn(local bool) ln.Sat {
-	if h.Incoming == local {
-		return ln.Sat(h.Fees.Success)
-	}
-	return ln.Sat(h.Fees.Timeout)
-}
-
 // unenforceable reports whether an incoming HTLC's preimage must stay secret, because its offerer could take
 // that and then keep the money. A peer that has never offered prepaid transactions is trusted as before.
-func (c *Channel) unenforceable(h *htlc) bool {
+func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 	if !c.Prepays || !c.env.unreserved() || c.Local.Trims(h.Amount) {
 		return false
 	}
-	market, fee := c.env.market(), h.feeOn(true)
+	market, fee := c.env.market(), h.FeeOn(true)
 	switch {
 	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, commit.SuccessWeight, h.Amount))):
 		return true
-	case fee > max(c.env.maxPeerRate(), c.Rate).Fee(commit.SuccessWeight):
+	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(commit.SuccessWeight):
 		return true
-	case !c.Opener && c.rateAt(c.Held.Cut) < min(market, 2*selfPaidCap(c.leastCapacity())/3):
+	case !c.Opener && c.commits.HeldRate() < min(market, 2*selfPaidCap(c.leastCapacity())/3):
 		return true
 	}
-	return c.underpaid(h) && c.underpaidSum(h) > maxDustExposure
+	return c.underpaid(h) && c.underpaidSum(h) > commitments.MaxDustExposure
 }
 
 func (c *Channel) leastCapacity() ln.Sat {
@@ -104,15 +97,15 @@ func (c *Channel) leastCapacity() ln.Sat {
 }
 
 // underpaid reports whether a coin could claim an incoming HTLC at the market's rate, and its own fee cannot.
-func (c *Channel) underpaid(h *htlc) bool {
+func (c *Channel) underpaid(h *commitments.HTLC) bool {
 	needed := c.env.market().Fee(commit.SuccessWeight)
-	return h.Incoming && h.feeOn(true) < needed && needed <= maxClaimFee(&c.Local.Party, h.Amount)
+	return h.Incoming && h.FeeOn(true) < needed && needed <= maxClaimFee(&c.Local.Party, h.Amount)
 }
 
 // underpaidSum adds up the underpaid HTLCs as far as last. Like dust, they are taken on trust up to a limit.
-func (c *Channel) underpaidSum(last *htlc) (sum ln.Msat) {
-	for _, h := range c.htlcs {
-		if c.underpaid(h) && h.ID <= last.ID && (h.Removal == nil || h.Preimage != nil) {
+func (c *Channel) underpaidSum(last *commitments.HTLC) (sum ln.Msat) {
+	for _, h := range c.commits.HTLCs() {
+		if c.underpaid(h) && h.ID <= last.ID && (h.Outcome() == nil || h.Preimage != nil) {
 			sum += h.Amount
 		}
 	}

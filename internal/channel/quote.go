@@ -124,14 +124,7 @@ func (c *Channel) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Err
 // couldAfford is the check on our balance that a splice must pass, at the best that the payments in
 // flight can turn out: those that are not yet paid come back.
 func (c *Channel) couldAfford(amount, fee ln.Sat, inSettlement bool) error {
-	best := view{ours: c.Ours, theirs: c.Theirs, rate: c.Rate}
-	for _, h := range c.htlcs {
-		if h.Preimage != nil && h.Incoming {
-			best.ours += h.Amount
-		} else if h.Preimage != nil {
-			best.ours -= h.Amount
-		}
-	}
+	best := c.commits.Paid()
 	if amount > 0 {
 		return c.checkOwnDelta(amount, best, inSettlement)
 	}

@@ -17,7 +17,9 @@ import (
 // the snapshot has found, and ends like any other close.
 func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c := &Channel{env: env}
-	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &funding{OutPoint: s.Found.Funding}
+	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &funding{}
+	c.Funding.OutPoint = s.Found.Funding
+	c.restoreFundings()
 	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
 	c.changed()
 	c.startClosing(s)

@@ -35,7 +35,7 @@ func (c *Channel) greet(conn *Conn) {
 	if c.Opening.GivenUp != "" {
 		return // Core Lightning hangs up on a channel that it does not know, so it could never stay connected
 	}
-	c.session = &session{conn: conn, owed: c.latest().Number}
+	c.session = &session{conn: conn, owed: c.commits.RemoteNumber()}
 	c.noteFeatures(conn.Init)
 	m := c.numbers()
 	m.Estimate = c.tellEstimate()
@@ -59,11 +59,11 @@ func (c *Channel) greet(conn *Conn) {
 
 // numbers returns the part of channel_reestablish that compares histories.
 func (c *Channel) numbers() *lnwire.ChannelReestablish {
-	c.derivePoints()
-	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.Held.Number + 1, NextRevocation: c.Acked.Number, MyCurrentPoint: c.Held.Point}
-	m.Awaiting = c.Settles && c.Signed != nil
-	if c.Acked.Number > 0 {
-		m.YourLastSecret, _ = c.revocations.Secret(c.Acked.Number - 1)
+	point, _ := c.commits.LocalPoints()
+	m := &lnwire.ChannelReestablish{On: c.on(), NextCommitment: c.commits.LocalNumber() + 1, NextRevocation: c.commits.AckedNumber(), MyCurrentPoint: point}
+	m.Awaiting = c.Settles && c.commits.AwaitsRevocation()
+	if c.commits.AckedNumber() > 0 {
+		m.YourLastSecret, _ = c.commits.Revocations().Secret(c.commits.AckedNumber() - 1)
 	}
 	return m
 }
@@ -83,7 +83,7 @@ func (c *Channel) Disconnect() {
 // forgetSession drops what does not outlive a connection. A restart does the same, so the two need
 // no separate thought.
 func (c *Channel) forgetSession() {
-	c.rewind()
+	c.commits.Rewind()
 	c.drop(func(k *candidate) bool { return k.Standard == nil && !k.Signed && !k.Asked })
 	for _, k := range c.Candidates {
 		k.attempt = 0
@@ -109,22 +109,22 @@ var errWrongSecret = errors.New("channel_reestablish has the wrong per-commitmen
 func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	var secret curve.Scalar
 	if n := m.NextRevocation; n > 0 && n <= commit.MaxNumber {
-		secret = c.secret(n - 1)
+		secret = c.commits.Secret(n - 1)
 	}
-	least := c.Acked.Number + 1
-	if m.NextFunding != nil && c.Acked.Number > 0 {
+	least := c.commits.AckedNumber() + 1
+	if m.NextFunding != nil && c.commits.AckedNumber() > 0 {
 		least-- // how early drafts of splicing asked for the splice's commitment_signed
 	}
 	switch {
 	case m.YourLastSecret != secret || m.NextRevocation > commit.MaxNumber:
 		return errWrongSecret
-	case m.NextRevocation > c.Held.Number:
+	case m.NextRevocation > c.commits.LocalNumber():
 		return errBehind
-	case m.NextCommitment > c.latest().Number+1:
+	case m.NextCommitment > c.commits.RemoteNumber()+1:
 		return errUnsigned
-	case c.Stage == onChain && m.Awaiting && m.NextRevocation == c.Held.Number:
+	case c.Stage == onChain && m.Awaiting && m.NextRevocation == c.commits.LocalNumber():
 		return errUnsigned // a state that we have lost may have taken its commitment, and sent our secret
-	case m.NextRevocation+1 < c.Held.Number || m.NextCommitment < least:
+	case m.NextRevocation+1 < c.commits.LocalNumber() || m.NextCommitment < least:
 		return errors.New("the peer's state is older than ours")
 	}
 	return nil
@@ -147,7 +147,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		c.dispute.at = c.env.Now
 	}
 	c.memberHeard()
-	if c.Opening.ReadySent && c.Held.Number == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
+	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
 		c.sendReady()
 	}
 	if c.Stage == active {
@@ -162,15 +162,14 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	c.bury()
 
-	revoke := m.NextRevocation < c.Held.Number
-	if revoke && !c.RevokedLast {
+	revoke := m.NextRevocation < c.commits.LocalNumber()
+	if revoke && !c.commits.RevokedLast() {
 		c.sendRevocation()
 	}
-	if c.Signed != nil && m.NextCommitment <= c.Signed.Number {
-		c.send(c.ownUpdates(c.Acked.Cut.Own, c.Signed.Cut.Own)...)
-		c.sendSigned()
+	if c.commits.AwaitsRevocation() && m.NextCommitment <= c.commits.RemoteNumber() {
+		c.repeatSigned()
 	}
-	if revoke && c.RevokedLast {
+	if revoke && c.commits.RevokedLast() {
 		c.sendRevocation()
 	}
 	return nil
@@ -198,7 +197,7 @@ func (c *Channel) reconcile(m *lnwire.ChannelReestablish) {
 
 // noteSynced notices when the last connection's unfinished business is done.
 func (c *Channel) noteSynced() {
-	if s := c.session; s != nil && !s.synced && c.Acked.Number >= s.owed && c.unfinished() == nil {
+	if s := c.session; s != nil && !s.synced && c.commits.AckedNumber() >= s.owed && c.unfinished() == nil {
 		s.synced, c.unsaved.view = true, true
 	}
 }

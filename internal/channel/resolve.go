@@ -46,20 +46,19 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 		}
 	}
 	for _, o := range r.Outcomes {
-		if h := c.find(false, o.ID); h != nil && o.Preimage != nil {
+		if h := c.commits.Find(false, o.ID); h != nil && o.Preimage != nil {
 			h.Preimage = o.Preimage
-			c.touch(h)
 		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: c.outcome(o)})
 	}
 	for _, id := range r.Lapsed {
-		c.lapse(c.find(true, id))
+		c.lapse(c.commits.Find(true, id))
 	}
 	for _, id := range r.Regained {
-		c.regain(c.find(true, id))
+		c.regain(c.commits.Find(true, id))
 	}
 	for _, id := range r.Unclaimable {
-		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.find(true, id).Hash})
+		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
 	c.tellPaid()
 	if r.Release {
@@ -176,16 +175,16 @@ func (c *Channel) recovering() ln.Sat {
 	case !c.Closing.Forced && c.Closing.TxID != (chainhash.Hash{}):
 		return 0 // the wallet shows the closing transaction
 	}
-	v := c.view(c.Next)
-	for _, h := range v.htlcs {
+	v := c.commits.Newest()
+	for h := range c.commits.InFlight() {
 		if h.Incoming == (h.Preimage != nil) {
-			v.ours += h.Amount
+			v.Ours += h.Amount
 		}
 	}
 	if k := c.likeliest(); k != nil && k.Signed {
-		v.ours += k.Stake.LocalDelta.Msat()
+		v.Ours += k.Stake.LocalDelta.Msat()
 	}
-	return v.ours.Sat()
+	return v.Ours.Sat()
 }
 
 // alarm says what about the channel needs the operator's attention, or returns "".
@@ -199,7 +198,7 @@ func (c *Channel) alarm() string {
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
 		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
-	case c.Stage == active && c.unsure && slices.ContainsFunc(c.htlcs, c.overdue):
+	case c.Stage == active && c.unsure && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
 	return cmp.Or(c.disputeAlarm(), c.stuck())

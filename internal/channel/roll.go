@@ -114,7 +114,7 @@ func (c *Channel) answerRoll() {
 		remote := p.Stake.RemoteDelta
 		p.Stake = c.ownStake(share.Delta, true)
 		p.Stake.RemoteDelta = remote
-		err = c.checkStake(p.Stake, c.view(c.Next))
+		err = c.commits.CheckStake(p.Stake)
 	}
 	if err != nil {
 		c.cannotPlan(r, err)
@@ -212,7 +212,7 @@ func (c *Channel) takeAnswer(m *lnwire.RollAnswer) (err error) {
 	}
 	p.Member, p.RemoteKey, p.Stake.RemoteDelta = share, m.FundingKey, m.Delta
 	// The member's reserve is checked once the channel has drained, when both see the same balance.
-	if c.Theirs+m.Delta.Msat()+c.room(c.Rate).inFlight < 0 || m.Delta > ln.MaxMoney-c.Funding.Capacity {
+	if c.commits.Folded().Theirs+m.Delta.Msat()+c.room(c.commits.Rate()).InFlight < 0 || m.Delta > ln.MaxMoney-c.Funding.Capacity {
 		return errors.New("it takes out more than it has")
 	}
 	return c.env.Accept.checkSize(c.Funding.Capacity+p.Stake.LocalDelta+m.Delta, m.Delta)

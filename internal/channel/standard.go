@@ -44,7 +44,7 @@ func (c *Channel) signSplice(n *negotiation) error {
 	if err != nil {
 		return err
 	}
-	k := &candidate{funding: n.funding, Sent: true, Request: n.request, Fee: n.share.Fee, Standard: &standard{Result: *result, Coins: n.share.Coins}}
+	k := &candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee, Standard: &standard{Result: *result, Coins: n.share.Coins}}
 	k.OutPoint = wire.OutPoint{Hash: c.env.Ledger.Watch(tx), Index: result.FundingIndex}
 	if c.candidate(k.OutPoint.Hash) != nil {
 		return errors.New("that transaction is a candidate already")
@@ -56,7 +56,7 @@ func (c *Channel) signSplice(n *negotiation) error {
 }
 
 func (c *Channel) sendSpliceSignature(k *candidate) {
-	c.send(c.signedMessage(&k.funding, c.signRemote(c.Acked, &k.funding)[0]))
+	c.send(c.signedMessage(k.OutPoint.Hash, c.commits.SignFirst(&k.Funding)))
 }
 
 func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigned) error {
@@ -67,11 +67,10 @@ func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigne
 		c.abortUnsigned(k, overtaken)
 		return nil
 	}
-	if err := c.verifyFirst(&k.funding, m.Signature, m.HTLCSignatures); err != nil {
+	if err := c.commits.AcceptFirst(&k.Funding, commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
 		c.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
 		return nil //nolint:nilerr // the abort answers it, and the connection stays
 	}
-	k.Got = true
 	c.changed()
 	if k.Standard.SignFirst {
 		c.sendTxSignatures(k)
@@ -163,7 +162,7 @@ func (c *Channel) resumeSplice(m *lnwire.ChannelReestablish) {
 	}
 	switch k := c.candidate(asked.TxID); {
 	case k != nil && k.Standard != nil:
-		wanted := asked.Retransmit&lnwire.RetransmitCommitment != 0 || m.NextCommitment == c.Acked.Number
+		wanted := asked.Retransmit&lnwire.RetransmitCommitment != 0 || m.NextCommitment == c.commits.AckedNumber()
 		if wanted && !k.Standard.Complete {
 			c.sendSpliceSignature(k)
 		}

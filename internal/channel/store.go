@@ -7,10 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -27,145 +24,61 @@ const (
 	fatePrefix    = 'f'
 )
 
-// The records of a channel that is not closed. A payment rewrites only the small ones.
+// The records of a channel that is not closed. Those of its commitments sort between the first two.
 const (
 	bookKind   = 'b'
-	htlcKind   = 'h' // then direction and id
-	signedKind = 'o' // the fundings that the signatures are on
-	pointsKind = 'p' // the peer's
-	roundKind  = 'r'
-	sigsKind   = 's'
-	slotKind   = 'v' // then the slot
 	frozenKind = 'x' // onchain.Snapshot
 	closerKind = 'y'
 )
 
-// unsaved lists what has changed since the last Save.
+// unsaved lists what has changed since the last Save, besides the book and the commitments.
 type unsaved struct {
-	book, round, sigs bool
 	// view says that observers should be shown the channel again.
-	view    bool
-	slots   []int
-	erased  []*htlc
-	retired []*htlc
+	view bool
 	// frozen is for the snapshot, and closer holds the Closer's state if that is new.
 	frozen bool
 	closer []byte
 }
 
-// pastHTLC is what punishing a revoked commitment needs to know of an HTLC that it may hold. The
-// amount is in the commitment itself.
-type pastHTLC struct {
-	Hash   ln.Hash
-	Expiry uint32
-	Since  uint64
-}
+// changed does nothing, since Save finds changes to the book by itself.
+func (c *Channel) changed() {}
 
-// changed notes a change to the book.
-func (c *Channel) changed() { c.unsaved.book, c.unsaved.view = true, true }
-
-func (c *Channel) touch(h *htlc) { h.dirty, c.unsaved.round = true, true }
-
-// erase deletes an HTLC's records.
-func (c *Channel) erase(h *htlc) { c.unsaved.erased = append(c.unsaved.erased, h) }
-
-// retire erases an HTLC that was in the peer's commitments, and keeps it for punishing them.
-func (c *Channel) retire(h *htlc) {
-	c.erase(h)
-	if !c.Remote.Trims(h.Amount) {
-		c.unsaved.retired = append(c.unsaved.retired, h)
-	}
-}
+func (c *Channel) bookChanged() bool { return c.env.digester.Digest(&c.book) != c.savedBook }
 
 func aliasKey(prefix byte, alias ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), uint64(alias))
 }
 
-// key is valid until the next is made, by any channel.
-func (c *Channel) key(kind byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(c.env.key[:0], livePrefix), uint64(c.Alias)), kind)
+// prefix begins the keys of the channel's records. It is valid until the next is made, by any channel.
+func (c *Channel) prefix(first byte) []byte {
+	return binary.BigEndian.AppendUint64(append(c.env.key[:0], first), uint64(c.Alias))
 }
 
-func (h *htlc) key(prefix []byte) []byte {
-	direction := byte(0)
-	if h.Incoming {
-		direction = 1
-	}
-	return binary.BigEndian.AppendUint64(append(prefix, direction), h.ID)
-}
+func (c *Channel) key(kind byte) []byte { return append(c.prefix(livePrefix), kind) }
 
 // Save writes what has changed. It reports whether anything but a payment changed the View.
 func (c *Channel) Save() (viewChanged bool) {
 	if c.Stage < confirming {
 		return false
 	}
-	u, store := c.unsaved, c.env.Store
-	c.unsaved = unsaved{}
+	u, store, digest := c.unsaved, c.env.Store, c.env.digester.Digest(&c.book)
+	bookChanged := digest != c.savedBook
+	c.unsaved, c.savedBook = unsaved{}, digest
 	if c.Gone() {
 		c.archive()
-		return u.view
+		return u.view || bookChanged
 	}
-	if u.book {
+	if bookChanged {
 		store.Put(c.key(bookKind), codec.Marshal(&c.book))
 	}
-	if u.sigs {
-		c.saveSigs()
-	}
+	c.commits.Save(&c.env.writer, store, c.prefix(livePrefix))
 	if u.frozen {
 		store.Put(c.key(frozenKind), codec.Marshal(c.frozen))
 	}
 	if u.closer != nil {
 		store.Put(c.key(closerKind), u.closer)
 	}
-	for _, slot := range u.slots {
-		c.put(append(c.key(slotKind), byte(slot)), (*slotRecord)(&c.revocations.Slots[slot]))
-	}
-	if p := c.peerPoints(); p != c.savedPoints {
-		c.savedPoints = p
-		c.put(c.key(pointsKind), &c.savedPoints)
-	}
-	if u.round {
-		c.put(c.key(roundKind), &c.round)
-		c.saveHTLCs(u)
-	}
-	return u.view
-}
-
-func (c *Channel) put(key []byte, record codec.Flat) {
-	c.env.Store.Put(key, c.env.record.Flatten(record))
-}
-
-func (c *Channel) saveSigs() {
-	if !slices.EqualFunc(c.sigs, c.savedSigned, func(s fundingSigs, id chainhash.Hash) bool { return s.TxID == id }) {
-		c.savedSigned = make(txidList, len(c.sigs))
-		for i := range c.sigs {
-			c.savedSigned[i] = c.sigs[i].TxID
-		}
-		c.put(c.key(signedKind), &c.savedSigned)
-	}
-	c.put(c.key(sigsKind), &c.sigs)
-}
-
-func (c *Channel) saveHTLCs(u unsaved) {
-	store := c.env.Store
-	// Erasures come first, because an id that was taken back is used again.
-	for _, h := range u.erased {
-		if h.stored {
-			store.Delete(h.key(c.key(htlcKind)))
-		}
-	}
-	for _, h := range u.retired {
-		key := h.key(historyKey(c.Alias, c.Acked.Number))
-		c.put(key, &pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since})
-	}
-	for _, h := range c.htlcs {
-		if !h.stored {
-			store.Create(h.key(c.key(htlcKind)), c.env.record.Flatten(h))
-		} else if h.dirty {
-			c.put(h.key(c.key(htlcKind)), h)
-		}
-		h.dirty, h.stored = false, true
-	}
+	return u.view || bookChanged
 }
 
 // archive replaces a finished channel's records with its last View.
@@ -202,31 +115,18 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 		switch kind := key[9]; kind {
 		case bookKind: // sorts first
 			c = &Channel{book: *codec.Stored[book](value), env: env}
+			c.savedBook = env.digester.Digest(&c.book)
 			channels = append(channels, c)
-		case htlcKind:
-			h := codec.Stored[htlc](value)
-			h.stored = true
-			c.htlcs = append(c.htlcs, h)
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)
-		case pointsKind: // sorts before the round
-			c.savedPoints = *codec.Stored[points](value)
-		case roundKind:
-			c.round = *codec.Stored[round](value)
-			c.setPeerPoints(c.savedPoints)
-			c.dropOnions()
-		case signedKind: // sorts before the signatures
-			c.savedSigned = *codec.Stored[txidList](value)
-		case sigsKind:
-			c.sigs = *codec.Stored[sigList](value)
-			for i := range c.sigs {
-				c.sigs[i].TxID = c.savedSigned[i]
-			}
-		case slotKind: // slots fill from the lowest
-			c.revocations.Slots = append(c.revocations.Slots, commit.Slot(*codec.Stored[slotRecord](value)))
+		default:
+			c.commits.Read(key[9:], value)
 		}
 		return true
 	})
+	for _, c := range channels {
+		c.restoreFundings()
+	}
 	return channels
 }
 

@@ -14,15 +14,15 @@ type Unfinished struct {
 }
 
 // HasHTLCs reports whether any payment has yet to be finished off chain.
-func (c *Channel) HasHTLCs() bool { return c.Stage == active && len(c.htlcs) > 0 }
+func (c *Channel) HasHTLCs() bool { return c.Stage == active && len(c.commits.HTLCs()) > 0 }
 
 // Stirred reports whether the channel's payments or its connection have changed since the last Save.
-func (c *Channel) Stirred() bool { return c.unsaved.round || c.unsaved.view }
+func (c *Channel) Stirred() bool { return c.unsaved.view || c.commits.Changed() || c.bookChanged() }
 
 // Unfinished is for a channel that HasHTLCs.
 func (c *Channel) Unfinished() Unfinished {
-	first, least, settled := c.htlcs[0], int64(0), true
-	for _, h := range c.htlcs {
+	first, least, settled := c.commits.HTLCs()[0], int64(0), true
+	for _, h := range c.commits.HTLCs() {
 		settled = settled && h.Preimage != nil
 		left := c.blocksLeft(h)
 		if h.Incoming && h.Preimage != nil {

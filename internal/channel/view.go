@@ -11,12 +11,12 @@ func (c *Channel) View() *op.Channel {
 	v := &op.Channel{
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
-		HTLCs: len(c.htlcs), Settled: c.settled(), LocalNumber: c.Held.Number, RemoteNumber: c.latest().Number,
+		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(),
 		Needed: c.needed(), PeerSplice: c.peerSplice(),
 	}
-	now := c.view(c.Next)
-	v.Local, v.Remote, v.CommitFeeRate = now.ours, now.theirs, now.rate
+	now := c.commits.Newest()
+	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
 	if v.Online {
 		v.Synced, v.Paused = c.session.synced, c.session.pause.on()
@@ -26,8 +26,8 @@ func (c *Channel) View() *op.Channel {
 			v.Queued = r.Amount
 		}
 		v.NextSettlement = c.nextSettlement()
-		r := c.room(c.Rate)
-		v.Spendable, v.Receivable = max(0, r.send), max(0, r.receive)
+		r := c.room(c.commits.Rate())
+		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
 	}
 	if v.Status == op.ChannelClosing || v.Status == op.ChannelForceClosing {
 		v.Recovering = c.recovering()

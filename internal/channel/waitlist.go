@@ -127,10 +127,10 @@ func (c *Channel) announceSchedule() {
 		return
 	}
 	if c.Schedule != c.env.Schedule {
-		c.Schedule, c.NoticeUntil = c.env.Schedule, c.latest().Number+1
+		c.Schedule, c.NoticeUntil = c.env.Schedule, c.commits.RemoteNumber()+1
 		c.changed()
 	}
-	if c.PeerRequest != nil || c.Acked.Number < c.NoticeUntil {
+	if c.PeerRequest != nil || c.commits.AckedNumber() < c.NoticeUntil {
 		c.sendNotice()
 	}
 }

@@ -54,10 +54,15 @@ func Unmarshal(data []byte, v any) error {
 // without such a record could lose money, so a failure stops the process.
 func Stored[T any](data []byte) *T {
 	v := new(T)
+	StoredIn(data, v)
+	return v
+}
+
+// StoredIn is Stored for a value that exists.
+func StoredIn[T any](data []byte, v *T) {
 	if err := Unmarshal(data, v); err != nil {
 		panic(fmt.Errorf("stored %T record is unreadable: %w", *v, err))
 	}
-	return v
 }
 
 var (

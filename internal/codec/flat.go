@@ -59,6 +59,14 @@ func unflatten(data []byte, v Flat) error {
 // Reading reports whether the fields are being filled in.
 func (w *Walker) Reading() bool { return w.reading }
 
+// More reports whether a last, optional field follows. A writer says so with present.
+func (w *Walker) More(present bool) bool {
+	if w.reading {
+		return len(w.data) > 0
+	}
+	return present
+}
+
 func (w *Walker) take(n uint64) []byte {
 	if n > uint64(len(w.data)) {
 		w.data, w.broken = nil, true

@@ -28,7 +28,7 @@ func (e *entry) awaitsPeersFunding() bool {
 func unfunded(channels []*entry) (all, pushing int) {
 	for _, e := range channels {
 		if e.awaitsPeersFunding() {
-			if all++; e.Ours > 0 {
+			if all++; e.Balance() > 0 {
 				pushing++
 			}
 		}
@@ -64,7 +64,7 @@ func (s *shard) makeRoom() (changed bool) {
 		return false
 	}
 	for _, e := range s.channels {
-		if e.awaitsPeersFunding() && e.Ours == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
+		if e.awaitsPeersFunding() && e.Balance() == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
 			s.touch(e)
 			e.Abandon("the funding transaction did not confirm, and others are waiting")
 			changed = true

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/htlc"
 )
 
 // complaints keeps a World's errors from failing the test.
@@ -21,16 +22,15 @@ func (c *complaints) Errorf(format string, args ...any) {
 
 func TestAChangeThatIsNotSavedIsNoticed(t *testing.T) {
 	for want, change := range map[string]func(*channel.Channel){
-		"its Serial":     func(c *channel.Channel) { c.Serial++ },
-		"its Hint":       func(c *channel.Channel) { c.Hint.Channel++ },
-		`its record "r"`: func(c *channel.Channel) { c.Ours++ },
-		`its record "p"`: func(c *channel.Channel) { c.NextRemotePoint[1]++ },
+		"its Serial":    func(c *channel.Channel) { c.Serial++ },
+		"its Hint":      func(c *channel.Channel) { c.Hint.Channel++ },
+		`its record "i`: func(c *channel.Channel) { require.Nil(t, c.Offer(htlc.Offer{Amount: 1000})) },
 	} {
 		w, alice, _ := Pair(t, Options{})
 		var saved *channel.Channel
 		alice.shard.Saved = func(c *channel.Channel) { saved = c }
 		alice.Crash()
-		w.Run()
+		w.Heal()
 		log := &complaints{TB: t}
 		w.T = log
 		alice.checkSaved(saved)

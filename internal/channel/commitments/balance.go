@@ -1,0 +1,210 @@
+package commitments
+
+import (
+	"errors"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+)
+
+const (
+	// MaxDustExposure caps what HTLCs without an output could burn as fees.
+	MaxDustExposure ln.Msat = 100_000_000
+	// dipHTLCs is how many HTLCs an opener may be sent while their fee takes it below its reserve.
+	// Otherwise a splice that raises the reserve could leave it unable ever to receive.
+	dipHTLCs = 5
+)
+
+// View is what a commitment holds on the current funding. The balances leave out HTLCs, and come before the fee.
+type View struct {
+	Ours, Theirs ln.Msat
+	Rate         ln.FeeRate
+
+	// These count the HTLC outputs in each side's commitment, and those in ours that mayHaveCrossed.
+	localOutputs, remoteOutputs, crossed int
+	incoming                             int
+	incomingSum                          uint64
+}
+
+// Folded holds only what is irrevocable. An HTLC counts for its offerer until its removal is.
+func (s *State) Folded() View {
+	return View{Ours: s.ours, Theirs: s.funding.Capacity.Msat() - s.ours, Rate: s.rate}
+}
+
+// Paid is Folded with every HTLC paid whose preimage we have.
+func (s *State) Paid() View {
+	v := s.Folded()
+	for _, h := range s.htlcs {
+		if h.Preimage != nil {
+			v.Ours, v.Theirs = v.Ours+h.gain(), v.Theirs-h.gain()
+		}
+	}
+	return v
+}
+
+// Newest holds every update.
+func (s *State) Newest() View { return s.view(s.next) }
+
+func (s *State) view(at cut) View {
+	v := s.Folded()
+	v.Rate = s.rateAt(at)
+	for _, h := range s.htlcs {
+		switch {
+		case !h.addedBy(at):
+			continue
+		case h.removedBy(at):
+			v.Ours, v.Theirs = v.Ours+h.paid(), v.Theirs-h.paid()
+			continue
+		case h.Incoming:
+			v.Theirs -= h.Amount
+			v.incoming++
+			v.incomingSum += uint64(h.Amount)
+		default:
+			v.Ours -= h.Amount
+		}
+		if !s.terms.Remote.Trims(h.Amount) {
+			v.remoteOutputs++
+		}
+		if !s.terms.Local.Trims(h.Amount) {
+			v.localOutputs++
+			if s.mayHaveCrossed(h) {
+				v.crossed++
+			}
+		}
+	}
+	return v
+}
+
+func (s *State) dustExposure() (total ln.Msat) {
+	for _, h := range s.htlcs {
+		if s.terms.IsDust(h.Amount) {
+			total += h.Amount
+		}
+	}
+	return total
+}
+
+// Room is what is left for one more HTLC, on the tightest funding. It counts every HTLC that is listed
+// against the side that offered it, and credits none, so it holds for every commitment that can come next.
+type Room struct {
+	// Send and Receive are what each side can offer. They may be negative.
+	Send, Receive ln.Msat
+	// PeerCanPay says whether an opening peer can pay the fee for one more output.
+	PeerCanPay bool
+	// Spare is what we can offer and still make up for such a peer's shortfall.
+	Spare ln.Msat
+	// Offered and InFlight are the number and the sum of our HTLCs. Dust is the sum of both sides' dust.
+	Offered        int
+	InFlight, Dust ln.Msat
+
+	ours, theirs ln.Msat
+	// outputs counts those of both sides, and crossed those of ours that mayHaveCrossed.
+	outputs, crossed int
+}
+
+// Room works at the given fee rate, or at a pending one that is higher. Besides the fundings that are
+// listed, it keeps room on any that are only planned. A nil among those is skipped.
+func (s *State) Room(rate ln.FeeRate, planned ...*Stake) Room {
+	for _, fee := range s.fees {
+		rate = max(rate, fee.rate)
+	}
+	all, folded := ln.MaxMoney.Msat(), s.Folded()
+	r := Room{Send: all, Receive: all, Spare: all, PeerCanPay: true, ours: folded.Ours, theirs: folded.Theirs}
+	for _, h := range s.htlcs {
+		s.count(&r, h)
+	}
+	for f := range s.fundings {
+		s.fit(&r, &f.Stake, rate)
+	}
+	for _, stake := range planned {
+		if stake != nil {
+			s.fit(&r, stake, rate)
+		}
+	}
+	return r
+}
+
+func (s *State) count(r *Room, h *HTLC) {
+	if h.Incoming {
+		r.theirs -= h.Amount
+	} else {
+		r.ours -= h.Amount
+		r.Offered++
+		r.InFlight += h.Amount
+	}
+	if s.terms.IsDust(h.Amount) {
+		r.Dust += h.Amount
+	}
+	if s.terms.HasOutput(h.Amount) {
+		r.outputs++
+		if s.mayHaveCrossed(h) {
+			r.crossed++
+		}
+	}
+}
+
+// fit narrows r to what one funding allows.
+func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
+	// The opener keeps enough to take one more HTLC at twice the rate.
+	buffer := commit.Cost(2*rate, r.outputs+2).Msat()
+	send := r.ours + (stake.LocalDelta - stake.LocalReserve).Msat()
+	receive := r.theirs + (stake.RemoteDelta - stake.RemoteReserve).Msat()
+	if s.terms.Opener {
+		send = min(send-buffer, s.spareForCrossing(stake, r))
+	} else {
+		cost := commit.Cost(rate, r.outputs+1).Msat()
+		dips := r.outputs < dipHTLCs && receive+stake.RemoteReserve.Msat() >= cost
+		shortfall := s.worstShortfall(stake, r)
+		r.PeerCanPay = r.PeerCanPay && (receive >= cost || dips) && (shortfall == 0 || s.terms.SharesFee)
+		if s.terms.SharesFee {
+			r.Spare = min(r.Spare, r.ours+(stake.LocalDelta-shortfall).Msat())
+		}
+		receive -= buffer
+	}
+	r.Send, r.Receive = min(r.Send, send), min(r.Receive, receive)
+}
+
+// checkPeerBalance checks that the peer can afford v on every funding, but for what it could not know of.
+func (s *State) checkPeerBalance(v View, reserve bool) error {
+	left := v.Theirs
+	if !s.terms.Opener {
+		left -= commit.Cost(v.Rate, v.localOutputs-v.crossed).Msat()
+	}
+	for f := range s.fundings {
+		least := ln.Sat(0)
+		if reserve {
+			least = f.Stake.RemoteReserve
+		}
+		if left+(f.Stake.RemoteDelta-least).Msat() < 0 {
+			return errors.New("the peer cannot afford its update")
+		}
+	}
+	return nil
+}
+
+// CheckStake checks a new funding against the Newest view.
+func (s *State) CheckStake(stake Stake) error { return s.CheckStakeIn(s.Newest(), stake) }
+
+// CheckStakeIn checks a new funding against v: nobody takes more than they have, whoever takes money
+// out keeps their reserve, and the opener can still pay for the commitment.
+func (s *State) CheckStakeIn(v View, stake Stake) error {
+	cost := commit.Cost(v.Rate, max(v.localOutputs, v.remoteOutputs))
+	fits := func(balance ln.Msat, delta, reserve ln.Sat, opener bool) bool {
+		if delta >= 0 {
+			return true
+		}
+		if opener {
+			reserve += cost
+		}
+		return balance+(delta-reserve).Msat() >= 0
+	}
+	switch {
+	case !fits(v.Ours, stake.LocalDelta, stake.LocalReserve, s.terms.Opener):
+		return errors.New("the splice would take our balance below its reserve")
+	case !fits(v.Theirs, stake.RemoteDelta, stake.RemoteReserve, !s.terms.Opener):
+		return errors.New("the splice would take the peer's balance below its reserve")
+	case s.funding.Capacity+stake.LocalDelta+stake.RemoteDelta > ln.MaxMoney:
+		return errors.New("the splice would make the channel impossibly large")
+	}
+	return nil
+}

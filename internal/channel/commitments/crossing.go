@@ -1,0 +1,53 @@
+package commitments
+
+import (
+	"errors"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// The opener can spend down to its reserve while the other side's HTLCs, whose fee it also pays, are
+// on their way. Neither end can take back what it has signed, so a commitment that one of them refuses
+// stops the channel for good. These rules keep every commitment that can come about one that relays.
+// With SharesFee the other side's balance counts toward that. See journal/crossing-updates.md.
+
+// spareForCrossing is the most that an opener may offer, on one funding, to a peer that neither shares
+// the fee nor holds back: it keeps the fee for every HTLC that the peer could add.
+func (s *State) spareForCrossing(stake *Stake, r *Room) ln.Msat {
+	if s.terms.SharesFee {
+		return ln.MaxMoney.Msat()
+	}
+	local := &s.terms.Local
+	peerCanSpend := s.Folded().Theirs + r.InFlight + (stake.RemoteDelta - stake.RemoteReserve).Msat()
+	theirs := int(min(max(0, peerCanSpend.Sat()/local.DustLimit), ln.Sat(local.MaxHTLCs)))
+	return r.ours + (stake.LocalDelta - commit.Cost(ln.MinFeeRate, r.Offered+1+theirs)).Msat()
+}
+
+// worstShortfall is what an opening peer could lack, on one funding, if we offer one more HTLC while
+// it spends all that it may.
+func (s *State) worstShortfall(stake *Stake, r *Room) ln.Sat {
+	rate := s.rate
+	for _, fee := range s.fees {
+		rate = min(rate, fee.rate)
+	}
+	return max(commit.Shortfall(stake.RemoteReserve+commit.Cost(rate, 0), r.crossed+1), commit.Shortfall(r.theirs.Sat()+stake.RemoteDelta, r.outputs+1))
+}
+
+// mayHaveCrossed reports whether the peer may have sent its latest updates before it saw this HTLC of ours.
+// Its revocation does not rule that out, since after a reconnection it repeats them in another order.
+func (s *State) mayHaveCrossed(h *HTLC) bool { return !h.Incoming && !h.addedBy(s.held.cut) }
+
+// checkRelays checks that our commitment v pays enough to relay on each funding.
+func (s *State) checkRelays(v View, fundings []*Funding) error {
+	for _, f := range fundings {
+		opener, other := v.Theirs.Sat()+f.Stake.RemoteDelta, v.Ours.Sat()+f.Stake.LocalDelta
+		if s.terms.Opener {
+			opener, other = other, opener
+		}
+		if missing := commit.Shortfall(opener, v.localOutputs); missing > 0 && (!s.terms.SharesFee || missing > other) {
+			return errors.New("the opener has too little left for a commitment that relays")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package commitments
+
+import (
+	"sync"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// draft is the working memory for one commitment. Other channels run while curve work is waited for, so
+// each call takes its own from a pool.
+type draft struct {
+	// on, keys and sigs follow fundings.
+	fundings []*Funding
+	on       []commit.Funding
+	keys     []curve.Scalar
+	sigs     []commit.Sigs
+	htlcs    []commit.HTLC
+	secret   curve.Scalar
+	// point and valid receive curve results.
+	point curve.Point
+	valid bool
+}
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+func newDraft() *draft { return drafts.Get().(*draft) }
+
+func (d *draft) release() {
+	d.fundings, d.on, d.keys, d.sigs, d.htlcs = d.fundings[:0], d.on[:0], d.keys[:0], d.sigs[:0], d.htlcs[:0]
+	drafts.Put(d)
+}
+
+// draft starts a commitment on the fundings that match.
+func (s *State) draft(match func(*Funding) bool) *draft {
+	d := newDraft()
+	for f := range s.fundings {
+		if match(f) {
+			d.fundings = append(d.fundings, f)
+		}
+	}
+	return d
+}
+
+// template prepares our commitment or the peer's, and fills in d.on.
+func (s *State) template(d *draft, local bool, at commitment, point curve.Point) *commit.Template {
+	v := s.view(at.cut)
+	for _, h := range s.htlcs {
+		if h.within(at.cut) {
+			d.htlcs = append(d.htlcs, commit.HTLC{Offered: h.Incoming != local, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Fee: h.FeeOn(local)})
+		}
+	}
+	for _, f := range d.fundings {
+		o := commit.Funding{
+			OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.LocalKey, OtherKey: f.RemoteKey,
+			ToOwner: v.Ours + f.Stake.LocalDelta.Msat(), ToOther: v.Theirs + f.Stake.RemoteDelta.Msat(),
+		}
+		if !local {
+			o.OwnerKey, o.OtherKey, o.ToOwner, o.ToOther = o.OtherKey, o.OwnerKey, o.ToOther, o.ToOwner
+		}
+		d.on = append(d.on, o)
+	}
+	spec := commit.Spec{
+		Owner: &s.terms.Remote.Party, Other: &s.terms.Local.Party, OwnerOpened: s.terms.Opener == local,
+		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs,
+	}
+	if local {
+		d.secret = s.Secret(at.number)
+		spec.Owner, spec.Other, spec.PointSecret = spec.Other, spec.Owner, &d.secret
+	} else {
+		spec.RevocationSecret = &s.host.Secrets().Revocation
+	}
+	return commit.NewTemplate(s.host.Curve(), spec)
+}
+
+func (s *State) latestPoint() curve.Point {
+	if s.AwaitsRevocation() {
+		return s.remote.next
+	}
+	return s.remote.current
+}
+
+// sign appends our signatures for the peer's latest commitment on the fundings that match.
+func (s *State) sign(list []Signatures, match func(*Funding) bool) []Signatures {
+	d := s.draft(match)
+	defer d.release()
+	for _, f := range d.fundings {
+		d.keys = append(d.keys, s.FundingKey(f))
+	}
+	t := s.template(d, false, s.latest, s.latestPoint())
+	for i, sigs := range t.Sign(s.host.Curve(), d.on, d.keys, s.host.Secrets().HTLC) {
+		list = append(list, Signatures{TxID: d.fundings[i].OutPoint.Hash, Sigs: sigs})
+	}
+	return list
+}
+
+// verify checks d.sigs for one of our commitments.
+func (s *State) verify(d *draft, at commitment, point curve.Point) error {
+	t := s.template(d, true, at, point)
+	return t.Verify(s.host.Curve(), d.on, d.sigs)
+}
+
+// Signed returns our commitment on a funding, ready to publish, and the value of its to_local output.
+// It returns nil if the peer has not signed on that funding.
+func (s *State) Signed(f *Funding) (tx *wire.MsgTx, toLocal ln.Sat) {
+	sigs := findSigs(s.sigs, f)
+	if sigs == nil {
+		return nil, 0
+	}
+	s.derivePoints()
+	d := newDraft()
+	defer d.release()
+	d.fundings = append(d.fundings, f)
+	t := s.template(d, true, s.held, s.local.current)
+	return t.Signed(s.host.Curve(), d.on[0], s.FundingKey(f), sigs.Commit)
+}
+
+// Commitment describes one that is unrevoked.
+type Commitment struct {
+	Number uint64
+	Point  curve.Point
+	View
+	// HTLCs are positions in State.HTLCs.
+	HTLCs []int
+}
+
+// Unrevoked returns our commitment, and the one or two that the peer could publish.
+func (s *State) Unrevoked() (ours Commitment, theirs []Commitment) {
+	s.derivePoints()
+	theirs = []Commitment{s.describe(s.acked, s.remote.current)}
+	if s.AwaitsRevocation() {
+		theirs = append(theirs, s.describe(s.latest, s.remote.next))
+	}
+	return s.describe(s.held, s.local.current), theirs
+}
+
+func (s *State) describe(at commitment, point curve.Point) Commitment {
+	c := Commitment{Number: at.number, Point: point, View: s.view(at.cut)}
+	for i, h := range s.htlcs {
+		if h.within(at.cut) {
+			c.HTLCs = append(c.HTLCs, i)
+		}
+	}
+	return c
+}

@@ -1,0 +1,107 @@
+package commitments
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Stake is how a funding differs from the current one in who owns what.
+type Stake struct {
+	_                       struct{} `cbor:",toarray"`
+	LocalDelta, RemoteDelta ln.Sat
+	// What each side must keep.
+	LocalReserve, RemoteReserve ln.Sat
+}
+
+// Funding is an output that commitments spend. A State knows it by its address.
+type Funding struct {
+	OutPoint            wire.OutPoint
+	Capacity            ln.Sat
+	Stake               Stake
+	KeyIndex            uint64
+	LocalKey, RemoteKey curve.Point
+	// Sent and Got say that a first commitment signature has gone each way. The State sets them.
+	Sent, Got bool `cbor:",omitzero"`
+
+	waived bool
+	secret *curve.Scalar
+}
+
+// FundingKey returns the secret of a funding's LocalKey.
+func (s *State) FundingKey(f *Funding) curve.Scalar {
+	if f.secret == nil {
+		f.secret = new(s.host.FundingKey(f.KeyIndex))
+	}
+	return *f.secret
+}
+
+// AddCandidate lists a funding that may replace the current one.
+func (s *State) AddCandidate(f *Funding) { s.candidates = append(s.candidates, f) }
+
+// SignFirst signs the peer's latest commitment on a funding, as we will each later one.
+func (s *State) SignFirst(f *Funding) commit.Sigs {
+	f.Sent = true
+	return s.sign(nil, func(other *Funding) bool { return other == f })[0].Sigs
+}
+
+// AcceptFirst checks and keeps the peer's signatures on a funding for the commitment that we hold. The
+// peer must then sign each later one on it too.
+func (s *State) AcceptFirst(f *Funding, sigs commit.Sigs) error {
+	got := Signatures{TxID: f.OutPoint.Hash, Sigs: sigs}
+	s.derivePoints()
+	d := s.draft(func(other *Funding) bool { return other == f })
+	defer d.release()
+	d.sigs = append(d.sigs, sigs)
+	if err := s.verify(d, s.held, s.local.current); err != nil {
+		return err
+	}
+	f.Got, s.sigs = true, append(s.sigs, got)
+	return nil
+}
+
+// Waive stops requiring the peer's signatures on a candidate that can no longer confirm. It is not stored.
+func (s *State) Waive(f *Funding) { f.waived = true }
+
+// Drop forgets a candidate, or a funding that Lock has replaced, and the peer's signatures on it.
+func (s *State) Drop(f *Funding) {
+	s.candidates = slices.DeleteFunc(s.candidates, func(other *Funding) bool { return other == f })
+	s.sigs = slices.DeleteFunc(s.sigs, func(got Signatures) bool { return got.TxID == f.OutPoint.Hash })
+}
+
+// Lock makes a candidate the funding, moves its deltas into the balances, and drops the other candidates.
+// The signatures on the old funding stay until the next commitment, in case a deep reorg brings it back.
+func (s *State) Lock(f *Funding) {
+	for _, other := range slices.Clone(s.candidates) {
+		if other != f {
+			s.Drop(other)
+		}
+	}
+	s.ours += f.Stake.LocalDelta.Msat()
+	f.Stake.LocalDelta, f.Stake.RemoteDelta = 0, 0
+	s.funding, s.candidates = f, nil
+}
+
+// SigsOn returns the peer's signatures for our commitment on a funding, or nil.
+func (s *State) SigsOn(f *Funding) *commit.Sigs {
+	if sigs := findSigs(s.sigs, f); sigs != nil {
+		return new(*sigs)
+	}
+	return nil
+}
+
+// fundings visits the current funding, then the candidates.
+func (s *State) fundings(yield func(*Funding) bool) {
+	if !yield(s.funding) {
+		return
+	}
+	for _, f := range s.candidates {
+		if !yield(f) {
+			return
+		}
+	}
+}

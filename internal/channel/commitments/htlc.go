@@ -1,0 +1,165 @@
+package commitments
+
+import (
+	"iter"
+	"slices"
+
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Add is what an HTLC's offerer says of it.
+type Add struct {
+	Amount ln.Msat
+	Hash   ln.Hash
+	Expiry uint32
+	Fees   lnwire.ClaimFees
+	// Onion is kept until it has been forwarded or acknowledged.
+	Onion []byte
+}
+
+// HTLC is a payment from its addition until its removal is irrevocable. The caller may change only
+// Preimage and ClaimedAt.
+type HTLC struct {
+	Add
+	ID uint64
+	// Origin is the caller's name for an HTLC of ours.
+	Origin []byte
+	// Preimage outlives the removal that brought it, which Rewind can take back.
+	Preimage *ln.Preimage
+	// ClaimedAt is for the height at which the caller resolved it. It is not stored.
+	ClaimedAt int32
+	Incoming  bool
+
+	// addSeq counts in the log of the side that offered it, and removeSeq in the other's.
+	addSeq, removeSeq uint64
+	since             uint64
+	removal           removal
+	saved             savedHTLC
+	outcome           htlc.Outcome
+}
+
+// removal is how far an HTLC's end has come.
+type removal uint8
+
+const (
+	notRemoved removal = iota
+	// decided is for a removal of ours that waits, without a place in the log, until it can be sent.
+	decided
+	logged
+)
+
+// Outcome returns how the HTLC is being removed, or nil if it is not.
+func (h *HTLC) Outcome() *htlc.Outcome {
+	if h.removal == notRemoved {
+		return nil
+	}
+	return &h.outcome
+}
+
+// RemovalSent reports whether the HTLC's removal has been told to the other end.
+func (h *HTLC) RemovalSent() bool { return h.removal == logged }
+
+// Since is the first of the peer's commitments that could hold the HTLC.
+func (h *HTLC) Since() uint64 { return h.since }
+
+// FeeOn returns the fee of the HTLC's prepaid transaction on our commitment, or on the peer's.
+func (h *HTLC) FeeOn(local bool) ln.Sat {
+	if h.Incoming == local {
+		return ln.Sat(h.Fees.Success)
+	}
+	return ln.Sat(h.Fees.Timeout)
+}
+
+func (h *HTLC) addedBy(at cut) bool {
+	if h.Incoming {
+		return h.addSeq < at.peer
+	}
+	return h.addSeq < at.own
+}
+
+func (h *HTLC) removedBy(at cut) bool {
+	if h.Incoming {
+		return h.removal == logged && h.removeSeq < at.own
+	}
+	return h.removal == logged && h.removeSeq < at.peer
+}
+
+func (h *HTLC) within(at cut) bool { return h.addedBy(at) && !h.removedBy(at) }
+
+// gain is what paying the HTLC adds to our balance.
+func (h *HTLC) gain() ln.Msat {
+	if h.Incoming {
+		return h.Amount
+	}
+	return -h.Amount
+}
+
+// paid is what the HTLC's removal adds to our balance.
+func (h *HTLC) paid() ln.Msat {
+	if h.outcome.Preimage == nil {
+		return 0
+	}
+	return h.gain()
+}
+
+// HTLCs lists every HTLC whose removal is not yet irrevocable. The caller must not change or keep the list.
+func (s *State) HTLCs() []*HTLC { return s.htlcs }
+
+// InFlight lists the HTLCs that no update has removed.
+func (s *State) InFlight() iter.Seq[*HTLC] {
+	return func(yield func(*HTLC) bool) {
+		for _, h := range s.htlcs {
+			if h.within(s.next) && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// Find returns nil if there is no such HTLC.
+func (s *State) Find(incoming bool, id uint64) *HTLC {
+	for _, h := range s.htlcs {
+		if h.ID == id && h.Incoming == incoming {
+			return h
+		}
+	}
+	return nil
+}
+
+// Committed reports whether an incoming HTLC has been given to Host.Committed.
+func (s *State) Committed(h *HTLC) bool { return h.addedBy(s.acked.cut) }
+
+// fold retires the fee updates and removals that have become irrevocable.
+func (s *State) fold() {
+	final := cut{own: s.held.cut.own, peer: s.acked.cut.peer}
+	s.rate = s.rateAt(final)
+	s.fees = slices.Delete(s.fees, 0, len(s.feesBy(final)))
+	for _, h := range s.htlcs {
+		if h.removedBy(final) {
+			s.ours += h.paid()
+			s.host.Removed(h)
+		}
+	}
+	s.erase(func(h *HTLC) bool { return h.removedBy(final) })
+}
+
+// passOn hands over the incoming HTLCs that the peer's revocation has made irrevocable, and drops the
+// onions that will not be needed again. before is what acked held until now.
+func (s *State) passOn(before cut) {
+	exposure := s.dustExposure()
+	for _, h := range s.htlcs {
+		if h.addedBy(before) || !h.addedBy(s.acked.cut) {
+			continue
+		}
+		if h.Incoming {
+			overDust := s.terms.IsDust(h.Amount) && exposure > MaxDustExposure
+			if overDust {
+				exposure -= h.Amount
+			}
+			s.host.Committed(h, overDust)
+		}
+		h.Onion = nil
+	}
+}

@@ -1,0 +1,191 @@
+package commitments
+
+import (
+	"encoding/binary"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+)
+
+// The kinds of record, which are the first bytes of their keys. Each is written by one kind of change.
+const (
+	// The addition of an HTLC, ours or the peer's, goes on with its id. It is written once.
+	ownAddKind  = 'i'
+	peerAddKind = 'j'
+	// The end of such an HTLC holds its removal and its preimage.
+	ownEndKind  = 'k'
+	peerEndKind = 'l'
+
+	txidsKind    = 'o' // the fundings that the signatures are on
+	progressKind = 'q'
+	sigsKind     = 's'
+	slotKind     = 'v' // then the slot: one revocation
+)
+
+// htlcKey names the two records of an HTLC.
+type htlcKey struct {
+	id       uint64
+	incoming bool
+}
+
+func (k htlcKey) append(prefix []byte, ownKind byte) []byte {
+	if k.incoming {
+		ownKind++
+	}
+	return binary.AppendUvarint(append(prefix, ownKind), k.id)
+}
+
+// above walks a number that is seldom far above one that was walked before.
+func above(w *codec.Walker, field *uint64, base uint64) {
+	gap := *field - base
+	codec.Number(w, &gap)
+	*field = base + gap
+}
+
+// progressRecord is a State's progress, with the fee updates that a signature covers.
+type progressRecord struct {
+	progress
+	fees []feeUpdate
+	// first holds the peer's points until its revocations have brought two.
+	first points
+}
+
+func (r *progressRecord) Walk(w *codec.Walker) {
+	awaiting, hasFees := r.latest.number != r.acked.number, len(r.fees) > 0
+	w.Flags(&r.revokedLast, &awaiting, &hasFees)
+	codec.Number(w, &r.ours)
+	codec.Number(w, &r.rate)
+	codec.Number(w, &r.held.number)
+	codec.Number(w, &r.acked.number)
+	r.signedIDs.Walk(w)
+	codec.Number(w, &r.held.cut.own)
+	codec.Number(w, &r.acked.cut.peer)
+	above(w, &r.acked.cut.own, r.held.cut.own)
+	above(w, &r.held.cut.peer, r.acked.cut.peer)
+	if awaiting {
+		r.latest.number = r.acked.number + 1
+		above(w, &r.latest.cut.own, r.acked.cut.own)
+		above(w, &r.latest.cut.peer, r.acked.cut.peer)
+	} else {
+		r.latest = r.acked
+	}
+	if hasFees {
+		codec.List(w, &r.fees, (*feeUpdate).Walk)
+	}
+	if r.acked.number < 2 {
+		r.first.Walk(w)
+	}
+}
+
+func (c *cut) Walk(w *codec.Walker) {
+	codec.Number(w, &c.own)
+	codec.Number(w, &c.peer)
+}
+
+func (f *feeUpdate) Walk(w *codec.Walker) {
+	codec.Number(w, &f.seq)
+	codec.Number(w, &f.rate)
+}
+
+func (p *points) Walk(w *codec.Walker) {
+	w.Array(p.current[:])
+	w.Array(p.next[:])
+}
+
+// sigsRecord leaves out the txids, which seldom change.
+type sigsRecord []Signatures
+
+func (l *sigsRecord) Walk(w *codec.Walker) {
+	codec.List(w, l, func(s *Signatures, w *codec.Walker) {
+		w.Array(s.Sigs.Commit[:])
+		codec.List(w, &s.Sigs.HTLCs, func(sig *curve.Signature, w *codec.Walker) { w.Array(sig[:]) })
+	})
+}
+
+type txidsRecord []chainhash.Hash
+
+func (l *txidsRecord) Walk(w *codec.Walker) {
+	codec.List(w, l, func(id *chainhash.Hash, w *codec.Walker) { w.Array(id[:]) })
+}
+
+// slotRecord is a revocation: the secret of one commitment, and the point of the second after it. Two
+// revocations in a row never share a slot, so the two points that matter are always there.
+type slotRecord struct {
+	commit.Slot
+	point curve.Point
+}
+
+func (r *slotRecord) Walk(w *codec.Walker) {
+	codec.Number(w, &r.Number)
+	w.Array(r.Secret[:])
+	if w.More(r.point != curve.Point{}) {
+		w.Array(r.point[:])
+	}
+}
+
+// addRecord leaves the direction and the id to its key.
+type addRecord HTLC
+
+func (h *addRecord) Walk(w *codec.Walker) {
+	success, timeout := h.Fees.Success != 0, h.Fees.Timeout != 0
+	w.Flags(&success, &timeout)
+	h.walkFees(w, success, timeout)
+	h.walkTerms(w)
+}
+
+func (h *addRecord) walkFees(w *codec.Walker, success, timeout bool) {
+	if success {
+		codec.Number(w, &h.Fees.Success)
+	}
+	if timeout {
+		codec.Number(w, &h.Fees.Timeout)
+	}
+}
+
+func (h *addRecord) walkTerms(w *codec.Walker) {
+	codec.Number(w, &h.Amount)
+	w.Array(h.Hash[:])
+	codec.Number(w, &h.Expiry)
+	codec.Number(w, &h.addSeq)
+	codec.Number(w, &h.since)
+	codec.Bytes(w, &h.Origin)
+	codec.Bytes(w, &h.Onion)
+}
+
+// end is all that can differ between two versions of an HTLC's end record. The zero end has none.
+type end struct {
+	seq     uint64
+	removal removal
+	// paid says that the removal has a preimage, and known that the HTLC has.
+	paid, known bool
+}
+
+// endRecord holds h.saved.end, and a preimage only once.
+type endRecord HTLC
+
+func (h *endRecord) Walk(w *codec.Walker) {
+	e := &h.saved.end
+	w.Flags(&e.paid, &e.known)
+	codec.Number(w, &e.removal)
+	if e.removal == logged {
+		codec.Number(w, &e.seq)
+	}
+	if e.removal != notRemoved {
+		h.outcome.Walk(w)
+	}
+	switch {
+	case !e.known:
+	case !e.paid:
+		if codec.Present(w, &h.Preimage) {
+			w.Array(h.Preimage[:])
+		}
+	case w.Reading():
+		h.Preimage = h.outcome.Preimage
+	}
+	if w.Reading() {
+		h.removal, h.removeSeq = e.removal, e.seq
+	}
+}

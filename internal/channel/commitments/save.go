@@ -1,0 +1,199 @@
+package commitments
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+)
+
+// Store takes a State's records. It copies keys and values. Create is Put for a key that is absent.
+type Store interface {
+	Put(key, value []byte)
+	Create(key, value []byte)
+	Delete(key []byte)
+}
+
+// Writer is the memory in which records are made. States that save in turn can share one.
+type Writer struct {
+	store  Store
+	prefix []byte
+	walker codec.Walker
+	slot   slotRecord
+}
+
+func (w *Writer) key(kind byte) []byte { return append(w.prefix, kind) }
+
+func (w *Writer) put(key []byte, r codec.Flat)    { w.store.Put(key, w.walker.Flatten(r)) }
+func (w *Writer) create(key []byte, r codec.Flat) { w.store.Create(key, w.walker.Flatten(r)) }
+
+// saved is enough of what the store holds to tell what has changed. Each HTLC has its own part.
+type saved struct {
+	progress progressRecord
+	// next is where the logs ended.
+	next cut
+	// revoked counts the revocations.
+	revoked uint64
+	// A commitment's signature differs whenever any of its HTLCs' do.
+	txids      txidsRecord
+	signatures []curve.Signature
+	// gone are the HTLCs that have records and are no longer listed, and stale the keys of an older format.
+	gone  []goneHTLC
+	stale [][]byte
+	// old holds what Read has found of that format.
+	old *format4
+}
+
+type savedHTLC struct {
+	end   end
+	added bool
+}
+
+type goneHTLC struct {
+	htlcKey
+	ended bool
+}
+
+func (h *HTLC) key() htlcKey { return htlcKey{id: h.ID, incoming: h.Incoming} }
+
+// erase is the one way in which HTLCs leave the list.
+func (s *State) erase(match func(*HTLC) bool) {
+	s.htlcs = slices.DeleteFunc(s.htlcs, func(h *HTLC) bool {
+		gone := match(h)
+		if gone && h.saved.added {
+			s.saved.gone = append(s.saved.gone, goneHTLC{h.key(), h.saved.end != end{}})
+		}
+		return gone
+	})
+}
+
+// lasting returns what a restart must find of an HTLC. The peer repeats the updates that it has not
+// signed, so of those only a preimage counts. Ours are all kept: someone waits to hear of each offer, and
+// nobody repeats a resolution. They get their places in the log at once, so that signing rewrites nothing.
+func (h *HTLC) lasting(signed cut) savedHTLC {
+	if h.Incoming && !h.addedBy(signed) {
+		return savedHTLC{}
+	}
+	e := end{seq: h.removeSeq, removal: h.removal, paid: h.outcome.Preimage != nil, known: h.Preimage != nil}
+	if !h.Incoming && !e.paid && !h.removedBy(signed) {
+		e.seq, e.removal = 0, notRemoved
+	}
+	return savedHTLC{added: true, end: e}
+}
+
+func (s *State) firstPoints() (first points) {
+	if s.acked.number < 2 {
+		first = s.remote
+	}
+	return first
+}
+
+func (s *State) progressChanged() bool {
+	was := &s.saved.progress
+	// A fee update is signed or folded only with other progress.
+	return was.progress != s.progress || was.first != s.firstPoints()
+}
+
+// Changed reports whether there has been an update, a resolution, a signature or a revocation since the last Save.
+func (s *State) Changed() bool {
+	signed := s.signed()
+	return s.next != s.saved.next || s.progressChanged() || len(s.saved.gone) > 0 ||
+		slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return h.lasting(signed) != h.saved })
+}
+
+// Save writes what has changed, under keys that go on from prefix with a letter from 'h' to 'v'. It
+// may use the spare capacity of prefix.
+func (s *State) Save(w *Writer, store Store, prefix []byte) {
+	w.store, w.prefix = store, prefix
+	for _, key := range s.saved.stale {
+		store.Delete(append(prefix, key...))
+	}
+	s.saved.stale, s.saved.next = nil, s.next
+	s.saveHTLCs(w)
+	if s.progressChanged() {
+		s.saved.progress = progressRecord{progress: s.progress, fees: s.feesBy(s.signed()), first: s.firstPoints()}
+		w.put(w.key(progressKind), &s.saved.progress)
+	}
+	s.saveSigs(w)
+	if s.saved.revoked != s.acked.number {
+		s.saveRevocations(w)
+	}
+}
+
+func (s *State) saveHTLCs(w *Writer) {
+	// Deletions come first, because an id that was taken back is used again.
+	for _, h := range s.saved.gone {
+		w.store.Delete(h.append(w.prefix, ownAddKind))
+		if h.ended {
+			w.store.Delete(h.append(w.prefix, ownEndKind))
+		}
+	}
+	s.saved.gone = s.saved.gone[:0]
+	signed := s.signed()
+	for _, h := range s.htlcs {
+		was := h.saved
+		h.saved = h.lasting(signed)
+		if h.saved.added && !was.added {
+			w.create(h.key().append(w.prefix, ownAddKind), (*addRecord)(h))
+		}
+		switch {
+		case h.saved.end == was.end:
+		case was.end == end{}:
+			w.create(h.key().append(w.prefix, ownEndKind), (*endRecord)(h))
+		case h.saved.end == end{}:
+			w.store.Delete(h.key().append(w.prefix, ownEndKind))
+		default:
+			w.put(h.key().append(w.prefix, ownEndKind), (*endRecord)(h))
+		}
+	}
+}
+
+func (s *State) saveSigs(w *Writer) {
+	was := &s.saved
+	sameFundings, sameSigs := len(s.sigs) == len(was.txids), len(s.sigs) == len(was.txids)
+	for i := 0; sameFundings && i < len(s.sigs); i++ {
+		sameFundings, sameSigs = s.sigs[i].TxID == was.txids[i], sameSigs && s.sigs[i].Sigs.Commit == was.signatures[i]
+	}
+	if sameFundings && sameSigs {
+		return
+	}
+	s.noteSigsSaved()
+	if !sameFundings {
+		w.put(w.key(txidsKind), &was.txids)
+	}
+	w.put(w.key(sigsKind), (*sigsRecord)(&s.sigs))
+}
+
+func (s *State) noteSigsSaved() {
+	was := &s.saved
+	was.txids, was.signatures = was.txids[:0], was.signatures[:0]
+	for i := range s.sigs {
+		was.txids, was.signatures = append(was.txids, s.sigs[i].TxID), append(was.signatures, s.sigs[i].Sigs.Commit)
+	}
+}
+
+func (s *State) saveRevocations(w *Writer) {
+	for i := range s.revocations.Slots {
+		slot := &s.revocations.Slots[i]
+		if slot.Number < s.saved.revoked {
+			continue
+		}
+		w.slot = slotRecord{Slot: *slot}
+		if p := s.pointAfter(slot.Number); p != nil {
+			w.slot.point = *p
+		}
+		w.put(append(w.key(slotKind), byte(i)), &w.slot)
+	}
+	s.saved.revoked = s.acked.number
+}
+
+// pointAfter returns where the point is kept that came with a revocation, or nil if it is no longer needed.
+func (s *State) pointAfter(revoked uint64) *curve.Point {
+	switch s.acked.number - revoked {
+	case 1:
+		return &s.remote.next
+	case 2:
+		return &s.remote.current
+	}
+	return nil
+}

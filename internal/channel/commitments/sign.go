@@ -1,0 +1,151 @@
+package commitments
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+)
+
+// Signatures are one side's for the other's commitment on the funding that a transaction makes.
+type Signatures struct {
+	TxID chainhash.Hash
+	Sigs commit.Sigs
+}
+
+func findSigs(list []Signatures, f *Funding) *commit.Sigs {
+	for i := range list {
+		if list[i].TxID == f.OutPoint.Hash {
+			return &list[i].Sigs
+		}
+	}
+	return nil
+}
+
+// CanSign reports whether updates are waiting, and no revocation is outstanding.
+func (s *State) CanSign() bool { return !s.AwaitsRevocation() && s.nextSigned() != s.acked.cut }
+
+// OnlyProofsWait reports whether all that our next signature would add is preimages of ours.
+func (s *State) OnlyProofsWait() bool {
+	next, last := s.nextSigned(), s.acked.cut
+	return next.peer == last.peer && !s.RateMoving() && !slices.ContainsFunc(s.htlcs, func(h *HTLC) bool {
+		return h.addedBy(next) && !h.addedBy(last) || h.removedBy(next) && !h.removedBy(last) && h.outcome.Preimage == nil
+	})
+}
+
+// SignNext puts all waiting updates into the peer's next commitment, and returns its Signatures. It needs CanSign.
+func (s *State) SignNext(list []Signatures) []Signatures {
+	s.latest = commitment{number: s.acked.number + 1, cut: s.nextSigned()}
+	s.signedIDs.own, s.revokedLast = s.nextIDs.own, false
+	return s.Signatures(list)
+}
+
+// Signatures appends ours for the peer's latest commitment, on the fundings that are open now.
+func (s *State) Signatures(list []Signatures) []Signatures {
+	return s.sign(list, func(f *Funding) bool { return f == s.funding || f.Sent })
+}
+
+// Accept takes our next commitment, only if it is signed on every funding that could still confirm.
+// Signatures for others crossed a lock, a death or an abort, and are ignored. The peer is then owed our Revocation.
+func (s *State) Accept(offered []Signatures) error {
+	d := s.draft(func(f *Funding) bool { return f == s.funding || f.Got && !f.waived })
+	defer d.release()
+	for _, f := range d.fundings {
+		found := findSigs(offered, f)
+		if found == nil {
+			return fmt.Errorf("no commitment signature for funding %v", f.OutPoint)
+		}
+		d.sigs = append(d.sigs, *found)
+	}
+	next := commitment{number: s.held.number + 1, cut: s.nextHeld()}
+	if err := s.checkRelays(s.view(next.cut), d.fundings); err != nil {
+		return err
+	}
+	s.derivePoints()
+	s.host.Curve().Public(s.Secret(next.number+1), &d.point)
+	if err := s.verify(d, next, s.local.next); err != nil {
+		return fmt.Errorf("commitment %d: %w", next.number, err)
+	}
+	s.held, s.local = next, points{current: s.local.next, next: d.point}
+	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true
+	clear(s.sigs)
+	s.sigs = s.sigs[:0]
+	for i, f := range d.fundings {
+		s.sigs = append(s.sigs, Signatures{TxID: f.OutPoint.Hash, Sigs: d.sigs[i]})
+	}
+	s.fold()
+	return nil
+}
+
+// Revocation returns the secret of the last commitment that we gave up, and the point of our next.
+func (s *State) Revocation() (secret curve.Scalar, next curve.Point) {
+	_, next = s.LocalPoints()
+	return s.Secret(s.held.number - 1), next
+}
+
+// Revoke takes the peer's Revocation.
+func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
+	if !s.AwaitsRevocation() {
+		return errors.New("revoke_and_ack without a new commitment")
+	}
+	d, b := newDraft(), s.host.Curve()
+	defer d.release()
+	b.Valid(next, &d.valid)
+	b.Public(secret, &d.point)
+	b.Wait()
+	switch {
+	case !d.valid:
+		return errors.New("the next per-commitment point is not on the curve")
+	case d.point != s.remote.current:
+		return fmt.Errorf("wrong secret for commitment %d", s.acked.number)
+	}
+	if _, err := s.revocations.Add(s.acked.number, secret); err != nil {
+		return err
+	}
+	before := s.acked.cut
+	s.acked, s.remote = s.latest, points{current: s.remote.next, next: next}
+	s.fold()
+	s.passOn(before)
+	return nil
+}
+
+// Revocations returns the secrets that the peer has revealed.
+func (s *State) Revocations() *commit.Revocations { return &s.revocations }
+
+// secrets derives our per-commitment secrets. Each is needed for three commitments in a row: for its
+// point, to check its commitment, and to revoke that.
+type secrets struct {
+	chain  commit.Generator
+	recent [3]struct {
+		end    uint64 // one more than its number
+		secret curve.Scalar
+	}
+}
+
+// Secret returns the per-commitment secret of one of our commitments.
+func (s *State) Secret(number uint64) curve.Scalar {
+	kept := &s.secrets.recent[number%uint64(len(s.secrets.recent))]
+	if kept.end != number+1 {
+		kept.end, kept.secret = number+1, s.secrets.chain.Secret(s.host.Secrets().Seed, number)
+	}
+	return kept.secret
+}
+
+// LocalPoints returns the per-commitment points of our commitment and of the next.
+func (s *State) LocalPoints() (current, next curve.Point) {
+	s.derivePoints()
+	return s.local.current, s.local.next
+}
+
+func (s *State) derivePoints() {
+	if s.local.current == (curve.Point{}) {
+		b := s.host.Curve()
+		b.Public(s.Secret(s.held.number), &s.local.current)
+		b.Public(s.Secret(s.held.number+1), &s.local.next)
+		b.Wait()
+	}
+}

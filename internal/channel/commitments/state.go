@@ -1,0 +1,160 @@
+package commitments
+
+import (
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Side is what one end fixed when the channel opened. The limits apply to HTLCs offered to it.
+type Side struct {
+	_ struct{} `cbor:",toarray"`
+	commit.Party
+	MaxInFlight uint64
+	MaxHTLCs    uint16
+	MinHTLC     ln.Msat
+	// Reserve is what this side was asked to keep.
+	Reserve ln.Sat
+}
+
+// Terms are what the two ends have agreed.
+type Terms struct {
+	// Opener says that we opened the channel, and so pay for its commitments.
+	Opener        bool
+	Local, Remote Side
+	// SharesFee says that the other side's balance makes up what the opener lacks for a commitment that relays.
+	SharesFee bool `cbor:",omitzero"`
+}
+
+// IsDust reports whether an HTLC is too small for an output in either commitment.
+func (t *Terms) IsDust(amount ln.Msat) bool { return t.Local.Trims(amount) || t.Remote.Trims(amount) }
+
+// HasOutput reports whether an HTLC is big enough for an output in either commitment.
+func (t *Terms) HasOutput(amount ln.Msat) bool {
+	return !t.Local.Trims(amount) || !t.Remote.Trims(amount)
+}
+
+// Host gives a State its keys, and hears what becomes of HTLCs. It may read the State, but not change it.
+type Host interface {
+	Curve() *curve.Batch
+	Secrets() *commit.Secrets
+	FundingKey(index uint64) curve.Scalar
+
+	// Committed says that an incoming HTLC is irrevocable. Its Onion is dropped afterwards.
+	// overDust says that it is dust beyond MaxDustExposure.
+	Committed(h *HTLC, overDust bool)
+	// Removed says that an HTLC is in no unrevoked commitment any more.
+	Removed(h *HTLC)
+	// Withdrawn says that Rewind has taken back an HTLC of ours, which we never signed.
+	Withdrawn(h *HTLC)
+}
+
+// cut is a point in both update logs: how many of our updates, and of the peer's, come before it.
+type cut struct{ own, peer uint64 }
+
+// commitment is one side's commitment, on every funding.
+type commitment struct {
+	number uint64
+	cut    cut
+}
+
+// feeUpdate is an update_fee that is not yet irrevocable. seq counts in the opener's log.
+type feeUpdate struct {
+	seq  uint64
+	rate ln.FeeRate
+}
+
+// progress is what a signature or a revocation changes.
+type progress struct {
+	// ours is our balance on the current funding, and rate the fee rate, before any update that is still listed.
+	ours ln.Msat
+	rate ln.FeeRate
+	// held is our commitment, and acked the peer's oldest unrevoked one. latest is the last that we
+	// have signed for the peer: acked or the one after it.
+	held, acked, latest commitment
+	// signedIDs counts the HTLCs of each side that a signature has covered.
+	signedIDs cut
+	// revokedLast says which of our last revocation and last signature was sent second.
+	revokedLast bool
+}
+
+// points are the per-commitment points of one side's oldest unrevoked commitment, and of the next.
+type points struct{ current, next curve.Point }
+
+// State is one end's commitments. It is not safe for concurrent use. The zero State holds nothing, and
+// is ready for Open, or for Read and Restore.
+type State struct {
+	terms *Terms
+	host  Host
+
+	progress
+	// next is the end of both logs, and nextIDs holds the id of each side's next HTLC.
+	next, nextIDs cut
+	htlcs         []*HTLC
+	fees          []feeUpdate
+
+	funding    *Funding
+	candidates []*Funding
+	// sigs are the peer's for the commitment that we hold.
+	sigs []Signatures
+
+	// local is derived on first use, so that loading many channels costs little.
+	local, remote points
+	secrets       secrets
+	revocations   commit.Revocations
+
+	saved saved
+}
+
+// Open starts a State on its first funding, of which ours is our share. It keeps the pointers, and
+// the caller may complete what they point to until the first signature.
+func (s *State) Open(terms *Terms, host Host, first *Funding, ours ln.Msat, rate ln.FeeRate) {
+	*s = State{terms: terms, host: host, funding: first, progress: progress{ours: ours, rate: rate}}
+}
+
+// SetFirstPoint takes the point of the peer's commitment 0. Later ones come with its revocations.
+func (s *State) SetFirstPoint(p curve.Point) { s.remote.current = p }
+
+// SetSecondPoint takes the point of the peer's commitment 1.
+func (s *State) SetSecondPoint(p curve.Point) { s.remote.next = p }
+
+// LocalNumber is that of our commitment.
+func (s *State) LocalNumber() uint64 { return s.held.number }
+
+// RemoteNumber is that of the last commitment that we signed for the peer.
+func (s *State) RemoteNumber() uint64 { return s.latest.number }
+
+// AckedNumber is that of the peer's oldest unrevoked commitment.
+func (s *State) AckedNumber() uint64 { return s.acked.number }
+
+// AwaitsRevocation reports whether the peer has two commitments that it could publish.
+func (s *State) AwaitsRevocation() bool { return s.latest.number != s.acked.number }
+
+// RevokedLast reports whether our last revocation followed our last signature.
+func (s *State) RevokedLast() bool { return s.revokedLast }
+
+// OwnSigned reports whether we have signed all our updates.
+func (s *State) OwnSigned() bool { return s.latest.cut.own == s.next.own }
+
+// AllSigned reports whether the last commitment that we signed holds every update.
+func (s *State) AllSigned() bool { return s.latest.cut == s.next }
+
+// AllHeld reports whether our commitment holds every update.
+func (s *State) AllHeld() bool { return s.held.cut == s.next }
+
+// OwnCommitted reports whether all our updates are irrevocable, and we owe the peer no signature.
+func (s *State) OwnCommitted() bool {
+	return s.held.cut.own == s.next.own && s.latest.cut.peer >= s.held.cut.peer
+}
+
+// Settled reports whether every update is irrevocable.
+func (s *State) Settled() bool { return !s.AwaitsRevocation() && s.AllHeld() && s.AllSigned() }
+
+// signed is the end of the updates that a signature covers.
+func (p *progress) signed() cut { return cut{own: p.latest.cut.own, peer: p.held.cut.peer} }
+
+// nextSigned is what our next signature covers: all our updates, and the peer's that we have acknowledged.
+func (s *State) nextSigned() cut { return cut{own: s.next.own, peer: s.held.cut.peer} }
+
+// nextHeld is what the peer's next signature covers: all its updates, and ours that it has acknowledged.
+func (s *State) nextHeld() cut { return cut{own: s.acked.cut.own, peer: s.next.peer} }
