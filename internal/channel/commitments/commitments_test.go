@@ -20,6 +20,11 @@ func TestAnHTLCIsPassedOnOnlyWhenIrrevocable(t *testing.T) {
 	require.Empty(t, b.heard[hash], "a can still publish a commitment without it")
 	a.flush()
 	require.Equal(t, []string{"committed"}, b.heard[hash])
+
+	b.save()
+	h := b.load().HTLCs()[0]
+	require.Nil(t, h.Onion)
+	require.Equal(t, onion(hash), h.StoredOnion(func(key []byte) []byte { return b.store.records[string(key)] }, nil))
 }
 
 func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {

@@ -15,7 +15,7 @@ type Add struct {
 	Hash   ln.Hash
 	Expiry uint32
 	Fees   lnwire.ClaimFees
-	// Onion is kept until it has been forwarded or acknowledged.
+	// Onion stays in memory until the Save after it has been forwarded or acknowledged. See StoredOnion.
 	Onion []byte
 }
 
@@ -145,21 +145,18 @@ func (s *State) fold() {
 	s.erase(func(h *HTLC) bool { return h.removedBy(final) })
 }
 
-// passOn hands over the incoming HTLCs that the peer's revocation has made irrevocable, and drops the
-// onions that will not be needed again. before is what acked held until now.
+// passOn hands over the incoming HTLCs that the peer's revocation has made irrevocable. before is
+// what acked held until now.
 func (s *State) passOn(before cut) {
 	exposure := s.dustExposure()
 	for _, h := range s.htlcs {
-		if h.addedBy(before) || !h.addedBy(s.acked.cut) {
+		if !h.Incoming || h.addedBy(before) || !h.addedBy(s.acked.cut) {
 			continue
 		}
-		if h.Incoming {
-			overDust := s.terms.IsDust(h.Amount) && exposure > MaxDustExposure
-			if overDust {
-				exposure -= h.Amount
-			}
-			s.host.Committed(h, overDust)
+		overDust := s.terms.IsDust(h.Amount) && exposure > MaxDustExposure
+		if overDust {
+			exposure -= h.Amount
 		}
-		h.Onion = nil
+		s.host.Committed(h, overDust)
 	}
 }

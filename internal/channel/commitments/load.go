@@ -54,10 +54,16 @@ func (s *State) Restore(terms *Terms, host Host, current *Funding) {
 	s.next, s.nextIDs, s.saved.next = s.signed(), s.signedIDs, s.signed()
 	slices.SortFunc(s.htlcs, func(a, b *HTLC) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.addSeq, b.addSeq)) })
 	for _, h := range s.htlcs {
-		if h.addedBy(s.acked.cut) {
-			h.Onion = nil
-		}
+		s.dropOnion(h)
 	}
+}
+
+// StoredOnion returns an HTLC's onion, which the store keeps for as long as the HTLC is listed. get reads a key.
+func (h *HTLC) StoredOnion(get func(key []byte) []byte, prefix []byte) []byte {
+	if h.Onion != nil || !h.saved.added {
+		return h.Onion
+	}
+	return codec.Stored[addRecord](get(h.key().append(prefix, ownAddKind))).Onion
 }
 
 // Compare returns an error unless a State that was restored from the store is the same as s in all

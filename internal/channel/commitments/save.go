@@ -136,6 +136,7 @@ func (s *State) saveHTLCs(w *Writer) {
 		if h.saved.added && !was.added {
 			w.create(h.key().append(w.prefix, ownAddKind), (*addRecord)(h))
 		}
+		s.dropOnion(h)
 		switch {
 		case h.saved.end == was.end:
 		case was.end == end{}:
@@ -145,6 +146,13 @@ func (s *State) saveHTLCs(w *Writer) {
 		default:
 			w.put(h.key().append(w.prefix, ownEndKind), (*endRecord)(h))
 		}
+	}
+}
+
+// dropOnion leaves to the store an onion that will not be sent or passed on again.
+func (s *State) dropOnion(h *HTLC) {
+	if h.Onion != nil && h.saved.added && h.addedBy(s.acked.cut) {
+		h.Onion = nil
 	}
 }
 

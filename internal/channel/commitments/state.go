@@ -40,8 +40,7 @@ type Host interface {
 	Secrets() *commit.Secrets
 	FundingKey(index uint64) curve.Scalar
 
-	// Committed says that an incoming HTLC is irrevocable. Its Onion is dropped afterwards.
-	// overDust says that it is dust beyond MaxDustExposure.
+	// Committed says that an incoming HTLC is irrevocable. overDust says that it is dust beyond MaxDustExposure.
 	Committed(h *HTLC, overDust bool)
 	// Removed says that an HTLC is in no unrevoked commitment any more.
 	Removed(h *HTLC)
