@@ -10,13 +10,26 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
 // protocol is negotiated by TLS, so machines that speak different versions never exchange a message.
-const protocol = "spliced-mesh/1"
+// Raise it in each release that changes what machines send each other, records included.
+const protocol = "spliced-mesh/2"
 
-var errStranger = errors.New("the other machine does not hold this cluster's secret")
+var (
+	errStranger = errors.New("the other machine does not hold this cluster's secret")
+	errRelease  = errors.New("the other machine runs another release; stop all machines, and start the same one on each")
+)
+
+// explain puts TLS's refusal of a protocol, for which it has no error value, in the operator's terms.
+func explain(err error) error {
+	if err != nil && strings.Contains(err.Error(), "application protocol") {
+		return fmt.Errorf("%w (%w)", errRelease, err)
+	}
+	return err
+}
 
 // newTLS derives one key from the secret. Both ends of a link must prove that they hold it.
 func newTLS(secret [32]byte) (*tls.Config, error) {
@@ -43,6 +56,9 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 			if len(s.PeerCertificates) == 0 || !public.Equal(s.PeerCertificates[0].PublicKey) {
 				return errStranger
 			}
+			if s.NegotiatedProtocol != protocol { // TLS lets an end name none.
+				return errRelease
+			}
 			return nil
 		},
 	}, nil
@@ -53,13 +69,13 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 type hello struct{ From, To, Machines uint16 }
 
 func (m *Mesh) greet(conn *tls.Conn, to int) error {
-	return binary.Write(conn, binary.BigEndian, hello{uint16(m.Self), uint16(to), uint16(len(m.Machines))})
+	return explain(binary.Write(conn, binary.BigEndian, hello{uint16(m.Self), uint16(to), uint16(len(m.Machines))}))
 }
 
 func (m *Mesh) greeted(conn *tls.Conn) (from int, err error) {
 	var h hello
 	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
-		return 0, err
+		return 0, explain(err)
 	}
 	if int(h.To) != m.Self || int(h.Machines) != len(m.Machines) || h.From >= MaxMachines || h.From == h.To {
 		return 0, fmt.Errorf("machine %d took this for machine %d of %d, but it is machine %d of %d",

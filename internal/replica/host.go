@@ -102,6 +102,9 @@ func (h *Host) open() (err error) {
 	if err := h.dir.Verify(); err != nil {
 		return err
 	}
+	if err := h.dir.Upgrade(); err != nil {
+		return err
+	}
 	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)
 	if err != nil {
 		return err

@@ -13,8 +13,12 @@ import (
 	"harborlane.example/spliced/internal/wal"
 )
 
-// formatVersion covers the layout of the directory and every record in it.
-const formatVersion = 4
+// FormatVersion covers the layout of the directory and every record in it. Upgrade rewrites no record, so
+// a directory of this version may hold those of any since oldestFormat.
+const (
+	FormatVersion = 5
+	oldestFormat  = 4
+)
 
 const (
 	labelName = "FORMAT"
@@ -61,7 +65,7 @@ type Directory struct {
 
 // Claim locks a directory. It gives an empty one the label, and checks any other against it.
 func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
-	label.Version = formatVersion
+	label.Version = FormatVersion
 	if err := files.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("creating the data directory: %w", err)
 	}
@@ -90,8 +94,11 @@ func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
 	switch {
 	case err != nil:
 		return err
-	case d.Version != formatVersion:
-		return fmt.Errorf("it has format version %d, and this program reads version %d", d.Version, formatVersion)
+	case d.Version > FormatVersion:
+		return fmt.Errorf("it has format version %d, and this program reads up to version %d; run the newer release that last opened it",
+			d.Version, FormatVersion)
+	case d.Version < oldestFormat:
+		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", d.Version, oldestFormat, FormatVersion)
 	case d.Machine != want.Machine || d.Machines != want.Machines:
 		return fmt.Errorf("it belongs to machine %d of %d, and this is machine %d of %d",
 			d.Machine, d.Machines, want.Machine, want.Machines)
@@ -100,6 +107,16 @@ func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
 		return fmt.Errorf("%w: %s is gone", wal.ErrCorrupt, d.Log)
 	}
 	return errors.Join(files.MkdirAll(d.Log, 0o700), files.MkdirAll(d.State, 0o700), wal.SyncDir(files, path))
+}
+
+// Upgrade raises the format version, after which earlier releases refuse the directory. It must come before
+// any other write, and after Verify, so that a directory which is refused stays as it was.
+func (d *Directory) Upgrade() error {
+	if d.Version == FormatVersion {
+		return nil
+	}
+	d.Version = FormatVersion
+	return d.saveLabel()
 }
 
 func (d *Directory) saveLabel() error { return d.Save(labelName, labelFile{d.Label, d.use}) }

@@ -2,6 +2,7 @@ package clitest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"os/exec"
@@ -35,12 +36,14 @@ type Machine struct {
 	*World
 	Dir, ID string
 	// Files is the limit on open files from the next launch on, if it is not zero.
-	Files   int
+	Files int
+	// Program is the binary that runs the machine and its commands. If it is empty, this code does.
+	Program string
 	process *exec.Cmd
 }
 
 func (m *Machine) command(args ...string) *exec.Cmd {
-	c := exec.CommandContext(m.Context(), os.Args[0], append([]string{"--dir", m.Dir}, args...)...)
+	c := exec.CommandContext(m.Context(), cmp.Or(m.Program, os.Args[0]), append([]string{"--dir", m.Dir}, args...)...)
 	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
 	return c
 }

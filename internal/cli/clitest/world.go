@@ -44,9 +44,11 @@ type World struct {
 	Root   string
 	Server chain.Config
 	// Sim is the chain of a World made by NewWorld.
-	Sim   *simchain.Chain
-	miner Miner
-	rpc   *chain.RPC
+	Sim *simchain.Chain
+	// Release is the Program of the machines that are made from now on.
+	Release string
+	miner   Miner
+	rpc     *chain.RPC
 }
 
 type simMiner struct{ chain *simchain.Chain }
@@ -109,7 +111,7 @@ func (w *World) InitNode(name string, machines int, flags ...string) []*Machine 
 		NodeID string `json:"node_id"`
 		Dirs   []string
 	}
-	parent := &Machine{World: w, Dir: filepath.Join(w.Root, name)}
+	parent := &Machine{World: w, Dir: filepath.Join(w.Root, name), Program: w.Release}
 	require.NoError(w, json.Unmarshal([]byte(parent.Text(append(args, flags...)...)), &made))
 	var all []*Machine
 	for _, dir := range made.Dirs {
@@ -120,7 +122,7 @@ func (w *World) InitNode(name string, machines int, flags ...string) []*Machine 
 
 // Machine takes charge of a directory of the given node.
 func (w *World) Machine(dir, nodeID string) *Machine {
-	m := &Machine{World: w, Dir: dir, ID: nodeID}
+	m := &Machine{World: w, Dir: dir, ID: nodeID, Program: w.Release}
 	w.Cleanup(m.cleanUp)
 	return m
 }
