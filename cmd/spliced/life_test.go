@@ -36,6 +36,7 @@ type life struct {
 	shards     int
 	hubWallet  int64
 	alice, bob *phone
+	others     []*phone
 	// turn spreads commands over the hub's machines, since any must answer for all.
 	turn int
 	// cursor is from before the first channel.
@@ -81,7 +82,7 @@ func (l *life) anyHub() *clitest.Machine {
 	return l.hub[l.turn%len(l.hub)]
 }
 
-func (l *life) phones() []*phone { return []*phone{l.alice, l.bob} }
+func (l *life) phones() []*phone { return append([]*phone{l.alice, l.bob}, l.others...) }
 
 func (l *life) confirm() { l.Mine(3, l.alice.Machine, l.bob.Machine, l.anyHub()) }
 

@@ -54,7 +54,7 @@ func TestAPhoneThatLostFilesSaysHowToRecover(t *testing.T) {
 func TestStoredDirectoriesThatLostFilesAreRefused(t *testing.T) {
 	t.Parallel()
 	w := newStoredWorld(t)
-	w.restore()
+	restoreStored(w.World, storedDir, w.machines())
 	for _, pattern := range []string{"records/log/*.log", "records/log", "records/state", "records/state/*.sst", "records/FORMAT", "identity.toml"} {
 		refusesWithout(t, w.phone, pattern, "spliced init --restore")
 		refusesWithout(t, w.hub[1], pattern, "the other machines")

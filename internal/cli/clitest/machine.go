@@ -84,6 +84,9 @@ func Start(machines ...*Machine) {
 // PID is that of the process last launched.
 func (m *Machine) PID() int { return m.process.Process.Pid }
 
+// Freeze suspends the process, with its sockets open.
+func (m *Machine) Freeze() { require.NoError(m, m.process.Process.Signal(syscall.SIGSTOP)) }
+
 // Stop requires a clean exit, which a data race would also spoil.
 func (m *Machine) Stop(signal syscall.Signal) {
 	require.NoError(m, m.process.Process.Signal(signal))
