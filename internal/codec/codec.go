@@ -84,11 +84,16 @@ func Register(first uint16, pointers ...any) {
 
 // Pack encodes a pointer of a registered type, with its number in front.
 func Pack(v any) []byte {
+	tag := tagFor(v)
+	return appendValue([]byte{byte(tag >> 8), byte(tag)}, v)
+}
+
+func tagFor(v any) uint16 {
 	tag, ok := tagOf[reflect.TypeOf(v)]
 	if !ok {
 		panic(fmt.Sprintf("%T is not a registered message", v))
 	}
-	return appendValue([]byte{byte(tag >> 8), byte(tag)}, v)
+	return tag
 }
 
 // Unpack reverses Pack.

@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +21,8 @@ type Walker struct {
 	// data is what has been written, or what is left to read.
 	data            []byte
 	reading, broken bool
+	// borrowing has the slices that are read point into data.
+	borrowing bool
 }
 
 var errMalformed = errors.New("malformed record")
@@ -50,7 +53,12 @@ func (w *Walker) Flatten(v Flat) []byte {
 
 func unflatten(data []byte, v Flat) error {
 	w := &Walker{data: data, reading: true}
-	if v.Walk(w); w.broken || len(w.data) > 0 {
+	v.Walk(w)
+	return w.end()
+}
+
+func (w *Walker) end() error {
+	if w.broken || len(w.data) > 0 {
 		return errMalformed
 	}
 	return nil
@@ -128,6 +136,8 @@ func Bytes[T ~string | ~[]byte](w *Walker, field *T) {
 	n := uint64(len(*field))
 	if Number(w, &n); !w.reading {
 		w.data = append(w.data, *field...)
+	} else if n > 0 && w.borrowing {
+		*field = T(slices.Clip(w.take(n)))
 	} else if n > 0 {
 		*field = T(append([]byte(nil), w.take(n)...))
 	}

@@ -30,6 +30,8 @@ type packet struct {
 	// Expected acknowledges every letter below it. Missing asks for the rest again.
 	Expected uint64
 	Missing  bool
+	// room saves an allocation in most packets.
+	room [2][]byte
 }
 
 func (p *packet) Walk(w *codec.Walker) {
@@ -56,6 +58,8 @@ type link struct {
 	// bundles holds where each stored bundle begins, and bundled where the last one ends.
 	bundles []uint64
 	bundled uint64
+	// unsaved holds what is to be stored for the letters after that.
+	unsaved bundle
 
 	expected uint64
 	ackAt    time.Time
@@ -68,10 +72,10 @@ type link struct {
 // end is the number of the next letter to be sent.
 func (l *link) end() uint64 { return l.acked + uint64(len(l.queue)) }
 
-// afterOldest is where the oldest stored bundle ends.
-func (l *link) afterOldest() uint64 {
-	if len(l.bundles) > 1 {
-		return l.bundles[1]
+// endOfBundle is where the stored bundle at index i ends.
+func (l *link) endOfBundle(i int) uint64 {
+	if i+1 < len(l.bundles) {
+		return l.bundles[i+1]
 	}
 	return l.bundled
 }
@@ -109,8 +113,7 @@ func (l *link) acknowledge(p *packet, now time.Time) {
 		landed := min(n, l.sent)
 		l.sent -= landed
 		l.flying -= size(l.queue[:landed])
-		clear(l.queue[:n])
-		l.queue, l.acked = l.queue[n:], p.Expected
+		l.queue, l.acked = slices.Delete(l.queue, 0, n), p.Expected
 		l.pruneAt = group.Sooner(l.pruneAt, now.Add(pruneDelay))
 	}
 	if p.Missing {
@@ -135,10 +138,8 @@ func (l *link) next(now time.Time) *packet {
 	if l.sent == first && !poll && !l.missing && !due(l.ackAt, now) {
 		return nil
 	}
-	p := &packet{
-		First: l.acked + uint64(first), Letters: slices.Clone(l.queue[first:l.sent]),
-		Poll: poll, Expected: l.expected, Missing: l.missing,
-	}
+	p := &packet{First: l.acked + uint64(first), Poll: poll, Expected: l.expected, Missing: l.missing}
+	p.Letters = append(p.room[:0], l.queue[first:l.sent]...)
 	l.missing, l.ackAt, l.ackBytes = false, time.Time{}, 0
 	return p
 }

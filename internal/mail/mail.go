@@ -20,15 +20,18 @@ import (
 // time only repeats them.
 const pruneDelay = 2 * time.Second
 
+// keptBytes is the most room that a Box keeps for encoding the next bundle.
+const keptBytes = 64 << 10
+
 const keyPrefix, counterKind, letterKind = 'm', 'c', 'l'
 
-func counterKey(peer group.Index) []byte {
-	return binary.BigEndian.AppendUint16([]byte{keyPrefix, counterKind}, uint16(peer))
+// key is good until the next is made.
+func (b *Box) key(kind byte, peer group.Index) []byte {
+	return binary.BigEndian.AppendUint16(append(b.keyRoom[:0], keyPrefix, kind), uint16(peer))
 }
 
-func letterKey(peer group.Index, number uint64) []byte {
-	key := append(make([]byte, 0, 12), keyPrefix, letterKind)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, uint16(peer)), number)
+func (b *Box) letterKey(peer group.Index, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(b.key(letterKind, peer), number)
 }
 
 // counters is the stored state of a link, apart from its letters.
@@ -57,6 +60,12 @@ type Box struct {
 	busy []*link
 	// wrote says that this Step has a record in any case.
 	wrote bool
+
+	unpacker codec.Unpacker
+	// stubs holds those of this Step.
+	stubs   []byte
+	record  codec.Walker
+	keyRoom [12]byte
 }
 
 // Open loads a group's unacknowledged letters. The next Flush repeats them.
@@ -95,9 +104,47 @@ func (b *Box) touch(peer group.Index) *link {
 // Send stores a letter with this Step's record. body is a registered pointer, and is encoded at
 // once. Send never refuses: a caller that takes on new work checks Backlog first.
 func (b *Box) Send(to group.Index, body any) {
+	letter := codec.Pack(body)
+	b.add(to, letter, letter)
+}
+
+// SendDerived is Send for a letter that follows from what the group stores anyway. Only the stub is stored
+// with it, and a group that sends such letters must call Rederive.
+func (b *Box) SendDerived(to group.Index, body any, stub codec.Flat) {
+	start := len(b.stubs)
+	b.stubs = append(b.stubs, b.record.Pack(stub)...)
+	b.add(to, codec.Pack(body), b.stubs[start:])
+}
+
+func (b *Box) add(to group.Index, letter, stored []byte) {
 	l := b.touch(to)
-	l.queue = append(l.queue, codec.Pack(body))
+	l.queue, l.unsaved = append(l.queue, letter), append(l.unsaved, stored)
 	b.wrote = true
+}
+
+// Rederive replaces the loaded stubs of type S with the letters that derive returns for them, in the same
+// order. It belongs between Open and the first Flush.
+func Rederive[S any](b *Box, derive func(stubs []*S) (bodies []any)) {
+	var stubs []*S
+	var places []*[]byte
+	for _, l := range b.busy {
+		for i, letter := range l.queue {
+			if stub, ok := readable(codec.Unpack(letter)).(*S); ok {
+				stubs, places = append(stubs, stub), append(places, &l.queue[i])
+			}
+		}
+	}
+	for i, body := range derive(stubs) {
+		*places[i] = codec.Pack(body)
+	}
+}
+
+// readable stops the process over a letter that is not, since to skip it could lose a preimage.
+func readable(body any, err error) any {
+	if err != nil {
+		panic(fmt.Errorf("a letter is unreadable: %w", err))
+	}
+	return body
 }
 
 // Backlog counts the letters that a group has not acknowledged.
@@ -109,19 +156,15 @@ func (b *Box) Backlog(to group.Index) int {
 }
 
 // Receive hands the new letters in m to handle, which may Send. It returns false if m is not mail.
+// Of a letter that is a codec.Flat, handle may keep what the fields refer to, but not the letter itself.
 func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any)) bool {
 	p, ok := m.Body.(*packet)
 	if !ok {
 		return false
 	}
 	for _, letter := range b.touch(m.From).receive(p, b.env.Now()) {
-		body, err := codec.Unpack(letter)
-		if err != nil {
-			// To skip it could lose a preimage.
-			panic(fmt.Errorf("letter from group %d is unreadable: %w", m.From, err))
-		}
 		b.wrote = true
-		handle(m.From, body)
+		handle(m.From, readable(b.unpacker.Unpack(letter)))
 	}
 	return true
 }
@@ -150,23 +193,29 @@ func (b *Box) Flush() (wake time.Time) {
 		l.busy = !at.IsZero()
 		return !l.busy
 	})
-	b.wrote = false
+	b.wrote, b.stubs = false, b.stubs[:0]
 	return wake
 }
 
 func (b *Box) save(l *link) {
-	if l.bundled < l.end() {
-		b.env.Create(letterKey(l.peer, l.bundled), codec.Marshal(new(bundle(l.queue[l.bundled-l.acked:]))))
+	if len(l.unsaved) > 0 {
+		value := b.record.Flatten(&l.unsaved)
+		b.env.Create(b.letterKey(l.peer, l.bundled), value)
 		l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
+		l.unsaved = slices.Delete(l.unsaved, 0, len(l.unsaved))
+		if len(value) > keptBytes {
+			b.record, l.unsaved = codec.Walker{}, nil
+		}
 	}
-	current := counters{Oldest: l.stored.Oldest, Expected: l.expected}
-	for len(l.bundles) > 0 && l.afterOldest() <= l.acked {
-		b.env.Delete(letterKey(l.peer, l.bundles[0]))
-		current.Oldest, l.bundles = l.afterOldest(), l.bundles[1:]
+	current, pruned := counters{Oldest: l.stored.Oldest, Expected: l.expected}, 0
+	for ; pruned < len(l.bundles) && l.endOfBundle(pruned) <= l.acked; pruned++ {
+		b.env.Delete(b.letterKey(l.peer, l.bundles[pruned]))
+		current.Oldest = l.endOfBundle(pruned)
 	}
-	if l.pruneAt = (time.Time{}); current != l.stored {
-		b.env.Put(counterKey(l.peer), codec.Marshal(&current))
+	l.bundles, l.pruneAt = slices.Delete(l.bundles, 0, pruned), time.Time{}
+	if current != l.stored {
 		l.stored = current
+		b.env.Put(b.key(counterKind, l.peer), b.record.Flatten(&l.stored))
 	}
 }
 

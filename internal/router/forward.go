@@ -1,7 +1,9 @@
 package router
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/group"
@@ -14,15 +16,13 @@ import (
 // Committed takes incoming HTLCs. It must be told of each one once, in the Step that stores that it
 // is irrevocably committed.
 func (r *Router) Committed(htlcs []htlc.Incoming) {
-	layers, codes := make([]onion.Layer, len(htlcs)), make([]onion.Code, len(htlcs))
-	b := r.env.Curve()
-	b.Each(len(htlcs), func(i int) { layers[i], codes[i] = onion.Peel(b, r.key, htlcs[i].Onion, htlcs[i].Hash[:]) })
-
+	peeled := r.peel(htlcs)
+	defer clear(peeled)
 	for i := range htlcs {
-		in, layer := &htlcs[i], layers[i]
+		in, layer, code := &htlcs[i], peeled[i].layer, peeled[i].code
 		from := upstream{HTLC: htlcID{Channel: in.Channel, ID: in.ID}, Secret: layer.Secret}
-		if codes[i].Malformed() {
-			r.answer(from, htlc.Outcome{Malformed: uint16(codes[i]), OnionHash: sha256.Sum256(in.Onion)})
+		if code.Malformed() {
+			r.answer(from, htlc.Outcome{Malformed: uint16(code), OnionHash: sha256.Sum256(in.Onion)})
 			continue
 		}
 		if f := r.dispatch(from, in, layer); f != nil {
@@ -32,6 +32,20 @@ func (r *Router) Committed(htlcs []htlc.Incoming) {
 			r.fail(from, *f)
 		}
 	}
+}
+
+// peeling is what came of one onion.
+type peeling struct {
+	layer onion.Layer
+	code  onion.Code
+}
+
+// peel takes our layer off each onion, in one batch. The result is good until the next call.
+func (r *Router) peel(htlcs []htlc.Incoming) []peeling {
+	peeled, b := slices.Grow(r.peeled[:0], len(htlcs))[:len(htlcs)], r.env.Curve()
+	b.Each(len(htlcs), func(i int) { peeled[i].layer, peeled[i].code = onion.Peel(b, r.key, htlcs[i].Onion, htlcs[i].Hash[:]) })
+	r.peeled = peeled
+	return peeled
 }
 
 // dispatch passes an HTLC on, or returns why not. Only the onion decides whether it is for us: the
@@ -62,29 +76,51 @@ func (r *Router) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) *
 	case in.Refuse:
 		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
 	}
-	refusal := r.offer(&htlc.Offer{
-		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Origin: from.origin(p.Amount, in.Amount-p.Amount),
-	})
-	if refusal != nil {
+	if refusal := r.forward(from, in, layer, p); refusal != nil {
 		return new(failureFor(refusal, p.Amount))
 	}
 	return nil
 }
 
+// onward is the HTLC that an incoming one asks us to offer. Its origin is appended to room.
+func onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
+	return htlc.Offer{
+		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
+		Origin: from.appendOrigin(room, p.Amount, in.Amount-p.Amount),
+	}
+}
+
+// forward is offer for an HTLC that passes through.
+func (r *Router) forward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *op.Error {
+	o, to := onward(from, in, layer, p, r.draft.origin[:0]), r.shardOfOffer(*p.Channel, ln.NodeID{})
+	if to == r.env.Self() || r.congested(to) {
+		o.Origin = bytes.Clone(o.Origin)
+		return r.offer(&o)
+	}
+	r.draft.offer, r.draft.stub = offer{o}, forwardStub(from.HTLC)
+	r.box.SendDerived(to, &r.draft.offer, &r.draft.stub)
+	return nil
+}
+
 // offer returns a refusal that is known at once. Otherwise the outcome comes through Resolved.
 func (r *Router) offer(o *htlc.Offer) *op.Error {
-	to, ok := r.shardOfChannel(o.Channel, o.Peer)
-	if !ok {
-		to = r.shardOfPlace(o.Channel)
-	}
+	to := r.shardOfOffer(o.Channel, o.Peer)
 	switch {
 	case to == r.env.Self():
 		return r.offerHere(o)
 	case r.congested(to):
 		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
 	}
-	r.box.Send(to, &offer{*o})
+	r.draft.offer = offer{*o}
+	r.box.Send(to, &r.draft.offer)
 	return nil
+}
+
+func (r *Router) shardOfOffer(channel ln.ShortID, peer ln.NodeID) group.Index {
+	if to, ok := r.shardOfChannel(channel, peer); ok {
+		return to
+	}
+	return r.shardOfPlace(channel)
 }
 
 // shardOfChannel returns false for a channel that is named by its place in the chain.
@@ -136,5 +172,6 @@ func (r *Router) fail(from upstream, f onion.Failure) {
 
 func (r *Router) answer(from upstream, o htlc.Outcome) {
 	to, _ := r.shardOfAlias(from.HTLC.Channel)
-	r.deliver(to, &resolution{HTLC: from.HTLC, Outcome: o})
+	r.draft.resolution = resolution{HTLC: from.HTLC, Outcome: o}
+	r.deliver(to, &r.draft.resolution)
 }

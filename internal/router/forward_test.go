@@ -253,3 +253,31 @@ func TestAmountBelowMinimumNamesTheAmount(t *testing.T) {
 	_, f, _ := onion.Unwrap(h.secrets, h.to.outcome(h.id).Reason)
 	expect(t, []any{f.Code, f.Amount}, "[amount_below_minimum 1000000]")
 }
+
+func TestAForwardInTheMailStoresNoOnionAndOutlivesItsLeader(t *testing.T) {
+	n, _, a, b := twoPhones(t)
+	b.far.group.Stop()
+	h := forward(a, b, unchanged)
+	keys := a.far.group.Keys("ml")
+	if len(keys) != 1 || len(a.far.group.Committed(keys[0])) > 20 {
+		t.Fatalf("the letter is stored as %q", keys)
+	}
+	a.far.group.Crash()
+	b.far.group.Restart()
+	n.pass(time.Second)
+	expect(t, []any{h, len(b.far.offers())}, "[claimed 1]")
+}
+
+func TestAForwardWhoseHTLCIsOverIsNotOfferedAgain(t *testing.T) {
+	n, _, a, b := twoPhones(t)
+	b.far.group.Stop()
+	over, after := forward(a, b, unchanged), forward(a, b, unchanged)
+	a.far.group.Step(func(s *testShard) { s.env.Delete([]byte(a.far.key(arrived, over.id))) })
+	a.far.group.Commit()
+	a.far.group.Crash()
+	b.far.group.Restart()
+	n.Advance(time.Second)
+	expect(t, len(b.far.offers()), "1")
+	n.flow()
+	expect(t, after, "claimed")
+}

@@ -25,12 +25,15 @@ type (
 		Attempt attemptID
 		Outcome htlc.Outcome
 	}
+	// void takes the place of an offer that has no reason left to be made.
+	void struct{}
 	// reversal and unclaimable go to the shard of an invoice.
 	reversal    htlc.Reversal
 	unclaimable htlc.Unclaimable
 )
 
 func (*offer) betweenRouters()       {}
+func (*void) betweenRouters()        {}
 func (*part) betweenRouters()        {}
 func (*resolution) betweenRouters()  {}
 func (*result) betweenRouters()      {}
@@ -39,7 +42,7 @@ func (*reversal) betweenRouters()    {}
 func (*unclaimable) betweenRouters() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{})
 }
 
 // Receive handles a letter.
@@ -47,6 +50,7 @@ func (r *Router) Receive(letter Letter) {
 	switch l := letter.(type) {
 	case *offer:
 		r.Offer(&l.Offer)
+	case *void:
 	case *naming:
 		r.env.Put(nameKey(l.Place), codec.Marshal(l))
 	case *part:

@@ -120,6 +120,15 @@ func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
 	}
 }
 
+func (s *testShard) Unanswered(channel ln.ShortID, id uint64) (in htlc.Incoming, ok bool) {
+	e := s.end(channel, ln.NodeID{})
+	data := s.env.Get([]byte(e.key(arrived, id)))
+	if data == nil || s.env.Get([]byte(e.key(resolved, id))) != nil {
+		return in, false
+	}
+	return *codec.Stored[htlc.Incoming](data), true
+}
+
 // once stores a record unless it is there.
 func (s *testShard) once(key string, value any) bool {
 	if s.env.Get([]byte(key)) != nil {
@@ -138,7 +147,7 @@ func (s *testShard) Step(events []any) time.Time {
 		case *group.Message:
 			s.box.Receive(event, func(_ group.Index, body any) { s.Receive(body.(Letter)) })
 		case htlc.Incoming:
-			if s.once(s.end(event.Channel, ln.NodeID{}).key(arrived, event.ID), true) {
+			if s.once(s.end(event.Channel, ln.NodeID{}).key(arrived, event.ID), event) {
 				committed = append(committed, event)
 			}
 		case func(*testShard):
@@ -162,6 +171,7 @@ func (n *network) newNode(shards int) *node {
 		nd.shards = append(nd.shards, nd.Add(group.Shard(i), func(env group.Env) group.App {
 			s := &testShard{node: nd}
 			s.Router = New(env, mail.Open(env), s, cfg)
+			s.Resume()
 			return s
 		}))
 	}

@@ -38,8 +38,8 @@ type attemptID struct {
 	Round, Route uint32
 }
 
-func (u upstream) origin(amount, fee ln.Msat) []byte {
-	origin := append(make([]byte, 0, 64), htlc.OriginForward)
+func (u upstream) appendOrigin(origin []byte, amount, fee ln.Msat) []byte {
+	origin = append(origin, htlc.OriginForward)
 	origin = binary.BigEndian.AppendUint64(origin, uint64(u.HTLC.Channel))
 	origin = append(binary.BigEndian.AppendUint64(origin, u.HTLC.ID), u.Secret[:]...)
 	return binary.AppendUvarint(binary.AppendUvarint(origin, uint64(amount)), uint64(fee))

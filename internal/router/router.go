@@ -53,6 +53,9 @@ type Channels interface {
 	Bars(channel ln.ShortID, peer ln.NodeID) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
+	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
+	// since been resolved or its channel is gone.
+	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
 	Height() int32
 	// Blind says why Height cannot be taken for the present, or is empty if it can.
 	Blind() string
@@ -91,9 +94,19 @@ type Router struct {
 	nextExpiry time.Time
 	// offeredAt times the forwards in flight, for the Meter.
 	offeredAt map[htlcID]time.Time
+
+	// peeled and draft are room that every forward uses again. A letter is read or encoded as soon as it is made.
+	peeled []peeling
+	draft  struct {
+		origin     [72]byte
+		offer      offer
+		stub       forwardStub
+		resolution resolution
+	}
 }
 
-// New reads only what has a deadline. Payments and invoices are read from the store when needed.
+// New reads only what has a deadline, and Resume must follow once the channels are loaded.
+// Payments and invoices are read from the store when needed.
 func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)

@@ -126,6 +126,14 @@ func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
 	}
 }
 
+// Unanswered implements router.Channels.
+func (l *links) Unanswered(alias ln.ShortID, id uint64) (in htlc.Incoming, ok bool) {
+	if e := l.byAlias[alias]; e != nil {
+		return e.Unanswered(id)
+	}
+	return in, false
+}
+
 var errNoChannel = op.Errorf(op.NotFound, "there is no such channel")
 
 // choices lists the channels that an Offer may use.

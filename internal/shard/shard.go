@@ -161,6 +161,7 @@ func Start(cfg Config) group.Start {
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c).logged = c.Status()
 		}
+		s.router.Resume()
 		s.loadParked()
 		s.startSearch()
 		return s

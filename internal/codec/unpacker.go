@@ -1,0 +1,43 @@
+package codec
+
+import (
+	"encoding/binary"
+	"reflect"
+)
+
+// Unpacker is Unpack for a caller that reads many messages, and is done with each before the next.
+type Unpacker struct {
+	walker Walker
+	values map[uint16]Flat
+}
+
+// Unpack allocates next to nothing for a Flat: the value is overwritten by the next of its type, and its
+// slices point into data, which must never change.
+func (u *Unpacker) Unpack(data []byte) (any, error) {
+	if len(data) < 2 {
+		return Unpack(data)
+	}
+	tag := binary.BigEndian.Uint16(data)
+	v := u.values[tag]
+	if v == nil {
+		first, err := Unpack(data)
+		if flat, ok := first.(Flat); ok {
+			if u.values == nil {
+				u.values = map[uint16]Flat{}
+			}
+			u.values[tag] = flat
+		}
+		return first, err
+	}
+	reflect.ValueOf(v).Elem().SetZero()
+	u.walker = Walker{data: data[2:], reading: true, borrowing: true}
+	v.Walk(&u.walker)
+	return v, u.walker.end()
+}
+
+// Pack is the function of that name in w's own memory, which the next call overwrites.
+func (w *Walker) Pack(v Flat) []byte {
+	w.data = binary.BigEndian.AppendUint16(w.data[:0], tagFor(v))
+	v.Walk(w)
+	return w.data
+}
