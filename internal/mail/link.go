@@ -46,8 +46,10 @@ func init() { codec.Register(300, &packet{}) }
 // link is the traffic with one group, both ways.
 type link struct {
 	peer   group.Index
-	busy   bool
 	stored counters
+	// If it is busy, errand is its place in the Box's list.
+	busy   bool
+	errand int
 
 	// queue holds the letters from number acked on. The first sent of them, flying bytes in all,
 	// are on their way.

@@ -54,10 +54,11 @@ func (b *bundle) Walk(w *codec.Walker) {
 
 // Box is one group's end of all its links.
 type Box struct {
-	env   group.Env
-	links map[group.Index]*link
-	// busy lists the links that Flush must look at.
-	busy []*link
+	env group.Env
+	// links is by group, and nil for one that there has been no mail with.
+	links []*link
+	// busy lists the links that have something to do, now or later.
+	busy []errand
 	// wrote says that this Step has a record in any case.
 	wrote bool
 
@@ -68,9 +69,18 @@ type Box struct {
 	keyRoom [12]byte
 }
 
+// errand says when a link needs Flush, so that a Step need not read each of its many links to find out.
+type errand struct {
+	link *link
+	// at is zero for one that this Step has used.
+	at time.Time
+	// prunable says that it has letters to delete in any Step that writes.
+	prunable bool
+}
+
 // Open loads a group's unacknowledged letters. The next Flush repeats them.
 func Open(env group.Env) *Box {
-	b := &Box{env: env, links: map[group.Index]*link{}}
+	b := &Box{env: env}
 	// Counters sort before letters.
 	env.Scan([]byte{keyPrefix}, nil, func(key, value []byte) bool {
 		l := b.touch(group.Index(binary.BigEndian.Uint16(key[2:])))
@@ -89,15 +99,19 @@ func Open(env group.Env) *Box {
 }
 
 func (b *Box) touch(peer group.Index) *link {
+	for int(peer) >= len(b.links) {
+		b.links = append(b.links, nil)
+	}
 	l := b.links[peer]
 	if l == nil {
 		l = &link{peer: peer}
 		b.links[peer] = l
 	}
 	if !l.busy {
-		l.busy = true
-		b.busy = append(b.busy, l)
+		l.busy, l.errand = true, len(b.busy)
+		b.busy = append(b.busy, errand{})
 	}
+	b.busy[l.errand] = errand{link: l}
 	return l
 }
 
@@ -127,10 +141,10 @@ func (b *Box) add(to group.Index, letter, stored []byte) {
 func Rederive[S any](b *Box, derive func(stubs []*S) (bodies []any)) {
 	var stubs []*S
 	var places []*[]byte
-	for _, l := range b.busy {
-		for i, letter := range l.queue {
+	for _, e := range b.busy {
+		for i, letter := range e.link.queue {
 			if stub, ok := readable(codec.Unpack(letter)).(*S); ok {
-				stubs, places = append(stubs, stub), append(places, &l.queue[i])
+				stubs, places = append(stubs, stub), append(places, &e.link.queue[i])
 			}
 		}
 	}
@@ -149,8 +163,8 @@ func readable(body any, err error) any {
 
 // Backlog counts the letters that a group has not acknowledged.
 func (b *Box) Backlog(to group.Index) int {
-	if l := b.links[to]; l != nil {
-		return len(l.queue)
+	if int(to) < len(b.links) && b.links[to] != nil {
+		return len(b.links[to].queue)
 	}
 	return 0
 }
@@ -181,20 +195,39 @@ func Letters(m *group.Message) int {
 // which it needs another Step, or the zero time.
 func (b *Box) Flush() (wake time.Time) {
 	now := b.env.Now()
-	b.busy = slices.DeleteFunc(b.busy, func(l *link) bool {
-		if b.wrote || due(l.pruneAt, now) {
-			b.save(l)
+	for i := 0; i < len(b.busy); {
+		e := &b.busy[i]
+		if !e.at.After(now) || e.prunable && b.wrote {
+			b.run(e, now)
 		}
-		if p := l.next(now); p != nil {
-			b.post(l.peer, p)
+		if e.at.IsZero() {
+			b.retire(i)
+			continue
 		}
-		at := l.wake(now)
-		wake = group.Sooner(wake, at)
-		l.busy = !at.IsZero()
-		return !l.busy
-	})
+		wake = group.Sooner(wake, e.at)
+		i++
+	}
 	b.wrote, b.stubs = false, b.stubs[:0]
 	return wake
+}
+
+func (b *Box) run(e *errand, now time.Time) {
+	l := e.link
+	if b.wrote || due(l.pruneAt, now) {
+		b.save(l)
+	}
+	if p := l.next(now); p != nil {
+		b.post(l.peer, p)
+	}
+	e.at, e.prunable = l.wake(now), !l.pruneAt.IsZero()
+}
+
+// retire puts the last errand in the place of one that is done.
+func (b *Box) retire(i int) {
+	last := len(b.busy) - 1
+	b.busy[i].link.busy = false
+	b.busy[last].link.errand = i
+	b.busy[i], b.busy = b.busy[last], b.busy[:last]
 }
 
 func (b *Box) save(l *link) {
