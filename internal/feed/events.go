@@ -39,6 +39,7 @@ type Feed struct {
 	// forwards is the last row that was counted in, and unflushed says that it is not written yet.
 	forwards  op.Forwards
 	unflushed bool
+	record    codec.Walker
 }
 
 // Open resumes a group's Feed.
@@ -46,6 +47,9 @@ func Open(env group.Env) *Feed {
 	f := &Feed{env: env}
 	if data := env.Get(nextKey); data != nil {
 		f.next = binary.BigEndian.Uint64(data)
+	}
+	if data := env.Get(runningKey); data != nil {
+		f.forwards = op.Forwards(*codec.Stored[running](data))
 	}
 	return f
 }
@@ -80,6 +84,9 @@ func (f *Feed) Call(call *group.Call) bool {
 	case *op.ReadEvents:
 		f.read(r.From, call)
 	case *op.ListRows:
+		if r.Table == op.ForwardTable {
+			f.fileForwards()
+		}
 		call.Reply(f.rows(r))
 	default:
 		return false

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/group/grouptest"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -53,4 +54,45 @@ func TestTheLogIsBoundedAndSaysWhatItHasDropped(t *testing.T) {
 	require.Nil(t, *last)
 	f.Add(&op.Wake{})
 	require.Len(t, (*last).(*op.Events).Events, 1)
+}
+
+// forwarder is a group that forwards a payment for each amount that it is given.
+type forwarder struct{ *Feed }
+
+func (f forwarder) Step(events []any) (never time.Time) {
+	for _, event := range events {
+		if amount, ok := event.(ln.Msat); ok {
+			f.Forwarded(amount, 1)
+		} else {
+			f.Call(event.(*group.Call))
+		}
+	}
+	f.Flush()
+	return never
+}
+
+func (forwarder) Stop() {}
+
+func TestEachHoursForwardsOutliveTheirLeader(t *testing.T) {
+	w := grouptest.New(1)
+	g := w.NewNode().Add(0, func(env group.Env) group.App { return forwarder{Open(env)} })
+	totals := func() (sums []ln.Msat) {
+		for _, row := range g.Ask(&op.ListRows{Table: op.ForwardTable, Limit: 10}).(*op.Rows).Rows {
+			sums = append(sums, codec.Stored[op.Forwards](row.Value).Amount)
+		}
+		return sums
+	}
+	forward := func(amount ln.Msat) {
+		g.Submit(amount)
+		w.Run()
+		g.Crash()
+	}
+	require.Empty(t, totals())
+	forward(1)
+	require.Equal(t, []ln.Msat{1}, totals())
+	forward(2)
+	w.Advance(time.Hour)
+	forward(4)
+	forward(8)
+	require.Equal(t, []ln.Msat{3, 12}, totals())
 }

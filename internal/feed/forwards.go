@@ -8,36 +8,58 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// runningKey holds the latest hour's row. Every Step that forwards rewrites it, so it is small, and goes into
+// the table only when its hour is over or the table is read.
+var runningKey = []byte("Ef")
+
+type running op.Forwards
+
+func (r *running) Walk(w *codec.Walker) {
+	w.Time(&r.Hour)
+	codec.Number(w, &r.Count)
+	codec.Number(w, &r.Amount)
+	codec.Number(w, &r.Fees)
+}
+
 // Forwarded counts a payment in the row of the present hour. Flush must follow in the same Step.
 func (f *Feed) Forwarded(amount, fee ln.Msat) {
 	if f == nil {
 		return
 	}
-	if !f.unflushed {
-		f.forwards, f.unflushed = f.Forwards(), true
+	if !f.unflushed && !f.forwards.Hour.Equal(f.hour()) {
+		f.fileForwards()
+		f.forwards = f.Forwards()
 	}
+	f.unflushed = true
 	f.forwards.Count++
 	f.forwards.Amount += amount
 	f.forwards.Fees += fee
 }
 
+func (f *Feed) hour() time.Time { return f.env.Now().Truncate(time.Hour) }
+
+func (f *Feed) fileForwards() {
+	if f.forwards.Count > 0 {
+		f.File(&f.forwards)
+	}
+}
+
 // Forwards returns the row of the present hour.
 func (f *Feed) Forwards() op.Forwards {
-	hour := f.env.Now().Truncate(time.Hour)
-	if f.forwards.Hour.Equal(hour) {
+	if f.forwards.Hour.Equal(f.hour()) {
 		return f.forwards
 	}
-	row := op.Forwards{Hour: hour}
+	row := op.Forwards{Hour: f.hour()}
 	if data := f.env.Get(rowKey(&row)); data != nil {
 		return *codec.Stored[op.Forwards](data)
 	}
 	return row
 }
 
-// Flush writes the forwards of a Step, however many, as one small row.
+// Flush writes the forwards of a Step, however many, as one small record.
 func (f *Feed) Flush() {
 	if f != nil && f.unflushed {
 		f.unflushed = false
-		f.File(&f.forwards)
+		f.env.Put(runningKey, f.record.Flatten((*running)(&f.forwards)))
 	}
 }
