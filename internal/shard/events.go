@@ -34,8 +34,7 @@ func (s *shard) collect(channels []*entry) {
 	}
 	if len(s.committed) > 0 {
 		s.router.Committed(s.committed)
-		clear(s.committed)
-		s.committed = s.committed[:0]
+		s.committed = emptied(s.committed)
 	}
 }
 

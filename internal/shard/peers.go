@@ -183,17 +183,6 @@ func (s *shard) hangUpIfAsked(r *remote) {
 	}
 }
 
-// flush is the only place where messages leave, and they leave through the gate: once this Step's
-// record, which holds the state that they rest on, is durable.
-func (s *shard) flush(r *remote) {
-	if r.conn != nil && r.conn.Urgent() {
-		s.advise(r, 1)
-		link, out := r.link, r.conn.Out
-		r.conn.Out = nil
-		s.env.After(func() { link.Send(out...) })
-	}
-}
-
 func (s *shard) listPeers() *op.Peers {
 	list := &op.Peers{}
 	for _, id := range s.peerIDs() {

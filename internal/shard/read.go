@@ -30,26 +30,24 @@ func (s *shard) received(e *peer.Received) {
 
 // read opens this Step's share of the letters, and gives its share of the messages to their channels.
 func (s *shard) read() {
-	peers := s.reading[:0]
 	for _, a := range s.intake.take(s.shared.Now) {
 		if a.peer != nil {
-			peers = append(peers, a.peer)
+			s.reading = append(s.reading, a.peer)
 		} else {
 			s.box.Receive(a.mail, s.letter)
 		}
 	}
-	if len(peers) > 0 {
+	if len(s.reading) > 0 {
 		s.sendProbe()
 	}
-	s.shared.Curve.Each(len(peers), func(i int) { s.readPeer(peers[i]) })
-	for _, r := range peers {
+	s.shared.Curve.Each(len(s.reading), s.readOne)
+	for _, r := range s.reading {
 		// A peer that has channels to advance is written to once, after that.
 		if s.hangUpIfAsked(r); !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched }) {
 			s.flush(r)
 		}
 	}
-	clear(peers)
-	s.reading = peers
+	s.reading = emptied(s.reading)
 }
 
 func (s *shard) readPeer(r *remote) {
@@ -59,6 +57,9 @@ func (s *shard) readPeer(r *remote) {
 		// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
 		s.env.After(e.Done)
 		s.readMessages(r, e.Messages)
+	}
+	if cap(unread) <= keptMessages {
+		r.unread = emptied(unread)
 	}
 }
 

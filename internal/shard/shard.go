@@ -92,6 +92,12 @@ type shard struct {
 	// The work of this Step: peers with unread messages, channels to advance, and all to save.
 	reading        []*remote
 	ready, touched []*entry
+	// advancing is room for the channels that are being advanced, while others become ready.
+	advancing []*entry
+	// readOne and advanceOne take an index into reading and advancing.
+	readOne, advanceOne func(int)
+	// outbox is nil until the Step writes to a peer.
+	outbox *outbox
 	// committed gathers incoming HTLCs for the router, which peels their onions in one batch.
 	committed []htlc.Incoming
 	// timed holds the channels that have a wake time, the earliest of which is due.
@@ -139,6 +145,8 @@ func Start(cfg Config) group.Start {
 			Config: cfg, env: env, box: mail.Open(env), follower: follow.Open(env, cfg.Chain, cfg.Birth),
 			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(), intake: newIntake(),
 		}
+		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
+		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
 		s.shared = channel.Env{
 			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
@@ -240,6 +248,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	}
 	wake = group.Sooner(wake, group.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
 	s.lateness.asked = group.Sooner(group.Sooner(wake, s.due), s.box.Flush())
+	s.outbox = nil
 	return s.lateness.asked
 }
 
@@ -284,11 +293,11 @@ func (s *shard) use(alias ln.ShortID) *entry {
 
 func (s *shard) advance() {
 	batch := s.ready
-	s.ready = nil
+	s.ready, s.advancing = s.advancing, batch
 	for _, e := range batch {
 		e.isReady = false
 	}
-	s.shared.Curve.Each(len(batch), func(i int) { batch[i].wake = batch[i].Advance() })
+	s.shared.Curve.Each(len(batch), s.advanceOne)
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
 		if !e.wake.IsZero() {
@@ -298,6 +307,7 @@ func (s *shard) advance() {
 		}
 	}
 	s.collect(batch)
+	s.advancing = emptied(batch)
 }
 
 func (s *shard) wakeDue() {
@@ -341,8 +351,7 @@ func (s *shard) save() {
 			s.remove(e)
 		}
 	}
-	clear(s.touched)
-	s.touched = s.touched[:0]
+	s.touched = emptied(s.touched)
 	if s.Coordinator && s.told != s.waiting {
 		s.told = s.waiting
 		s.tell(&letters.Waiting{Count: s.waiting})
