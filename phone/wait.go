@@ -81,7 +81,8 @@ func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice
 				return s, nil
 			}
 		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			return nil, fmt.Errorf("channel %s has no splice %q", channel, key)
 		}
 	}

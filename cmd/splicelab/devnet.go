@@ -31,7 +31,8 @@ func devnetCommand() *cobra.Command {
 			case blockEvery < 10*time.Millisecond:
 				return errors.New("block-every: must be at least 10ms")
 			}
-			if options.Program, err = exec.LookPath("spliced"); err != nil {
+			options.Program, err = exec.LookPath("spliced")
+			if err != nil {
 				return fmt.Errorf("devnet runs spliced, so install that too: %w", err)
 			}
 			if err := cmp.Or(config.Dir(options.Dir).CheckUnused(), os.MkdirAll(options.Dir, 0o700)); err != nil {

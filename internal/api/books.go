@@ -12,7 +12,8 @@ import (
 func (s *service) ExportBooks(ctx context.Context, _ *pb.ExportBooksRequest, stream *connect.ServerStream[pb.ExportBooksResponse]) error {
 	batch := &pb.ExportBooksResponse{}
 	summary, err := s.node.ExportBooks(ctx, func(e *books.Entry) error {
-		if batch.Entries = append(batch.Entries, entryView(e)); len(batch.Entries) < MaxPageSize {
+		batch.Entries = append(batch.Entries, entryView(e))
+		if len(batch.Entries) < MaxPageSize {
 			return nil
 		}
 		full := batch

@@ -59,7 +59,8 @@ func (x *export) enter(e Entry) {
 func ask[A any](x *export, to group.Index, request any) *A {
 	if x.err == nil {
 		var answer any
-		if answer, x.err = x.source.Ask(to, request); x.err == nil {
+		answer, x.err = x.source.Ask(to, request)
+		if x.err == nil {
 			return answer.(*A)
 		}
 	}

@@ -14,7 +14,8 @@ func countsFit(raw []byte) bool {
 	skip := func(n int) { _, _ = r.Seek(int64(n), io.SeekCurrent) } // the next count fails if that is past the end
 	count := func() int {
 		n, err := wire.ReadVarInt(r, 0)
-		if fits = fits && err == nil && n <= uint64(r.Len()); !fits {
+		fits = fits && err == nil && n <= uint64(r.Len())
+		if !fits {
 			return 0
 		}
 		return int(n)

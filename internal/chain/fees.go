@@ -30,7 +30,8 @@ type feeSource struct {
 }
 
 func parseFees(setting string) (feeSource, error) {
-	switch setting = strings.TrimSpace(setting); setting {
+	setting = strings.TrimSpace(setting)
+	switch setting {
 	case "", "estimatesmartfee":
 		return feeSource{"estimatesmartfee", ln.SatPerVByte(unknownFeeRate)}, nil
 	case "estimatefee":

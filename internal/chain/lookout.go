@@ -98,7 +98,8 @@ func (l *Lookout) wake(now time.Time) {
 func (l *Lookout) Asked(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.checkBeat(now); l.open.IsZero() {
+	l.checkBeat(now)
+	if l.open.IsZero() {
 		l.open = now
 	}
 }

@@ -159,7 +159,8 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	}
 	if j.api != "" {
 		trial := *cfg
-		if trial.API = (config.API{Listen: j.api}); trial.Check() != nil {
+		trial.API = (config.API{Listen: j.api})
+		if trial.Check() != nil {
 			return nil, op.BadField("--api", "must be a loopback address, as HOST:PORT")
 		}
 	}

@@ -79,7 +79,8 @@ func (a *app) initialize(p *plan) error {
 	}
 	secrets := config.NewSecrets()
 	if p.restore != "" {
-		if secrets.Seed, err = config.ReadSeed(p.restore); err != nil {
+		secrets.Seed, err = config.ReadSeed(p.restore)
+		if err != nil {
 			return op.BadField("--restore", "%v", err)
 		}
 	}
@@ -165,7 +166,8 @@ func (p *plan) base() (*config.Config, error) {
 		return nil, op.BadField("--restore-height", "is only for --restore")
 	}
 	for i, host := range p.tlsHosts {
-		if p.tlsHosts[i] = strings.TrimSpace(host); net.ParseIP(p.tlsHosts[i]) == nil && !hostName.MatchString(p.tlsHosts[i]) {
+		p.tlsHosts[i] = strings.TrimSpace(host)
+		if net.ParseIP(p.tlsHosts[i]) == nil && !hostName.MatchString(p.tlsHosts[i]) {
 			return nil, op.BadField("--tls-host", "%q must be a host name or an IP address, with no port", host)
 		}
 	}

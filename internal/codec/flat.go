@@ -92,7 +92,8 @@ func Number[T ~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](w *
 		return
 	}
 	n, size := binary.Uvarint(w.data)
-	if *field = T(n); size <= 0 || uint64(*field) != n {
+	*field = T(n)
+	if size <= 0 || uint64(*field) != n {
 		w.data, w.broken = nil, true
 		return
 	}
@@ -107,7 +108,8 @@ func (w *Walker) Flags(fields ...*bool) {
 			bits |= 1 << i
 		}
 	}
-	if Number(w, &bits); w.reading {
+	Number(w, &bits)
+	if w.reading {
 		for i, field := range fields {
 			*field = bits>>i&1 == 1
 		}
@@ -126,7 +128,8 @@ func (w *Walker) Array(field []byte) {
 // Sparse walks a field of fixed length that is often all zero.
 func (w *Walker) Sparse(field *[32]byte) {
 	set := *field != [32]byte{}
-	if w.Flags(&set); set {
+	w.Flags(&set)
+	if set {
 		w.Array(field[:])
 	}
 }
@@ -134,7 +137,8 @@ func (w *Walker) Sparse(field *[32]byte) {
 // Bytes walks a string or a slice of bytes. An empty slice reads back as nil.
 func Bytes[T ~string | ~[]byte](w *Walker, field *T) {
 	n := uint64(len(*field))
-	if Number(w, &n); !w.reading {
+	Number(w, &n)
+	if !w.reading {
 		w.data = append(w.data, *field...)
 	} else if n > 0 && w.borrowing {
 		*field = T(slices.Clip(w.take(n)))
@@ -146,12 +150,14 @@ func Bytes[T ~string | ~[]byte](w *Walker, field *T) {
 // Time walks an instant. It reads back in UTC.
 func (w *Walker) Time(field *time.Time) {
 	set := !field.IsZero()
-	if w.Flags(&set); !set {
+	w.Flags(&set)
+	if !set {
 		return
 	}
 	seconds, nanos := field.Unix(), int64(field.Nanosecond())
 	Number(w, &seconds)
-	if Number(w, &nanos); w.reading {
+	Number(w, &nanos)
+	if w.reading {
 		*field = time.Unix(seconds, nanos).UTC()
 	}
 }
@@ -159,7 +165,8 @@ func (w *Walker) Time(field *time.Time) {
 // Present walks whether a pointer is set, and reports it. The caller then walks what it points to.
 func Present[T any](w *Walker, field **T) bool {
 	set := *field != nil
-	if w.Flags(&set); set && w.reading {
+	w.Flags(&set)
+	if set && w.reading {
 		*field = new(T)
 	}
 	return set
@@ -168,7 +175,8 @@ func Present[T any](w *Walker, field **T) bool {
 // List walks a slice, each of whose elements must take at least a byte.
 func List[S ~[]T, T any](w *Walker, field *S, walk func(*T, *Walker)) {
 	n := uint64(len(*field))
-	if Number(w, &n); w.reading && n > 0 {
+	Number(w, &n)
+	if w.reading && n > 0 {
 		if n > uint64(len(w.data)) {
 			w.data, w.broken = nil, true
 			return

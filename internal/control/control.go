@@ -174,7 +174,8 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 		}
 		return g
 	}
-	if g.Coins = coins; n.Need.WithPrevTx {
+	g.Coins = coins
+	if n.Need.WithPrevTx {
 		for _, coin := range coins {
 			g.Parents = append(g.Parents, c.wallet.PrevTx(coin.OutPoint))
 		}

@@ -91,7 +91,8 @@ func (c *control) opening(m *letters.Opening) {
 	if m.Output != nil {
 		o.aliases[m.Ticket.Index], o.outputs[m.Ticket.Index] = m.Channel, m.Output
 	}
-	switch o.waiting--; {
+	o.waiting--
+	switch {
 	case o.waiting > 0:
 	case o.tx == nil:
 		c.fund(o)

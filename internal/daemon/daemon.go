@@ -31,10 +31,12 @@ type Setup struct {
 
 // Load checks the settings, the secrets and whose data it is.
 func Load(dir config.Dir) (s Setup, err error) {
-	if s.Setup, err = machine.Load(dir); err != nil {
+	s.Setup, err = machine.Load(dir)
+	if err != nil {
 		return s, err
 	}
-	if s.token, err = dir.ScopedToken(config.Admin); err != nil {
+	s.token, err = dir.ScopedToken(config.Admin)
+	if err != nil {
 		return s, err
 	}
 	s.tls, err = dir.TLS(s.Config.API)
@@ -63,7 +65,8 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if err != nil {
 		return nil, err
 	}
-	if d.listener, err = api.Listen(s.Config.API.Listen); err != nil {
+	d.listener, err = api.Listen(s.Config.API.Listen)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("api.listen: %w", err), d.Close())
 	}
 	if s.tls != nil {

@@ -103,7 +103,8 @@ func (f *Feed) read(from uint64, call *group.Call) {
 	case from > f.next:
 		call.Reply(op.BadField("cursor", "is ahead of this node's events"))
 	case from == f.next:
-		if f.waiting = append(f.waiting, call); len(f.waiting) > maxWaiting {
+		f.waiting = append(f.waiting, call)
+		if len(f.waiting) > maxWaiting {
 			f.waiting[0].Reply(&op.Events{})
 			f.waiting = f.waiting[1:]
 		}

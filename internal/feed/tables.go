@@ -78,7 +78,8 @@ func (f *Feed) Truncate(value any) {
 func (f *Feed) rows(r *op.ListRows) *op.Rows {
 	answer, prefix := &op.Rows{}, prefixOf(r.Table)
 	f.env.Scan(prefix, slices.Concat(prefix, r.After, []byte{0}), func(key, value []byte) bool {
-		if answer.More = len(answer.Rows) == r.Limit; !answer.More {
+		answer.More = len(answer.Rows) == r.Limit
+		if !answer.More {
 			answer.Rows = append(answer.Rows, op.Row{Key: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
 		}
 		return !answer.More

@@ -55,7 +55,8 @@ func Open(env group.Env, source chain.Source, birth int32) *Follower {
 			source.Lookout().Witness(env.Now(), "this node's records", f.at.Height)
 		}
 	} else {
-		if f.at = source.Tip(); birth > 0 {
+		f.at = source.Tip()
+		if birth > 0 {
 			f.at = chain.Cursor{Height: birth - 1}
 		}
 		f.store()
@@ -127,7 +128,8 @@ func (f *Follower) News(b *chain.Block) bool {
 // Done moves past b. changed says that the group has stored something because of it.
 func (f *Follower) Done(b *chain.Block, changed bool) {
 	f.known, f.read = max(f.known, b.Height), f.env.Now()
-	if f.at = b.Cursor; changed || b.Height >= f.stored+storeEvery {
+	f.at = b.Cursor
+	if changed || b.Height >= f.stored+storeEvery {
 		f.store()
 	}
 	f.next()

@@ -9,7 +9,8 @@ import (
 func (o *Offer) Walk(w *codec.Walker) {
 	codec.Number(w, &o.Channel)
 	named := o.Peer != ln.NodeID{}
-	if w.Flags(&named); named {
+	w.Flags(&named)
+	if named {
 		w.Array(o.Peer[:])
 	}
 	codec.Number(w, &o.Amount)

@@ -80,7 +80,8 @@ func parse(prefix string, words []byte) (*Invoice, error) {
 func (inv *Invoice) readPrefix(prefix string) (err error) {
 	rest := strings.TrimPrefix(prefix, "ln")
 	amount := strings.TrimLeftFunc(rest, unicode.IsLetter)
-	if inv.Network = strings.TrimSuffix(rest, amount); !slices.Contains(networks, inv.Network) {
+	inv.Network = strings.TrimSuffix(rest, amount)
+	if !slices.Contains(networks, inv.Network) {
 		return fmt.Errorf("network %q is unknown", inv.Network)
 	}
 	inv.Amount, err = parseAmount(amount)
@@ -118,7 +119,8 @@ func (inv *Invoice) readField(tag byte, words []byte) error {
 		inv.DescriptionHash = new([32]byte)
 		return readFixed(inv.DescriptionHash[:], words, "description hash")
 	case tagDescription:
-		if inv.Description = string(toBytes(words)); !utf8.ValidString(inv.Description) {
+		inv.Description = string(toBytes(words))
+		if !utf8.ValidString(inv.Description) {
 			return errors.New("the description is not UTF-8")
 		}
 	case tagMetadata:

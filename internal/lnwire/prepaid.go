@@ -23,7 +23,8 @@ func nonZero[T integer](c *Coder, t uint64, v *T) {
 	if !c.Record(t, *v != 0) {
 		return
 	}
-	if truncated(c, v, 4); *v == 0 {
+	truncated(c, v, 4)
+	if *v == 0 {
 		c.Fail(errNotCanonical)
 	}
 }

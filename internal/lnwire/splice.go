@@ -223,7 +223,8 @@ func codeWitness(c *Coder, w *wire.TxWitness) {
 	c.Var(&data)
 	if c.reading && c.err == nil {
 		var err error
-		if *w, err = parseWitness(data); err != nil {
+		*w, err = parseWitness(data)
+		if err != nil {
 			c.Fail(fmt.Errorf("witness_data: %w", err))
 		}
 	}

@@ -49,10 +49,12 @@ type Hardware struct {
 // Load refuses a directory whose settings, seed and data do not belong together.
 func Load(dir config.Dir) (s Setup, err error) {
 	s.Dir = dir
-	if s.Config, err = dir.Config(); err != nil {
+	s.Config, err = dir.Config()
+	if err != nil {
 		return s, err
 	}
-	if s.seed, err = dir.Seed(); err != nil {
+	s.seed, err = dir.Seed()
+	if err != nil {
 		return s, err
 	}
 	return s, dir.Claim(s.Config, s.seed)
@@ -76,11 +78,13 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		return nil, err
 	}
 	m := &Machine{Host: host}
-	if m.chain, err = DialChain(ctx, s.Config, log); err != nil {
+	m.chain, err = DialChain(ctx, s.Config, log)
+	if err != nil {
 		host.Close()
 		return nil, err
 	}
-	if m.Node, err = s.startNode(m, log, observer); err != nil {
+	m.Node, err = s.startNode(m, log, observer)
+	if err != nil {
 		m.chain.Close()
 		host.Close()
 		return nil, err
@@ -147,7 +151,8 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 	}
 	if c.Peer.Listen != "" {
 		var err error
-		if cfg.Listener, err = net.Listen("tcp", c.Peer.Listen); err != nil {
+		cfg.Listener, err = net.Listen("tcp", c.Peer.Listen)
+		if err != nil {
 			return nil, fmt.Errorf("peer.listen: %w", err)
 		}
 		if door := s.Hardware.Door; door != nil {

@@ -46,7 +46,8 @@ func (h *Histogram) Count() (count uint64) {
 func (h *Histogram) Quantile(q float64) (time.Duration, bool) {
 	want, seen := uint64(math.Ceil(q*float64(h.Count()))), uint64(0)
 	for i, bound := range Bounds {
-		if seen += h.Counts[i]; seen >= want {
+		seen += h.Counts[i]
+		if seen >= want {
 			return bound, true
 		}
 	}

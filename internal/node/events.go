@@ -70,7 +70,8 @@ func (n *Node) readEvents(ctx context.Context, from group.Index, number uint64) 
 	events := make([]Event, len(answer.Events))
 	for i, e := range answer.Events {
 		events[i].At = e.At
-		if events[i].Body, err = codec.Unpack(e.Body); err != nil {
+		events[i].Body, err = codec.Unpack(e.Body)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -88,7 +89,8 @@ func (n *Node) startOf(ctx context.Context, w Watch) ([]uint64, error) {
 	spans, err := callGroups[op.EventSpan](ctx, n, group.Control, &op.GetEventSpan{})
 	next := make([]uint64, len(spans))
 	for i, span := range spans {
-		if next[i] = span.Next; w.FromStart {
+		next[i] = span.Next
+		if w.FromStart {
 			next[i] = span.Oldest
 		}
 	}

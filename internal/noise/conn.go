@@ -82,7 +82,8 @@ func (c *Conn) WriteThrough(socket io.Writer, messages [][]byte) error {
 func (c *Conn) Ready() bool {
 	if c.err == nil && c.frame == 0 && len(c.unread) >= headerSize {
 		var length []byte
-		if length, c.err = c.receive.open(c.unread[:0], c.unread[:headerSize], nil); c.err == nil {
+		length, c.err = c.receive.open(c.unread[:0], c.unread[:headerSize], nil)
+		if c.err == nil {
 			c.frame = headerSize + int(binary.BigEndian.Uint16(length)) + tagSize
 		}
 	}

@@ -33,7 +33,8 @@ func compute(add func(*curve.Batch)) {
 		open.round = r
 	}
 	add(r.batch)
-	if r.size++; r.size == fullRound {
+	r.size++
+	if r.size == fullRound {
 		open.round = nil
 	}
 	open.Unlock()

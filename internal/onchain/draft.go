@@ -62,7 +62,8 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 	for _, out := range d.tx.TxOut {
 		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+commit.OutputWeight(out.PkScript)
 	}
-	if d.balance = toUs.Sat(); s.WeOpened {
+	d.balance = toUs.Sat()
+	if s.WeOpened {
 		d.balance = max(0, d.balance-commit.Cost(of.FeeRate, len(d.htlcs)))
 	}
 	c.drafts[draftID{funding, of}] = d

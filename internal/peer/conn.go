@@ -93,7 +93,8 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 		most += m.cfg.Limits.Dials
 	}
 	var err error
-	if c.socket, err = m.dialWithin(ctx, addr, most); err != nil {
+	c.socket, err = m.dialWithin(ctx, addr, most)
+	if err != nil {
 		return nil, err
 	}
 	defer c.closeWith(ctx)()

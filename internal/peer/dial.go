@@ -99,7 +99,8 @@ func (k *keeper) run(ctx context.Context) {
 		}
 		if s != nil {
 			linked := time.Now()
-			if s = k.attend(ctx, s); s == nil {
+			s = k.attend(ctx, s)
+			if s == nil {
 				return
 			}
 			if s.dialled && (s.sentAway != nil || errors.Is(s.reason, errSilent)) {
@@ -111,7 +112,8 @@ func (k *keeper) run(ctx context.Context) {
 			}
 			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
 			if time.Since(linked) > lastRetry {
-				if failures = 0; s.sentAway != nil {
+				failures = 0
+				if s.sentAway != nil {
 					failures-- // the next pass is the first
 					continue
 				}

@@ -89,7 +89,8 @@ func (m *Manager) identify(v *visitor) (err error) {
 	if err := v.socket.SetDeadline(v.began.Add(m.cfg.Limits.Handshake)); err != nil {
 		return err
 	}
-	if v.Conn, err = m.identity.Respond(v.socket); err != nil {
+	v.Conn, err = m.identity.Respond(v.socket)
+	if err != nil {
 		return err
 	}
 	v.peer = v.Remote()

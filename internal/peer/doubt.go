@@ -62,7 +62,8 @@ func (s *session) reassure(now time.Time) {
 	if w == nil {
 		return
 	}
-	if w.served = true; pinged.IsZero() {
+	w.served = true
+	if pinged.IsZero() {
 		return
 	}
 	if lag := now.Sub(pinged); !s.life.overslept(now) && (lag > w.lag || now.Sub(w.lagAt) >= lagMemory) {
@@ -127,7 +128,8 @@ func (k *keeper) dialWarily(ctx context.Context, addr string, timeout time.Durat
 	found := make(chan *session, 1)
 	slow := time.AfterFunc(2*k.m.cfg.Limits.Doubt, func() {
 		other := k.askOthers(ctx, addr)
-		if found <- other; other != nil {
+		found <- other
+		if other != nil {
 			cancel()
 		}
 	})

@@ -44,7 +44,8 @@ func (e *expectations) set(payment ln.Hash, coming bool) (first bool) {
 		return false
 	}
 	now := time.Now()
-	if first = !e.prune(now); first {
+	first = !e.prune(now)
+	if first {
 		e.until = map[ln.Hash]time.Time{}
 	}
 	e.until[payment] = now.Add(expectFor)

@@ -138,7 +138,8 @@ func (h *handshakes) remove(p *handshake) {
 	}
 	h.pending.Remove(p.place)
 	p.place = nil
-	if h.held[p.source]--; h.held[p.source] == 0 {
+	h.held[p.source]--
+	if h.held[p.source] == 0 {
 		delete(h.held, p.source)
 	}
 }

@@ -83,7 +83,8 @@ func (s *session) pong(size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.queue(&lnwire.Pong{Ignored: make([]byte, size)}) {
-		if s.out.next.pongs += size + messageOverhead; s.out.next.pongs > maxQueuedPongs {
+		s.out.next.pongs += size + messageOverhead
+		if s.out.next.pongs > maxQueuedPongs {
 			s.endLocked(errNotReading, 0)
 		}
 		s.flush()

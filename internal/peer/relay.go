@@ -53,7 +53,8 @@ func pipe(to, from *conn, patience time.Duration) {
 		if err != nil {
 			return
 		}
-		if batch = append(batch, message); from.Ready() {
+		batch = append(batch, message)
+		if from.Ready() {
 			continue
 		}
 		if to.socket.SetWriteDeadline(time.Now().Add(patience)) != nil || to.Write(batch) != nil {

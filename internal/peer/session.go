@@ -62,7 +62,8 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 		s.stream = m.cfg.Tap(peer, c)
 	}
 	var err error
-	if s.old, err = m.register(s); err != nil {
+	s.old, err = m.register(s)
+	if err != nil {
 		s.cut()
 		return nil, err
 	}
@@ -94,12 +95,14 @@ func (s *session) awaitAdmission() *ticket {
 		return nil
 	}
 	s.watch()
-	if s.ticket, s.life.waiting = s.m.admission.ask(s.peer); s.life.waiting {
+	s.ticket, s.life.waiting = s.m.admission.ask(s.peer)
+	if s.life.waiting {
 		s.checkBy(time.Now().Add(s.m.cfg.Limits.Probe))
 		s.mu.Unlock()
 		<-s.ticket.called
 		s.mu.Lock()
-		if s.life.waiting = false; s.reason != nil {
+		s.life.waiting = false
+		if s.reason != nil {
 			return nil
 		}
 		s.life.hear(time.Now())
@@ -121,7 +124,8 @@ func (s *session) dismantle() {
 	close(s.gone)
 	s.m.cfg.Log.Debug("link ended", "peer", s.peer, "reason", s.reason)
 
-	if s.writer.Wait(); errors.Is(s.reason, errElsewhere) && s.follows() {
+	s.writer.Wait()
+	if errors.Is(s.reason, errElsewhere) && s.follows() {
 		s.sendAway()
 	}
 	s.conn.drain()

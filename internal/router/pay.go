@@ -132,7 +132,8 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 		request.Key, request.Bind = "", nil
 		p.Status, p.Failure, p.Flight = op.PaymentPending, nil, &flight{Request: &request}
 		p.Rounds++
-		if r.tryRoutes(p, r.routes(pay)); p.Status == op.PaymentPending {
+		r.tryRoutes(p, r.routes(pay))
+		if p.Status == op.PaymentPending {
 			r.announce(p.view())
 		}
 	}
@@ -141,11 +142,13 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 // paymentFor returns the payment that a request repeats, or a new one that has no Status yet. The
 // rival is the hash's latest payment, if that is another key's.
 func (r *Router) paymentFor(pay *op.Pay) (p, rival *payment) {
-	if rival = load[payment](r.env, hashKey(paymentPrefix, pay.Hash)); rival != nil {
+	rival = load[payment](r.env, hashKey(paymentPrefix, pay.Hash))
+	if rival != nil {
 		if rival.Key == pay.Key {
 			return rival, nil
 		}
-		if p = load[payment](r.env, earlierPaymentKey(pay.Hash, pay.Key)); p != nil {
+		p = load[payment](r.env, earlierPaymentKey(pay.Hash, pay.Key))
+		if p != nil {
 			return p, rival
 		}
 	}
@@ -248,7 +251,8 @@ func (r *Router) attemptEnded(a attemptID, o htlc.Outcome) {
 	}
 	if p != nil && o.OnChain && (p.Status == op.PaymentUnknown || p.Flight != nil && p.attempt() == a) {
 		status := op.PaymentFailed
-		if p.Failure = o.Local; o.Local.Code == op.OutcomeUnknown {
+		p.Failure = o.Local
+		if o.Local.Code == op.OutcomeUnknown {
 			status = op.PaymentUnknown
 		}
 		r.finish(p, status)

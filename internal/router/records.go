@@ -51,7 +51,8 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
 	reversed := inv.Reversed != 0
-	if w.Flags(&inv.Keysend, &reversed); reversed {
+	w.Flags(&inv.Keysend, &reversed)
+	if reversed {
 		codec.Number(w, &inv.Reversed)
 	}
 	w.Time(&inv.Created)

@@ -61,7 +61,8 @@ func (s *settlement) chase(b *chain.Block) (changed bool) {
 	if 2*(b.Height-s.ReleasedAt) >= s.c.Fees.Deadline {
 		rate = max(rate, min(max(s.highest()*3/2, least), maxOverMarket*market))
 	}
-	if rate = min(rate, s.affordable(s.Budget, op.BumpChild)); rate < least {
+	rate = min(rate, s.affordable(s.Budget, op.BumpChild))
+	if rate < least {
 		return false
 	}
 	s.ChildRate, s.ChildDue = rate, true

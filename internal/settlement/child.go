@@ -53,7 +53,8 @@ func (s *settlement) seekParent() {
 // mempoolSeen brings the transaction that is in the mempool up to the highest rate ordered.
 func (s *settlement) mempoolSeen(txs []*wire.MsgTx) {
 	// A round that is under way has set its fee by the children that there are.
-	if s.seeking = false; s.Phase != watching {
+	s.seeking = false
+	if s.Phase != watching {
 		return
 	}
 	s.ChildDue, s.dirty = false, true

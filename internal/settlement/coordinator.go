@@ -179,7 +179,8 @@ func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 		if r.OpenOnly && c.find(id) == nil {
 			continue
 		}
-		if list.More = r.Limit > 0 && (len(list.Settlements) == r.Limit || members >= pageMembers); list.More {
+		list.More = r.Limit > 0 && (len(list.Settlements) == r.Limit || members >= pageMembers)
+		if list.More {
 			break
 		}
 		v := c.view(id)

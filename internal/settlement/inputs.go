@@ -65,7 +65,8 @@ func (s *settlement) inputsChecked(check *inputsChecked) {
 	}
 	for _, m := range s.present() {
 		if m.Objection != "" && !found {
-			if m.Objections++; m.Objections >= maxObjections {
+			m.Objections++
+			if m.Objections >= maxObjections {
 				s.leaveOut(m, m.Objection, false)
 			}
 		}

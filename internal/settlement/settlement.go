@@ -231,7 +231,8 @@ func (s *settlement) bump(r *op.BumpSettlement) *op.Error {
 	if err := s.checkBudget(r); err != nil {
 		return err
 	}
-	if s.dirty = true; method == op.BumpChild {
+	s.dirty = true
+	if method == op.BumpChild {
 		s.ChildRate, s.ChildDue = rate, true
 	} else {
 		s.FeeRate, s.Reason = rate, ""

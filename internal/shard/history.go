@@ -73,7 +73,8 @@ func (s *shard) peerRows(r *op.ListRows) *op.Rows {
 		if bytes.Compare(id[:], r.After) <= 0 {
 			continue
 		}
-		if answer.More = len(answer.Rows) == r.Limit; answer.More {
+		answer.More = len(answer.Rows) == r.Limit
+		if answer.More {
 			break
 		}
 		answer.Rows = append(answer.Rows, op.Row{Key: id[:], Value: codec.Marshal(new(s.peers[id].view()))})

@@ -75,7 +75,8 @@ func (q *intake) take(now time.Time) []arrival {
 func (q *intake) fits() bool {
 	work := 0
 	for _, a := range q.waiting {
-		if work += a.work(); work > q.quota {
+		work += a.work()
+		if work > q.quota {
 			return false
 		}
 	}

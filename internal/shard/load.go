@@ -72,7 +72,8 @@ func (l *load) revise(now time.Time) {
 	case l.standing > behindAt/2 && now.Sub(l.cut).Abs() >= cutTakes:
 		// The growth of the wait is the part of the arrivals that is too much.
 		excess := float64(wait-l.standing)/float64(length) + float64(wait-behindAt)/float64(clearIn)
-		if l.calm = 0; excess > 0 {
+		l.calm = 0
+		if excess > 0 {
 			l.share, l.cut = max(leastShare, l.share*max(1-excess, deepestCut)), now
 		}
 	}

@@ -118,7 +118,8 @@ func (s *shard) disconnect(id ln.NodeID) {
 	s.env.Delete(peerKey(id))
 	s.env.After(func() { s.Dialer.Forget(id) })
 	r := s.remote(id)
-	if r.addrs = nil; len(r.channels) == 0 {
+	r.addrs = nil
+	if len(r.channels) == 0 {
 		s.forgetAddresses(r)
 	}
 	s.hangUp(r)

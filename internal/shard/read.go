@@ -43,7 +43,8 @@ func (s *shard) read() {
 	s.shared.Curve.Each(len(s.reading), s.readOne)
 	for _, r := range s.reading {
 		// A peer that has channels to advance is written to once, after that.
-		if s.hangUpIfAsked(r); !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched }) {
+		s.hangUpIfAsked(r)
+		if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched }) {
 			s.flush(r)
 		}
 	}

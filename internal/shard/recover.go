@@ -110,7 +110,8 @@ func (s *shard) rescan() {
 func (s *shard) rescanned(b *chain.Block) {
 	x := s.search
 	changed := s.index(b)
-	if x.Behind = new(b.Cursor); b.Height >= s.shared.Height {
+	x.Behind = new(b.Cursor)
+	if b.Height >= s.shared.Height {
 		x.Behind = nil
 	}
 	if changed || x.Behind == nil || b.Height%1000 == 0 {

@@ -301,7 +301,8 @@ func (s *shard) advance() {
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
 		if !e.wake.IsZero() {
-			if s.due = group.Sooner(s.due, e.wake); !e.isTimed {
+			s.due = group.Sooner(s.due, e.wake)
+			if !e.isTimed {
 				e.isTimed, s.timed = true, append(s.timed, e)
 			}
 		}
@@ -316,7 +317,8 @@ func (s *shard) wakeDue() {
 	}
 	s.due = time.Time{}
 	s.timed = slices.DeleteFunc(s.timed, func(e *entry) bool {
-		if e.isTimed = !e.gone && e.wake.After(s.shared.Now); e.isTimed {
+		e.isTimed = !e.gone && e.wake.After(s.shared.Now)
+		if e.isTimed {
 			s.due = group.Sooner(s.due, e.wake)
 		} else if !e.gone && !e.wake.IsZero() {
 			s.touch(e)
@@ -339,7 +341,8 @@ func (s *shard) save() {
 			s.Saved(e.Channel)
 		}
 		if waiting := e.Waiting(); waiting != e.isWaiting {
-			if e.isWaiting = waiting; waiting {
+			e.isWaiting = waiting
+			if waiting {
 				s.waiting++
 			} else {
 				s.waiting--

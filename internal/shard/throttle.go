@@ -60,7 +60,8 @@ func (s *shard) advise(r *remote, factor float64) {
 // shedLoad revises the share, and tells the next slice of peers. It returns when to do so again.
 func (s *shard) shedLoad() (wake time.Time) {
 	now, round := s.shared.Now, &s.round
-	if s.load.revise(now); s.load.share == 1 && !now.Before(round.until) {
+	s.load.revise(now)
+	if s.load.share == 1 && !now.Before(round.until) {
 		return wake
 	}
 	if now.Before(round.due) && round.due.Sub(now) <= loadPeriod {

@@ -28,7 +28,8 @@ func (e *entry) awaitsPeersFunding() bool {
 func unfunded(channels []*entry) (all, pushing int) {
 	for _, e := range channels {
 		if e.awaitsPeersFunding() {
-			if all++; e.Balance() > 0 {
+			all++
+			if e.Balance() > 0 {
 				pushing++
 			}
 		}

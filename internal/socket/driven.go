@@ -58,7 +58,8 @@ func (c *Driven) Read(p []byte) (int, error) {
 func (c *Driven) Write(p []byte) (sent int, _ error) {
 	for {
 		n, err := c.TryWrite(p[sent:])
-		if sent += n; err != nil || sent == len(p) {
+		sent += n
+		if err != nil || sent == len(p) {
 			return sent, err
 		}
 		if n == 0 {

@@ -59,7 +59,8 @@ type poller struct {
 
 func newPoller() (_ *poller, err error) {
 	p := &poller{sockets: map[int32]*tcp{}}
-	if p.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	p.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, err
 	}
 	err = unix.SetNonblock(p.bell, true) // or Go would not poll it
@@ -75,10 +76,12 @@ func newPoller() (_ *poller, err error) {
 	if err = file.SetDeadline(time.Time{}); err != nil { // fails unless Go polls it
 		return nil, err
 	}
-	if p.bellFile, err = file.SyscallConn(); err != nil {
+	p.bellFile, err = file.SyscallConn()
+	if err != nil {
 		return nil, err
 	}
-	if p.set, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	p.set, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, err
 	}
 	if err = unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.set, &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {

@@ -58,7 +58,8 @@ func (s *Signal) enlist(f func()) bool {
 
 func (s *Signal) wait() {
 	var woken sync.WaitGroup
-	if woken.Add(1); s.enlist(woken.Done) {
+	woken.Add(1)
+	if s.enlist(woken.Done) {
 		woken.Wait()
 	}
 }

@@ -153,7 +153,8 @@ func (b *Builder) admit(serial uint64, count *int) error {
 	if (serial%2 == 0) == b.initiator {
 		return fmt.Errorf("serial id %d has our parity", serial)
 	}
-	if *count++; *count >= maxAdditions {
+	*count++
+	if *count >= maxAdditions {
 		return errors.New("too many additions")
 	}
 	return nil

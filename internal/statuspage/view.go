@@ -42,7 +42,8 @@ func look(ctx context.Context, n *node.Node, chosen uint64) *view {
 }
 
 func (v *view) ask(ctx context.Context, n *node.Node, chosen uint64) (err error) {
-	if v.Settlements, err = n.ListSettlements(ctx, &op.ListSettlements{Newest: listedSettlements}); err != nil {
+	v.Settlements, err = n.ListSettlements(ctx, &op.ListSettlements{Newest: listedSettlements})
+	if err != nil {
 		return err
 	}
 	slices.Reverse(v.Settlements.Settlements)

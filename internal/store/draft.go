@@ -38,7 +38,8 @@ func (d *Draft) index() {
 		eachKnownWrite(record[d.offset:], func(key, value []byte, _ bool) {
 			d.ahead[string(key)] = draftCell{cell{key, value}, d.retired + uint64(d.indexed)}
 		})
-		if d.offset = len(record); d.indexed == len(d.records)-1 {
+		d.offset = len(record)
+		if d.indexed == len(d.records)-1 {
 			return
 		}
 	}

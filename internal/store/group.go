@@ -101,7 +101,8 @@ func (db *DB) Save(checkpoints []*Checkpoint) error {
 func (c *Checkpoint) fill(db *DB, b *pebble.Batch) (err error) {
 	var key []byte
 	for _, cell := range c.table.sorted(nil, nil) {
-		if key = c.key(key[:0], cell.key); cell.value != nil {
+		key = c.key(key[:0], cell.key)
+		if cell.value != nil {
 			err = errors.Join(err, b.Set(key, cell.value, nil))
 		} else {
 			err = errors.Join(err, b.Delete(key, nil))

@@ -22,7 +22,8 @@ func appendWrite(record, key, value []byte, created bool) []byte {
 // cutField takes a field whose length is shifted up by some bits.
 func cutField(record []byte, shift int) (field, rest []byte, ok bool) {
 	n, k := binary.Uvarint(record)
-	if n >>= shift; k <= 0 || n > uint64(len(record)-k) {
+	n >>= shift
+	if k <= 0 || n > uint64(len(record)-k) {
 		return nil, nil, false
 	}
 	return record[k:][:n:n], record[k:][n:], true

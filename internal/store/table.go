@@ -97,14 +97,16 @@ type write struct {
 
 func (v *volley) add(key, value []byte, isNew bool) {
 	v.writes[v.count] = write{cell{key, value}, maphash.Bytes(seed, key), isNew}
-	if v.count++; v.count == len(v.writes) {
+	v.count++
+	if v.count == len(v.writes) {
 		v.land()
 	}
 }
 
 func (v *volley) land() {
 	t, writes := v.table, v.writes[:v.count]
-	if v.count = 0; len(writes) == 0 {
+	v.count = 0
+	if len(writes) == 0 {
 		return
 	}
 	size := 0

@@ -31,7 +31,8 @@ func (w *WatchedFS) Wait() (longest time.Duration) {
 func (w *WatchedFS) begin() (slot int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if slot = slices.IndexFunc(w.began, time.Time.IsZero); slot < 0 {
+	slot = slices.IndexFunc(w.began, time.Time.IsZero)
+	if slot < 0 {
 		slot, w.began = len(w.began), append(w.began, time.Time{})
 	}
 	w.began[slot] = time.Now()

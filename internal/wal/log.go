@@ -105,7 +105,8 @@ func (l *Log) begun(number uint64) (bool, error) {
 
 func (l *Log) openSegment(number uint64) (s *segment, err error) {
 	s = &segment{path: l.path(number), number: number}
-	if s.file, err = l.fs.Open(s.path); err != nil {
+	s.file, err = l.fs.Open(s.path)
+	if err != nil {
 		return nil, err
 	}
 	info, err := s.file.Stat()
@@ -171,7 +172,8 @@ func (l *Log) recover(visit func([]byte) error) error {
 }
 
 func (l *Log) recoverLast(s *segment, visit func([]byte) error) (err error) {
-	if l.offset, err = s.replay(s.size, visit); err != nil {
+	l.offset, err = s.replay(s.size, visit)
+	if err != nil {
 		return err
 	}
 	if err := cmp.Or(s.checkTorn(l.offset), l.checkReceipts(s.number, l.offset)); err != nil {

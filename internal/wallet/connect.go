@@ -29,7 +29,8 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	}
 	ripened := w.ripen()
 	decided := w.follow(b)
-	if changed = undone || received || spent || ripened || decided; changed {
+	changed = undone || received || spent || ripened || decided
+	if changed {
 		w.prune()
 		w.saveState()
 	}

@@ -26,7 +26,8 @@ func (w *Wallet) Earmark(owner string, amount ln.Sat) {
 func (w *Wallet) prospects(owner string) (coins []*coin, earmarked ln.Sat) {
 	listed := map[wire.OutPoint]bool{}
 	for _, row := range w.View().Coins {
-		if listed[row.OutPoint] = true; row.ReservedBy == anchorOwner {
+		listed[row.OutPoint] = true
+		if row.ReservedBy == anchorOwner {
 			continue
 		}
 		c := w.coins[row.OutPoint]

@@ -102,7 +102,8 @@ func (w *Wallet) drop(id chainhash.Hash) {
 	}
 	for _, in := range w.published[i].tx.TxIn {
 		parent := in.PreviousOutPoint.Hash
-		if w.spends[parent]--; w.spends[parent] == 0 {
+		w.spends[parent]--
+		if w.spends[parent] == 0 {
 			delete(w.spends, parent)
 		}
 	}

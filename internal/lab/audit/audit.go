@@ -183,7 +183,8 @@ func (a *auditor) sort() {
 		}
 	}
 	for _, e := range a.run.Episodes {
-		if a.episodes[e.Peer] = append(a.episodes[e.Peer], e.Span); e.Act != record.Dropped {
+		a.episodes[e.Peer] = append(a.episodes[e.Peer], e.Span)
+		if e.Act != record.Dropped {
 			a.result.Misbehaviours++
 		}
 	}

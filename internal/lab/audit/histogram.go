@@ -16,7 +16,8 @@ type histogram struct {
 }
 
 func (h *histogram) add(t time.Duration) {
-	if h.count++; t >= workload.Forever {
+	h.count++
+	if t >= workload.Forever {
 		return
 	}
 	bin := int((max(0, t) + time.Microsecond - 1) / time.Microsecond)
@@ -38,7 +39,8 @@ func (h *histogram) percentile(percent int) Millis {
 	}
 	for i, row := range h.rows {
 		for j := 0; row != nil && j < binsPerRow; j++ {
-			if rank -= int(row[j]); rank <= 0 {
+			rank -= int(row[j])
+			if rank <= 0 {
 				return Millis(time.Duration(i*binsPerRow+j) * time.Microsecond)
 			}
 		}

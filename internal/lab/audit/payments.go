@@ -228,7 +228,8 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		t.dust++
 	}
 	if class != Disturbed {
-		if t.undisturbed++; succeeded {
+		t.undisturbed++
+		if succeeded {
 			t.succeeded++
 		}
 	}

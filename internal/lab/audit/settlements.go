@@ -135,7 +135,8 @@ func (a *auditor) checkBumps(s record.Settlement) {
 			tx := a.ledger.byID[r.TxID]
 			return tx != nil && o.Start <= tx.At && tx.At <= held.End && a.feeRate(tx) >= o.FeeRate
 		})
-		if unused = unused[i+1:]; i < 0 {
+		unused = unused[i+1:]
+		if i < 0 {
 			a.fail("Bump %d of settlement %d, to %g sat/vB, was not broadcast by mine_s", o.Round, s.ID, o.FeeRate.SatPerVByte())
 		}
 	}

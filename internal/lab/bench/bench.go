@@ -52,7 +52,8 @@ func New(w *workload.Workload, o Options) (b *Bench, err error) {
 	if err := w.CheckSize(o.Scale, o.Load); err != nil {
 		return nil, err
 	}
-	if b.layout, err = o.spread(w); err != nil {
+	b.layout, err = o.spread(w)
+	if err != nil {
 		return nil, err
 	}
 	// A hub host that is started again finds its own disk there.
@@ -95,7 +96,8 @@ func brokenOff(result *audit.Result, err error) *audit.Result {
 
 func (b *Bench) play(ctx context.Context) (_ *audit.Result, err error) {
 	if b.Dir == "" {
-		if b.Dir, err = os.MkdirTemp("", "splicelab-"); err != nil {
+		b.Dir, err = os.MkdirTemp("", "splicelab-")
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -122,7 +122,8 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 	case drained:
 		c.relieve()
 	case final:
-		if s.Doubt, err = c.clockDoubt(ctx); err == nil {
+		s.Doubt, err = c.clockDoubt(ctx)
+		if err == nil {
 			err = c.report(ctx)
 		}
 	case closesDue:
@@ -230,7 +231,8 @@ func (c *crowd) survey(ctx context.Context, at stage) (stock, error) {
 
 // brief hands each process its channels, and sets up all that happens from time 0.
 func (c *crowd) brief(ctx context.Context) (err error) {
-	if c.channels, err = channels.Await(ctx, c.board, only); err != nil {
+	c.channels, err = channels.Await(ctx, c.board, only)
+	if err != nil {
 		return err
 	}
 	if _, err = askEach(ctx, c.hands, peers.Brief, func(h *hand) map[int]*record.Channel { return h.channels(c.channels) }); err != nil {
@@ -334,7 +336,8 @@ func (c *crowd) report(ctx context.Context) (err error) {
 			r.Lone = append(r.Lone, record.Memory{RSS: used.RSS, Private: used.Private})
 		}
 	}
-	if r.Processes, err = askAll(ctx, c.hands, peers.Collect, proc.None{}); err != nil {
+	r.Processes, err = askAll(ctx, c.hands, peers.Collect, proc.None{})
+	if err != nil {
 		return err
 	}
 	c.locked(func() { r.Usage = slices.Clone(c.usage) })

@@ -18,13 +18,15 @@ import (
 func (c *crowd) playFaults() {
 	cued := make([]chan struct{}, len(c.file.Faults))
 	for n, f := range c.file.Faults {
-		if cued[n] = make(chan struct{}); f.Step != "" {
+		cued[n] = make(chan struct{})
+		if f.Step != "" {
 			c.duty(func(ctx context.Context) error { return c.countSteps(ctx, n, cued[n]) })
 		}
 	}
 	c.spawn(func(ctx context.Context) error {
 		return c.eachFault(ctx, func(f fault) {
-			if close(cued[f.number]); f.Kind == workload.Drop {
+			close(cued[f.number])
+			if f.Kind == workload.Drop {
 				c.duty(func(ctx context.Context) error { return c.drop(ctx, f) })
 			} else if f.isBlackout() {
 				c.spawn(func(ctx context.Context) error { return c.tell(ctx, f) })

@@ -57,7 +57,8 @@ func (h *host) resolve(c cue, earlier []fault) (fault, bool) {
 		}) {
 			continue
 		}
-		if running = append(running, m); !slices.ContainsFunc(earlier, func(e fault) bool { return e.machine == m }) {
+		running = append(running, m)
+		if !slices.ContainsFunc(earlier, func(e fault) bool { return e.machine == m }) {
 			fresh = append(fresh, m)
 		}
 	}
@@ -86,7 +87,8 @@ func (h *host) eachFault(ctx context.Context, play func(fault)) error {
 // awaitEnd waits until a fault's time is up. A blackout must also have reached every machine, unless
 // some may have been lost to a fault from outside.
 func (h *host) awaitEnd(ctx context.Context, f fault) (err error) {
-	if h.clock.Until(ctx, f.span.End); f.isBlackout() && !h.Outside {
+	h.clock.Until(ctx, f.span.End)
+	if f.isBlackout() && !h.Outside {
 		_, err = strikes.Of(f.number).Gather(ctx, h.board, h.HubMachines)
 	}
 	if ctx.Err() != nil {

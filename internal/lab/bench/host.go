@@ -110,7 +110,8 @@ func (h *host) start(name string, spec proc.Spec) (*proc.Child, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.locked(func() { h.children[child] = name }); h.whole.Err() != nil {
+	h.locked(func() { h.children[child] = name })
+	if h.whole.Err() != nil {
 		h.kill(child)
 		return nil, context.Cause(h.whole)
 	}
@@ -154,7 +155,8 @@ func (h *host) setClock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if h.offset, h.doubt, err = h.board.Offset(ctx); err == nil {
+	h.offset, h.doubt, err = h.board.Offset(ctx)
+	if err == nil {
 		h.clock = record.Clock{Zero: at.Add(h.offset)}
 		close(h.begun)
 	}

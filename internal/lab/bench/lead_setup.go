@@ -73,7 +73,8 @@ func (l *lead) setUp(ctx context.Context) error {
 func (l *lead) gather(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, joinTime, fmt.Errorf("not every host was started within %v", joinTime))
 	defer cancel()
-	if l.chain, err = l.start("chain", proc.Spec{Role: miner.Role, Cores: l.peerCPUs, Threads: max(2, min(8, len(l.peerCPUs))), Headroom: headroom.ForHub(1)}); err != nil {
+	l.chain, err = l.start("chain", proc.Spec{Role: miner.Role, Cores: l.peerCPUs, Threads: max(2, min(8, len(l.peerCPUs))), Headroom: headroom.ForHub(1)})
+	if err != nil {
 		return err
 	}
 	access, err := miner.Start.Call(ctx, l.chain, miner.Config{Addr: cmp.Or(l.Listen, anyLoopbackPort), Market: miner.Market(l.Plan.Chain, 0)})

@@ -87,13 +87,15 @@ func (m *machine) join(ctx context.Context) (err error) {
 		return err
 	}
 	entries, _ := os.ReadDir(m.dataDir(m.name))
-	if m.starts = len(earlier); m.starts > 0 && !m.Outside {
+	m.starts = len(earlier)
+	if m.starts > 0 && !m.Outside {
 		return errors.New("a hub host with this index has been started before, which needs --outside")
 	} else if m.starts == 0 && len(entries) > 0 {
 		return fmt.Errorf("dir: %q holds the disk of another run", m.Dir)
 	}
 	self := hubHost{Index: m.number, Cores: len(m.hubCPUs), Mesh: m.Listen, Door: nextPort(m.Listen), Curve: curve.Backend()}
-	if self.FileSystem, err = proc.FileSystem(m.Dir); err != nil {
+	self.FileSystem, err = proc.FileSystem(m.Dir)
+	if err != nil {
 		return err
 	}
 	for _, addr := range []*string{&self.Mesh, &self.Door} {
@@ -117,7 +119,8 @@ func (m *machine) join(ctx context.Context) (err error) {
 	for _, h := range hubs {
 		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)
 	}
-	if m.config.Chain, err = chainAt.Await(ctx, m.board, only); err != nil {
+	m.config.Chain, err = chainAt.Await(ctx, m.board, only)
+	if err != nil {
 		return err
 	}
 	// A machine that returns does nothing that its record would not show.
@@ -131,7 +134,8 @@ func (m *machine) setUpClock(ctx context.Context) (err error) {
 	if m.hasBegun() {
 		return nil
 	}
-	if m.channels, err = channels.Await(ctx, m.board, only); err != nil {
+	m.channels, err = channels.Await(ctx, m.board, only)
+	if err != nil {
 		return err
 	}
 	return m.setClock(ctx)
@@ -213,7 +217,8 @@ func (m *machine) mount(ctx context.Context, first bool) (*proc.Child, error) {
 	m.turn.Lock()
 	defer m.turn.Unlock()
 	var due bool
-	if m.locked(func() { due = m.off == 0 && m.child == nil }); !due {
+	m.locked(func() { due = m.off == 0 && m.child == nil })
+	if !due {
 		return nil, nil
 	}
 	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads})
@@ -232,7 +237,8 @@ func (m *machine) mount(ctx context.Context, first bool) (*proc.Child, error) {
 func (m *machine) atOffice(task func(context.Context, *proc.Child) error) (finished bool, err error) {
 	var office context.Context
 	var child *proc.Child
-	if m.locked(func() { office, child = m.office, m.child }); office == nil {
+	m.locked(func() { office, child = m.office, m.child })
+	if office == nil {
 		return false, nil
 	}
 	if err = task(office, child); office.Err() != nil {

@@ -29,7 +29,8 @@ func (m *machine) keepScraping(ctx context.Context) error {
 	return poll(ctx, scrapeEvery, func() (bool, error) {
 		var access hub.Access
 		var up bool
-		if m.locked(func() { access, up = m.access, m.started }); !up {
+		m.locked(func() { access, up = m.access, m.started })
+		if !up {
 			return false, nil
 		}
 		err := access.Get(ctx, "/metrics")

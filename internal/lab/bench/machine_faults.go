@@ -38,7 +38,8 @@ func (m *machine) playFaults(ctx context.Context) error {
 		plays := f.hits(m.number) && (m.starts == 0 || f.span.End > back)
 		m.locked(func() {
 			m.unsent.Status.Cued++
-			if m.abandoned = m.abandoned || f.For == workload.Forever; plays {
+			m.abandoned = m.abandoned || f.For == workload.Forever
+			if plays {
 				m.unsent.Status.Faulty++
 			}
 		})
@@ -88,7 +89,8 @@ func (m *machine) change(ctx context.Context, change func()) error {
 // afflict starts or ends a fault that leaves the process its memory.
 func (m *machine) afflict(ctx context.Context, f fault, on bool) error {
 	return m.change(ctx, func() {
-		if m.afflictions = slices.DeleteFunc(m.afflictions, func(o fault) bool { return o.number == f.number }); on {
+		m.afflictions = slices.DeleteFunc(m.afflictions, func(o fault) bool { return o.number == f.number })
+		if on {
 			m.afflictions = append(m.afflictions, f)
 		}
 		if f.Kind == workload.Pause && m.child != nil {
@@ -123,7 +125,8 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	m.turn.Lock()
 	defer m.turn.Unlock()
 	var child *proc.Child
-	if m.locked(func() { m.off, child = m.off+1, m.child }); child == nil {
+	m.locked(func() { m.off, child = m.off+1, m.child })
+	if child == nil {
 		return 0, nil
 	}
 	// Only the process knows what it has flushed and what it has seen, so a frozen one wakes to say.
@@ -176,7 +179,8 @@ func (m *machine) unblock(ctx context.Context) (done bool, err error) {
 	m.turn.Lock()
 	defer m.turn.Unlock()
 	var due bool
-	if m.locked(func() { due = m.abandoned && m.usable() }); !due {
+	m.locked(func() { due = m.abandoned && m.usable() })
+	if !due {
 		return true, nil
 	}
 	lag, err := hub.Behind.Call(ctx, m.awake(), proc.None{})

@@ -119,7 +119,8 @@ func (m *machine) keepBeat(ctx context.Context) error {
 	defer conn.Close()
 	others := make([]net.Addr, m.HubMachines)
 	for i, addr := range m.config.MeshAddrs {
-		if others[i], err = net.ResolveUDPAddr("udp", addr); err != nil {
+		others[i], err = net.ResolveUDPAddr("udp", addr)
+		if err != nil {
 			return err
 		}
 	}

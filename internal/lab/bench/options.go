@@ -125,7 +125,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	switch o.Role {
 	case All:
 		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, max(1, int(float64(len(cpus))/coresPerHubCore)))
-		if l.hubCPUs = cpus[:l.HubCores]; l.HubCores < len(cpus) {
+		l.hubCPUs = cpus[:l.HubCores]
+		if l.HubCores < len(cpus) {
 			l.peerCPUs = cpus[l.HubCores:]
 		}
 		l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))

@@ -28,7 +28,8 @@ func pages(ctx context.Context, plan *workload.Schedule, fetch func(ctx context.
 			defer close(queue)
 			var scheduled []workload.Payment
 			for pay := range plan.Payments() {
-				if scheduled = append(scheduled, pay); len(scheduled) < record.PageSize && pay.Number < plan.Count-1 {
+				scheduled = append(scheduled, pay)
+				if len(scheduled) < record.PageSize && pay.Number < plan.Count-1 {
 					continue
 				}
 				p := &promise{Page: record.Page{Scheduled: scheduled}, done: make(chan struct{})}
@@ -51,7 +52,8 @@ func pages(ctx context.Context, plan *workload.Schedule, fetch func(ctx context.
 		}()
 		for p := range queue {
 			<-p.done
-			if *failed = p.err; p.err != nil || !yield(p.Page) {
+			*failed = p.err
+			if p.err != nil || !yield(p.Page) {
 				return
 			}
 		}

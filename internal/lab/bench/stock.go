@@ -22,7 +22,8 @@ func notIdle(ends []op.Channel) (s stock) {
 		if record.Idle(c) {
 			continue
 		}
-		if s.Busy++; s.Busy == 1 {
+		s.Busy++
+		if s.Busy == 1 {
 			s.Example = fmt.Sprintf("%v (%s, online %t, paused %t, settled %t, %d payments, %d candidates)",
 				c.ID, c.Status, c.Online, c.Paused, c.Settled, c.HTLCs, len(c.Candidates))
 		}
@@ -46,7 +47,8 @@ func pickToClose(plan *workload.Schedule, n int) []int {
 	rank := map[int]int{}
 	for _, w := range plan.Waves {
 		for _, m := range w.Members {
-			if rank[m.Channel]++; m.Bad != nil {
+			rank[m.Channel]++
+			if m.Bad != nil {
 				rank[m.Channel] += len(plan.Waves)
 			}
 		}

@@ -61,7 +61,8 @@ type Network struct {
 func Start(ctx context.Context, options Options) (_ *Network, err error) {
 	n := &Network{options: options}
 	n.program = options.Program
-	if n.options.Dir, err = filepath.Abs(options.Dir); err != nil {
+	n.options.Dir, err = filepath.Abs(options.Dir)
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

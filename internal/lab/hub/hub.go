@@ -184,11 +184,13 @@ func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error
 			return proc.None{}, err
 		}
 	}
-	if m.setup, err = daemon.Load(cfg.Dir); err != nil {
+	m.setup, err = daemon.Load(cfg.Dir)
+	if err != nil {
 		return proc.None{}, err
 	}
 	if cfg.MayStall {
-		if m.relay, err = cfg.Chain.Relay(ctx); err != nil {
+		m.relay, err = cfg.Chain.Relay(ctx)
+		if err != nil {
 			return proc.None{}, err
 		}
 		m.relay.Configure(m.setup.Config)

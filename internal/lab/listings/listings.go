@@ -121,7 +121,8 @@ func (q *question) time(ctx context.Context) error {
 		return err
 	}
 	q.took = append(q.took, time.Since(began))
-	if q.token, q.items = next, q.items+items; next != "" {
+	q.token, q.items = next, q.items+items
+	if next != "" {
 		return nil
 	}
 	if q.whole != 0 && q.items != q.whole {

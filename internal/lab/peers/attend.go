@@ -175,7 +175,8 @@ func (p *peer) move(at *presence) outlook {
 	o := p.look(at.wasWoken)
 	leave := func(sleep record.Sleep) {
 		sleep.Peer, sleep.Start = p.number, o.now
-		if at.away = &sleep; sleep.Suspended {
+		at.away = &sleep
+		if sleep.Suspended {
 			p.suspend()
 		}
 	}
@@ -187,7 +188,8 @@ func (p *peer) move(at *presence) outlook {
 	switch {
 	case o.suspends && at.stopped != o.stopped:
 		// A period online can be too short to have been seen.
-		if at.stopped = o.stopped; at.away != nil {
+		at.stopped = o.stopped
+		if at.away != nil {
 			come()
 		}
 		leave(record.Sleep{Suspended: true, Abrupt: true})

@@ -22,7 +22,8 @@ const readsPerPeer = 128
 func (p *process) collect(ctx context.Context, _ proc.None) (report Report, err error) {
 	p.note(p.stop)
 	p.tasks.Wait()
-	if report.Finals, err = p.snapshots(ctx, slices.Collect(maps.Keys(p.owners))); err != nil {
+	report.Finals, err = p.snapshots(ctx, slices.Collect(maps.Keys(p.owners)))
+	if err != nil {
 		return report, err
 	}
 	report.Watched = p.watcher.Take(p.clock())

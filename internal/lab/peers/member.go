@@ -66,7 +66,8 @@ func (p *peer) awaitTurn(m *member) (asks bool) {
 	for at, waiting := m.plan.AskAt, true; waiting && p.clock().Until(p.ctx, at); at = p.now() + recheck {
 		p.locked(func() {
 			asks = m.earlier == nil || m.earlier.status == op.SpliceLocked
-			if waiting = !asks && !m.earlier.finished(); !waiting && !asks {
+			waiting = !asks && !m.earlier.finished()
+			if !waiting && !asks {
 				m.status, m.Misbehaved = op.SpliceCancelled, m.earlier.Misbehaved
 			}
 		})
@@ -86,7 +87,8 @@ func (p *peer) ask(m *member) {
 		return err
 	})
 	p.locked(func() {
-		if m.Asked = asked; asked.Code != "" {
+		m.Asked = asked
+		if asked.Code != "" {
 			m.status = op.SpliceFailed
 		}
 	})

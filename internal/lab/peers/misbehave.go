@@ -46,7 +46,8 @@ func (p *peer) badBefore(channel ln.ChannelID, step workload.Step) *member {
 		return nil
 	}
 	bad := m.plan.Bad
-	if m.acted = covers(step, bad.Step) && (bad.Step == workload.StepLocked || now >= m.wave.RoundStart(bad.Round)); m.acted {
+	m.acted = covers(step, bad.Step) && (bad.Step == workload.StepLocked || now >= m.wave.RoundStart(bad.Round))
+	if m.acted {
 		return m
 	}
 	return nil
@@ -100,7 +101,8 @@ func (p *peer) doubleSpend(m *member) error {
 	}
 	ring, coin := keys.NewRing(p.config.Seed), wallet.Coin{OutPoint: offered[0].OutPoint, Amount: offered[0].Amount, Key: offered[0].Key}
 	for n := range uint32(2 * walletKeys) {
-		if coin.Path = (wallet.Path{Change: n%2 == 1, Index: n / 2}); curve.Public(ring.Wallet(coin.Path.Change, coin.Path.Index)) == coin.Key {
+		coin.Path = (wallet.Path{Change: n%2 == 1, Index: n / 2})
+		if curve.Public(ring.Wallet(coin.Path.Change, coin.Path.Index)) == coin.Key {
 			break
 		}
 	}

@@ -174,10 +174,12 @@ func (p *peer) invoiceChanged(e *op.Invoice) {
 	var in *invoice
 	var held, ended bool
 	p.locked(func() {
-		if in = p.invoices[e.Hash]; in == nil {
+		in = p.invoices[e.Hash]
+		if in == nil {
 			return
 		}
-		if held = e.Status == op.InvoiceHeld && !in.answered; held {
+		held = e.Status == op.InvoiceHeld && !in.answered
+		if held {
 			in.answered, in.calls = true, in.calls+1
 		} else if ended = e.Status == op.InvoicePaid || e.Status == op.InvoiceCancelled; ended {
 			in.ended = true

@@ -206,7 +206,8 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	p.plan, p.payments, p.tapAll, p.fullOnions = cfg.Part, cfg.Payments, cfg.TapAll, cfg.FullOnions
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	settings := config.Default(config.Phone)
-	if cfg.Chain.Configure(settings); len(p.plan.Peers) == 1 {
+	cfg.Chain.Configure(settings)
+	if len(p.plan.Peers) == 1 {
 		settings.Chain.Poll = lonePoll
 	}
 	source, err := machine.DialChain(ctx, settings, log)
@@ -239,7 +240,8 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	for i := range p.plan.Waves {
 		for _, m := range p.plan.Waves[i].Members {
 			peer := p.owners[m.Channel]
-			if peer.enrol(i, m); len(peer.members) == 1 {
+			peer.enrol(i, m)
+			if len(peer.members) == 1 {
 				p.members = append(p.members, peer)
 			}
 		}

@@ -98,7 +98,8 @@ func (t *tapped) Read() ([]byte, error) {
 		return nil, err
 	}
 	if m := t.badBefore(fromHub, data); m != nil {
-		if t.peer.misbehave(m); m.plan.Bad.Act == workload.Vanish {
+		t.peer.misbehave(m)
+		if m.plan.Bad.Act == workload.Vanish {
 			return nil, net.ErrClosed
 		}
 	}
@@ -110,7 +111,8 @@ func (t *tapped) Write(messages [][]byte) error {
 	for i, data := range messages {
 		if m := t.badBefore(fromPeer, data); m != nil {
 			err := t.send(messages[:i])
-			if t.peer.misbehave(m); err != nil {
+			t.peer.misbehave(m)
+			if err != nil {
 				return err
 			}
 			return t.Write(messages[i:])
@@ -175,7 +177,8 @@ func (t *tapped) passed(from side, data []byte) {
 	t.peer.locked(func() {
 		switch m := message.(type) {
 		case *lnwire.ChannelReestablish:
-			if recount = t.reestablish(from, m); m.FundingLocked != nil {
+			recount = t.reestablish(from, m)
+			if m.FundingLocked != nil {
 				step.Step, step.TxID = steps[from][lnwire.TypeSpliceLocked], m.FundingLocked.TxID
 				step.Reconnecting = true
 			}
@@ -194,7 +197,8 @@ func (t *tapped) passed(from side, data []byte) {
 			step.TxID = m.TxID
 		case *lnwire.CandidateSent:
 			// News of an earlier candidate is not what the phone has come for.
-			if step.TxID = m.TxID; slices.Contains(slices.Collect(maps.Values(t.attempts)), m.TxID) {
+			step.TxID = m.TxID
+			if slices.Contains(slices.Collect(maps.Values(t.attempts)), m.TxID) {
 				t.peer.sawCandidate()
 			}
 		}

@@ -76,7 +76,8 @@ func Start(spec Spec) (*Child, error) {
 		if err == nil {
 			err = cmd.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			c.err = cmd.Wait()
 		}
 	}()

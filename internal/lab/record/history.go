@@ -64,7 +64,8 @@ func WriteHistory(w io.Writer, plan *workload.Schedule, run *Run) error {
 			Result op.Code `json:"result"`
 			Got    fields  `json:"got,omitempty"`
 		}{Start: e.Start.Seconds(), End: e.End.Seconds(), Client: e.client, Call: e.name, Result: cmp.Or(e.Code, "ok")}
-		if line.Sent, line.Got = e.describe(); e.Code != "" {
+		line.Sent, line.Got = e.describe()
+		if e.Code != "" {
 			line.Got = nil
 		}
 		if err := encoder.Encode(line); err != nil {

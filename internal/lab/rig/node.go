@@ -133,7 +133,8 @@ func (noDialer) Keep(ln.NodeID, []string) {}
 func (noDialer) Forget(ln.NodeID)         {}
 
 func (n *Node) prefer(id ln.NodeID, preferred bool) {
-	if n.Preferred[id] = preferred; !preferred {
+	n.Preferred[id] = preferred
+	if !preferred {
 		delete(n.Preferred, id)
 	}
 }
@@ -373,7 +374,8 @@ func (v *view) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 }
 
 func (v *view) Broadcast(tx *wire.MsgTx, done func(error)) {
-	if v.node.Broadcast = append(v.node.Broadcast, tx); !v.node.Mute {
+	v.node.Broadcast = append(v.node.Broadcast, tx)
+	if !v.node.Mute {
 		v.Source.Broadcast(tx, done)
 	} else if done != nil {
 		done(nil)

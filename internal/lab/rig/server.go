@@ -58,7 +58,8 @@ func (v *view) Lookout() *chain.Lookout {
 	if v.is(Syncing) {
 		report.Headers = w.Chain.Tip().Height
 	}
-	if l.Asked(w.Now()); v.is(Dead) {
+	l.Asked(w.Now())
+	if v.is(Dead) {
 		l.Failed(errors.New("connection refused"))
 	} else {
 		l.Answered(w.Now(), report)

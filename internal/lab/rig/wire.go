@@ -206,7 +206,8 @@ func (l *Lane) Pass(n int) {
 	w := l.wire.world
 	w.T.Helper()
 	for range n {
-		if w.Run(); len(l.queue) == 0 {
+		w.Run()
+		if len(l.queue) == 0 {
 			w.T.Fatalf("%s has sent nothing more", l.from.Name)
 		}
 		l.deliver(l.pop())
@@ -229,8 +230,10 @@ func (l *Lane) flow() (moved bool) {
 	}
 	var batch []lnwire.Message
 	for first := l.link; (w.Burst || !moved) && !l.due().IsZero() && !l.due().After(w.Now()); {
-		if moved = true; w.BeforeMessage != nil {
-			if w.BeforeMessage(l.queue[0]); l.link != first {
+		moved = true
+		if w.BeforeMessage != nil {
+			w.BeforeMessage(l.queue[0])
+			if l.link != first {
 				return true
 			}
 		}
@@ -249,7 +252,8 @@ func (l *Lane) flow() (moved bool) {
 func (l *Lane) pop() (messages []lnwire.Message) {
 	w := l.wire.world
 	m := w.Recode(l.queue[0].Message)
-	if l.queue = l.queue[1:]; l.Rewrite == nil {
+	l.queue = l.queue[1:]
+	if l.Rewrite == nil {
 		return []lnwire.Message{m}
 	}
 	for _, m := range l.Rewrite(m) {

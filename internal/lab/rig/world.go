@@ -171,7 +171,8 @@ func (w *World) AtTurn(n int, fault func()) (struck *bool) {
 func countdown(n int, fault func()) (tick func(), struck *bool) {
 	struck = new(bool)
 	return func() {
-		if n--; n == -1 {
+		n--
+		if n == -1 {
 			*struck = true
 			fault()
 		}

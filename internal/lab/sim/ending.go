@@ -250,7 +250,8 @@ func (w *world) hurry() time.Duration {
 	if busy {
 		w.miner.idle = 0
 	}
-	if w.miner.idle++; w.miner.idle < 5 {
+	w.miner.idle++
+	if w.miner.idle < 5 {
 		return 400 * ms
 	}
 	return 25 * ms

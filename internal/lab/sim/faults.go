@@ -115,7 +115,8 @@ func (w *world) trip(k *link, m lnwire.Message) {
 		return
 	}
 	t := w.tripwires[i]
-	if t.skip--; t.skip >= 0 {
+	t.skip--
+	if t.skip >= 0 {
 		return
 	}
 	w.tripwires = slices.Delete(w.tripwires, i, i+1)
@@ -268,7 +269,8 @@ func (w *world) loseHubDisk() {
 			return
 		}
 		w.lastRestored = m
-		if m.restore("hub"); worst {
+		m.restore("hub")
+		if worst {
 			witness.reboot()
 		}
 	})
@@ -292,7 +294,8 @@ func (w *world) losePeerDisk() {
 	m.takeBackup()
 	w.after(w.upTo(10*time.Second), func() {
 		if w.storming && n.sound() && !n.gone && m.backup != nil {
-			if n.amnesiac = true; w.oneIn(3) {
+			n.amnesiac = true
+			if w.oneIn(3) {
 				m.backup, n.birth = nil, simchain.StartHeight
 			}
 			m.restore("peer")

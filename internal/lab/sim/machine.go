@@ -241,7 +241,8 @@ func (l *life) Append(records [][]byte, flushed func()) {
 		w.flushed = func() {}
 		flushed()
 	}
-	if l.unflushed = append(l.unflushed, w); len(l.unflushed) == 1 {
+	l.unflushed = append(l.unflushed, w)
+	if len(l.unflushed) == 1 {
 		l.later(l.between(l.flush/2, l.flush), l.flushLog)
 	}
 }

@@ -58,7 +58,8 @@ func (w *world) countMoney() {
 	for _, p := range where(w.payments, func(p *payment) bool { return !p.followed }) {
 		amount := p.order.Amount
 		if p.sent {
-			if due[p.from.node] -= amount; len(p.order.Hints) > 0 {
+			due[p.from.node] -= amount
+			if len(p.order.Hints) > 0 {
 				due[p.from.node] -= policy.Fee(amount)
 			}
 		}

@@ -132,7 +132,8 @@ func (e *end) checkCommitment(c *op.Commitment) {
 	for _, out := range c.Tx.TxOut {
 		got = append(got, ln.Sat(out.Value))
 	}
-	if slices.Sort(got); !e.other().node.amnesiac && (!slices.Equal(got, want) || c.ToLocal != own) {
+	slices.Sort(got)
+	if !e.other().node.amnesiac && (!slices.Equal(got, want) || c.ToLocal != own) {
 		e.fail("%v stored commitment %d on %v with outputs %v and %d its own, not %v and %d", e, number, c.Funding, got, c.ToLocal, want, own)
 	}
 }

@@ -59,7 +59,8 @@ func brief(what any) string {
 }
 
 func render(text *strings.Builder, v reflect.Value) {
-	if v = reflect.Indirect(v); !v.IsValid() {
+	v = reflect.Indirect(v)
+	if !v.IsValid() {
 		return
 	}
 	switch x := v.Interface().(type) {

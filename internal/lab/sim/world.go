@@ -127,7 +127,8 @@ func (w *world) until(limit time.Duration, done func() bool) bool {
 			return false
 		}
 		e := heap.Pop(&w.events).(*event)
-		if instant++; e.at > w.now {
+		instant++
+		if e.at > w.now {
 			instant = 0
 		} else if instant > maxInstant {
 			w.fail("time stands still: something wakes itself without end")

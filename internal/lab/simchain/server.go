@@ -154,7 +154,8 @@ func (v *verbosity) UnmarshalJSON(data []byte) error {
 	if json.Unmarshal(data, &on) != nil {
 		return json.Unmarshal(data, (*int)(v))
 	}
-	if *v = 0; on {
+	*v = 0
+	if on {
 		*v = 1
 	}
 	return nil

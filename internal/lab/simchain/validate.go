@@ -67,7 +67,8 @@ func (c *Chain) check(msg *wire.MsgTx, by rules) (e *entry, evicted []*entry, er
 		return nil, nil, err
 	}
 	e = &entry{Tx: tx, id: *tx.Hash(), fee: fee, weight: ln.Weight(blockchain.GetTransactionWeight(tx))}
-	if e.sigOps, err = blockchain.GetSigOpCost(tx, false, view, true, true); err != nil {
+	e.sigOps, err = blockchain.GetSigOpCost(tx, false, view, true, true)
+	if err != nil {
 		return nil, nil, reject("bad-txns-too-many-sigops, %v", err)
 	}
 	if e.weight > blockRoom || e.sigOps > blockchain.MaxBlockSigOpsCost {

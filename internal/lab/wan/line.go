@@ -58,14 +58,16 @@ func (l *line) get(p []byte) (n int, more bool, err error) {
 		c := &l.chunks[taken]
 		copied := copy(p[n:], c.data)
 		n, c.data = n+copied, c.data[copied:]
-		if more = len(c.data) > 0; more {
+		more = len(c.data) > 0
+		if more {
 			break
 		}
 	}
 	l.chunks = slices.Delete(l.chunks, 0, taken)
 	l.bytes -= n
 	if len(l.chunks) == 0 && l.err != nil && l.errDue <= t {
-		if more = n > 0; !more {
+		more = n > 0
+		if !more {
 			err = l.err
 		}
 	}

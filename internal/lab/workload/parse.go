@@ -133,7 +133,8 @@ func parseSplice(t *table) Splice {
 		if b.Round > len(s.Bumps) && b.Step != StepLocked {
 			t.fail(fmt.Sprintf("bad[%d].round", i+1), "is %d, but the wave has %d bumps", b.Round, len(s.Bumps))
 		}
-		if bad += b.Count; bad > s.Requests {
+		bad += b.Count
+		if bad > s.Requests {
 			t.fail(fmt.Sprintf("bad[%d].count", i+1), "makes more bad members than the wave has requests")
 		}
 	}

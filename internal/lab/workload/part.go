@@ -53,7 +53,8 @@ func ReadPayments(r io.Reader, use func(Payment) bool) error {
 		var f [paymentFields]uint64
 		for i := range f {
 			var err error
-			if f[i], err = binary.ReadUvarint(in); errors.Is(err, io.EOF) && i == 0 {
+			f[i], err = binary.ReadUvarint(in)
+			if errors.Is(err, io.EOF) && i == 0 {
 				return nil
 			} else if err != nil {
 				return err

@@ -156,7 +156,8 @@ func (s *Schedule) drawEnd(a *arrivals, l lottery, caps buckets, eligible func(p
 		if channel, ok := caps.take(s.Peers[peer].Channels, a.next); ok {
 			return channel, nil
 		}
-		if failed++; failed == maxFailedDraws {
+		failed++
+		if failed == maxFailedDraws {
 			return 0, fmt.Errorf("%d draws found no channel under channel_cap; lower the load", failed)
 		}
 	}

@@ -153,7 +153,8 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 	for i := range s.Channels {
 		c := &s.Channels[i]
 		c.Opening = max(c.Opening, (5*max(c.sent+c.splicedOut, c.got)+3)/4+200_000)
-		if total += 2 * c.Opening; total > ln.MaxMoney {
+		total += 2 * c.Opening
+		if total > ln.MaxMoney {
 			return nil, fmt.Errorf("at scale %g and load %g the channels need more bitcoin than exists", scale, load)
 		}
 	}
