@@ -282,8 +282,13 @@ func spendKind(w wire.TxWitness) string {
 func TestBtcdForceClose(t *testing.T) {
 	// The market is above what a commitment pays, so it needs a child.
 	b := onBtcd(t, "12", 1)
-	b.open(1)
 	phone := b.phones[0]
+	// Without a reserve of its own, the phone would have the commitment kept above the market.
+	phone.Kill()
+	phone.Edit("spliced.toml", "anchor_reserve_sat = 0", "anchor_reserve_sat = 80000")
+	clitest.Start(phone)
+	b.connect(phone)
+	b.open(1)
 	id := channelsOf(phone)[0].ChannelId
 	toPhone, toHub := b.hold(b.hub, phone, 50_000), b.hold(phone, b.hub, 100_000)
 	b.hold(b.hub, phone, 70_000)
@@ -307,6 +312,34 @@ func TestBtcdForceClose(t *testing.T) {
 	require.Less(t, fees, int64(50_000), "so a lost HTLC cannot pass for fees")
 	require.Less(t, hubGot, int64(capacity/2+50_000))
 	require.Less(t, phoneGot, int64(capacity/2-50_000))
+}
+
+func TestBtcdForceCloseWithNoCoin(t *testing.T) {
+	b := onBtcd(t, "12", 0)
+	phone := b.InitNode("phone", 1)[0]
+	b.phones = append(b.phones, phone)
+	clitest.Start(phone)
+	b.connect(phone)
+	b.open(1)
+	id := channelsOf(phone)[0].ChannelId
+	toPhone := b.hold(b.hub, phone, 50_000)
+	b.hold(phone, b.hub, 130_000)
+	b.disconnect(phone, id)
+	b.hub.Kill()
+	phone.Text("invoice", "settle", toPhone)
+	height := b.Height()
+
+	phone.Text("close", id, "--force")
+	b.Until("the commitment is published", func() bool { return len(b.Mempool()) > 0 })
+	b.Mine(1, phone)
+	b.Until("the preimage is published", func() bool {
+		return slices.Contains(spends(append(b.unmined(), b.minedSince(height)...)), "HTLC-success")
+	})
+	b.awaitClosed(id, phone)
+	mined := b.minedSince(height)
+	require.ElementsMatch(t, []string{"to_local", "HTLC-success", "HTLC-timeout"}, spends(mined))
+	claims := b.feesSince(height) - b.Fee(mined[0]) // The hub opened, so it pays for the commitment.
+	require.Equal(t, capacity/2+50_000-claims, walletOf(phone))
 }
 
 func (b *btcd) feesSince(height int32) (fees int64) {
