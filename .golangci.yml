@@ -28,7 +28,7 @@ linters:
         channel:
           files: ["**/internal/channel/*.go", "**/internal/channel/**/*.go"]
           deny:
-            - pkg: harborlane.example/spliced/internal/router
+            - pkg: harborlane.example/spliced/internal/htlcswitch
               desc: a channel raises events, and shares types through htlc, letters and splice
             - pkg: harborlane.example/spliced/internal/settlement
               desc: a channel raises events, and shares types through htlc, letters and splice

@@ -87,7 +87,10 @@ func runSeeds(progress io.Writer, first, count uint64, parallel int, options sim
 		if r.Err != nil {
 			t.Failed = append(t.Failed, simFailure{r.Seed, r.Err.Error()})
 			fmt.Fprintf(progress, "seed %d FAILED %v\n", r.Seed, r.Err)
-		} else if t.Passed++; t.Passed%1000 == 0 && t.Passed < count {
+			return
+		}
+		t.Passed++
+		if t.Passed%1000 == 0 && t.Passed < count {
 			fmt.Fprintf(progress, "%d passed so far\n", t.Passed)
 		}
 	})

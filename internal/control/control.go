@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
+	"harborlane.example/spliced/internal/blockcursor"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/letters"
@@ -48,7 +48,7 @@ type control struct {
 	Config
 	env         group.Env
 	box         *mail.Box
-	follower    *follow.Follower
+	blocks      *blockcursor.Reader
 	feed        *feed.Feed
 	wallet      *wallet.Wallet
 	coordinator *settlement.Coordinator
@@ -63,13 +63,13 @@ func Start(cfg Config) group.Start {
 	}
 	return func(env group.Env) group.App {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
-		c.follower = follow.Open(env, cfg.Chain, cfg.Birth)
+		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
-		c.wallet.Resume(c.follower.Height())
+		c.wallet.Resume(c.blocks.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
-			Height: c.follower.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
+			Height: c.blocks.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.abandonOldOpens()
 		return c
@@ -78,9 +78,9 @@ func Start(cfg Config) group.Start {
 
 // Step implements group.App.
 func (c *control) Step(events []any) (wake time.Time) {
-	c.follower.Look()
-	if !c.follower.Deliver(events, c.handle) {
-		wake = c.follower.Retry()
+	c.blocks.Look()
+	if !c.blocks.Deliver(events, c.handle) {
+		wake = c.blocks.Retry()
 	} else {
 		wake = group.Sooner(c.tickOpens(), c.coordinator.Tick())
 	}
@@ -88,13 +88,13 @@ func (c *control) Step(events []any) (wake time.Time) {
 }
 
 // Stop implements group.App.
-func (c *control) Stop() { c.follower.Stop() }
+func (c *control) Stop() { c.blocks.Stop() }
 
 func (c *control) handle(event any) {
 	switch e := event.(type) {
 	case *chain.Block:
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
-		c.follower.Done(e, inWallet || inSettlements)
+		c.blocks.Done(e, inWallet || inSettlements)
 	case *group.Message:
 		c.box.Receive(e, c.letter)
 	case *group.Call:

@@ -1,4 +1,4 @@
-// Package htlc holds what channels and the router say to each other about an HTLC.
+// Package htlc holds what channels and the switch say to each other about an HTLC.
 package htlc
 
 import (
@@ -8,7 +8,7 @@ import (
 
 // Offer is an HTLC to add to one of our channels.
 type Offer struct {
-	// Channel is our alias, or a place in the chain that was given to the router. A channel only sees aliases.
+	// Channel is our alias, or a place in the chain that was given to the switch. A channel only sees aliases.
 	// If it is zero, any usable channel of Peer will do. If both are set, the
 	// channel must be that peer's.
 	Channel ln.ShortID
@@ -66,7 +66,7 @@ type Unclaimable struct {
 	Hash    ln.Hash
 }
 
-// An Offer's Origin is the router's note of why it was made, and only the router reads past the first byte,
+// An Offer's Origin is the switch's note of why it was made, and only the switch reads past the first byte,
 // which is one of these.
 const (
 	OriginForward = 'f'

@@ -71,7 +71,10 @@ func parse(prefix string, words []byte) (*Invoice, error) {
 		if !curve.Verify(inv.Payee, hash, sig) {
 			return nil, errors.New("the signature is not the payee's")
 		}
-	} else if inv.Payee, err = curve.Recover(hash, sig, signature[len(sig)]); err != nil {
+		return inv, nil
+	}
+	inv.Payee, err = curve.Recover(hash, sig, signature[len(sig)])
+	if err != nil {
 		return nil, fmt.Errorf("the signature is invalid: %w", err)
 	}
 	return inv, nil

@@ -1,5 +1,5 @@
 // Package letters holds what a node's control group and its shards say to each other by mail. Between
-// shards only routers speak, in letters of their own.
+// shards only their switches speak, in letters of their own.
 //
 // A letter is stored until it is acknowledged, so its fields and its number in codec.Register are part of
 // the stored format.

@@ -13,7 +13,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/config"
-	"harborlane.example/spliced/internal/headroom"
+	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
@@ -147,7 +147,7 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 	cfg := NodeConfig(c, s.seed)
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	if c.Role == config.Hub {
-		headroom.Keep(headroom.ForHub(runtime.GOMAXPROCS(0)))
+		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}
 	if c.Peer.Listen != "" {
 		var err error

@@ -44,7 +44,7 @@ func (n *Node) attempt(ctx context.Context, to group.Index, r op.Pay) (*op.Payme
 	}
 }
 
-// checkPay leaves the keys along the route to the router, which finds a bad one for free when it
+// checkPay leaves the keys along the route to the switch, which finds a bad one for free when it
 // builds the onion.
 func (n *Node) checkPay(r *op.Pay) error {
 	switch {

@@ -7,35 +7,35 @@ import (
 	"harborlane.example/spliced/internal/curve"
 )
 
-// round is the curve operations of the handshakes that happen to be ready together.
-type round struct {
+// cohort is the curve operations of the handshakes that happen to be ready together.
+type cohort struct {
 	batch *curve.Batch
 	size  int
 	done  sync.WaitGroup
 }
 
-// fullRound is the size past which a batch gains little, and another core had better start one.
-const fullRound = 32
+// fullCohort is the size past which a batch gains little, and another core had better start one.
+const fullCohort = 32
 
 var open struct {
 	sync.Mutex
-	round *round
+	cohort *cohort
 }
 
 // compute runs the operations that add queues, together with those of other handshakes.
 func compute(add func(*curve.Batch)) {
 	open.Lock()
-	r := open.round
+	r := open.cohort
 	first := r == nil
 	if first {
-		r = &round{batch: curve.NewBatch()}
+		r = &cohort{batch: curve.NewBatch()}
 		r.done.Add(1)
-		open.round = r
+		open.cohort = r
 	}
 	add(r.batch)
 	r.size++
-	if r.size == fullRound {
-		open.round = nil
+	if r.size == fullCohort {
+		open.cohort = nil
 	}
 	open.Unlock()
 	if !first {
@@ -45,8 +45,8 @@ func compute(add func(*curve.Batch)) {
 	// Those that were woken with us get to join. On an idle machine this returns at once.
 	runtime.Gosched()
 	open.Lock()
-	if open.round == r {
-		open.round = nil
+	if open.cohort == r {
+		open.cohort = nil
 	}
 	open.Unlock()
 	r.batch.Wait()

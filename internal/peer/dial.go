@@ -152,15 +152,15 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == k.shunned })
 	k.shunned = ""
 	// Only the first pass is wary. After it the hub may be in a storm, which more handshakes would feed.
-	s, err := k.pass(ctx, round{addrs: addrs, timeout: timeout, wary: failures == 0})
+	s, err := k.pass(ctx, dialPlan{addrs: addrs, timeout: timeout, wary: failures == 0})
 	if s == nil && err != nil {
 		k.remember("")
 	}
 	return s, err
 }
 
-// round is one pass over a peer's addresses.
-type round struct {
+// dialPlan describes one pass over a peer's addresses.
+type dialPlan struct {
 	addrs   []string
 	timeout time.Duration
 	// wary has the other machines asked while the first is slow to answer.
@@ -170,7 +170,7 @@ type round struct {
 }
 
 // pass gives each address one try, however many machines send us to it.
-func (k *keeper) pass(ctx context.Context, r round) (s *session, err error) {
+func (k *keeper) pass(ctx context.Context, r dialPlan) (s *session, err error) {
 	tried, err := []string{"", r.doubted}, errNoAddress
 	for _, addr := range r.addrs {
 		for hop := 0; hop <= maxRedirects && !slices.Contains(tried, addr) && ctx.Err() == nil; hop++ {

@@ -117,7 +117,7 @@ func (k *keeper) askOthers(ctx context.Context, doubted string) *session {
 	k.m.mu.Lock()
 	addrs := k.known()
 	k.m.mu.Unlock()
-	s, _ := k.pass(ctx, round{addrs: addrs, timeout: firstDialTimeout, doubted: doubted}) // the doubted one may yet answer
+	s, _ := k.pass(ctx, dialPlan{addrs: addrs, timeout: firstDialTimeout, doubted: doubted}) // the doubted one may yet answer
 	return s
 }
 

@@ -178,7 +178,7 @@ func TestAFirstDialThatHangsDoesNotHoldUpTheNext(t *testing.T) {
 		}
 	})
 	k := &keeper{m: phone.Manager, peer: id(hubKey), addrs: []string{hub.addr}}
-	s, err := k.pass(t.Context(), round{addrs: []string{gone}, timeout: time.Hour, wary: true})
+	s, err := k.pass(t.Context(), dialPlan{addrs: []string{gone}, timeout: time.Hour, wary: true})
 	require.NoError(t, err)
 	require.Equal(t, hub.addr, s.conn.addr)
 	next[Up](hub)

@@ -13,7 +13,7 @@ import (
 
 // call answers a request from outside the groups.
 func (s *shard) call(call *group.Call) {
-	if s.router.Call(call) || s.list(call) {
+	if s.htlcSwitch.Call(call) || s.list(call) {
 		return
 	}
 	switch r := call.Request.(type) {

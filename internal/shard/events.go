@@ -33,7 +33,7 @@ func (s *shard) collect(channels []*entry) {
 		}
 	}
 	if len(s.committed) > 0 {
-		s.router.Committed(s.committed)
+		s.htlcSwitch.Committed(s.committed)
 		s.committed = emptied(s.committed)
 	}
 }
@@ -44,11 +44,11 @@ func (s *shard) act(e *entry, event channel.Event) {
 		ev.Refuse = ev.Refuse || !s.admits(e.remote)
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
-		s.router.Resolved(ev.Origin, ev.Outcome)
+		s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
 	case *channel.Reversed:
-		s.router.Reverse((*htlc.Reversal)(ev))
+		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
 	case *channel.Unclaimable:
-		s.router.Withdraw((*htlc.Unclaimable)(ev))
+		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
 	case *channel.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))
@@ -83,7 +83,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.CameBack:
 		s.env.Fence() // as for a new link
 	case *channel.Placed:
-		s.router.Name(ev.ShortID, e.Alias)
+		s.htlcSwitch.Name(ev.ShortID, e.Alias)
 	case *channel.Bumped:
 		var answer any = ev.Err
 		if ev.Err == nil {
@@ -109,23 +109,23 @@ func (s *shard) act(e *entry, event channel.Event) {
 	}
 }
 
-// links is the shard as the router sees it.
+// links is the shard as the switch sees it.
 type links shard
 
-// Height implements router.Channels.
-func (l *links) Height() int32 { return l.follower.Tip() }
+// Height implements htlcswitch.Channels.
+func (l *links) Height() int32 { return l.blocks.Tip() }
 
-// Blind implements router.Channels.
-func (l *links) Blind() string { return l.follower.Blind() }
+// Blind implements htlcswitch.Channels.
+func (l *links) Blind() string { return l.blocks.Blind() }
 
-// Resolve implements router.Channels.
+// Resolve implements htlcswitch.Channels.
 func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
 	if e := (*shard)(l).use(alias); e != nil {
 		e.Resolve(id, o)
 	}
 }
 
-// Unanswered implements router.Channels.
+// Unanswered implements htlcswitch.Channels.
 func (l *links) Unanswered(alias ln.ShortID, id uint64) (in htlc.Incoming, ok bool) {
 	if e := l.byAlias[alias]; e != nil {
 		return e.Unanswered(id)
@@ -146,7 +146,7 @@ func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
 	return nil
 }
 
-// Offer implements router.Channels. Of several refusals, it reports one that is worth retrying.
+// Offer implements htlcswitch.Channels. Of several refusals, it reports one that is worth retrying.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {

@@ -6,15 +6,15 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // letter handles mail from the control group and from other shards.
 func (s *shard) letter(from group.Index, body any) {
 	if from != group.Control {
-		s.router.Receive(body.(router.Letter))
+		s.htlcSwitch.Receive(body.(htlcswitch.Letter))
 		return
 	}
 	switch m := body.(letters.ToShard).(type) {

@@ -156,7 +156,7 @@ func (s *shard) releaseParked(channels []*entry) {
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
 			if p.offer.Channel == e.Alias || p.offer.Channel == 0 {
-				s.router.Offer(s.unpark(p))
+				s.htlcSwitch.Offer(s.unpark(p))
 			}
 		}
 	}
@@ -166,11 +166,11 @@ func (s *shard) releaseParked(channels []*entry) {
 // those that have been held long enough.
 func (s *shard) expireParked() {
 	for p := s.overdue(&s.lot.probing); p != nil; p = s.overdue(&s.lot.probing) {
-		s.router.Offer(s.unpark(p))
+		s.htlcSwitch.Offer(s.unpark(p))
 	}
 	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
 		o := s.unpark(p)
-		s.router.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
 	}
 }
 

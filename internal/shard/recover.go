@@ -74,7 +74,7 @@ func (s *shard) startSearch() {
 		}
 		return
 	}
-	height := s.follower.Height()
+	height := s.blocks.Height()
 	x := &search{strays: stray.Open(s.env, height), leads: loadLeads(s.env, maxHearsay/s.Shards), due: true}
 	s.search = x
 	from := height + 1

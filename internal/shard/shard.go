@@ -1,7 +1,7 @@
 // Package shard is the group that owns a set of peers and all their channels.
 //
 // A Step has four parts. It takes in events; lets each peer's channels read their messages; gives
-// the router what became irrevocable; and then advances every channel that was touched, so that
+// the switch what became irrevocable; and then advances every channel that was touched, so that
 // whatever is waiting goes into one commitment and one socket write. Reading and advancing run all
 // the channels side by side on one curve batch. Last, it saves them and hands their messages to the gate.
 package shard
@@ -15,12 +15,13 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/blockcursor"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -28,7 +29,6 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/router"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -75,14 +75,14 @@ type Config struct {
 
 type shard struct {
 	Config
-	env      group.Env
-	shared   channel.Env
-	box      *mail.Box
-	follower *follow.Follower
-	router   *router.Router
-	meter    *meter.Meter
-	feed     *feed.Feed
-	started  time.Time
+	env        group.Env
+	shared     channel.Env
+	box        *mail.Box
+	blocks     *blockcursor.Reader
+	htlcSwitch *htlcswitch.Switch
+	meter      *meter.Meter
+	feed       *feed.Feed
+	started    time.Time
 
 	peers map[ln.NodeID]*remote
 	// channels is in order of alias, and byAlias finds the same.
@@ -98,7 +98,7 @@ type shard struct {
 	readOne, advanceOne func(int)
 	// outbox is nil until the Step writes to a peer.
 	outbox *outbox
-	// committed gathers incoming HTLCs for the router, which peels their onions in one batch.
+	// committed gathers incoming HTLCs for the switch, which peels their onions in one batch.
 	committed []htlc.Incoming
 	// timed holds the channels that have a wake time, the earliest of which is due.
 	timed []*entry
@@ -118,7 +118,7 @@ type shard struct {
 	intake   intake
 	lateness lateness
 	load     load
-	round    round
+	tour     tour
 	survey   survey
 	search   *search
 }
@@ -142,17 +142,17 @@ func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return func(env group.Env) group.App {
 		s := &shard{
-			Config: cfg, env: env, box: mail.Open(env), follower: follow.Open(env, cfg.Chain, cfg.Birth),
+			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cfg.Birth),
 			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(), intake: newIntake(),
 		}
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
 		s.shared = channel.Env{
 			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
-			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.follower.Height(),
+			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
 			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
 		}
-		s.shared.Tip = s.follower.Tip()
+		s.shared.Tip = s.blocks.Tip()
 		s.shared.Resume()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
@@ -161,7 +161,7 @@ func Start(cfg Config) group.Start {
 		if cfg.Meters != nil {
 			s.meter = &cfg.Meters[env.Self()-group.Shard(0)]
 		}
-		s.router = router.New(env, s.box, (*links)(s), router.Config{
+		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Feed: s.feed, Meter: s.meter,
 		})
@@ -169,7 +169,7 @@ func Start(cfg Config) group.Start {
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c).logged = c.Status()
 		}
-		s.router.Resume()
+		s.htlcSwitch.Resume()
 		s.loadParked()
 		s.startSearch()
 		return s
@@ -219,7 +219,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.lookAtChain()
-	caughtUp := s.follower.Deliver(events, s.handle)
+	caughtUp := s.blocks.Deliver(events, s.handle)
 	s.read()
 	s.claimStrays()
 	s.wakeDue()
@@ -227,7 +227,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if caughtUp {
 		s.releaseParked(s.ready)
 		s.expireParked()
-		wake = group.Sooner(s.router.Tick(), s.tickConnecting())
+		wake = group.Sooner(s.htlcSwitch.Tick(), s.tickConnecting())
 	}
 	wake = group.Sooner(wake, s.tickSight(caughtUp))
 	for len(s.ready) > 0 {
@@ -372,7 +372,7 @@ const feeUpdatesPerBlock = 64
 
 func (s *shard) block(b *chain.Block) {
 	s.checkReorg(b)
-	s.shared.Pass(b.Height, s.follower.News(b))
+	s.shared.Pass(b.Height, s.blocks.News(b))
 	changed := s.shared.Ledger.Connect(b)
 	feeUpdates := 0
 	for _, e := range s.channels {
@@ -387,9 +387,9 @@ func (s *shard) block(b *chain.Block) {
 	changed = s.makeRoom() || changed
 	s.sweep()
 	changed = s.findStrays(b) || changed
-	s.router.Block(b.Height)
+	s.htlcSwitch.Block(b.Height)
 	s.vigilsSeeBlock()
-	s.follower.Done(b, changed)
+	s.blocks.Done(b, changed)
 }
 
 func (s *shard) sweep() {
@@ -402,7 +402,7 @@ func (s *shard) sweep() {
 
 // Stop implements group.App.
 func (s *shard) Stop() {
-	s.follower.Stop()
+	s.blocks.Stop()
 	for _, e := range s.channels {
 		s.noteSplicing(e, false)
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/router"
+	"harborlane.example/spliced/internal/htlcswitch"
 )
 
 // Deadlines are the blocks that a node leaves itself to act on chain.
@@ -16,16 +16,16 @@ type Deadlines struct {
 
 // A server is always running. A phone may be opened once a day, or be left off for two weeks.
 var (
-	ServerDeadlines = Deadlines{Punish: channel.ServerDelay, Claim: router.DefaultFinalDelta}
+	ServerDeadlines = Deadlines{Punish: channel.ServerDelay, Claim: htlcswitch.DefaultFinalDelta}
 	PhoneDeadlines  = Deadlines{Punish: channel.PhoneDelay, Claim: 144}
 )
 
 // lookAtChain begins a Step with the chain as it is now.
 func (s *shard) lookAtChain() {
-	awake := s.follower.Awake()
-	s.follower.Look()
-	s.shared.Tip = s.follower.Tip()
-	if s.follower.Awake().After(awake) {
+	awake := s.blocks.Awake()
+	s.blocks.Look()
+	s.shared.Tip = s.blocks.Tip()
+	if s.blocks.Awake().After(awake) {
 		s.shared.Resume()
 	}
 }
@@ -40,7 +40,7 @@ func (s *shard) tickSight(flowing bool) (wake time.Time) {
 		}
 	}
 	if !flowing {
-		return s.follower.Retry()
+		return s.blocks.Retry()
 	}
 	return s.askHeights()
 }

@@ -53,7 +53,7 @@ func (s *shard) askHeights() (wake time.Time) {
 		v.asked = now
 	}
 	due := v.asked.Add(every.inDoubt)
-	if v.moved.After(v.asked) && s.follower.Blind() == "" {
+	if v.moved.After(v.asked) && s.blocks.Blind() == "" {
 		due = group.Sooner(v.moved.Add(every.inDoubt), v.asked.Add(every.otherwise))
 	}
 	if now.Before(due) {

@@ -36,8 +36,8 @@ func (a advice) at(now time.Time) float64 {
 	return a.share
 }
 
-// round is a pass over all channels, to advise their peers.
-type round struct {
+// tour is a pass over all channels, to advise their peers.
+type tour struct {
 	next int
 	due  time.Time
 	// until is when the last advice lapses.
@@ -53,29 +53,29 @@ func (s *shard) advise(r *remote, factor float64) {
 	}
 	if share == 1 || max(share/told, told/share) > factor || told < 1 && now.Sub(r.advised.given) > adviceLasts/2 {
 		r.conn.Out = append(r.conn.Out, &lnwire.Throttle{Share: uint16(share * lnwire.WholeShare)})
-		r.advised, s.round.until = advice{share, now}, now.Add(adviceLasts)
+		r.advised, s.tour.until = advice{share, now}, now.Add(adviceLasts)
 	}
 }
 
 // shedLoad revises the share, and tells the next slice of peers. It returns when to do so again.
 func (s *shard) shedLoad() (wake time.Time) {
-	now, round := s.shared.Now, &s.round
+	now, tour := s.shared.Now, &s.tour
 	s.load.revise(now)
-	if s.load.share == 1 && !now.Before(round.until) {
+	if s.load.share == 1 && !now.Before(tour.until) {
 		return wake
 	}
-	if now.Before(round.due) && round.due.Sub(now) <= loadPeriod {
-		return round.due
+	if now.Before(tour.due) && tour.due.Sub(now) <= loadPeriod {
+		return tour.due
 	}
 	for range min(len(s.channels)/adviceSlices+1, len(s.channels)) {
-		round.next = (round.next + 1) % len(s.channels)
-		if r := s.channels[round.next].remote; r.conn != nil {
+		tour.next = (tour.next + 1) % len(s.channels)
+		if r := s.channels[tour.next].remote; r.conn != nil {
 			s.advise(r, staleBy)
 			s.flush(r)
 		}
 	}
-	round.due = now.Add(loadPeriod / adviceSlices)
-	return round.due
+	tour.due = now.Add(loadPeriod / adviceSlices)
+	return tour.due
 }
 
 // within draws whether a payment is among a share of them.
@@ -89,7 +89,7 @@ func (s *shard) admits(r *remote) bool {
 	return s.load.standing < swampedAt && (r.conn != nil && r.conn.Init.Has(lnwire.Settlements) || s.within(s.load.share))
 }
 
-// Bars implements router.Channels.
+// Bars implements htlcswitch.Channels.
 func (l *links) Bars(channel ln.ShortID, peer ln.NodeID) *op.Error {
 	switch choices := l.choices(channel, peer); {
 	case len(choices) == 0:

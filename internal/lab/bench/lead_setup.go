@@ -11,7 +11,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/headroom"
+	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -73,7 +73,7 @@ func (l *lead) setUp(ctx context.Context) error {
 func (l *lead) gather(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, joinTime, fmt.Errorf("not every host was started within %v", joinTime))
 	defer cancel()
-	l.chain, err = l.start("chain", proc.Spec{Role: miner.Role, Cores: l.peerCPUs, Threads: max(2, min(8, len(l.peerCPUs))), Headroom: headroom.ForHub(1)})
+	l.chain, err = l.start("chain", proc.Spec{Role: miner.Role, Cores: l.peerCPUs, Threads: max(2, min(8, len(l.peerCPUs))), Headroom: gctuner.ForHub(1)})
 	if err != nil {
 		return err
 	}

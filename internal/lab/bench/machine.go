@@ -12,7 +12,7 @@ import (
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/headroom"
+	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -50,7 +50,7 @@ type machine struct {
 	leave  context.CancelFunc
 	// past is what its earlier processes used, and now what the present one has.
 	past, now proc.Usage
-	heap      headroom.Heap
+	heap      gctuner.Heap
 	// unsent is the next pulse.
 	unsent pulse
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/headroom"
+	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -143,7 +143,7 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	}
 	m.alter(func() {
 		m.child, m.started, m.paused, m.leads = nil, false, false, false
-		m.past, m.now, m.heap = m.total(), proc.Usage{}, headroom.Heap{}
+		m.past, m.now, m.heap = m.total(), proc.Usage{}, gctuner.Heap{}
 	})
 	m.kill(child)
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/daemon"
+	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/headroom"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -43,7 +43,7 @@ type Conditions struct {
 // Sight is a machine as it is now, and its events since it was last looked at.
 type Sight struct {
 	record.Watched
-	Heap headroom.Heap
+	Heap gctuner.Heap
 	// Settler says that it leads the control group, which drives settlements.
 	Settler bool
 }
@@ -155,7 +155,7 @@ func Register(s *proc.Server) {
 }
 
 func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
-	sight := Sight{Heap: headroom.Read()}
+	sight := Sight{Heap: gctuner.Read()}
 	if !c.Zero.IsZero() {
 		sight.Watched = m.watcher.Take(c)
 	}

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"sync"
 
-	"harborlane.example/spliced/internal/headroom"
+	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -117,7 +117,7 @@ func Serve(register func(*Server)) error {
 	register(s)
 	handleProfiles(s)
 	room, _ := strconv.ParseInt(os.Getenv(headroomVariable), 10, 64) // Start wrote it
-	headroom.Keep(room)
+	gctuner.Keep(room)
 	server := rpc.NewServer()
 	if err := server.Register(s); err != nil {
 		return err

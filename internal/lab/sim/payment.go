@@ -7,9 +7,9 @@ import (
 
 	"github.com/btcsuite/btcd/address/v2"
 
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/router"
 )
 
 // intent is what the payee will do with a payment.
@@ -69,7 +69,7 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 		p.order.Hints = [][]ln.Hop{{to.stored.Channel.Hint}}
 	}
 	w.payments, w.byHash[p.order.Hash] = append(w.payments, p), p
-	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: router.MinFinalDelta}
+	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta}
 	switch p.intent {
 	case keysend:
 		p.order.Keysend = &p.preimage
@@ -161,7 +161,7 @@ func (p *payment) checkFailure(failure *op.Error) {
 	switch {
 	case failure.Code.Retryable() || failure.Code == op.InsufficientFunds || !usable(p.from) || !usable(p.to):
 	case failure.Code == op.Rejected && p.intent >= holdThenSettle:
-	case failure.Code == op.Rejected && p.height+int32(p.order.FinalDelta)-p.from.chain.Tip().Height <= router.MinFinalDelta: // it came too late
+	case failure.Code == op.Rejected && p.height+int32(p.order.FinalDelta)-p.from.chain.Tip().Height <= htlcswitch.MinFinalDelta: // it came too late
 	case len(p.order.Hints) > 0 && p.order.Hints[0][0].Channel == 0: // the payee had no hint to give yet
 	default:
 		p.from.fail("%v failed for good, with no cause: %s: %v", p, failure.Code, failure)

@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"bytes"
@@ -67,25 +67,25 @@ func (s *set) due(height int32) bool {
 	return slices.ContainsFunc(s.Parts, func(p *part) bool { return int64(p.Expiry)-int64(height) <= HoldMargin })
 }
 
-func (r *Router) loadSets() {
-	r.env.Scan([]byte(setPrefix), nil, func(_, value []byte) bool {
+func (sw *Switch) loadSets() {
+	sw.env.Scan([]byte(setPrefix), nil, func(_, value []byte) bool {
 		s := codec.Stored[set](value)
-		r.sets[s.hash()] = s
-		r.incomplete = append(r.incomplete, s)
+		sw.sets[s.hash()] = s
+		sw.incomplete = append(sw.incomplete, s)
 		return true
 	})
-	slices.SortStableFunc(r.incomplete, func(a, b *set) int { return a.Deadline.Compare(b.Deadline) })
+	slices.SortStableFunc(sw.incomplete, func(a, b *set) int { return a.Deadline.Compare(b.Deadline) })
 }
 
 // arrive runs on the shard of the HTLC's channel.
-func (r *Router) arrive(from upstream, in *htlc.Incoming, payload *onion.Payload) *onion.Failure {
-	to := r.shardOf(in.Hash[:])
+func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payload) *onion.Failure {
+	to := sw.shardOf(in.Hash[:])
 	switch {
 	case in.Amount < payload.Amount:
 		return &onion.Failure{Code: onion.FinalIncorrectAmount, Amount: uint64(in.Amount)}
 	case in.Expiry < payload.Expiry:
 		return &onion.Failure{Code: onion.FinalIncorrectExpiry, Height: in.Expiry}
-	case in.Refuse || r.congested(to):
+	case in.Refuse || sw.congested(to):
 		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
 	}
 	p := &part{
@@ -95,53 +95,53 @@ func (r *Router) arrive(from upstream, in *htlc.Incoming, payload *onion.Payload
 	if data := payload.Payment; data != nil {
 		p.Secret, p.Total = &data.Secret, data.Total
 	}
-	r.deliver(to, p)
+	sw.deliver(to, p)
 	return nil
 }
 
 // receive runs on the shard of the part's hash.
-func (r *Router) receive(p *part) {
-	p.Height = uint32(r.channels.Height())
-	inv := r.invoice(p.Hash)
+func (sw *Switch) receive(p *part) {
+	p.Height = uint32(sw.channels.Height())
+	inv := sw.invoice(p.Hash)
 	if inv == nil {
-		inv = r.keysendInvoice(p)
+		inv = sw.keysendInvoice(p)
 	}
-	if inv == nil || !inv.accepts(p, r.blocksLeft(p.Expiry)) {
-		r.fail(p.From, p.rejection())
+	if inv == nil || !inv.accepts(p, sw.blocksLeft(p.Expiry)) {
+		sw.fail(p.From, p.rejection())
 		return
 	}
 
-	s, known := r.sets[p.Hash]
+	s, known := sw.sets[p.Hash]
 	if !known {
-		s = &set{Deadline: r.env.Now().Add(setTimeout)}
+		s = &set{Deadline: sw.env.Now().Add(setTimeout)}
 	}
 	s.Parts = append(s.Parts, p)
 	switch complete := s.complete(); {
 	case p.Total != s.Parts[0].Total || len(s.Parts) > maxParts:
-		r.giveBack(s, (*part).rejection)
+		sw.giveBack(s, (*part).rejection)
 		return
 	case complete && inv.Preimage != nil:
-		r.claim(inv, s)
+		sw.claim(inv, s)
 		return
 	case complete:
 		_, inv.Received = s.sum()
-		r.setStatus(inv, op.InvoiceHeld)
+		sw.setStatus(inv, op.InvoiceHeld)
 	case !known:
-		r.incomplete = append(r.incomplete, s)
+		sw.incomplete = append(sw.incomplete, s)
 	}
-	r.sets[p.Hash] = s
-	r.env.Put(hashKey(setPrefix, p.Hash), codec.Marshal(s))
+	sw.sets[p.Hash] = s
+	sw.env.Put(hashKey(setPrefix, p.Hash), codec.Marshal(s))
 }
 
 // keysendInvoice makes up the invoice for a part that brings its own preimage and is the whole
 // payment. It is stored only once it is paid.
-func (r *Router) keysendInvoice(p *part) *invoice {
+func (sw *Switch) keysendInvoice(p *part) *invoice {
 	if p.Keysend == nil || p.Keysend.Hash() != p.Hash || p.Stated < p.Total {
 		return nil
 	}
 	return &invoice{
 		Hash: p.Hash, Preimage: p.Keysend, Amount: p.Total, FinalDelta: MinFinalDelta,
-		Status: op.InvoiceOpen, Keysend: true, Created: r.env.Now(),
+		Status: op.InvoiceOpen, Keysend: true, Created: sw.env.Now(),
 	}
 }
 
@@ -153,76 +153,76 @@ func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
 		blocksLeft >= int64(inv.FinalDelta) && blocksLeft <= MaxExpiry
 }
 
-func (r *Router) claim(inv *invoice, s *set) {
+func (sw *Switch) claim(inv *invoice, s *set) {
 	for _, p := range s.Parts {
-		r.answer(p.From, htlc.Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1})
+		sw.answer(p.From, htlc.Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1})
 	}
-	r.forget(s)
+	sw.forget(s)
 	_, inv.Received = s.sum()
-	inv.Paid = r.env.Now()
-	r.setStatus(inv, op.InvoicePaid)
+	inv.Paid = sw.env.Now()
+	sw.setStatus(inv, op.InvoicePaid)
 }
 
-func (r *Router) giveBack(s *set, why func(*part) onion.Failure) {
+func (sw *Switch) giveBack(s *set, why func(*part) onion.Failure) {
 	for _, p := range s.Parts {
-		r.fail(p.From, why(p))
+		sw.fail(p.From, why(p))
 	}
-	r.forget(s)
+	sw.forget(s)
 }
 
-func (r *Router) forget(s *set) {
-	if r.sets[s.hash()] == s {
-		delete(r.sets, s.hash())
-		r.env.Delete(hashKey(setPrefix, s.hash()))
+func (sw *Switch) forget(s *set) {
+	if sw.sets[s.hash()] == s {
+		delete(sw.sets, s.hash())
+		sw.env.Delete(hashKey(setPrefix, s.hash()))
 	}
 }
 
 // timeOutSets returns the next deadline.
-func (r *Router) timeOutSets() time.Time {
-	for ; len(r.incomplete) > 0; r.incomplete = r.incomplete[1:] {
-		s := r.incomplete[0]
-		if r.sets[s.hash()] == s && !s.complete() {
-			if s.Deadline.After(r.env.Now()) {
+func (sw *Switch) timeOutSets() time.Time {
+	for ; len(sw.incomplete) > 0; sw.incomplete = sw.incomplete[1:] {
+		s := sw.incomplete[0]
+		if sw.sets[s.hash()] == s && !s.complete() {
+			if s.Deadline.After(sw.env.Now()) {
 				return s.Deadline
 			}
-			r.giveBack(s, (*part).timeout)
+			sw.giveBack(s, (*part).timeout)
 		}
-		r.incomplete[0] = nil
+		sw.incomplete[0] = nil
 	}
 	return time.Time{}
 }
 
 // Block gives back the payments that we hold and soon could not claim.
-func (r *Router) Block(height int32) {
+func (sw *Switch) Block(height int32) {
 	var due []*set
-	for _, s := range r.sets {
+	for _, s := range sw.sets {
 		if s.due(height) {
 			due = append(due, s)
 		}
 	}
 	slices.SortFunc(due, func(a, b *set) int { return bytes.Compare(a.Parts[0].Hash[:], b.Parts[0].Hash[:]) })
 	for _, s := range due {
-		r.abandon(s)
+		sw.abandon(s)
 	}
 }
 
 // Withdraw gives back the payment that such an HTLC is a part of, if we hold one.
-func (r *Router) Withdraw(h *htlc.Unclaimable) {
-	if to := r.shardOf(h.Hash[:]); to != r.env.Self() {
-		r.box.Send(to, (*unclaimable)(h))
+func (sw *Switch) Withdraw(h *htlc.Unclaimable) {
+	if to := sw.shardOf(h.Hash[:]); to != sw.env.Self() {
+		sw.box.Send(to, (*unclaimable)(h))
 		return
 	}
 	id := htlcID{Channel: h.Channel, ID: h.ID}
-	if s := r.sets[h.Hash]; s != nil && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.From.HTLC == id }) {
-		r.abandon(s)
+	if s := sw.sets[h.Hash]; s != nil && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.From.HTLC == id }) {
+		sw.abandon(s)
 	}
 }
 
 // abandon gives back a set that we can no longer claim whole.
-func (r *Router) abandon(s *set) {
+func (sw *Switch) abandon(s *set) {
 	if s.complete() {
-		r.withdraw(r.invoice(s.hash()), op.InvoiceCancelled)
+		sw.withdraw(sw.invoice(s.hash()), op.InvoiceCancelled)
 	} else {
-		r.giveBack(s, (*part).timeout)
+		sw.giveBack(s, (*part).timeout)
 	}
 }

@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/htlc"

@@ -1,12 +1,12 @@
-package follow_test
+package blockcursor_test
 
 import (
 	"slices"
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/blockcursor"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/follow"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/group/grouptest"
 	"harborlane.example/spliced/internal/lab/simchain"
@@ -29,7 +29,7 @@ func newReader(t *testing.T, birth int32) *reader {
 	r := &reader{t: t, world: grouptest.New(1)}
 	r.chain = simchain.New(r.world.Now())
 	r.Group = r.world.NewNode().Add(0, func(env group.Env) group.App {
-		f := follow.Open(env, r.chain.Source(), birth)
+		f := blockcursor.Open(env, r.chain.Source(), birth)
 		return grouptest.Func(func(events []any) time.Time {
 			f.Look()
 			f.Deliver(events, func(event any) {

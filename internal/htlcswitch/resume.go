@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/codec"
@@ -17,33 +17,33 @@ func (s *forwardStub) Walk(w *codec.Walker) {
 }
 
 // Resume makes again the offers that an earlier leader left in the mail.
-func (r *Router) Resume() { mail.Rederive(r.box, r.offersOf) }
+func (sw *Switch) Resume() { mail.Rederive(sw.box, sw.offersOf) }
 
 // offersOf gives a void for an HTLC that is over. Either its offer has arrived, since it was answered, and
 // the receiver skips the repeat; or the HTLC has ended on chain, and nothing must be paid for it.
-func (r *Router) offersOf(stubs []*forwardStub) []any {
+func (sw *Switch) offersOf(stubs []*forwardStub) []any {
 	bodies := make([]any, len(stubs))
 	var htlcs []htlc.Incoming
 	var places []int
 	for i, stub := range stubs {
-		if in, ok := r.channels.Unanswered(stub.Channel, stub.ID); ok {
+		if in, ok := sw.channels.Unanswered(stub.Channel, stub.ID); ok {
 			htlcs, places = append(htlcs, in), append(places, i)
 		} else {
 			bodies[i] = &void{}
 		}
 	}
-	for i, peeled := range r.peel(htlcs) {
+	for i, peeled := range sw.peel(htlcs) {
 		id := htlcID(*stubs[places[i]])
 		payload, err := onion.DecodePayload(peeled.layer.Payload)
 		if err != nil || peeled.layer.Next == nil {
 			// The offer may have arrived, so the HTLC cannot be failed. If it has not, the HTLC expires.
-			r.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", id.Channel, "htlc", id.ID)
+			sw.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", id.Channel, "htlc", id.ID)
 			bodies[places[i]] = &void{}
 			continue
 		}
 		from := upstream{HTLC: id, Secret: peeled.layer.Secret}
 		bodies[places[i]] = &offer{onward(from, &htlcs[i], peeled.layer, payload, nil)}
 	}
-	r.peeled = nil
+	sw.peeled = nil
 	return bodies
 }

@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"cmp"
@@ -39,10 +39,10 @@ func (rt route) node(i int) ln.NodeID {
 // routes lists what to try, in order. It depends on the request alone, so a stored position in it
 // stays valid. The payee as a direct peer comes last: if it is one, its hints usually say so, and a
 // payment through a hub should not begin by building an onion in vain.
-func (r *Router) routes(pay *op.Pay) []route {
+func (sw *Switch) routes(pay *op.Pay) []route {
 	var ours, others []route
 	for _, hint := range pay.Hints {
-		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == r.id })
+		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == sw.id })
 		if i >= 0 {
 			ours = append(ours, route{cmp.Or(pay.Channel, hint[i].Channel), hint[i+1:], pay.Payee})
 		}

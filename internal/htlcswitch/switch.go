@@ -1,10 +1,10 @@
-// Package router is the part of a shard that gives HTLCs their meaning: it forwards them, sends the
+// Package htlcswitch is the part of a shard that gives HTLCs their meaning: it forwards them, sends the
 // node's own payments, and matches what arrives to invoices.
 //
 // A channel lives on the shard of its peer; a payment, an invoice and its parts on the shard of their
 // hash. Work for another shard goes by mail, which delivers it exactly once, so nothing here retries,
 // times out or filters repeats. Work for this shard is done at once, in the same record.
-package router
+package htlcswitch
 
 import (
 	"log/slog"
@@ -42,8 +42,8 @@ const (
 // Answers are never refused; the HTLCs in flight bound those.
 const maxBacklog = 8192
 
-// Channels is the shard's channels. The Router calls it from inside any of its own methods, so it
-// must not call the Router in turn.
+// Channels is the shard's channels. The Switch calls it from inside any of its own methods, so it
+// must not call the Switch in turn.
 type Channels interface {
 	// Offer refuses with NotFound, Paused, PeerOffline, Busy (slots or the dust cap),
 	// InsufficientFunds, Invalid (below the peer's minimum), Unsupported (a short onion) or Rejected (closing).
@@ -76,8 +76,8 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// Router runs inside a shard's Steps.
-type Router struct {
+// Switch runs inside a shard's Steps.
+type Switch struct {
 	env      group.Env
 	box      *mail.Box
 	channels Channels
@@ -107,40 +107,40 @@ type Router struct {
 
 // New reads only what has a deadline, and Resume must follow once the channels are loaded.
 // Payments and invoices are read from the store when needed.
-func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Router {
+func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &Router{
+	sw := &Switch{
 		env: env, box: box, channels: channels, cfg: cfg, key: cfg.Ring.NodeKey(), id: cfg.Ring.NodeID(),
 		waiting: map[ln.Hash][]*group.Call{}, sets: map[ln.Hash]*set{}, offeredAt: map[htlcID]time.Time{},
 	}
-	r.loadSets()
-	_, r.nextExpiry = r.scanExpiries(0)
-	return r
+	sw.loadSets()
+	_, sw.nextExpiry = sw.scanExpiries(0)
+	return sw
 }
 
-// Call handles a request, or returns false if it is not the Router's.
-func (r *Router) Call(c *group.Call) bool {
+// Call handles a request, or returns false if it is not the Switch's.
+func (sw *Switch) Call(c *group.Call) bool {
 	switch request := c.Request.(type) {
 	case *op.Pay:
-		r.pay(c, request)
+		sw.pay(c, request)
 	case *op.GetPayment:
-		c.Reply(r.getPayment(request.Hash))
+		c.Reply(sw.getPayment(request.Hash))
 	case *op.BindKey:
-		if err := r.bind(request); err != nil {
+		if err := sw.bind(request); err != nil {
 			c.Reply(err)
 		} else {
 			c.Reply(&op.Done{})
 		}
 	case *op.AddInvoice:
-		c.Reply(r.addInvoice(request))
+		c.Reply(sw.addInvoice(request))
 	case *op.GetInvoice:
-		c.Reply(r.withInvoice(request.Hash, func(*invoice) *op.Error { return nil }))
+		c.Reply(sw.withInvoice(request.Hash, func(*invoice) *op.Error { return nil }))
 	case *op.SettleInvoice:
-		c.Reply(r.withInvoice(request.Preimage.Hash(), func(inv *invoice) *op.Error { return r.settle(inv, request.Preimage) }))
+		c.Reply(sw.withInvoice(request.Preimage.Hash(), func(inv *invoice) *op.Error { return sw.settle(inv, request.Preimage) }))
 	case *op.CancelInvoice:
-		c.Reply(r.withInvoice(request.Hash, r.cancel))
+		c.Reply(sw.withInvoice(request.Hash, sw.cancel))
 	default:
 		return false
 	}
@@ -148,38 +148,38 @@ func (r *Router) Call(c *group.Call) bool {
 }
 
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
-func (r *Router) Tick() (wake time.Time) {
-	r.expireInvoices()
-	return group.Sooner(r.timeOutSets(), r.nextExpiry)
+func (sw *Switch) Tick() (wake time.Time) {
+	sw.expireInvoices()
+	return group.Sooner(sw.timeOutSets(), sw.nextExpiry)
 }
 
-// deliver hands a letter to a shard's Router, which may be this one.
-func (r *Router) deliver(to group.Index, letter Letter) {
-	if to == r.env.Self() {
-		r.Receive(letter)
+// deliver hands a letter to a shard's Switch, which may be this one.
+func (sw *Switch) deliver(to group.Index, letter Letter) {
+	if to == sw.env.Self() {
+		sw.Receive(letter)
 	} else {
-		r.box.Send(to, letter)
+		sw.box.Send(to, letter)
 	}
 }
 
-func (r *Router) congested(to group.Index) bool {
-	return to != r.env.Self() && r.box.Backlog(to) >= maxBacklog
+func (sw *Switch) congested(to group.Index) bool {
+	return to != sw.env.Self() && sw.box.Backlog(to) >= maxBacklog
 }
 
-func (r *Router) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, r.cfg.Shards)) }
+func (sw *Switch) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, sw.cfg.Shards)) }
 
 // shardOfAlias returns false for an id that cannot be an alias of ours.
-func (r *Router) shardOfAlias(alias ln.ShortID) (group.Index, bool) {
+func (sw *Switch) shardOfAlias(alias ln.ShortID) (group.Index, bool) {
 	shard, ok := alias.Shard()
-	return group.Shard(shard), ok && shard < r.cfg.Shards
+	return group.Shard(shard), ok && shard < sw.cfg.Shards
 }
 
 // blocksLeft is negative once the expiry has passed.
-func (r *Router) blocksLeft(expiry uint32) int64 { return int64(expiry) - int64(r.channels.Height()) }
+func (sw *Switch) blocksLeft(expiry uint32) int64 { return int64(expiry) - int64(sw.channels.Height()) }
 
-func (r *Router) announce(event any) {
-	r.cfg.Feed.Add(event)
-	if observer := r.cfg.Observer; observer != nil {
-		r.env.After(func() { observer(event) })
+func (sw *Switch) announce(event any) {
+	sw.cfg.Feed.Add(event)
+	if observer := sw.cfg.Observer; observer != nil {
+		sw.env.After(func() { observer(event) })
 	}
 }

@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"encoding/binary"
@@ -9,7 +9,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// The beginnings of the Router's keys.
+// The beginnings of the Switch's keys.
 const (
 	paymentPrefix = "p"  // hash: the latest payment. hash, idempotency key: an earlier one that failed
 	invoicePrefix = "i"  // hash

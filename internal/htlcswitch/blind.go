@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/onion"
@@ -11,17 +11,17 @@ import (
 // blindFailure is what the payer's node reports as retryable.
 var blindFailure = onion.Failure{Code: onion.TemporaryNodeFailure}
 
-func (r *Router) blind() *op.Error {
-	if reason := r.channels.Blind(); reason != "" {
+func (sw *Switch) blind() *op.Error {
+	if reason := sw.channels.Blind(); reason != "" {
 		return op.Errorf(op.Unavailable, "the node cannot see the chain: %s", reason)
 	}
 	return nil
 }
 
-func (r *Router) receiveIfSeeing(p *part) {
-	if r.channels.Blind() != "" {
-		r.fail(p.From, blindFailure)
+func (sw *Switch) receiveIfSeeing(p *part) {
+	if sw.channels.Blind() != "" {
+		sw.fail(p.From, blindFailure)
 		return
 	}
-	r.receive(p)
+	sw.receive(p)
 }

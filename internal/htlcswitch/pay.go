@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"time"
@@ -64,18 +64,18 @@ func (p *payment) final() bool {
 	return p.Status == op.PaymentSucceeded || p.Status == op.PaymentUnknown || p.Status == op.PaymentFailed && !p.Failure.Code.Retryable()
 }
 
-func (r *Router) bind(b *op.BindKey) *op.Error {
+func (sw *Switch) bind(b *op.BindKey) *op.Error {
 	key := append([]byte(bindingPrefix), b.Key...)
-	if digest := r.env.Get(key); digest == nil {
-		r.env.Put(key, b.Digest[:])
+	if digest := sw.env.Get(key); digest == nil {
+		sw.env.Put(key, b.Digest[:])
 	} else if [32]byte(digest) != b.Digest {
 		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for a different request"}
 	}
 	return nil
 }
 
-func (r *Router) getPayment(hash ln.Hash) any {
-	if p := load[payment](r.env, hashKey(paymentPrefix, hash)); p != nil {
+func (sw *Switch) getPayment(hash ln.Hash) any {
+	if p := load[payment](sw.env, hashKey(paymentPrefix, hash)); p != nil {
 		return p.view()
 	}
 	return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no payment has this hash"}
@@ -95,21 +95,21 @@ func checkPay(pay *op.Pay) *op.Error {
 	return nil
 }
 
-func (r *Router) pay(c *group.Call, pay *op.Pay) {
+func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 	err := checkPay(pay)
 	if err == nil && pay.Bind != nil {
-		err = r.bind(pay.Bind)
+		err = sw.bind(pay.Bind)
 	}
 	if err != nil {
 		c.Reply(err)
 		return
 	}
-	p, rival := r.paymentFor(pay)
+	p, rival := sw.paymentFor(pay)
 	switch {
 	case p.final():
 		c.Reply(p.view())
 	case p.Status == op.PaymentPending:
-		r.await(p, c)
+		sw.await(p, c)
 	case pay.Attempt != 0 && pay.Attempt <= int(p.Rounds):
 		earlier := p.view()
 		earlier.Earlier = true
@@ -121,86 +121,88 @@ func (r *Router) pay(c *group.Call, pay *op.Pay) {
 		const why = "payment %v is already in flight under another idempotency key"
 		p.Status, p.Failure = op.PaymentFailed, op.Errorf(op.Busy, why, pay.Hash)
 		p.Rounds++
-		r.setAside(p)
+		sw.setAside(p)
 		c.Reply(op.Errorf(op.Conflict, why, pay.Hash))
 	default:
 		if rival != nil {
-			r.setAside(rival)
+			sw.setAside(rival)
 		}
-		r.await(p, c)
+		sw.await(p, c)
 		request := *pay
 		request.Key, request.Bind = "", nil
 		p.Status, p.Failure, p.Flight = op.PaymentPending, nil, &flight{Request: &request}
 		p.Rounds++
-		r.tryRoutes(p, r.routes(pay))
+		sw.tryRoutes(p, sw.routes(pay))
 		if p.Status == op.PaymentPending {
-			r.announce(p.view())
+			sw.announce(p.view())
 		}
 	}
 }
 
 // paymentFor returns the payment that a request repeats, or a new one that has no Status yet. The
 // rival is the hash's latest payment, if that is another key's.
-func (r *Router) paymentFor(pay *op.Pay) (p, rival *payment) {
-	rival = load[payment](r.env, hashKey(paymentPrefix, pay.Hash))
+func (sw *Switch) paymentFor(pay *op.Pay) (p, rival *payment) {
+	rival = load[payment](sw.env, hashKey(paymentPrefix, pay.Hash))
 	if rival != nil {
 		if rival.Key == pay.Key {
 			return rival, nil
 		}
-		p = load[payment](r.env, earlierPaymentKey(pay.Hash, pay.Key))
+		p = load[payment](sw.env, earlierPaymentKey(pay.Hash, pay.Key))
 		if p != nil {
 			return p, rival
 		}
 	}
-	return &payment{Key: pay.Key, Hash: pay.Hash, Payee: pay.Payee, Amount: pay.Amount, Created: r.env.Now()}, rival
+	return &payment{Key: pay.Key, Hash: pay.Hash, Payee: pay.Payee, Amount: pay.Amount, Created: sw.env.Now()}, rival
 }
 
 // setAside keeps a key's failure and its count of attempts while another key has the hash.
-func (r *Router) setAside(p *payment) { r.env.Put(earlierPaymentKey(p.Hash, p.Key), codec.Marshal(p)) }
+func (sw *Switch) setAside(p *payment) {
+	sw.env.Put(earlierPaymentKey(p.Hash, p.Key), codec.Marshal(p))
+}
 
-func (r *Router) await(p *payment, c *group.Call) {
-	calls := append(r.waiting[p.Hash], c)
+func (sw *Switch) await(p *payment, c *group.Call) {
+	calls := append(sw.waiting[p.Hash], c)
 	if len(calls) > maxWaiting {
 		calls[0].Reply(p.view())
 		calls = calls[1:]
 	}
-	r.waiting[p.Hash] = calls
+	sw.waiting[p.Hash] = calls
 }
 
 // tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
-func (r *Router) tryRoutes(p *payment, routes []route) {
+func (sw *Switch) tryRoutes(p *payment, routes []route) {
 	for f := p.Flight; int(f.Route) < len(routes); {
-		if err := r.barred(routes[f.Route]); err != nil {
+		if err := sw.barred(routes[f.Route]); err != nil {
 			p.refused(routes, err)
-		} else if offer, err := r.prepare(p, routes[f.Route]); err != nil {
+		} else if offer, err := sw.prepare(p, routes[f.Route]); err != nil {
 			p.skip(err)
-		} else if err = r.offer(offer); err != nil {
+		} else if err = sw.offer(offer); err != nil {
 			p.refused(routes, err)
 		} else {
-			r.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+			sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
 			return
 		}
 	}
 	if p.Failure.Code == op.NotFound {
 		p.Failure = op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
 	}
-	r.finish(p, op.PaymentFailed)
+	sw.finish(p, op.PaymentFailed)
 }
 
 // barred asks a route's first channel, if that is on this shard.
-func (r *Router) barred(rt route) *op.Error {
+func (sw *Switch) barred(rt route) *op.Error {
 	peer := rt.node(0)
-	if to, named := r.shardOfChannel(rt.channel, peer); named && to == r.env.Self() {
-		return r.channels.Bars(rt.channel, peer)
+	if to, named := sw.shardOfChannel(rt.channel, peer); named && to == sw.env.Self() {
+		return sw.channels.Bars(rt.channel, peer)
 	}
 	return nil
 }
 
-func (r *Router) prepare(p *payment, rt route) (*htlc.Offer, *op.Error) {
-	if err := r.blind(); err != nil {
+func (sw *Switch) prepare(p *payment, rt route) (*htlc.Offer, *op.Error) {
+	if err := sw.blind(); err != nil {
 		return nil, err
 	}
-	plan, refusal := rt.plan(p.Flight.Request, r.channels.Height())
+	plan, refusal := rt.plan(p.Flight.Request, sw.channels.Height())
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -209,7 +211,7 @@ func (r *Router) prepare(p *payment, rt route) (*htlc.Offer, *op.Error) {
 	if p.Flight.Request.ShortOnion && len(rt.hops) <= 1 && onion.Fits(onion.ShortSize, plan.hops) {
 		size = onion.ShortSize
 	}
-	packet, secrets, err := onion.Build(r.env.Curve(), size, curve.NewSecret(r.env.Rand()), plan.hops, p.Hash[:])
+	packet, secrets, err := onion.Build(sw.env.Curve(), size, curve.NewSecret(sw.env.Rand()), plan.hops, p.Hash[:])
 	if err != nil {
 		return nil, op.Errorf(op.NoRoute, "%v", err)
 	}
@@ -241,12 +243,12 @@ func (p *payment) refused(routes []route, err *op.Error) {
 	}
 }
 
-func (r *Router) attemptEnded(a attemptID, o htlc.Outcome) {
-	p := load[payment](r.env, hashKey(paymentPrefix, a.Hash))
+func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
+	p := load[payment](sw.env, hashKey(paymentPrefix, a.Hash))
 	if p != nil && o.Preimage != nil && p.Status != op.PaymentSucceeded {
 		// Whatever else is believed about the payment, a preimage means that the money has gone.
 		p.Preimage, p.Failure = *o.Preimage, nil
-		r.finish(p, op.PaymentSucceeded)
+		sw.finish(p, op.PaymentSucceeded)
 		return
 	}
 	if p != nil && o.OnChain && (p.Status == op.PaymentUnknown || p.Flight != nil && p.attempt() == a) {
@@ -255,14 +257,14 @@ func (r *Router) attemptEnded(a attemptID, o htlc.Outcome) {
 		if o.Local.Code == op.OutcomeUnknown {
 			status = op.PaymentUnknown
 		}
-		r.finish(p, status)
+		sw.finish(p, status)
 		return
 	}
 	if p == nil || p.Flight == nil || p.attempt() != a {
-		r.cfg.Log.Error("an HTLC ended that no payment was waiting for", "hash", a.Hash)
+		sw.cfg.Log.Error("an HTLC ended that no payment was waiting for", "hash", a.Hash)
 		return
 	}
-	routes := r.routes(p.Flight.Request)
+	routes := sw.routes(p.Flight.Request)
 	if o.Local != nil {
 		p.refused(routes, o.Local)
 	} else if err, stop := p.explain(routes[a.Route], o); stop {
@@ -270,19 +272,19 @@ func (r *Router) attemptEnded(a attemptID, o htlc.Outcome) {
 	} else {
 		p.skip(err)
 	}
-	r.tryRoutes(p, routes)
+	sw.tryRoutes(p, routes)
 }
 
-func (r *Router) finish(p *payment, status op.PaymentStatus) {
+func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
 	p.Status, p.Flight = status, nil
 	if status == op.PaymentFailed {
 		p.Fee = 0
 	}
-	r.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+	sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
 	view := p.view()
-	for _, c := range r.waiting[p.Hash] {
+	for _, c := range sw.waiting[p.Hash] {
 		c.Reply(view)
 	}
-	delete(r.waiting, p.Hash)
-	r.announce(view)
+	delete(sw.waiting, p.Hash)
+	sw.announce(view)
 }

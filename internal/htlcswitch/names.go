@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"encoding/binary"
@@ -20,18 +20,18 @@ func nameKey(place ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64([]byte(namePrefix), uint64(place))
 }
 
-func (r *Router) shardOfPlace(place ln.ShortID) group.Index { return r.shardOf(nameKey(place)) }
+func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index { return sw.shardOf(nameKey(place)) }
 
 // Name lets payments reach a channel by the place of one of its fundings in the chain.
-func (r *Router) Name(place, alias ln.ShortID) {
-	r.deliver(r.shardOfPlace(place), &naming{Place: place, Alias: alias})
+func (sw *Switch) Name(place, alias ln.ShortID) {
+	sw.deliver(sw.shardOfPlace(place), &naming{Place: place, Alias: alias})
 }
 
-func (r *Router) offerByPlace(o htlc.Offer) *op.Error {
-	n := load[naming](r.env, nameKey(o.Channel))
+func (sw *Switch) offerByPlace(o htlc.Offer) *op.Error {
+	n := load[naming](sw.env, nameKey(o.Channel))
 	if n == nil {
 		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)
 	}
 	o.Channel = n.Alias
-	return r.offer(&o)
+	return sw.offer(&o)
 }

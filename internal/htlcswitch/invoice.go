@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"cmp"
@@ -42,10 +42,10 @@ func (inv *invoice) view() *op.Invoice {
 	}
 }
 
-func (r *Router) addInvoice(add *op.AddInvoice) any {
+func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 	inv := &invoice{
 		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
-		FinalDelta: cmp.Or(add.FinalDelta, r.cfg.FinalDelta, DefaultFinalDelta), Created: r.env.Now(), Expires: add.Expires,
+		FinalDelta: cmp.Or(add.FinalDelta, sw.cfg.FinalDelta, DefaultFinalDelta), Created: sw.env.Now(), Expires: add.Expires,
 		Description: add.Description, Text: add.Text,
 	}
 	switch {
@@ -58,28 +58,28 @@ func (r *Router) addInvoice(add *op.AddInvoice) any {
 	case inv.Expires.Year() < 1 || inv.Expires.Year() > 9998:
 		return op.BadField("expiry", "is out of range")
 	}
-	if old := r.invoice(inv.Hash); old != nil {
+	if old := sw.invoice(inv.Hash); old != nil {
 		if old.Keysend || old.Secret != inv.Secret || old.Amount != inv.Amount || old.Description != inv.Description {
 			return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "another invoice has this hash"}
 		}
 		return old.view()
 	}
-	r.setStatus(inv, op.InvoiceOpen)
+	sw.setStatus(inv, op.InvoiceOpen)
 	return inv.view()
 }
 
 // invoice returns nil if there is none. It never returns an open invoice whose time is up.
-func (r *Router) invoice(hash ln.Hash) *invoice {
-	inv := load[invoice](r.env, hashKey(invoicePrefix, hash))
-	if inv != nil && inv.Status == op.InvoiceOpen && !inv.Expires.IsZero() && !inv.Expires.After(r.env.Now()) {
-		r.withdraw(inv, op.InvoiceExpired)
+func (sw *Switch) invoice(hash ln.Hash) *invoice {
+	inv := load[invoice](sw.env, hashKey(invoicePrefix, hash))
+	if inv != nil && inv.Status == op.InvoiceOpen && !inv.Expires.IsZero() && !inv.Expires.After(sw.env.Now()) {
+		sw.withdraw(inv, op.InvoiceExpired)
 	}
 	return inv
 }
 
 // withInvoice answers a request about one invoice.
-func (r *Router) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
-	inv := r.invoice(hash)
+func (sw *Switch) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
+	inv := sw.invoice(hash)
 	if inv == nil {
 		return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no invoice has this hash"}
 	}
@@ -89,95 +89,95 @@ func (r *Router) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 	return inv.view()
 }
 
-func (r *Router) settle(inv *invoice, preimage ln.Preimage) *op.Error {
-	if err := r.blind(); err != nil && inv.Status == op.InvoiceHeld {
+func (sw *Switch) settle(inv *invoice, preimage ln.Preimage) *op.Error {
+	if err := sw.blind(); err != nil && inv.Status == op.InvoiceHeld {
 		return err // the payer may have taken the money back already
 	}
 	// A node that has just woken knows the tip before Block is told of it.
-	if inv.Status == op.InvoiceHeld && r.sets[inv.Hash].due(r.channels.Height()) {
-		r.withdraw(inv, op.InvoiceCancelled)
+	if inv.Status == op.InvoiceHeld && sw.sets[inv.Hash].due(sw.channels.Height()) {
+		sw.withdraw(inv, op.InvoiceCancelled)
 	}
 	switch inv.Status {
 	case op.InvoicePaid:
 	case op.InvoiceHeld:
 		inv.Preimage = &preimage
-		r.claim(inv, r.sets[inv.Hash])
+		sw.claim(inv, sw.sets[inv.Hash])
 	default:
 		return op.Errorf(op.Conflict, "the invoice holds no payment: it is %s", inv.Status)
 	}
 	return nil
 }
 
-func (r *Router) cancel(inv *invoice) *op.Error {
+func (sw *Switch) cancel(inv *invoice) *op.Error {
 	switch inv.Status {
 	case op.InvoicePaid, op.InvoiceReversed:
 		return op.Errorf(op.Conflict, "the invoice is already %s", inv.Status)
 	case op.InvoiceOpen, op.InvoiceHeld:
-		r.withdraw(inv, op.InvoiceCancelled)
+		sw.withdraw(inv, op.InvoiceCancelled)
 	}
 	return nil
 }
 
 // Reverse must be called once for each such part, in the Step that stores the fact.
-func (r *Router) Reverse(part *htlc.Reversal) {
-	if to := r.shardOf(part.Hash[:]); to != r.env.Self() {
-		r.box.Send(to, (*reversal)(part))
+func (sw *Switch) Reverse(part *htlc.Reversal) {
+	if to := sw.shardOf(part.Hash[:]); to != sw.env.Self() {
+		sw.box.Send(to, (*reversal)(part))
 		return
 	}
-	inv := r.invoice(part.Hash)
+	inv := sw.invoice(part.Hash)
 	inv.Reversed += part.Amount
 	if inv.Reversed == 0 {
-		r.setStatus(inv, op.InvoicePaid)
+		sw.setStatus(inv, op.InvoicePaid)
 	} else {
-		r.setStatus(inv, op.InvoiceReversed)
+		sw.setStatus(inv, op.InvoiceReversed)
 	}
 }
 
 // withdraw ends an invoice unpaid, and gives back whatever has arrived for it.
-func (r *Router) withdraw(inv *invoice, status op.InvoiceStatus) {
-	if s := r.sets[inv.Hash]; s != nil {
-		r.giveBack(s, (*part).rejection)
+func (sw *Switch) withdraw(inv *invoice, status op.InvoiceStatus) {
+	if s := sw.sets[inv.Hash]; s != nil {
+		sw.giveBack(s, (*part).rejection)
 	}
 	inv.Received = 0
-	r.setStatus(inv, status)
+	sw.setStatus(inv, status)
 }
 
 // setStatus stores an invoice, and keeps it in the index of expiries for as long as it is open.
-func (r *Router) setStatus(inv *invoice, status op.InvoiceStatus) {
+func (sw *Switch) setStatus(inv *invoice, status op.InvoiceStatus) {
 	if at := expiryTime(inv.Expires); !inv.Expires.IsZero() {
 		if status == op.InvoiceOpen {
-			r.env.Put(expiryKey(at, inv.Hash), []byte{0})
-			r.nextExpiry = group.Sooner(r.nextExpiry, at)
+			sw.env.Put(expiryKey(at, inv.Hash), []byte{0})
+			sw.nextExpiry = group.Sooner(sw.nextExpiry, at)
 		} else if inv.Status == op.InvoiceOpen {
-			r.env.Delete(expiryKey(at, inv.Hash))
+			sw.env.Delete(expiryKey(at, inv.Hash))
 		}
 	}
 	inv.Status = status
-	r.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))
-	r.announce(inv.view())
+	sw.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))
+	sw.announce(inv.view())
 }
 
-func (r *Router) expireInvoices() {
-	if r.nextExpiry.IsZero() || r.nextExpiry.After(r.env.Now()) {
+func (sw *Switch) expireInvoices() {
+	if sw.nextExpiry.IsZero() || sw.nextExpiry.After(sw.env.Now()) {
 		return
 	}
 	var due []ln.Hash
-	due, r.nextExpiry = r.scanExpiries(expiriesPerStep)
+	due, sw.nextExpiry = sw.scanExpiries(expiriesPerStep)
 	for _, hash := range due {
-		r.invoice(hash)
+		sw.invoice(hash)
 	}
 }
 
 // scanExpiries returns up to limit invoices whose time is up, and the expiry of the one after them.
-func (r *Router) scanExpiries(limit int) (due []ln.Hash, next time.Time) {
+func (sw *Switch) scanExpiries(limit int) (due []ln.Hash, next time.Time) {
 	var from []byte
-	if !r.nextExpiry.IsZero() {
+	if !sw.nextExpiry.IsZero() {
 		// Starting here spares the store a walk over the entries that were deleted before it.
-		from = expiryKey(r.nextExpiry, ln.Hash{})
+		from = expiryKey(sw.nextExpiry, ln.Hash{})
 	}
-	r.env.Scan([]byte(expiryPrefix), from, func(key, _ []byte) bool {
+	sw.env.Scan([]byte(expiryPrefix), from, func(key, _ []byte) bool {
 		at, hash := parseExpiryKey(key)
-		if len(due) == limit || at.After(r.env.Now()) {
+		if len(due) == limit || at.After(sw.env.Now()) {
 			next = at
 			return false
 		}

@@ -1,14 +1,14 @@
-package router
+package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/htlc"
 )
 
-// Letter is what one shard's Router says to another's.
+// Letter is what one shard's Switch says to another's.
 //
 //sumtype:decl
-type Letter interface{ betweenRouters() }
+type Letter interface{ betweenSwitches() }
 
 // The letters are part, naming and these.
 type (
@@ -32,43 +32,43 @@ type (
 	unclaimable htlc.Unclaimable
 )
 
-func (*offer) betweenRouters()       {}
-func (*void) betweenRouters()        {}
-func (*part) betweenRouters()        {}
-func (*resolution) betweenRouters()  {}
-func (*result) betweenRouters()      {}
-func (*naming) betweenRouters()      {}
-func (*reversal) betweenRouters()    {}
-func (*unclaimable) betweenRouters() {}
+func (*offer) betweenSwitches()       {}
+func (*void) betweenSwitches()        {}
+func (*part) betweenSwitches()        {}
+func (*resolution) betweenSwitches()  {}
+func (*result) betweenSwitches()      {}
+func (*naming) betweenSwitches()      {}
+func (*reversal) betweenSwitches()    {}
+func (*unclaimable) betweenSwitches() {}
 
 func init() {
 	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{})
 }
 
 // Receive handles a letter.
-func (r *Router) Receive(letter Letter) {
+func (sw *Switch) Receive(letter Letter) {
 	switch l := letter.(type) {
 	case *offer:
-		r.Offer(&l.Offer)
+		sw.Offer(&l.Offer)
 	case *void:
 	case *naming:
-		r.env.Put(nameKey(l.Place), codec.Marshal(l))
+		sw.env.Put(nameKey(l.Place), codec.Marshal(l))
 	case *part:
-		r.receiveIfSeeing(l)
+		sw.receiveIfSeeing(l)
 	case *resolution:
-		r.channels.Resolve(l.HTLC.Channel, l.HTLC.ID, l.Outcome)
+		sw.channels.Resolve(l.HTLC.Channel, l.HTLC.ID, l.Outcome)
 	case *reversal:
-		r.Reverse((*htlc.Reversal)(l))
+		sw.Reverse((*htlc.Reversal)(l))
 	case *unclaimable:
-		r.Withdraw((*htlc.Unclaimable)(l))
+		sw.Withdraw((*htlc.Unclaimable)(l))
 	case *result:
-		r.attemptEnded(l.Attempt, l.Outcome)
+		sw.attemptEnded(l.Attempt, l.Outcome)
 	}
 }
 
 // Offer takes an HTLC that has waited for one of this shard's channels, in the mail or parked.
-func (r *Router) Offer(o *htlc.Offer) {
-	if err := r.offerHere(o); err != nil {
-		r.Resolved(o.Origin, htlc.Outcome{Local: err})
+func (sw *Switch) Offer(o *htlc.Offer) {
+	if err := sw.offerHere(o); err != nil {
+		sw.Resolved(o.Origin, htlc.Outcome{Local: err})
 	}
 }

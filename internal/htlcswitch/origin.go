@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"encoding/binary"
@@ -53,18 +53,18 @@ func (a attemptID) origin() []byte {
 // Resolved takes the end of an HTLC that was offered: a preimage as soon as it is known, or a failure
 // once that is irrevocable. It must be called once, in the Step that stores the fact. Only a payment of
 // ours that was given op.OutcomeUnknown may have one more.
-func (r *Router) Resolved(origin []byte, o htlc.Outcome) {
+func (sw *Switch) Resolved(origin []byte, o htlc.Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
 	case htlc.OriginForward:
 		amount, size := binary.Uvarint(data[48:])
-		r.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, ln.Msat(amount), o)
+		sw.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, ln.Msat(amount), o)
 		if o.Preimage != nil {
 			fee, _ := binary.Uvarint(data[48+size:])
-			r.cfg.Feed.Forwarded(ln.Msat(amount), ln.Msat(fee))
+			sw.cfg.Feed.Forwarded(ln.Msat(amount), ln.Msat(fee))
 		}
 	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
-		r.deliver(r.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
+		sw.deliver(sw.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
 	default:
 		panic(fmt.Sprintf("stored HTLC has an origin of unknown kind %d", kind))
 	}

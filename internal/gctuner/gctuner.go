@@ -1,6 +1,6 @@
-// Package headroom keeps Go's collector from running all the time in a process that allocates fast
+// Package gctuner keeps Go's collector from running all the time in a process that allocates fast
 // and keeps little.
-package headroom
+package gctuner
 
 import (
 	"os"

@@ -1,4 +1,4 @@
-package router
+package htlcswitch
 
 import (
 	"fmt"
@@ -19,7 +19,7 @@ import (
 
 var testPolicy = ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}
 
-// network joins real Routers by model channels. Like a real one, a model channel stores what it
+// network joins real Switches by model channels. Like a real one, a model channel stores what it
 // offers and resolves, and the far end learns of that once, after it is committed.
 type network struct {
 	*grouptest.World
@@ -51,8 +51,8 @@ type end struct {
 // The records of a model channel, each by HTLC id.
 const (
 	offered  = "O" // the Offer
-	ended    = "E" // the Router has been told how the offer ended
-	arrived  = "A" // the Router has been told of the far end's offer
+	ended    = "E" // the Switch has been told how the offer ended
+	arrived  = "A" // the Switch has been told of the far end's offer
 	resolved = "R" // the Outcome for the far end's offer
 )
 
@@ -80,7 +80,7 @@ func (e *end) hint() []ln.Hop {
 }
 
 type testShard struct {
-	*Router
+	*Switch
 	node *node
 }
 
@@ -170,7 +170,7 @@ func (n *network) newNode(shards int) *node {
 	for i := range shards {
 		nd.shards = append(nd.shards, nd.Add(group.Shard(i), func(env group.Env) group.App {
 			s := &testShard{node: nd}
-			s.Router = New(env, mail.Open(env), s, cfg)
+			s.Switch = New(env, mail.Open(env), s, cfg)
 			s.Resume()
 			return s
 		}))
@@ -314,7 +314,7 @@ type injected struct {
 	secrets []onion.Secret
 }
 
-// inject commits an HTLC to this end, without the far end's Router.
+// inject commits an HTLC to this end, without the far end's Switch.
 func (e *end) inject(in htlc.Incoming, hops ...onion.Hop) injected {
 	n := e.node.net
 	n.serial++

@@ -1,6 +1,6 @@
-// Package follow feeds a group the chain's blocks, one at a time, from where it last left off, and tells
+// Package blockcursor feeds a group the chain's blocks, one at a time, from where it last left off, and tells
 // it how current they are.
-package follow
+package blockcursor
 
 import (
 	"fmt"
@@ -25,9 +25,9 @@ const (
 
 var cursorKey = []byte("B")
 
-// Follower posts each *chain.Block to its group, and asks for the next when told that it is Done.
+// Reader posts each *chain.Block to its group, and asks for the next when told that it is Done.
 // Each Step begins with Look.
-type Follower struct {
+type Reader struct {
 	env    group.Env
 	source chain.Source
 	at     chain.Cursor
@@ -46,110 +46,110 @@ type Follower struct {
 }
 
 // Open starts from the stored cursor. A new group starts at birth, or at the tip if that is zero.
-func Open(env group.Env, source chain.Source, birth int32) *Follower {
-	f := &Follower{env: env, source: source, opened: env.Now(), read: env.Now()}
+func Open(env group.Env, source chain.Source, birth int32) *Reader {
+	r := &Reader{env: env, source: source, opened: env.Now(), read: env.Now()}
 	if data := env.Get(cursorKey); data != nil {
-		f.at = *codec.Stored[chain.Cursor](data)
-		f.stored = f.at.Height
-		if f.at.Height > source.Tip().Height {
-			source.Lookout().Witness(env.Now(), "this node's records", f.at.Height)
+		r.at = *codec.Stored[chain.Cursor](data)
+		r.stored = r.at.Height
+		if r.at.Height > source.Tip().Height {
+			source.Lookout().Witness(env.Now(), "this node's records", r.at.Height)
 		}
 	} else {
-		f.at = source.Tip()
+		r.at = source.Tip()
 		if birth > 0 {
-			f.at = chain.Cursor{Height: birth - 1}
+			r.at = chain.Cursor{Height: birth - 1}
 		}
-		f.store()
+		r.store()
 	}
-	f.Look()
-	f.known = f.Tip()
-	f.next()
-	return f
+	r.Look()
+	r.known = r.Tip()
+	r.next()
+	return r
 }
 
-func (f *Follower) store() {
-	f.env.Put(cursorKey, codec.Marshal(&f.at))
-	f.stored = f.at.Height
+func (r *Reader) store() {
+	r.env.Put(cursorKey, codec.Marshal(&r.at))
+	r.stored = r.at.Height
 }
 
-func (f *Follower) next() {
-	env, wait := f.env, f.source.Lookout().Await(f.at.Height+1)
-	f.wait = wait
-	f.source.Next(f.at, func(b *chain.Block) {
+func (r *Reader) next() {
+	env, wait := r.env, r.source.Lookout().Await(r.at.Height+1)
+	r.wait = wait
+	r.source.Next(r.at, func(b *chain.Block) {
 		wait.End(true)
 		env.Post(b)
 	})
 }
 
 // Look asks the source where the chain is.
-func (f *Follower) Look() {
-	f.sight = f.source.Lookout().Sight(f.env.Now())
-	f.tip = f.source.Tip().Height
-	f.known = max(f.known, f.sight.Missed)
+func (r *Reader) Look() {
+	r.sight = r.source.Lookout().Sight(r.env.Now())
+	r.tip = r.source.Tip().Height
+	r.known = max(r.known, r.sight.Missed)
 }
 
 // Height is that of the last block that is Done.
-func (f *Follower) Height() int32 { return f.at.Height }
+func (r *Reader) Height() int32 { return r.at.Height }
 
 // Tip is the best height that the group knows of, and can expect to be given.
-func (f *Follower) Tip() int32 { return max(f.at.Height, f.tip, f.sight.Coming) }
+func (r *Reader) Tip() int32 { return max(r.at.Height, r.tip, r.sight.Coming) }
 
 // Awake is when the process was last suspended, if that is known.
-func (f *Follower) Awake() time.Time { return f.sight.Awake }
+func (r *Reader) Awake() time.Time { return r.sight.Awake }
 
 // Blind says why the group cannot take what it has read for the present, or is empty if it can.
-func (f *Follower) Blind() string {
+func (r *Reader) Blind() string {
 	switch {
-	case f.sight.Blind != "":
-		return f.sight.Reason
-	case f.sight.Waking:
+	case r.sight.Blind != "":
+		return r.sight.Reason
+	case r.sight.Waking:
 		return "the node has been suspended, and has yet to hear from its chain server"
-	case f.behind():
-		return fmt.Sprintf("the node has read block %d of %d", f.at.Height, f.tip)
+	case r.behind():
+		return fmt.Sprintf("the node has read block %d of %d", r.at.Height, r.tip)
 	}
 	return ""
 }
 
 // behind reports whether the blocks that are not read yet could hold something final.
-func (f *Follower) behind() bool { return f.tip-f.at.Height >= chain.FinalDepth }
+func (r *Reader) behind() bool { return r.tip-r.at.Height >= chain.FinalDepth }
 
 // News reports whether a block was found while the group was running and could see. Only such blocks
 // measure the time that a peer has had. It is asked once, before the block is Done.
-func (f *Follower) News(b *chain.Block) bool {
+func (r *Reader) News(b *chain.Block) bool {
 	// A server that was stalled gives no other sign than the dates. But a test chain may date all its
 	// blocks in the past, so one that comes by itself counts whatever it says.
-	alone := b.Height >= f.tip && f.env.Now().Sub(f.read) >= syncPace
-	if !alone && b.Stamp.Before(f.opened.Truncate(time.Second)) {
-		f.known = max(f.known, f.tip)
+	alone := b.Height >= r.tip && r.env.Now().Sub(r.read) >= syncPace
+	if !alone && b.Stamp.Before(r.opened.Truncate(time.Second)) {
+		r.known = max(r.known, r.tip)
 	}
-	return b.Height > f.known
+	return b.Height > r.known
 }
 
 // Done moves past b. changed says that the group has stored something because of it.
-func (f *Follower) Done(b *chain.Block, changed bool) {
-	f.known, f.read = max(f.known, b.Height), f.env.Now()
-	f.at = b.Cursor
-	if changed || b.Height >= f.stored+storeEvery {
-		f.store()
+func (r *Reader) Done(b *chain.Block, changed bool) {
+	r.known, r.read = max(r.known, b.Height), r.env.Now()
+	r.at = b.Cursor
+	if changed || b.Height >= r.stored+storeEvery {
+		r.store()
 	}
-	f.next()
+	r.next()
 }
 
 // Deliver hands events to handle, and reports whether none has to wait. All but blocks wait while the group
 // catches up with the chain, since it must not act on coins or channels that are already spent.
-func (f *Follower) Deliver(events []any, handle func(event any)) (flowing bool) {
+func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 	for _, event := range events {
-		if _, block := event.(*chain.Block); block || len(f.held) == 0 && !f.holding() {
+		if _, block := event.(*chain.Block); block || len(r.held) == 0 && !r.holding() {
 			handle(event)
 		} else {
-			f.held = append(f.held, event)
+			r.held = append(r.held, event)
 		}
 	}
-	if f.holding() {
+	if r.holding() {
 		return false
 	}
-	held := f.held
-	f.held = nil
+	held := r.held
+	r.held = nil
 	for _, event := range held {
 		handle(event)
 	}
@@ -158,26 +158,26 @@ func (f *Follower) Deliver(events []any, handle func(event any)) (flowing bool) 
 
 // holding reports whether blocks are on their way that events should wait for. Without a server that
 // gives them, the group goes on blind: it can still hear preimages, and say what is wrong.
-func (f *Follower) holding() bool {
-	f.caughtUp = f.caughtUp || f.at.Height >= f.tip
-	if !f.behind() {
-		f.lagging = time.Time{}
-	} else if f.lagging.IsZero() || f.lagging.Before(f.sight.Awake) {
-		f.lagging = f.env.Now()
+func (r *Reader) holding() bool {
+	r.caughtUp = r.caughtUp || r.at.Height >= r.tip
+	if !r.behind() {
+		r.lagging = time.Time{}
+	} else if r.lagging.IsZero() || r.lagging.Before(r.sight.Awake) {
+		r.lagging = r.env.Now()
 	}
-	if f.sight.Blind == chain.Silent || f.sight.Blind == chain.Starved {
+	if r.sight.Blind == chain.Silent || r.sight.Blind == chain.Starved {
 		return false
 	}
-	return !f.caughtUp || f.sight.Waking || f.behind() && f.env.Now().Sub(f.lagging) < holdFor
+	return !r.caughtUp || r.sight.Waking || r.behind() && r.env.Now().Sub(r.lagging) < holdFor
 }
 
 // Retry is when to Step again after Deliver has reported that events wait.
-func (f *Follower) Retry() time.Time { return f.env.Now().Add(lookEvery) }
+func (r *Reader) Retry() time.Time { return r.env.Now().Add(lookEvery) }
 
 // Stop drops the events that were still waiting.
-func (f *Follower) Stop() {
-	f.wait.End(false)
-	for _, event := range f.held {
+func (r *Reader) Stop() {
+	r.wait.End(false)
+	for _, event := range r.held {
 		if d, ok := event.(group.Droppable); ok {
 			d.Dropped()
 		}

@@ -1,0 +1,177 @@
+package htlcswitch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Committed takes incoming HTLCs. It must be told of each one once, in the Step that stores that it
+// is irrevocably committed.
+func (sw *Switch) Committed(htlcs []htlc.Incoming) {
+	peeled := sw.peel(htlcs)
+	defer clear(peeled)
+	for i := range htlcs {
+		in, layer, code := &htlcs[i], peeled[i].layer, peeled[i].code
+		from := upstream{HTLC: htlcID{Channel: in.Channel, ID: in.ID}, Secret: layer.Secret}
+		if code.Malformed() {
+			sw.answer(from, htlc.Outcome{Malformed: uint16(code), OnionHash: sha256.Sum256(in.Onion)})
+			continue
+		}
+		if f := sw.dispatch(from, in, layer); f != nil {
+			if layer.Next != nil {
+				sw.cfg.Meter.Forwarded(false, time.Time{}, sw.env.Now())
+			}
+			sw.fail(from, *f)
+		}
+	}
+}
+
+// peeling is what came of one onion.
+type peeling struct {
+	layer onion.Layer
+	code  onion.Code
+}
+
+// peel takes our layer off each onion, in one batch. The result is good until the next call.
+func (sw *Switch) peel(htlcs []htlc.Incoming) []peeling {
+	peeled, b := slices.Grow(sw.peeled[:0], len(htlcs))[:len(htlcs)], sw.env.Curve()
+	b.Each(len(htlcs), func(i int) { peeled[i].layer, peeled[i].code = onion.Peel(b, sw.key, htlcs[i].Onion, htlcs[i].Hash[:]) })
+	sw.peeled = peeled
+	return peeled
+}
+
+// dispatch passes an HTLC on, or returns why not. Only the onion decides whether it is for us: the
+// hash of a forwarded HTLC is never looked up among our invoices.
+func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) *onion.Failure {
+	p, err := onion.DecodePayload(layer.Payload)
+	switch {
+	case err != nil:
+		return &onion.Failure{Code: onion.InvalidPayload}
+	case sw.channels.Blind() != "":
+		return new(blindFailure)
+	case layer.Next == nil:
+		return sw.arrive(from, in, p)
+	case p.Channel == nil:
+		return &onion.Failure{Code: onion.InvalidPayload}
+	case in.Amount-p.Amount < sw.cfg.Policy.Fee(p.Amount):
+		return &onion.Failure{Code: onion.FeeInsufficient, Amount: uint64(in.Amount)}
+	case int64(in.Expiry)-int64(p.Expiry) < int64(sw.cfg.Policy.ExpiryDelta):
+		return &onion.Failure{Code: onion.IncorrectExpiry, Height: p.Expiry}
+	case sw.blocksLeft(p.Expiry) < minOfferDelta:
+		return &onion.Failure{Code: onion.ExpiryTooSoon}
+	case sw.blocksLeft(in.Expiry) > MaxExpiry:
+		return &onion.Failure{Code: onion.ExpiryTooFar}
+	case p.Amount == 0:
+		return &onion.Failure{Code: onion.AmountBelowMinimum}
+	case *p.Channel == 0:
+		return &onion.Failure{Code: onion.UnknownNextPeer}
+	case in.Refuse:
+		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
+	}
+	if refusal := sw.forward(from, in, layer, p); refusal != nil {
+		return new(failureFor(refusal, p.Amount))
+	}
+	return nil
+}
+
+// onward is the HTLC that an incoming one asks us to offer. Its origin is appended to room.
+func onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
+	return htlc.Offer{
+		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
+		Origin: from.appendOrigin(room, p.Amount, in.Amount-p.Amount),
+	}
+}
+
+// forward is offer for an HTLC that passes through.
+func (sw *Switch) forward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *op.Error {
+	o, to := onward(from, in, layer, p, sw.draft.origin[:0]), sw.shardOfOffer(*p.Channel, ln.NodeID{})
+	if to == sw.env.Self() || sw.congested(to) {
+		o.Origin = bytes.Clone(o.Origin)
+		return sw.offer(&o)
+	}
+	sw.draft.offer, sw.draft.stub = offer{o}, forwardStub(from.HTLC)
+	sw.box.SendDerived(to, &sw.draft.offer, &sw.draft.stub)
+	return nil
+}
+
+// offer returns a refusal that is known at once. Otherwise the outcome comes through Resolved.
+func (sw *Switch) offer(o *htlc.Offer) *op.Error {
+	to := sw.shardOfOffer(o.Channel, o.Peer)
+	switch {
+	case to == sw.env.Self():
+		return sw.offerHere(o)
+	case sw.congested(to):
+		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
+	}
+	sw.draft.offer = offer{*o}
+	sw.box.Send(to, &sw.draft.offer)
+	return nil
+}
+
+func (sw *Switch) shardOfOffer(channel ln.ShortID, peer ln.NodeID) group.Index {
+	if to, ok := sw.shardOfChannel(channel, peer); ok {
+		return to
+	}
+	return sw.shardOfPlace(channel)
+}
+
+// shardOfChannel returns false for a channel that is named by its place in the chain.
+func (sw *Switch) shardOfChannel(channel ln.ShortID, peer ln.NodeID) (group.Index, bool) {
+	if channel == 0 {
+		return sw.shardOf(peer[:]), true
+	}
+	return sw.shardOfAlias(channel)
+}
+
+func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
+	if err := sw.blind(); err != nil {
+		return err
+	}
+	// The letter may have waited out an outage, and an HTLC that is about to expire would close the channel.
+	if sw.blocksLeft(o.Expiry) < minOfferDelta {
+		return op.Errorf(op.Unavailable, "the payment waited too long for its channel")
+	}
+	if _, alias := sw.shardOfAlias(o.Channel); !alias && o.Channel != 0 {
+		return sw.offerByPlace(*o)
+	}
+	refusal := sw.channels.Offer(*o)
+	if refusal == nil && htlc.IsForward(o.Origin) {
+		sw.offeredAt[incomingOf(o.Origin)] = sw.env.Now()
+	}
+	return refusal
+}
+
+func (sw *Switch) forwardEnded(from upstream, amount ln.Msat, o htlc.Outcome) {
+	sw.cfg.Meter.Forwarded(o.Preimage != nil, sw.offeredAt[from.HTLC], sw.env.Now())
+	delete(sw.offeredAt, from.HTLC)
+	switch {
+	case o.Preimage != nil:
+		sw.answer(from, htlc.Outcome{Preimage: o.Preimage})
+	case o.Local != nil:
+		sw.fail(from, failureFor(o.Local, amount))
+	case onion.Code(o.Malformed).Malformed():
+		sw.fail(from, onion.Failure{Code: onion.Code(o.Malformed), OnionHash: o.OnionHash})
+	case len(o.Reason) > 0:
+		sw.answer(from, htlc.Outcome{Reason: onion.Wrap(from.Secret, o.Reason)})
+	default:
+		sw.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure})
+	}
+}
+
+func (sw *Switch) fail(from upstream, f onion.Failure) {
+	sw.answer(from, htlc.Outcome{Reason: onion.Fail(from.Secret, f)})
+}
+
+func (sw *Switch) answer(from upstream, o htlc.Outcome) {
+	to, _ := sw.shardOfAlias(from.HTLC.Channel)
+	sw.draft.resolution = resolution{HTLC: from.HTLC, Outcome: o}
+	sw.deliver(to, &sw.draft.resolution)
+}
