@@ -84,8 +84,9 @@ func Register(first uint16, pointers ...any) {
 
 // Pack encodes a pointer of a registered type, with its number in front.
 func Pack(v any) []byte {
-	tag := tagFor(v)
-	return appendValue([]byte{byte(tag >> 8), byte(tag)}, v)
+	var head [2]byte
+	binary.BigEndian.PutUint16(head[:], tagFor(v))
+	return appendValue(head[:], v)
 }
 
 func tagFor(v any) uint16 {
