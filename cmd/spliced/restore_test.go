@@ -49,9 +49,10 @@ func TestPhoneRestoredAfterItsOwnCloseFindsItsDelayedOutput(t *testing.T) {
 	v := newVillage(t)
 	v.open()
 	name := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
+	// A hub that heard of the close would publish its own commitment, which could win.
+	v.hub.Stop(syscall.SIGTERM)
 	v.bob.Text("close", name, "--force")
 	v.Until("a commitment is out", func() bool { return v.bob.Channel(name).ClosingTxid != "" })
-	v.hub.Stop(syscall.SIGTERM)
 	v.Broadcast(v.bob.Channel(name).ClosingTxid)
 	v.Mine(3, v.bob)
 	v.bob.Kill()
