@@ -9,10 +9,10 @@ import (
 // room is what is left for one more HTLC. It must also fit the fundings that are only planned.
 func (c *Channel) room(rate ln.FeeRate) commitments.Room {
 	var planned *stake
-	if c.Part != nil {
-		planned = &c.Part.Stake
+	if p := c.part(); p != nil {
+		planned = &p.Planned.Stake
 	}
-	return c.commits.Room(rate, planned, c.queuedStake())
+	return c.commits.Room(rate, planned, c.Request.queuedStake())
 }
 
 func (c *Channel) canOffer(amount ln.Msat, r *commitments.Room) *op.Error {

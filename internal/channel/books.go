@@ -30,7 +30,6 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 		c.raise((*Loss)(c.Risks[i]))
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
-	c.changed()
 }
 
 // lapse takes back what the books and the router were told of an incoming HTLC that a close has lost.
@@ -85,7 +84,7 @@ func (c *Channel) Books() *op.ChannelBooks {
 	if c.closer != nil {
 		b.Claimed = c.closer.Claimed()
 	}
-	for _, k := range c.Candidates {
+	for k := range c.candidates {
 		b.Candidates = append(b.Candidates, *c.resized(k))
 	}
 	return b

@@ -54,7 +54,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Stage == active {
 		c.checkExpiries()
 	}
-	return c.Stage != active || len(c.Candidates) > 0 || c.direct() != nil || c.bookChanged() || c.commits.Changed()
+	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.bookChanged() || c.commits.Changed()
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.
@@ -77,7 +77,7 @@ func (c *Channel) lineage() []*funding {
 		all = append(all, &old.funding)
 	}
 	all = append(all, c.Funding)
-	for _, k := range c.Candidates {
+	for k := range c.candidates {
 		all = append(all, &k.funding)
 	}
 	return all
@@ -88,11 +88,9 @@ func (c *Channel) checkFunding(b *chain.Block) {
 	f := c.Funding
 	if f.ConfirmedAt >= b.Height {
 		f.ConfirmedAt = 0
-		c.changed()
 	}
 	if f.ConfirmedAt == 0 && b.Tx(f.OutPoint.Hash) != nil {
 		f.ConfirmedAt = b.Height
-		c.changed()
 	}
 }
 
@@ -107,7 +105,6 @@ func (c *Channel) forgetRetired(height int32) {
 	}
 	c.commits.Drop(&c.Retired[0].Funding)
 	c.Retired = slices.Delete(c.Retired, 0, 1)
-	c.changed()
 	c.env.Pruner.add(c.Alias, c.lineage()[0].Since)
 }
 
@@ -122,7 +119,6 @@ func (c *Channel) checkExpiries() {
 		if h.Incoming && h.Outcome() == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
-			c.changed()
 		}
 	}
 }
@@ -146,7 +142,7 @@ func (c *Channel) overdue(h *commitments.HTLC) bool {
 		return h.Preimage == nil && left <= -timeoutGrace
 	case h.Preimage == nil || c.Local.Trims(h.Amount):
 		return false
-	case len(c.Candidates) > 0:
+	case c.splice.candidateCount() > 0:
 		left -= spliceLead
 	}
 	return left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace

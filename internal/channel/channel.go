@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
@@ -55,17 +56,13 @@ type book struct {
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
 	FeeFloor ln.FeeRate `cbor:",omitzero"`
 
-	Funding    *funding
-	Candidates []*candidate `cbor:",omitzero"`
-	Retired    []*retired   `cbor:",omitzero"`
-	// LockSent and LockGot name a candidate that one side has announced and the other has not.
-	LockSent, LockGot chainhash.Hash `cbor:",omitzero"`
+	Funding *funding
+	Retired []*retired `cbor:",omitzero"`
 	// Serial numbers funding keys, requests and wallet tickets.
 	Serial uint64
 
 	Request *request `cbor:",omitzero"`
 	Purse   purse    `cbor:",omitzero"`
-	Part    *part    `cbor:",omitzero"`
 	Closing closing  `cbor:",omitzero"`
 	// PeerRequest and Missed are a hub's notes on the member.
 	PeerRequest *peerRequest `cbor:",omitzero"`
@@ -95,35 +92,18 @@ type session struct {
 	// told says that our latest channel_update has been sent.
 	told bool
 
-	pause       pause
-	negotiation *negotiation
-	// abortSent means that splice messages are stale until the peer echoes tx_abort.
-	abortSent bool
-	// abortEchoed stops two nodes from echoing a stray tx_abort for ever. Each pause can leave one.
-	abortEchoed bool
-
-	attempt     *attempt
-	lastAttempt uint32
-	// called is the attempt that a member has not answered yet.
-	called *lnwire.AttemptStart
-	// request is the last that the member has sent on this connection.
-	request uint64
-	// noticed says that the hub has sent settlement_notice, and inRound that a member expects more of a round.
-	noticed, inRound bool
-	// noticeDue is set while a member waits for the hub to confirm its request.
-	noticeDue time.Time
-
-	shutdownSent, shutdownGot bool
-	closeOffer                ln.Sat
-	closeAgreed               bool
-	// closeAlarm says why the close may never be mined.
-	closeAlarm string
+	negotiator negotiator
+	close      mutualClose
+	// role is nil unless the channel takes part in settlements.
+	role role
 }
 
 // Channel is one channel. It is not safe for concurrent use.
 type Channel struct {
 	book
 	commits commitments.State
+	splice  spliceState
+	pause   quiesce.Quiescer
 
 	env     *Env
 	keys    *commit.Secrets
@@ -140,14 +120,10 @@ type Channel struct {
 	// peeking says that a Peek is unanswered, and nextPeek when another may follow.
 	peeking  bool
 	nextPeek time.Time
-	// bump is an operator's order to replace the standard splice.
-	bump *bump
 	// checking says that a CheckInputs is unanswered.
 	checking bool
 	reminder *reminder
-	// resumed is when the last pause ended.
-	resumed time.Time
-	unsaved unsaved
+	unsaved  unsaved
 	// savedBook is the digest of the book that the store has.
 	savedBook uint64
 	events    []Event
@@ -164,7 +140,6 @@ func (c *Channel) secrets() *commit.Secrets {
 
 func (c *Channel) serial() uint64 {
 	c.Serial++
-	c.changed()
 	return c.Serial
 }
 
@@ -235,9 +210,9 @@ func (c *Channel) receive(m lnwire.Message) error {
 	}
 	switch m := m.(type) {
 	case *lnwire.Shutdown:
-		return c.receiveShutdown(m)
+		return s.close.receiveShutdown(m)
 	case *lnwire.ClosingSigned:
-		return c.receiveClosingSigned(m)
+		return s.close.receiveClosingSigned(m)
 	}
 	if c.Stage != active {
 		return fmt.Errorf("%v before channel_ready", m.Type())
@@ -273,18 +248,16 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.RevokeAndAck:
 		return c.commits.Revoke(m.Secret, m.NextPoint)
 	case *lnwire.SpliceLocked:
-		c.receiveLock(m.TxID)
+		c.splice.receiveLock(m.TxID)
+		c.lockIfDue()
 		return nil
 	case *lnwire.TxSignatures:
-		if k := c.candidate(m.TxID); c.isHub() && (k == nil || k.Standard == nil) && c.unfinished() == nil {
-			return c.receiveMemberSignatures(k, m)
-		}
 		return c.receiveTxSignatures(m)
 	}
 	switch {
 	case m.Type() < lnwire.TypeRedirect:
-		return c.receiveStandard(m)
-	case c.isHub() || c.isMember():
+		return c.session.negotiator.receive(m)
+	case c.session.role != nil:
 		return c.receiveSettlement(m)
 	}
 	return fmt.Errorf("%v on a channel that has no settlements", m.Type())
@@ -304,31 +277,36 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	if c.Stage == active && c.Online() {
 		c.announcePolicy()
-		c.announceSchedule()
-		c.pursue()
-		c.answerRoll()
+		if e := roleAs[*hubSession](c); e != nil {
+			e.announceSchedule()
+		}
+		c.prepareSplice()
 		c.sendUpdates()
-		wake = group.Sooner(wake, group.Sooner(c.advanceAttempt(), c.advanceStandard()))
+		wake = group.Sooner(wake, c.advanceSplice())
 		// Ending a pause releases the removals that it held.
 		wake = group.Sooner(wake, c.sendUpdates())
 		c.noteSynced()
-		wake = group.Sooner(wake, c.noteSilence())
-		wake = group.Sooner(wake, c.session.pause.until)
+		if s := as[*hubSplice](c); s != nil {
+			wake = group.Sooner(wake, s.noteSilence())
+		}
+		wake = group.Sooner(wake, c.pause.Deadline())
 	}
 	if c.Stage == confirming || c.Stage == active {
 		c.advanceClosing()
 	}
-	if c.Request != nil && c.Stage == active {
-		wake = group.Sooner(wake, c.reviewRequest())
-	}
 	if c.Stage == active {
+		wake = group.Sooner(wake, c.Request.review())
 		wake = group.Sooner(wake, c.remind())
 	}
-	wake = group.Sooner(wake, c.announceRequest())
+	if e := roleAs[*memberSession](c); e != nil {
+		wake = group.Sooner(wake, e.announceRequest())
+	}
 	if c.Stage == onChain {
 		wake = c.advanceOnChain()
 	}
 	c.returnCoins()
-	c.noteRequest()
+	if c.Request != nil {
+		c.Request.noteStatus()
+	}
 	return group.Sooner(wake, retry)
 }

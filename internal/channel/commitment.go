@@ -74,10 +74,11 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 	}
 	b := c.session.batch
 	if b == nil {
-		if k := c.unfinished(); k != nil && (m.FundingTxID == nil || got.TxID == k.OutPoint.Hash) {
-			return c.receiveSpliceSignature(k, m)
+		if k := as[*standardSplice](c).unfinished(); k != nil && (m.FundingTxID == nil || got.TxID == k.OutPoint.Hash) {
+			as[*standardSplice](c).receiveCommitment(k, m)
+			return nil
 		}
-		if got.TxID != c.Funding.OutPoint.Hash && c.session.abortSent {
+		if got.TxID != c.Funding.OutPoint.Hash && c.session.negotiator.abortSent {
 			return nil // for the splice that we have just aborted
 		}
 		return c.acceptCommitment([]commitments.Signatures{got})
@@ -93,7 +94,7 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 }
 
 func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
-	if k := c.unfinished(); k != nil && !k.Got {
+	if k := as[*standardSplice](c).unfinished(); k != nil && !k.Got {
 		return errors.New("a new commitment before the splice is signed")
 	}
 	if err := c.commits.Accept(offered); err != nil {

@@ -30,7 +30,7 @@ func (c *Channel) compareWithStore() error {
 		frozen, closer = codec.Marshal(c.frozen), c.closer.State()
 	}
 	switch store := c.env.Store; {
-	case !bytes.Equal(store.Get(c.key(bookKind)), codec.Marshal(&c.book)):
+	case !bytes.Equal(store.Get(c.key(bookKind)), codec.Marshal(c.bookRecord())):
 		return errors.New(describeChange(&c.book, &loaded[0].book))
 	case !bytes.Equal(store.Get(c.key(frozenKind)), frozen):
 		return errors.New("its snapshot")
@@ -47,5 +47,5 @@ func describeChange(a, b *book) string {
 			return "its " + field.Name
 		}
 	}
-	return "its book"
+	return "its splice"
 }

@@ -119,8 +119,8 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 		return
 	}
 	reason := "the peer says: " + peerText(m.Data)
-	if s := c.session; s.closeOffer != 0 && !s.closeAgreed {
-		c.stallClose(reason)
+	if n := &c.session.close; n.phase == feeOffered {
+		n.stall(reason)
 	}
 	if !c.session.conn.Init.Has(lnwire.Resets) {
 		c.noteDispute(reason).theirs++
@@ -177,8 +177,8 @@ func (c *Channel) comeBack(d *dispute) {
 func (c *Channel) disputeAlarm() string {
 	switch d := c.dispute; {
 	case c.Stage >= onChain:
-	case c.session != nil && c.session.closeAlarm != "":
-		return c.session.closeAlarm
+	case c.session != nil && c.session.close.alarm != "":
+		return c.session.close.alarm
 	case d != nil && d.tries() > 1:
 		return "the two ends keep disagreeing, so the channel is mostly offline; " + d.reason
 	}

@@ -34,7 +34,6 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 			// Its numbers say only that it has not counted a later revocation of ours, which may still
 			// have been sent. It can publish its own commitment, so ours need not take the risk.
 			c.unsure, c.Closing.LeftToPeer = true, true
-			c.changed()
 		}
 		c.Disconnect()
 		c.failIfFunded(reason)
@@ -51,7 +50,6 @@ func (c *Channel) failIfFunded(reason string) {
 	c.Disconnect()
 	if c.Opening.GivenUp == "" {
 		c.Opening.GivenUp = reason
-		c.changed()
 	}
 }
 
@@ -62,7 +60,6 @@ func (c *Channel) fail(reason string) {
 	}
 	c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
 	c.Closing.Forced, c.Closing.Reason, c.Closing.TxID = true, reason, chainhash.Hash{}
-	c.changed()
 	if c.Stage < onChain {
 		c.freeze()
 	}
@@ -70,13 +67,14 @@ func (c *Channel) fail(reason string) {
 
 // freeze ends all signing and revoking, and hands the channel to a Closer.
 func (c *Channel) freeze() {
-	c.refuse("it is closing on chain", false)
+	if s := as[*hubSplice](c); s != nil {
+		s.refuse("it is closing on chain", false)
+	}
 	c.Disconnect()
 	c.Stage, c.Closing.Wanted = onChain, true
 	if c.unsure {
 		c.startAsking()
 	}
-	c.changed()
 	c.startClosing(c.snapshot())
 }
 
@@ -102,9 +100,9 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 		if i > 0 {
 			frozen.Spends = s.Fundings[min(i-1, len(c.Retired))].OutPoint
 		}
-		if k := c.candidate(f.OutPoint.Hash); k != nil {
+		if i > len(c.Retired) { // a candidate
 			frozen.ConfirmedAt = c.env.Ledger.Fate(f.OutPoint.Hash).ConfirmedAt
-			frozen.Weight, frozen.Fee = c.estimate(k)
+			frozen.Weight, frozen.Fee = c.estimate(f.OutPoint.Hash)
 		}
 		s.Fundings = append(s.Fundings, frozen)
 	}
@@ -124,14 +122,15 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 
 // estimate returns about what a candidate's transaction weighs and pays. A member knows neither the
 // other inputs' witnesses nor the hub's bumps, so this errs toward a parent that needs more help.
-func (c *Channel) estimate(k *candidate) (ln.Weight, ln.Sat) {
-	tx := c.env.Ledger.Tx(k.OutPoint.Hash)
+func (c *Channel) estimate(id chainhash.Hash) (ln.Weight, ln.Sat) {
+	tx := c.env.Ledger.Tx(id)
 	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(commit.FundingInputWeight-commit.InputWeight)
-	switch {
-	case k.Standard != nil:
-		return weight, k.Standard.FeeRate.Fee(weight)
-	case c.Part != nil:
-		return weight, c.Part.Rate.Fee(weight)
+	switch s := c.splice.(type) {
+	case *standardSplice:
+		return weight, s.find(id).Tx.FeeRate.Fee(weight)
+	case *memberSplice, *hubSplice:
+		return weight, c.part().Rate.Fee(weight)
+	case noSplice:
 	}
 	return 0, 0
 }
@@ -176,7 +175,6 @@ func (c *Channel) weigh(err error) {
 	switch {
 	case errors.Is(err, errBehind):
 		c.Closing.Behind, c.Closing.Reason = true, err.Error()
-		c.changed()
 		if c.closer != nil {
 			c.closer.MarkBehind()
 		}
@@ -184,7 +182,6 @@ func (c *Channel) weigh(err error) {
 	case c.Closing.LeftToPeer && err == nil:
 	case c.Closing.AskUntil != 0:
 		c.Closing.AskUntil = 0
-		c.changed()
 		fallthrough
 	default:
 		c.unsure = false
@@ -196,7 +193,6 @@ func (c *Channel) weigh(err error) {
 func (c *Channel) holding() bool {
 	if c.Closing.AskUntil != 0 && c.askedEnough() {
 		c.Closing.AskUntil = 0
-		c.changed()
 	}
 	return !c.Closing.Forced || c.Closing.AskUntil != 0
 }

@@ -36,12 +36,6 @@ const maxCommitRate ln.FeeRate = 2500
 const (
 	// maxCandidates keeps a batch of signatures within BOLT 2's 20.
 	maxCandidates = 16
-	// maxPause leaves time, within the promised 2 s, for the abort to be stored.
-	maxPause = 1750 * time.Millisecond
-	// A shard whose Steps come late ends its pauses earlier by that much, up to maxLate.
-	maxLate = 500 * time.Millisecond
-	// pauseGap is the least time for payments between two pauses, unless the peer's stfu starts the second.
-	pauseGap = 700 * time.Millisecond
 	// askTimeout is how long a member signs for a candidate that it has not been asked to complete.
 	askTimeout = 30 * time.Second
 	// partTimeout is how long coins stay promised to a settlement that has gone quiet.

@@ -30,7 +30,7 @@ func (t *traffic) steady() bool { return t.last.Sub(t.first) >= steadyAfter }
 
 func (c *Channel) mayLinger() bool {
 	s := c.session
-	return s.traffic.steady() && c.env.Now.Sub(s.traffic.last).Abs() < lingerFor && !s.pause.on() && !c.Closing.Wanted
+	return s.traffic.steady() && c.env.Now.Sub(s.traffic.last).Abs() < lingerFor && !c.pause.Paused() && !c.Closing.Wanted
 }
 
 // lingersUntil returns the time for which a signature that could be sent is held back, or the zero time.

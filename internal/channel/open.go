@@ -39,10 +39,11 @@ type opening struct {
 }
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
-	c := &Channel{env: env, session: &session{conn: conn, live: true}}
+	c := &Channel{env: env, splice: noSplice{}}
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth}
-	c.noteFeatures(conn.Init)
+	c.beginSession(conn)
+	c.session.live = true
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.PaymentKey = env.PaymentKeys.draw(env)
 	c.Funding = &funding{}
@@ -250,7 +251,6 @@ func (c *Channel) begin(sig curve.Signature) error {
 		return err
 	}
 	c.Stage = confirming
-	c.changed()
 	return nil
 }
 
@@ -273,12 +273,10 @@ func (c *Channel) findFunding(b *chain.Block) {
 	o, at := &c.Opening, c.Funding.OutPoint
 	if o.Height >= b.Height {
 		o.Height = 0
-		c.changed()
 	}
 	if tx := b.Tx(at.Hash); tx != nil && tx.Index > 0 && int(at.Index) < len(tx.TxOut) {
 		if got, want := tx.TxOut[at.Index], c.Funding.output(); got.Value == want.Value && string(got.PkScript) == string(want.PkScript) {
 			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
-			c.changed()
 		}
 	}
 	if o.Height == 0 && !c.Opener && b.Height > o.Since+forgetAfter {
@@ -292,7 +290,6 @@ func (c *Channel) advanceOpening() {
 		c.failIfFunded(o.GivenUp)
 	} else if c.Online() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
 		o.ReadySent = true
-		c.changed()
 		c.sendReady()
 		c.activate()
 	}
@@ -316,7 +313,6 @@ func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
 	c.receiveEstimate(m.Estimate)
 	c.Opening.ReadyGot = true
 	c.commits.SetSecondPoint(m.NextPoint)
-	c.changed()
 	c.activate()
 	return nil
 }

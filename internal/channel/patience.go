@@ -144,7 +144,6 @@ func (c *Channel) startAsking() {
 func (c *Channel) extendAsking() {
 	if c.Closing.AskUntil != 0 && c.env.missed > 0 {
 		c.Closing.AskUntil += c.env.missed
-		c.changed()
 	}
 }
 

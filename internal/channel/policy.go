@@ -21,7 +21,6 @@ func (c *Channel) announcePolicy() {
 	terms := Terms{Policy: c.env.Policy, Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
 	if c.Told.Terms != terms {
 		c.Told, s.told = told{Terms: terms, Round: c.commits.RemoteNumber()}, false
-		c.changed()
 	}
 	if !s.told && c.commits.AckedNumber() <= c.Told.Round {
 		s.told = true
@@ -37,16 +36,14 @@ func (c *Channel) ReceivePolicy(m *lnwire.ChannelUpdate) {
 	named := m.ShortID == c.Alias || m.ShortID == c.Hint.Channel || m.ShortID == c.Opening.ShortID || m.ShortID == c.Funding.ShortID
 	if named && (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond && c.Hint.Policy != m.Policy {
 		c.Hint.Policy = m.Policy
-		c.changed()
 	}
 }
 
 // placeCandidates notes where in a block a candidate is, unless the channel goes by its alias alone.
 func (c *Channel) placeCandidates(b *chain.Block) {
-	for _, k := range c.Candidates {
+	for k := range c.candidates {
 		if tx := b.Tx(k.OutPoint.Hash); tx != nil && !c.Opening.Aliased {
 			k.ShortID = ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(k.OutPoint.Index))
-			c.changed()
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 
 func (c *Channel) leastCapacity() ln.Sat {
 	least := c.Funding.Capacity
-	for _, k := range c.Candidates {
+	for k := range c.candidates {
 		least = min(least, k.Capacity)
 	}
 	return least

@@ -39,10 +39,9 @@ func (c *Channel) Granted(g *letters.Grant) {
 	if g.Script != nil {
 		p.Script = g.Script
 	}
-	c.changed()
 }
 
-func (c *Channel) ask(need wallet.Need) {
+func (c *Channel) askWallet(need wallet.Need) {
 	if c.Purse.Ticket == 0 {
 		c.Purse.Ticket = c.serial()
 		c.raise(&NeedCoins{Ticket: c.Purse.Ticket, Need: need, Script: c.Purse.Script == nil})
@@ -55,13 +54,14 @@ var (
 	errUnripe  = fmt.Errorf("%w for the wallet's coins to be 3 blocks deep, and free", errPassing)
 )
 
-// share works out what our request, which may be nil, brings to a splice at that rate. It returns
+// share works out what the request, which may be nil, brings to a splice at that rate. It returns
 // errWaiting while it asks the wallet for what is missing.
-func (c *Channel) share(r *request, rate ln.FeeRate, common ln.Weight) (splice.Share, error) {
+func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error) {
 	if r == nil {
 		s, _ := splice.Plan(0, nil, nil, rate, common)
 		return s, nil
 	}
+	c := r.c
 	p, script := &c.Purse, r.Script
 	if r.Amount > 0 || len(script) == 0 {
 		script = p.Script
@@ -71,7 +71,6 @@ func (c *Channel) share(r *request, rate ln.FeeRate, common ln.Weight) (splice.S
 	switch refusal := p.Refusal; {
 	case need != nil && refusal != "":
 		p.Refusal = ""
-		c.changed()
 		if !p.Passing {
 			return s, fmt.Errorf("%w: %s", errNoCoins, refusal)
 		}
@@ -82,10 +81,10 @@ func (c *Channel) share(r *request, rate ln.FeeRate, common ln.Weight) (splice.S
 	case need != nil && r.retry.pending(c.env):
 		return s, errUnripe
 	case need != nil:
-		c.ask(*need)
+		c.askWallet(*need)
 		return s, errWaiting
 	case script == nil:
-		c.ask(wallet.Need{})
+		c.askWallet(wallet.Need{})
 		return s, errWaiting
 	}
 	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
@@ -100,12 +99,11 @@ func (c *Channel) returnCoins() {
 	if p.Ticket == 0 && len(p.Coins) == 0 && p.Refusal == "" {
 		return
 	}
-	inSettlement := r != nil && c.Part != nil && c.Part.Request == r.ID
+	inSettlement := r != nil && c.part() != nil && c.part().holds(r.ID)
 	standard := r != nil && r.Mode != op.SpliceAuto && c.Online()
 	closing := c.Closing.Wanted && p.Ticket != 0 && !c.Gone()
-	if !inSettlement && !standard && !closing && !c.carries(anyCandidate) {
+	if !inSettlement && !standard && !closing && !r.carried() {
 		*p = purse{Script: p.Script}
-		c.changed()
 		c.raise(&ReleaseCoins{})
 	}
 }

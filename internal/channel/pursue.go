@@ -2,10 +2,7 @@ package channel
 
 import (
 	"bytes"
-	"slices"
 	"time"
-
-	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/lnwire"
@@ -19,19 +16,15 @@ const (
 
 	peerOffline = "its peer is offline"
 	peerSilent  = "it did not answer in time"
-
-	// A connected peer has lockPatience to see the same blocks as we have. Then it is woken, and again
-	// after waits that double from firstReminder to lastReminder.
-	lockPatience                = 5 * time.Second
-	firstReminder, lastReminder = 30 * time.Second, 24 * time.Hour
 )
 
 // pursuit is how far the hub has got in taking a member through the coordinator's last order. The order
-// stands while the member is away, and whatever the member has lost by then is repeated.
+// stands while the member is away, and whatever the member has lost by then is repeated. It is not stored.
 type pursuit struct {
-	// raw is the draft as it is sent, and sent says that it has been.
-	raw  []byte
-	sent bool
+	// raw is the draft as it is sent, and tries counts the attempts on it.
+	raw   []byte
+	draft draftProgress
+	tries int
 	// answerDue is when a member that owes an answer counts as absent.
 	answerDue time.Time
 	// absent says that it has been woken, and not heard since.
@@ -40,137 +33,188 @@ type pursuit struct {
 	lapsed bool
 }
 
-// pursue sends the member what it needs next, besides the roll call and the attempt.
-func (c *Channel) pursue() {
-	p := c.Part
-	if p == nil || !c.isHub() {
+type draftProgress uint8
+
+const (
+	draftDue draftProgress = iota
+	// draftOut says that it is sent, or that the coordinator has been told to make another.
+	draftOut
+	draftAnswered
+)
+
+// pursue sends the member what it needs next, besides the attempt.
+func (s *hubSplice) pursue() {
+	if !s.c.isHub() { // the peer has come back without settlements
 		return
 	}
-	if p.lapsed {
-		c.rejoin()
+	if s.lapsed {
+		s.rejoin()
 	}
-	if c.Part == nil || p.Step <= letters.Call || !p.Agreed || c.running() != nil {
-		return
-	}
-	switch k := c.candidate(p.Draft); {
-	case k != nil && (k.Asked || p.Step != letters.Ask) || k == nil && p.sent:
-	case c.Closing.Wanted:
-		c.refuse("it is closing", true)
-	case k != nil:
-		k.Asked = true
-		c.changed()
-		c.request(&lnwire.AskSignatures{On: c.on(), TxID: p.Draft})
-	case c.inDraft(p.Draft):
-		p.sent = true
-		c.request(&lnwire.Draft{On: c.on(), Settlement: p.Roll, Tx: c.rawDraft()})
-	default:
-		p.sent = true
-		c.report(&letters.Report{Part: c.layout()})
+	switch {
+	case s.c.splice != s: // it has just left
+	case s.Phase == planning:
+		s.callRoll()
+	case s.Phase == agreed && s.Step > letters.Call && !s.attempting():
+		s.pursueDraft()
 	}
 }
 
-func (c *Channel) rawDraft() []byte {
-	if c.Part.raw != nil {
-		return c.Part.raw
+func (s *hubSplice) pursueDraft() {
+	c := s.c
+	switch k := s.find(s.Draft); {
+	case k != nil && (k.Phase != unasked || s.Step != letters.Ask) || k == nil && s.draft != draftDue:
+	case c.Closing.Wanted:
+		s.refuse("it is closing", true)
+	case k != nil:
+		k.Phase = asked
+		s.ask(&lnwire.AskSignatures{On: c.on(), TxID: s.Draft})
+	case s.inDraft():
+		s.draft = draftOut
+		s.ask(&lnwire.Draft{On: c.on(), Settlement: s.Roll, Tx: s.rawDraft()})
+	default:
+		s.draft = draftOut
+		s.report(&letters.Report{Part: s.layout()})
+	}
+}
+
+// inDraft reports whether the draft holds the part as it is now. A member that is called again after a
+// failover can give a second answer, and the coordinator may have built on the first.
+func (s *hubSplice) inDraft() bool {
+	_, err := s.layout().Locate(s.c.env.Ledger.Tx(s.Draft))
+	return err == nil
+}
+
+func (s *hubSplice) rawDraft() []byte {
+	if s.raw != nil {
+		return s.raw
 	}
 	var raw bytes.Buffer
-	_ = c.env.Ledger.Tx(c.Part.Draft).SerializeNoWitness(&raw) // a Buffer takes every write
+	_ = s.c.env.Ledger.Tx(s.Draft).SerializeNoWitness(&raw) // a Buffer takes every write
 	return raw.Bytes()
 }
 
+// receiveDraftAck ignores an answer to a draft that is due to be sent again, since the member will check it afresh.
+func (s *hubSplice) receiveDraftAck(m *lnwire.DraftAck) {
+	if s.Phase != agreed || s.Step <= letters.Call || s.Draft != m.TxID || s.draft != draftOut || !s.inDraft() {
+		return
+	}
+	s.draft = draftAnswered
+	if s.Step == letters.Draft || m.Refusal != "" {
+		s.report(&letters.Report{Objection: peerText(m.Refusal)})
+	}
+	if s.Step > letters.Draft && m.Refusal != "" {
+		s.Step = 0 // it was catching up, and another round follows
+	}
+}
+
+// advanceAttempt starts the attempt that the coordinator has ordered, or returns when it will, and signs in it.
+func (s *hubSplice) advanceAttempt() (wake time.Time) {
+	c := s.c
+	e := roleAs[*hubSession](c)
+	if e != nil && s.Step >= letters.Commit && s.draft == draftAnswered && !c.pause.Paused() && s.find(s.Draft) == nil {
+		if at := c.pause.RestsUntil(); c.env.Now.Before(at) {
+			return at
+		}
+		if why := s.obstacle(); why != "" {
+			s.refuse(why, false)
+			return wake
+		}
+		s.tries++
+		e.lastAttempt++
+		s.startAttempt(e.lastAttempt)
+		s.ask(&lnwire.AttemptStart{On: c.on(), Attempt: e.lastAttempt, Spends: c.Funding.OutPoint.Hash, TxID: s.Draft})
+	}
+	s.signAttempt()
+	return wake
+}
+
+func (s *hubSplice) attemptSigned() {
+	if s.Step == letters.Commit {
+		s.report(&letters.Report{})
+	}
+}
+
+func (s *hubSplice) attemptFailed(reason string, got attemptProgress) {
+	mayBeSuspended := reason == outOfTime
+	if got == attemptFinished {
+		mayBeSuspended = s.c.env.Now.Before(s.Until)
+	}
+	switch {
+	case got == attemptDraining && s.tries < 2:
+		// A member that answered and then ran late gets one more try on the same transaction.
+	case mayBeSuspended && s.tries < maxAttempts:
+		s.draft = draftDue // its answer will show that it runs again
+		s.reportAbsent(reason)
+	default:
+		s.refuse(reason, false)
+	}
+}
+
+func (s *hubSplice) forgetSession() {
+	s.part.forgetSession()
+	s.draft, s.absent, s.lapsed = draftDue, false, true
+	if s.Place == held {
+		s.keepAlive()
+	}
+	s.reportAbsent(peerOffline)
+}
+
 // rejoin greets a member that is back on a new connection.
-func (c *Channel) rejoin() {
-	p := c.Part
-	p.lapsed, p.absent = false, false
+func (s *hubSplice) rejoin() {
+	c := s.c
+	s.lapsed, s.absent = false, false
 	switch r := c.PeerRequest; {
-	case !p.Held && r != nil && r.LeftOut != "":
-		c.send(&lnwire.RollEnd{On: c.on(), Settlement: p.Roll, Reason: r.LeftOut})
-	case p.Held && len(c.Candidates) == 0:
-		c.callAgain()
+	case s.Place != held && r != nil && r.LeftOut != "":
+		c.send(&lnwire.RollEnd{On: c.on(), Settlement: s.Roll, Reason: r.LeftOut})
+	case s.Place == held && len(s.Candidates) == 0:
+		s.callAgain()
 	}
 }
 
-// callAgain starts the part afresh, with the requests as they are now.
-func (c *Channel) callAgain() {
-	p := c.Part
-	p.funding, p.Member, p.Hub, p.Planned, p.Agreed = funding{}, splice.Share{}, splice.Share{}, false, false
-	p.Request, p.PeerRequest, p.checked = 0, 0, false
-	if r := c.settling(); r != nil {
-		p.Request = r.ID
-	}
-	if r := c.PeerRequest; r != nil {
-		p.PeerRequest = r.ID
-	}
-	c.changed()
-	if p.Request == 0 && p.PeerRequest == 0 {
-		c.leave(requestCancelled, true)
-	}
-}
-
-// request sends a message that the member must answer.
-func (c *Channel) request(m lnwire.Message) {
-	c.Part.answerDue = c.env.Now.Add(splice.Silence)
-	c.send(m)
+// ask sends a message that the member must answer.
+func (s *hubSplice) ask(m lnwire.Message) {
+	s.answerDue = s.c.env.Now.Add(splice.Silence)
+	s.c.send(m)
 }
 
 // noteSilence finds a member that is connected but suspended, or returns when it would.
-func (c *Channel) noteSilence() (wake time.Time) {
-	p := c.Part
-	if p == nil || p.Step == 0 {
+func (s *hubSplice) noteSilence() (wake time.Time) {
+	if s.Step == 0 {
 		return wake
 	}
-	if p.answerDue.IsZero() || c.env.Now.Before(p.answerDue) {
-		return p.answerDue
+	if s.answerDue.IsZero() || s.c.env.Now.Before(s.answerDue) {
+		return s.answerDue
 	}
-	c.reportAbsent("")
+	s.reportAbsent("")
 	return wake
 }
 
 // reportAbsent wakes the member, and leaves it to the coordinator to wait or not. Without a reason, the
 // member may only be slow.
-func (c *Channel) reportAbsent(reason string) {
-	p := c.Part
-	if p.Step == 0 {
+func (s *hubSplice) reportAbsent(reason string) {
+	c := s.c
+	if s.Step == 0 {
 		return
 	}
 	if c.Stage != active {
-		c.refuse("it is closing", true)
+		s.refuse("it is closing", true)
 		return
 	}
-	if !p.absent && !p.Until.IsZero() {
-		c.raise(&Wake{Reason: op.WakeSettlement, Until: p.Until})
+	if !s.absent && !s.Until.IsZero() {
+		c.raise(&Wake{Reason: op.WakeSettlement, Until: s.Until})
 	}
-	p.absent, p.answerDue = true, time.Time{}
-	c.raise(&Report{Step: p.Step, Roll: p.Roll, Channel: c.Alias, TxID: p.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
+	s.absent, s.answerDue = true, time.Time{}
+	c.raise(&Report{Step: s.Step, Roll: s.Roll, Channel: c.Alias, TxID: s.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
 }
 
-// reminder paces the wakes of a peer that a splice waits for.
-type reminder struct {
-	at  time.Time
-	gap time.Duration
-}
-
-// remind wakes a peer without whose word a splice that the chain has decided cannot end, or one of ours begin.
-func (c *Channel) remind() (wake time.Time) {
-	if !c.env.Coordinator || !c.awaitsPeer() {
-		c.reminder = nil
-		return wake
+// reportBack tells the coordinator, if it wants to know, that the member is running.
+func (s *hubSplice) reportBack() {
+	if !s.absent && s.Place != dropped {
+		return
 	}
-	if c.reminder == nil {
-		c.reminder = &reminder{at: c.env.Now.Add(lockPatience)}
+	s.absent = false
+	if s.Place == dropped {
+		s.Place = released
 	}
-	if r := c.reminder; !c.env.Now.Before(r.at) || r.gap == 0 && c.session == nil {
-		c.raise(&Wake{Reason: op.WakeSplice})
-		r.gap = min(max(2*r.gap, firstReminder), lastReminder)
-		r.at = c.env.Now.Add(r.gap)
-	}
-	return c.reminder.at
-}
-
-func (c *Channel) awaitsPeer() bool {
-	if len(c.Candidates) == 0 {
-		return c.Request != nil && c.Request.Mode == op.SpliceNow && (!c.Online() || c.session.abortSent)
-	}
-	unanswered := func(k *candidate) bool { return k.DeadSent && !k.DeadGot }
-	return c.LockSent != (chainhash.Hash{}) || slices.ContainsFunc(c.Candidates, unanswered) || c.unfinished() != nil && !c.Online()
+	s.c.raise(&Report{Roll: s.Roll, Channel: s.c.Alias, Back: true})
 }

@@ -43,38 +43,29 @@ func (r *request) kept() ln.Sat {
 	return max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
 }
 
-// queued returns our request if no negotiation or candidate has fixed what it takes.
-func (c *Channel) queued() *request {
-	r, p, s := c.Request, c.Part, c.session
-	if r == nil || p != nil && p.Planned && p.Request == r.ID || c.carries(anyCandidate) ||
-		s != nil && s.negotiation != nil && s.negotiation.request == r.ID {
-		return nil
-	}
-	return r
-}
+// queued reports whether no negotiation or candidate has fixed what the request takes.
+func (r *request) queued() bool { return r != nil && !r.c.splice.fixes(r.ID) && !r.carried() }
 
 // queuedStake is the funding that a queued splice-out will need, or nil. Payments must fit it too.
-func (c *Channel) queuedStake() *stake {
-	r := c.queued()
-	if r == nil || r.Amount > 0 {
+func (r *request) queuedStake() *stake {
+	if !r.queued() || r.Amount > 0 {
 		return nil
 	}
-	s := c.ownStake(-r.kept(), r.Mode == op.SpliceAuto)
-	return &s
+	return new(r.c.ownStake(-r.kept(), r.Mode == op.SpliceAuto))
 }
 
-// reviewRequest fails a queued splice-out as soon as the payments that it waited for have taken its
+// review fails a queued splice-out as soon as the payments that it waited for have taken its
 // money. It returns when the wallet is to be asked again.
-func (c *Channel) reviewRequest() (wake time.Time) {
-	r := c.queued()
-	if r == nil {
+func (r *request) review() (wake time.Time) {
+	if !r.queued() {
 		return wake
 	}
+	c := r.c
 	if why := c.stuck(); why != "" {
-		c.hinder(why)
+		r.hinder(why)
 	} else if r.Amount < 0 {
 		if err := c.couldAfford(r.Amount, r.FirstFee, r.Mode == op.SpliceAuto); err != nil {
-			c.failRequest(err.Error())
+			r.fail(err.Error())
 		}
 	} else if r.retry.pending(c.env) {
 		wake = r.retry.at
@@ -82,25 +73,24 @@ func (c *Channel) reviewRequest() (wake time.Time) {
 	return wake
 }
 
-// failRequest ends the request, and takes it out of a settlement that was counting on it alone.
-func (c *Channel) failRequest(reason string) {
-	if p := c.Part; p != nil && p.Request == c.Request.ID && p.PeerRequest == 0 {
-		c.leave(reason, true)
+// fail ends the request, and takes it out of a settlement that was counting on it alone.
+func (r *request) fail(reason string) {
+	p, h := r.c.part(), as[*hubSplice](r.c)
+	if p != nil && p.holds(r.ID) && (h == nil || h.PeerRequest == 0) {
+		p.leave(reason)
 	}
-	c.finishRequest(op.SpliceFailed, reason)
+	r.finish(op.SpliceFailed, reason)
 }
 
 // hinder leaves the request queued for a reason that may pass, unless it has not for too long.
-func (c *Channel) hinder(reason string) {
-	r := c.Request
+func (r *request) hinder(reason string) {
 	switch {
-	case r == nil || c.carries(anyCandidate):
+	case r == nil || r.carried():
 	case r.Hindered == 0:
-		r.Hindered, r.Reason = c.env.Height, reason
-		c.changed()
-	case c.env.Height >= r.Hindered+hinderedBlocks:
-		c.finishRequest(op.SpliceFailed, fmt.Sprintf("after %d blocks: %s", hinderedBlocks, reason))
+		r.Hindered, r.Reason = r.c.env.Height, reason
+	case r.c.env.Height >= r.Hindered+hinderedBlocks:
+		r.finish(op.SpliceFailed, fmt.Sprintf("after %d blocks: %s", hinderedBlocks, reason))
 	default:
-		c.requeue(reason)
+		r.requeue(reason)
 	}
 }

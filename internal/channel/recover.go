@@ -16,12 +16,11 @@ import (
 // Recover returns a stand-in for a channel that we have no record of. It sweeps the commitment that
 // the snapshot has found, and ends like any other close.
 func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
-	c := &Channel{env: env}
+	c := &Channel{env: env, splice: noSplice{}}
 	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &funding{}
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()
 	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
-	c.changed()
 	c.startClosing(s)
 	return c
 }
@@ -37,7 +36,6 @@ func (c *Channel) MayBe(k *onchain.Backup, first commit.Obscured) bool {
 // Identify tells a stand-in which channel it stands for.
 func (c *Channel) Identify(peer ln.NodeID, id ln.ChannelID) {
 	c.Peer, c.ID = peer, id
-	c.changed()
 }
 
 // Backup returns what a peer keeps for us, in case we lose our disk after closing the channel.

@@ -3,8 +3,6 @@ package channel
 import (
 	"cmp"
 	"errors"
-	"slices"
-	"time"
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
@@ -12,17 +10,17 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-func (c *Channel) noteFeatures(peer *lnwire.Init) {
-	if !c.Prepays && peer.Has(lnwire.PrepaidClaims) {
-		c.Prepays = true
-		c.changed()
-	}
-	splices := peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
-	settles := splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
-	sharesFee := peer.Has(lnwire.SharedFee)
-	if splices != c.Splices || settles != c.Settles || sharesFee != c.SharesFee {
-		c.Splices, c.Settles, c.SharesFee = splices, settles, sharesFee
-		c.changed()
+// beginSession notes what the peer can do on a new connection.
+func (c *Channel) beginSession(conn *Conn) {
+	peer := conn.Init
+	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
+	c.Splices = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
+	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
+	c.session = &session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
+	if c.isHub() {
+		c.session.role = &hubSession{c: c}
+	} else if c.isMember() {
+		c.session.role = &memberSession{c: c}
 	}
 }
 
@@ -35,25 +33,14 @@ func (c *Channel) greet(conn *Conn) {
 	if c.Opening.GivenUp != "" {
 		return // Core Lightning hangs up on a channel that it does not know, so it could never stay connected
 	}
-	c.session = &session{conn: conn, owed: c.commits.RemoteNumber()}
-	c.noteFeatures(conn.Init)
+	c.beginSession(conn)
 	m := c.numbers()
 	m.Estimate = c.tellEstimate()
 	if c.Splices && c.Opening.ReadySent {
-		c.session.announced = cmp.Or(c.LockSent, c.Funding.OutPoint.Hash)
+		c.session.announced = cmp.Or(c.splice.locks().Sent, c.Funding.OutPoint.Hash)
 		m.FundingLocked = &lnwire.FundingRef{TxID: c.session.announced}
 	}
-	if k := c.unfinished(); k != nil {
-		m.NextFunding = &lnwire.FundingRef{TxID: k.OutPoint.Hash}
-		if !k.Got {
-			m.NextFunding.Retransmit = lnwire.RetransmitCommitment
-		}
-	}
-	for _, k := range c.Candidates {
-		if k.Standard == nil {
-			m.Candidates = append(m.Candidates, lnwire.HeldCandidate{TxID: k.OutPoint.Hash, Dead: k.DeadSent})
-		}
-	}
+	c.splice.greet(m)
 	c.send(m)
 }
 
@@ -74,7 +61,6 @@ func (c *Channel) Disconnect() {
 		c.forget(op.Errorf(op.PeerOffline, "the peer disconnected"))
 	} else if c.session != nil {
 		c.resume()
-		c.endBump(op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias))
 		c.session, c.unsaved.view = nil, true
 		c.forgetSession()
 	}
@@ -84,17 +70,7 @@ func (c *Channel) Disconnect() {
 // no separate thought.
 func (c *Channel) forgetSession() {
 	c.commits.Rewind()
-	c.drop(func(k *candidate) bool { return k.Standard == nil && !k.Signed && !k.Asked })
-	for _, k := range c.Candidates {
-		k.attempt = 0
-	}
-	if p := c.Part; p != nil {
-		p.checked, p.sent, p.absent, p.lapsed, p.expires = false, false, false, true, time.Time{}
-		if p.Held {
-			p.expires = c.env.Now.Add(partTimeout)
-		}
-		c.reportAbsent(peerOffline)
-	}
+	c.splice.forgetSession()
 }
 
 // errBehind is returned when the peer proves that we have lost state.
@@ -147,7 +123,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		c.dispute.at = c.env.Now
 	}
 	c.memberHeard()
-	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && len(c.Candidates)+len(c.Retired) == 0 {
+	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && c.splice.candidateCount()+len(c.Retired) == 0 {
 		c.sendReady()
 	}
 	if c.Stage == active {
@@ -155,12 +131,17 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 
 	// Fundings come first, so that what is sent again is signed for those that are open now.
-	c.resumeSplice(m)
-	c.reconcile(m)
-	if m.FundingLocked != nil {
-		c.receiveLock(m.FundingLocked.TxID)
+	s.negotiator.reestablish(m)
+	if p := c.part(); p != nil {
+		p.reconcile(m)
 	}
-	c.bury()
+	if m.FundingLocked != nil {
+		c.splice.receiveLock(m.FundingLocked.TxID)
+		c.lockIfDue()
+	}
+	if p := c.part(); p != nil {
+		p.bury()
+	}
 
 	revoke := m.NextRevocation < c.commits.LocalNumber()
 	if revoke && !c.commits.RevokedLast() {
@@ -175,29 +156,9 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	return nil
 }
 
-// reconcile compares the settlement candidates that each side holds. The hub drops one that the
-// member never signed. Any other omission can only mean that the peer has buried it.
-func (c *Channel) reconcile(m *lnwire.ChannelReestablish) {
-	c.drop(func(k *candidate) bool {
-		id := k.OutPoint.Hash
-		if k.Standard != nil || m.FundingLocked != nil && m.FundingLocked.TxID == id {
-			return false
-		}
-		i := slices.IndexFunc(m.Candidates, func(held lnwire.HeldCandidate) bool { return held.TxID == id })
-		if !k.DeadGot && (i < 0 || m.Candidates[i].Dead) {
-			k.DeadGot = true
-			c.changed()
-		}
-		if i >= 0 && !k.Signed && !k.DeadSent {
-			c.send(&lnwire.AskSignatures{On: c.on(), TxID: id})
-		}
-		return i < 0 && !k.Signed
-	})
-}
-
 // noteSynced notices when the last connection's unfinished business is done.
 func (c *Channel) noteSynced() {
-	if s := c.session; s != nil && !s.synced && c.commits.AckedNumber() >= s.owed && c.unfinished() == nil {
+	if s := c.session; s != nil && !s.synced && c.commits.AckedNumber() >= s.owed && as[*standardSplice](c).unfinished() == nil {
 		s.synced, c.unsaved.view = true, true
 	}
 }

@@ -2,7 +2,6 @@ package channel
 
 import (
 	"cmp"
-	"slices"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
@@ -10,7 +9,7 @@ import (
 )
 
 // request is our unfinished wish to resize the channel. Every candidate that carries it out spends
-// the same funding, so it happens at most once.
+// the same funding, so it happens at most once. The methods that only ask, or give a reason, take a nil one.
 type request struct {
 	op.Splice
 	ID      uint64
@@ -25,6 +24,7 @@ type request struct {
 	// Hindered is the height at which it first could not be carried out.
 	Hindered int32 `cbor:",omitzero"`
 
+	c     *Channel
 	retry retry
 }
 
@@ -45,7 +45,7 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 		Splice: op.Splice{
 			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(r.Amount)), Created: c.env.Now,
 		},
-		ID: c.serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee,
+		ID: c.serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, c: c,
 	}
 	if r.Mode == op.SpliceAuto && !c.Settles {
 		c.Request.Mode = op.SpliceNow
@@ -56,43 +56,69 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	return c.Splice(), nil
 }
 
-// carries reports whether a candidate that matches carries out our request.
-func (c *Channel) carries(match func(*candidate) bool) bool {
-	return c.Request != nil && slices.ContainsFunc(c.Candidates, func(k *candidate) bool { return k.Request == c.Request.ID && match(k) })
+// settling returns the request if it is one for a settlement, and direct if it is one for a standard splice.
+func (r *request) settling() *request {
+	if r == nil || r.Mode != op.SpliceAuto {
+		return nil
+	}
+	return r
 }
 
-func anyCandidate(*candidate) bool { return true }
+func (r *request) direct() *request {
+	if r.settling() != nil {
+		return nil
+	}
+	return r
+}
+
+// carried reports whether a candidate carries it out, and bound whether one does that we may not drop.
+func (r *request) carried() bool { return r.carriedBy(func(standing) bool { return true }) }
+func (r *request) bound() bool   { return r.carriedBy(func(is standing) bool { return is.binding }) }
+
+func (r *request) carriedBy(match func(standing) bool) bool {
+	if r == nil {
+		return false
+	}
+	for k, is := range r.c.candidates {
+		if k.Request == r.ID && match(is) {
+			return true
+		}
+	}
+	return false
+}
 
 // Splice describes the unfinished request, or returns nil.
 func (c *Channel) Splice() *op.Splice {
-	r := c.Request
-	if r == nil {
+	if c.Request == nil {
 		return nil
 	}
+	return new(c.Request.describe())
+}
+
+func (r *request) describe() op.Splice {
 	v := r.Splice
 	v.Status = op.SpliceQueued
-	if c.Part != nil && c.Part.Request == r.ID || c.session != nil && c.session.negotiation != nil && c.session.negotiation.request == r.ID {
+	if r.c.splice.holds(r.ID) {
 		v.Status = op.SpliceNegotiating
 	}
-	for _, k := range c.Candidates {
+	for k, is := range r.c.candidates {
 		if k.Request == r.ID {
 			v.Fee, v.TxID = k.Fee, k.OutPoint.Hash
-			if k.Signed {
+			if is.signed {
 				v.Status = op.SplicePending
 			} else if v.Status == op.SpliceQueued {
 				v.Status = op.SpliceNegotiating
 			}
 		}
 	}
-	return &v
+	return v
 }
 
-// noteRequest tells observers when the request's status has changed.
-func (c *Channel) noteRequest() {
-	if v := c.Splice(); v != nil && v.Status != c.Request.Status {
-		c.Request.Status = v.Status
-		c.changed()
-		c.raise((*SpliceChanged)(v))
+// noteStatus tells observers when that has changed.
+func (r *request) noteStatus() {
+	if v := r.describe(); v.Status != r.Status {
+		r.Status = v.Status
+		r.c.raise(new(SpliceChanged(v)))
 	}
 }
 
@@ -107,53 +133,47 @@ func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 		}
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", c.Alias)
 	}
-	if c.carries(func(k *candidate) bool { return k.Signed || k.Asked || k.Standard != nil }) {
+	r := c.Request
+	if r.bound() {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", c.Alias)
 	}
-	if s := c.session; s != nil && s.negotiation != nil && s.negotiation.request == c.Request.ID {
-		c.abortNegotiation(requestCancelled)
+	if c.splice.holds(r.ID) {
+		switch s := c.splice.(type) {
+		case *standardSplice:
+			s.abortNegotiation(requestCancelled)
+		case *memberSplice, *hubSplice:
+			c.part().leave(requestCancelled)
+		case noSplice:
+		}
 	}
-	if c.Part != nil && c.Part.Request == c.Request.ID {
-		c.leave(requestCancelled, true)
-	}
-	return c.finishRequest(op.SpliceCancelled, ""), nil
+	return r.finish(op.SpliceCancelled, ""), nil
 }
 
-func (c *Channel) finishRequest(status op.SpliceStatus, reason string) *op.Splice {
-	v := c.Request.Splice
+func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
+	c, v := r.c, r.Splice
 	v.Status, v.Reason = status, reason
 	c.env.Store.Put(c.requestKey(v.Key), codec.Marshal(&v))
 	if v.Amount > 0 {
 		c.raise(&Earmark{})
 	}
-	if c.Request = nil; status == op.SpliceLocked {
+	c.Request = nil
+	if status == op.SpliceLocked {
 		c.Purse.Script = nil
 	}
-	c.changed()
 	c.raise((*SpliceChanged)(&v))
 	return &v
 }
 
 // requeue records why the request is waiting again.
-func (c *Channel) requeue(reason string) {
-	if r := c.Request; r != nil && r.Reason != reason && !c.carries(anyCandidate) {
+func (r *request) requeue(reason string) {
+	if r != nil && !r.carried() {
 		r.Reason = reason
-		c.changed()
 	}
-}
-
-// settling returns our request if it is one for a settlement.
-func (c *Channel) settling() *request {
-	if c.Request != nil && c.Request.Mode == op.SpliceAuto {
-		return c.Request
-	}
-	return nil
 }
 
 // explain says why the request, though it has a candidate, is not in the hub's newest transaction.
-func (c *Channel) explain(reason string) {
-	if c.carries(anyCandidate) && c.Request.Reason != reason {
-		c.Request.Reason = reason
-		c.changed()
+func (r *request) explain(reason string) {
+	if r.carried() {
+		r.Reason = reason
 	}
 }

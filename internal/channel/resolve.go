@@ -42,7 +42,6 @@ func (c *Channel) advanceOnChain() (wake time.Time) {
 		c.raise(&Broadcast{Txs: r.Broadcast})
 		if r.Status.Kind == onchain.Unspent && c.Closing.TxID == (chainhash.Hash{}) {
 			c.Closing.TxID = r.Broadcast[0].TxHash()
-			c.changed()
 		}
 	}
 	for _, o := range r.Outcomes {
@@ -120,7 +119,6 @@ func (c *Channel) noteProgress(s onchain.Status) {
 	cl := &c.Closing
 	before := cl.Progress
 	if cl.Progress = s; s != before {
-		c.changed()
 	}
 	if !s.Settled {
 		cl.SettledAt = time.Time{}
@@ -137,7 +135,7 @@ func (c *Channel) noteProgress(s onchain.Status) {
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
 		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
 	}
-	if s.Final && (c.Request != nil || c.Part != nil || len(c.Candidates) > 0) {
+	if s.Final {
 		c.endSplices(s)
 	}
 	if s.Finished {
@@ -145,26 +143,19 @@ func (c *Channel) noteProgress(s onchain.Status) {
 		if c.Recovers() && !c.Listed() {
 			c.Stage = forgotten
 		}
-		c.changed()
 	}
 }
 
 // endSplices settles the candidates once the close is final. Ending the request frees its coins.
 func (c *Channel) endSplices(s onchain.Status) {
-	if winner := c.candidate(s.Funding.Hash); winner != nil {
-		c.adopt(winner)
-	} else {
-		c.dropLosers(nil)
-	}
+	c.splice.closedOn(s.Funding.Hash)
 	switch {
 	case c.Request == nil:
 	case s.Kind == onchain.Lost:
-		c.finishRequest(op.SpliceFailed, "the channel's state was lost, and this request may have been carried out in that state")
+		c.Request.finish(op.SpliceFailed, "the channel's state was lost, and this request may have been carried out in that state")
 	default:
-		c.finishRequest(op.SpliceFailed, "the channel closed")
+		c.Request.finish(op.SpliceFailed, "the channel closed")
 	}
-	c.Candidates, c.Part = nil, nil
-	c.changed()
 }
 
 // recovering is what a closing channel still has to bring to the wallet, before fees.
@@ -181,7 +172,7 @@ func (c *Channel) recovering() ln.Sat {
 			v.Ours += h.Amount
 		}
 	}
-	if k := c.likeliest(); k != nil && k.Signed {
+	if k, is := c.likeliest(); is.signed {
 		v.Ours += k.Stake.LocalDelta.Msat()
 	}
 	return v.Ours.Sat()

@@ -5,93 +5,54 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// standard is what a candidate of a standard splice needs until both sides' input signatures are in.
-type standard struct {
-	splice.Result
+// standardSplice is a splice of BOLT 2, from splice_init until it locks or has nothing left. The methods
+// that only ask take a nil one.
+type standardSplice struct {
+	rivals[*standardCandidate]
+	// negotiation is that of the first candidate or of a replacement, until we sign it.
+	negotiation *negotiation
+	bump        *bump
+}
+
+// standardPhase is how far the signing of a standard candidate's inputs has got.
+type standardPhase uint8
+
+const (
+	inputsUnsigned standardPhase = iota
+	// inputsSigned says that ours are. From then on only a lock removes the candidate.
+	inputsSigned
+	// inputsComplete says that we have the peer's too, or that the chain has.
+	inputsComplete
+)
+
+type standardCandidate struct {
+	candidate
+	Phase standardPhase
+	Tx    splice.Result
 	Coins []wallet.Coin
-	// Complete says that we have the peer's input signatures, or that the chain has.
-	Complete bool
 }
 
-// unfinished returns the standard candidate whose signing a disconnection would interrupt, if any.
-func (c *Channel) unfinished() *candidate {
-	if k := c.lastStandard(); k != nil && !k.Standard.Complete {
-		return k
-	}
-	return nil
+func (k *standardCandidate) standing() standing {
+	return standing{binding: true, signed: k.Phase != inputsUnsigned}
 }
 
-// signSplice turns a finished construction into a candidate. From our signature on, it is stored, and
-// only the peer can abort it.
-func (c *Channel) signSplice(n *negotiation) error {
-	self := c.env.Ring.NodeID()
-	terms := splice.Terms{
-		FeeRate: n.rate, LockTime: n.lockTime, Funding: n.funding.output(), PeerDelta: n.funding.Stake.RemoteDelta,
-		LowerID: string(self[:]) < string(c.Peer[:]),
-	}
-	if last := c.lastStandard(); last != nil {
-		terms.MinFee = last.Standard.Fee
-	}
-	tx, result, err := n.builder.Finish(terms)
-	if err != nil {
-		return err
-	}
-	k := &candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee, Standard: &standard{Result: *result, Coins: n.share.Coins}}
-	k.OutPoint = wire.OutPoint{Hash: c.env.Ledger.Watch(tx), Index: result.FundingIndex}
-	if c.candidate(k.OutPoint.Hash) != nil {
-		return errors.New("that transaction is a candidate already")
-	}
-	c.session.negotiation = nil
-	c.addCandidate(k)
-	c.sendSpliceSignature(k)
-	return nil
-}
-
-func (c *Channel) sendSpliceSignature(k *candidate) {
-	c.send(c.signedMessage(k.OutPoint.Hash, c.commits.SignFirst(&k.Funding)))
-}
-
-func (c *Channel) receiveSpliceSignature(k *candidate, m *lnwire.CommitmentSigned) error {
-	if k.Got {
-		return nil
-	}
-	if k.Standard.SignFirst && c.beaten(k) {
-		c.abortUnsigned(k, overtaken)
-		return nil
-	}
-	if err := c.commits.AcceptFirst(&k.Funding, commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
-		c.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
-		return nil //nolint:nilerr // the abort answers it, and the connection stays
-	}
-	c.changed()
-	if k.Standard.SignFirst {
-		c.sendTxSignatures(k)
-	}
-	return nil
-}
-
-// abortUnsigned drops a candidate whose inputs we have not signed. The peer may have signed its own,
-// but without ours the transaction can never confirm.
-func (c *Channel) abortUnsigned(k *candidate, reason string) {
-	c.drop(func(other *candidate) bool { return other == k })
-	c.sendAbort(reason)
-}
-
-func (s *standard) sharedInput() int {
-	return slices.IndexFunc(s.Inputs, func(in splice.Input) bool { return in.Shared })
+func (k *standardCandidate) sharedInput() int {
+	return slices.IndexFunc(k.Tx.Inputs, func(in splice.Input) bool { return in.Shared })
 }
 
 // ourInputs lists where our coins are. They were added, and so are sorted, in their own order.
-func (s *standard) ourInputs() (inputs []int) {
-	for i, in := range s.Inputs {
+func (k *standardCandidate) ourInputs() (inputs []int) {
+	for i, in := range k.Tx.Inputs {
 		if in.Ours && !in.Shared {
 			inputs = append(inputs, i)
 		}
@@ -99,82 +60,214 @@ func (s *standard) ourInputs() (inputs []int) {
 	return inputs
 }
 
-func (c *Channel) sendTxSignatures(k *candidate) {
-	if s := k.Standard; k.Signatures == nil {
-		k.Signatures = c.signInputs(k, s.sharedInput(), s.ourInputs(), s.Coins)
-	}
-	c.send(k.Signatures)
+func newStandardSplice(c *Channel) *standardSplice {
+	s := new(standardSplice)
+	s.c = c
+	return s
 }
 
-func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
-	k := c.unfinished()
-	if k == nil || k.OutPoint.Hash != m.TxID {
-		return nil // a repeat, or for a splice that was aborted
-	}
-	if !c.signable(k) {
-		return errors.New("tx_signatures before commitment_signed")
-	}
-	if !k.Signed && c.beaten(k) {
-		return nil // the peer has signed and cannot abort, so the lock must end this round
-	}
-	s, tx := k.Standard, c.env.Ledger.Tx(m.TxID).Copy()
-	err := c.verifyShared(m, s.sharedInput())
-	if err == nil {
-		err = s.AttachPeer(tx, m.Witnesses)
-	}
-	if err != nil && k.Signed {
-		return fmt.Errorf("the splice stays open, since we have signed it: %w", err)
-	} else if err != nil {
-		c.abortUnsigned(k, err.Error())
+// last returns the newest candidate, or nil.
+func (s *standardSplice) last() *standardCandidate {
+	if s == nil || len(s.Candidates) == 0 {
 		return nil
 	}
-	if !k.Signed {
-		c.sendTxSignatures(k)
+	return s.Candidates[len(s.Candidates)-1]
+}
+
+// unfinished returns the candidate whose signing a disconnection would interrupt, or nil.
+func (s *standardSplice) unfinished() *standardCandidate {
+	if k := s.last(); k != nil && k.Phase != inputsComplete {
+		return k
 	}
-	ours := k.Signatures
-	tx.TxIn[s.sharedInput()].Witness = commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
-	for n, i := range s.ourInputs() {
-		tx.TxIn[i].Witness = ours.Witnesses[n]
-	}
-	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
-	c.completeSplice(k)
 	return nil
 }
 
-func (c *Channel) completeSplice(k *candidate) {
-	k.Standard.Complete = true
-	c.changed()
-	c.resume()
-	if c.bump != nil && c.bump.rate <= k.Standard.FeeRate {
-		c.endBump(nil)
+func (s *standardSplice) negotiating() bool { return s != nil && s.negotiation != nil }
+
+func (s *standardSplice) holds(request uint64) bool {
+	return s.negotiating() && s.negotiation.request == request
+}
+
+func (s *standardSplice) fixes(request uint64) bool { return s.holds(request) }
+
+func (s *standardSplice) abortNegotiation(reason string) {
+	if s.negotiating() {
+		s.c.session.negotiator.abort(reason)
 	}
 }
 
-// resumeSplice carries on with the signing that a disconnection cut, as next_funding directs.
-func (c *Channel) resumeSplice(m *lnwire.ChannelReestablish) {
-	if c.unfinished() != nil {
-		// No update may come between the two sides' signatures. The peer, though, may have finished.
-		c.beginPause().quiet = true
-	}
-	asked := m.NextFunding
-	if asked == nil {
-		return
-	}
-	switch k := c.candidate(asked.TxID); {
-	case k != nil && k.Standard != nil:
-		wanted := asked.Retransmit&lnwire.RetransmitCommitment != 0 || m.NextCommitment == c.commits.AckedNumber()
-		if wanted && !k.Standard.Complete {
-			c.sendSpliceSignature(k)
-		}
-		if k.Signed {
-			c.sendTxSignatures(k)
-		}
-	case asked.TxID == c.Funding.OutPoint.Hash:
-		if c.Funding.Signatures != nil {
-			c.send(c.Funding.Signatures)
-		}
-	default:
-		c.send(&lnwire.TxAbort{On: c.on(), Data: []byte("we have no such transaction")})
-		c.session.abortSent = true
+func (s *standardSplice) pauseEnded() {
+	s.negotiation = nil
+	s.endIfEmpty()
+}
+
+func (s *standardSplice) endIfEmpty() {
+	if s.negotiation == nil && len(s.Candidates) == 0 {
+		s.c.splice = noSplice{}
 	}
 }
+
+// forgetSession keeps every candidate, since only the peer can abort one that we have signed for.
+func (s *standardSplice) forgetSession() {
+	s.endBump(op.Errorf(op.PeerOffline, "channel %v went offline", s.c.Alias))
+}
+
+// signCommitment turns a finished negotiation into a candidate. From our signature on, it is stored.
+func (s *standardSplice) signCommitment(n *negotiation) error {
+	c := s.c
+	self := c.env.Ring.NodeID()
+	terms := splice.Terms{
+		FeeRate: n.rate, LockTime: n.lockTime, Funding: n.funding.output(), PeerDelta: n.funding.Stake.RemoteDelta,
+		LowerID: string(self[:]) < string(c.Peer[:]),
+	}
+	if last := s.last(); last != nil {
+		terms.MinFee = last.Tx.Fee
+	}
+	tx, result, err := n.builder.Finish(terms)
+	if err != nil {
+		return err
+	}
+	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
+	k.OutPoint = wire.OutPoint{Hash: c.env.Ledger.Watch(tx), Index: result.FundingIndex}
+	if s.find(k.OutPoint.Hash) != nil {
+		return errors.New("that transaction is a candidate already")
+	}
+	s.negotiation = nil
+	s.add(k)
+	s.sendCommitment(k)
+	return nil
+}
+
+func (s *standardSplice) sendCommitment(k *standardCandidate) {
+	c := s.c
+	c.send(c.signedMessage(k.OutPoint.Hash, c.commits.SignFirst(&k.Funding)))
+}
+
+// receiveCommitment takes the peer's first signature on the unfinished candidate. An abort answers a bad one.
+func (s *standardSplice) receiveCommitment(k *standardCandidate, m *lnwire.CommitmentSigned) {
+	if k.Got {
+		return
+	}
+	if k.Tx.SignFirst && s.beaten(k) {
+		s.abortUnsigned(k, overtaken)
+		return
+	}
+	if err := s.c.commits.AcceptFirst(&k.Funding, commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
+		s.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
+		return
+	}
+	if k.Tx.SignFirst {
+		s.sendTxSignatures(k)
+	}
+}
+
+// dropUnsigned drops a candidate whose inputs we have not signed. The peer may have signed its own,
+// but without ours the transaction can never confirm.
+func (s *standardSplice) dropUnsigned(k *standardCandidate) {
+	s.drop(func(other *standardCandidate) bool { return other == k })
+	s.endIfEmpty()
+}
+
+func (s *standardSplice) abortUnsigned(k *standardCandidate, reason string) {
+	s.dropUnsigned(k)
+	s.c.session.negotiator.abort(reason)
+}
+
+func (s *standardSplice) sendTxSignatures(k *standardCandidate) {
+	if k.Phase == inputsUnsigned {
+		k.Phase, k.Signatures = inputsSigned, s.signInputs(k.OutPoint.Hash, k.sharedInput(), k.ourInputs(), k.Coins)
+	}
+	s.c.send(k.Signatures)
+}
+
+func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
+	c, k := s.c, s.unfinished()
+	switch {
+	case k == nil || k.OutPoint.Hash != m.TxID:
+		return nil // a repeat, or for a candidate that was aborted
+	case !s.signable(&k.candidate):
+		return errors.New("tx_signatures before commitment_signed")
+	case k.Phase == inputsUnsigned && s.beaten(k):
+		return nil // the peer has signed and cannot abort, so the lock must end this round
+	}
+	tx := c.env.Ledger.Tx(m.TxID).Copy()
+	err := s.verifyShared(m, k.sharedInput())
+	if err == nil {
+		err = k.Tx.AttachPeer(tx, m.Witnesses)
+	}
+	if err != nil && k.Phase == inputsSigned {
+		return fmt.Errorf("the splice stays open, since we have signed it: %w", err)
+	} else if err != nil {
+		s.abortUnsigned(k, err.Error())
+		return nil
+	}
+	if k.Phase == inputsUnsigned {
+		s.sendTxSignatures(k)
+	}
+	ours := k.Signatures
+	tx.TxIn[k.sharedInput()].Witness = commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
+	for n, i := range k.ourInputs() {
+		tx.TxIn[i].Witness = ours.Witnesses[n]
+	}
+	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
+	s.complete(k)
+	return nil
+}
+
+func (s *standardSplice) complete(k *standardCandidate) {
+	k.Phase = inputsComplete
+	s.c.resume()
+	if s.bump != nil && s.bump.rate <= k.Tx.FeeRate {
+		s.endBump(nil)
+	}
+}
+
+func (s *standardSplice) greet(m *lnwire.ChannelReestablish) {
+	if k := s.unfinished(); k != nil {
+		m.NextFunding = &lnwire.FundingRef{TxID: k.OutPoint.Hash}
+		if !k.Got {
+			m.NextFunding.Retransmit = lnwire.RetransmitCommitment
+		}
+	}
+}
+
+// resend repeats what the peer's next_funding asks for, and reports whether that names a candidate.
+func (s *standardSplice) resend(m *lnwire.ChannelReestablish) bool {
+	k := s.find(m.NextFunding.TxID)
+	if k == nil {
+		return false
+	}
+	wanted := m.NextFunding.Retransmit&lnwire.RetransmitCommitment != 0 || m.NextCommitment == s.c.commits.AckedNumber()
+	if wanted && k.Phase != inputsComplete {
+		s.sendCommitment(k)
+	}
+	if k.Phase != inputsUnsigned {
+		s.sendTxSignatures(k)
+	}
+	return true
+}
+
+func (s *standardSplice) followChain() {
+	c := s.c
+	for _, k := range s.Candidates {
+		if k.Phase == inputsSigned && c.env.fate(&k.candidate).ConfirmedAt != 0 {
+			s.complete(k) // the chain has the signatures that the peer never sent
+		}
+	}
+	s.announceLock()
+	winner := s.winner()
+	if winner == nil {
+		return
+	}
+	s.abortNegotiation(overtaken)
+	s.endBump(op.Errorf(op.Conflict, overtaken))
+	if k := s.unfinished(); k != nil && k.Phase == inputsUnsigned && c.Online() {
+		c.session.negotiator.abort(overtaken) // the peer's commitment_signed for it may be on its way
+	} else if k != nil {
+		c.resume()
+	}
+	s.decide(winner.OutPoint.Hash)
+	c.answerTo(winner.ShortID)
+}
+
+func (s *standardSplice) closedOn(funding chainhash.Hash) { s.decide(funding) }

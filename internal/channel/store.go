@@ -40,10 +40,16 @@ type unsaved struct {
 	closer []byte
 }
 
-// changed does nothing, since Save finds changes to the book by itself.
-func (c *Channel) changed() {}
+// digest sums up what bookRecord holds.
+func (c *Channel) digest() uint64 {
+	sum := c.env.digester.Digest(&c.book)
+	if c.part() != nil || c.splice.candidateCount() > 0 {
+		sum ^= c.env.digester.Digest(c.splice)
+	}
+	return sum
+}
 
-func (c *Channel) bookChanged() bool { return c.env.digester.Digest(&c.book) != c.savedBook }
+func (c *Channel) bookChanged() bool { return c.digest() != c.savedBook }
 
 func aliasKey(prefix byte, alias ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), uint64(alias))
@@ -61,7 +67,7 @@ func (c *Channel) Save() (viewChanged bool) {
 	if c.Stage < confirming {
 		return false
 	}
-	u, store, digest := c.unsaved, c.env.Store, c.env.digester.Digest(&c.book)
+	u, store, digest := c.unsaved, c.env.Store, c.digest()
 	bookChanged := digest != c.savedBook
 	c.unsaved, c.savedBook = unsaved{}, digest
 	if c.Gone() {
@@ -69,7 +75,7 @@ func (c *Channel) Save() (viewChanged bool) {
 		return u.view || bookChanged
 	}
 	if bookChanged {
-		store.Put(c.key(bookKind), codec.Marshal(&c.book))
+		store.Put(c.key(bookKind), codec.Marshal(c.bookRecord()))
 	}
 	c.commits.Save(&c.env.writer, store, c.prefix(livePrefix))
 	if u.frozen {
@@ -114,8 +120,8 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
 		switch kind := key[9]; kind {
 		case bookKind: // sorts first
-			c = &Channel{book: *codec.Stored[book](value), env: env}
-			c.savedBook = env.digester.Digest(&c.book)
+			c = codec.Stored[bookRecord](value).channel(env)
+			c.savedBook = c.digest()
 			channels = append(channels, c)
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)

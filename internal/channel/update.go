@@ -33,7 +33,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
 	case c.uprooted():
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
-	case c.session.pause.on():
+	case c.pause.Paused():
 		return op.Errorf(op.Paused, "channel %v is paused for a splice", c.Alias)
 	case len(o.Onion) == lnwire.ShortOnionSize && !c.session.conn.Init.Has(lnwire.Settlements):
 		return op.Errorf(op.Unsupported, "the peer of channel %v takes no short onions", c.Alias)
@@ -91,7 +91,7 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 // sendUpdates sends the removals that are waiting and any fee change, then signs if it may. It returns
 // the time for which it holds a signature or a fee change back, or the zero time.
 func (c *Channel) sendUpdates() (until time.Time) {
-	if !c.session.pause.on() {
+	if !c.pause.Paused() {
 		c.commits.LogRemovals(c.sendRemoval)
 		until = c.updateFee()
 	}
@@ -104,7 +104,7 @@ func (c *Channel) sendUpdates() (until time.Time) {
 
 // mayUpdate says whether the peer has promised to be quiet.
 func (c *Channel) mayUpdate() error {
-	if c.session.pause.peerQuiet {
+	if c.pause.PeerQuiet() {
 		return errors.New("update during a pause")
 	}
 	return nil
@@ -114,7 +114,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	switch err := cmp.Or(c.mayUpdate(), c.checkClaimFees(m)); {
 	case err != nil:
 		return err
-	case c.session.shutdownGot:
+	case c.session.close.shutdown.has(byPeer):
 		return errors.New("update_add_htlc after shutdown")
 	case m.Expiry >= txscript.LockTimeThreshold:
 		return errors.New("HTLC expiry is not a block height")
@@ -146,7 +146,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
 	c.raise(&Committed{
 		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
-		Refuse: overDust || c.session.shutdownSent || c.uprooted() || c.unenforceable(h),
+		Refuse: overDust || c.session.close.shutdown.has(byUs) || c.uprooted() || c.unenforceable(h),
 	})
 }
 

@@ -19,10 +19,10 @@ func (c *Channel) View() *op.Channel {
 	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
 	if v.Online {
-		v.Synced, v.Paused = c.session.synced, c.session.pause.on()
+		v.Synced, v.Paused = c.session.synced, c.pause.Paused()
 	}
 	if v.Status == op.ChannelOpen {
-		if r := c.Request; r != nil && !c.carries(anyCandidate) {
+		if r := c.Request; r != nil && !r.carried() {
 			v.Queued = r.Amount
 		}
 		v.NextSettlement = c.nextSettlement()
@@ -35,31 +35,35 @@ func (c *Channel) View() *op.Channel {
 	if c.Hint.Policy != (ln.Policy{}) {
 		v.Hint = c.Hint
 	}
-	for _, k := range c.Candidates {
+	locks, roll := c.splice.locks(), uint64(0)
+	if p := c.part(); p != nil {
+		roll = p.Roll
+	}
+	for k, is := range c.candidates {
 		id := k.OutPoint.Hash
 		v.Candidates = append(v.Candidates, op.Candidate{
 			Funding: k.OutPoint, Capacity: k.Capacity, LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta,
-			Settlement: k.Roll, Signed: k.Signed, Dead: k.DeadSent, LockSent: c.LockSent == id, LockReceived: c.LockGot == id,
+			Settlement: roll, Signed: is.signed, Dead: is.dead, LockSent: locks.Sent == id, LockReceived: locks.Got == id,
 			Confirmations: chain.Depth(c.env.Ledger.Fate(id).ConfirmedAt, c.env.Height),
 		})
 	}
-	if k := c.likeliest(); k != nil {
+	if k, _ := c.likeliest(); k != nil {
 		v.Pending = k.Stake.LocalDelta
 	}
 	return v
 }
 
 // likeliest returns the candidate that is in a block, or else the newest one that is not dead.
-func (c *Channel) likeliest() (best *candidate) {
-	for _, k := range c.Candidates {
-		if c.env.Ledger.Fate(k.OutPoint.Hash).ConfirmedAt != 0 {
-			return k
+func (c *Channel) likeliest() (best *candidate, stands standing) {
+	for k, is := range c.candidates {
+		if c.env.fate(k).ConfirmedAt != 0 {
+			return k, is
 		}
-		if !k.DeadSent {
-			best = k
+		if !is.dead {
+			best, stands = k, is
 		}
 	}
-	return best
+	return best, stands
 }
 
 // Closed reports whether all the channel's money is in the wallet for good. It is still watched for a while.

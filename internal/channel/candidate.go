@@ -1,0 +1,207 @@
+package channel
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// candidate is a funding that may replace the current one. Each kind of splice adds its own phases.
+type candidate struct {
+	funding
+	// Height is that at which it was made.
+	Height int32 `cbor:",omitzero"`
+	// Request is the one of ours that it carries out, at a cost to us of Fee.
+	Request uint64 `cbor:",omitzero"`
+	Fee     ln.Sat `cbor:",omitzero"`
+}
+
+func (k *candidate) base() *candidate { return k }
+
+// standing is what a candidate's phase means to the rest of the channel.
+type standing struct {
+	// binding says that we are no longer free to drop it.
+	binding bool
+	// signed says that input signatures exist, so that it may confirm.
+	signed bool
+	// dead says that we have announced that it cannot.
+	dead bool
+}
+
+// sides says who has announced something that both must.
+type sides uint8
+
+const (
+	byUs sides = 1 << iota
+	byPeer
+	byBoth = byUs | byPeer
+)
+
+func (s sides) has(who sides) bool { return s&who == who }
+
+// lock names the candidate that each side has announced in splice_locked, until both name the same.
+type lock struct{ Sent, Got chainhash.Hash }
+
+const overtaken = "an earlier transaction of the splice has confirmed"
+
+// rivals are the candidates of one splice. All spend the same funding, so one at most can lock.
+type rivals[K interface{ base() *candidate }] struct {
+	Candidates []K
+	Lock       lock
+
+	c *Channel
+}
+
+func (r *rivals[K]) candidateCount() int { return len(r.Candidates) }
+func (r *rivals[K]) locks() lock         { return r.Lock }
+
+func (r *rivals[K]) index(id chainhash.Hash) int {
+	return slices.IndexFunc(r.Candidates, func(k K) bool { return k.base().OutPoint.Hash == id })
+}
+
+// find returns the candidate with that txid, or nil.
+func (r *rivals[K]) find(id chainhash.Hash) (k K) {
+	if i := r.index(id); i >= 0 {
+		return r.Candidates[i]
+	}
+	return k
+}
+
+func (r *rivals[K]) add(k K) {
+	k.base().Height = r.c.env.Height
+	r.Candidates = append(r.Candidates, k)
+	r.c.commits.AddCandidate(&k.base().Funding)
+}
+
+// drop forgets the candidates that match, and the peer's signatures on them.
+func (r *rivals[K]) drop(match func(K) bool) {
+	c := r.c
+	r.Candidates = slices.DeleteFunc(r.Candidates, func(k K) bool {
+		if !match(k) {
+			return false
+		}
+		id := k.base().OutPoint.Hash
+		c.commits.Drop(&k.base().Funding)
+		if r.Lock.Got == id {
+			r.Lock.Got = chainhash.Hash{}
+		}
+		r.withhold(id)
+		return true
+	})
+}
+
+// withhold takes back input signatures that this Step was about to send, since the record that they
+// wait for will no longer hold their commitment.
+func (r *rivals[K]) withhold(id chainhash.Hash) {
+	if s := r.c.session; s != nil {
+		s.conn.Out = slices.DeleteFunc(s.conn.Out, func(m lnwire.Message) bool {
+			signatures, ok := m.(*lnwire.TxSignatures)
+			return ok && signatures.ID == r.c.ID && signatures.TxID == id
+		})
+	}
+}
+
+// beaten reports whether k is about to go by another's lock. No input is signed for it then, because
+// that may erase its commitment in this very record, before that was ever on disk.
+func (r *rivals[K]) beaten(k K) bool {
+	return slices.ContainsFunc(r.Candidates, func(other K) bool {
+		return other.base() != k.base() && r.c.env.confirmed(other.base())
+	})
+}
+
+// announceLock sends splice_locked for a candidate that is deep enough, and reports whether there is one.
+func (r *rivals[K]) announceLock() bool {
+	c := r.c
+	for _, k := range r.Candidates {
+		if c.env.confirmed(k.base()) {
+			r.Lock.Sent = k.base().OutPoint.Hash
+		}
+	}
+	if r.Lock.Sent == (chainhash.Hash{}) {
+		return false
+	}
+	if c.Online() && c.session.announced != r.Lock.Sent {
+		c.session.announced = r.Lock.Sent
+		c.send(&lnwire.SpliceLocked{On: c.on(), TxID: r.Lock.Sent})
+	}
+	return true
+}
+
+// receiveLock ignores a txid that is no candidate: it is a late repeat, or from another branch.
+func (r *rivals[K]) receiveLock(id chainhash.Hash) {
+	if r.index(id) >= 0 {
+		r.Lock.Got = id
+	}
+}
+
+// winner returns the candidate that both sides have announced, or nil.
+func (r *rivals[K]) winner() (k K) {
+	if r.Lock.Sent == r.Lock.Got {
+		return r.find(r.Lock.Sent)
+	}
+	return k
+}
+
+// decide ends the splice, and makes the winner the funding if it is a candidate. It names the others to
+// the wallet, which cannot see for itself that a transaction had lost before it was published.
+func (r *rivals[K]) decide(winner chainhash.Hash) (locked bool) {
+	c, lost := r.c, &Lost{}
+	loses := func(k K) bool { return k.base().OutPoint.Hash != winner }
+	for _, k := range r.Candidates {
+		if loses(k) {
+			lost.TxIDs = append(lost.TxIDs, k.base().OutPoint.Hash)
+		}
+	}
+	if len(lost.TxIDs) > 0 {
+		c.raise(lost)
+	}
+	r.drop(loses)
+	c.splice = noSplice{}
+	if len(r.Candidates) == 0 {
+		return false
+	}
+	c.adopt(r.Candidates[0].base())
+	return true
+}
+
+// signable reports whether input signatures for k may be made or accepted: only while we hold the
+// peer's signature on our current commitment for it.
+func (r *rivals[K]) signable(k *candidate) bool {
+	return k.Sent && k.Got && r.c.commits.SigsOn(&k.Funding) != nil
+}
+
+// signInputs signs the channel's funding, at input shared of the transaction, and our coins.
+func (r *rivals[K]) signInputs(id chainhash.Hash, shared int, inputs []int, coins []wallet.Coin) *lnwire.TxSignatures {
+	c := r.c
+	hasher := c.env.Ledger.Hasher(id)
+	sig := c.sign(c.fundingKey(c.Funding), c.Funding.spendHash(hasher, shared))
+	m := &lnwire.TxSignatures{On: c.on(), TxID: id, SharedSignature: &sig}
+	for i, coin := range coins {
+		m.Witnesses = append(m.Witnesses, wallet.Sign(c.env.Curve, c.env.Ring, hasher, inputs[i], coin))
+	}
+	return m
+}
+
+// verifyShared checks the peer's signature for spending the channel's funding.
+func (r *rivals[K]) verifyShared(m *lnwire.TxSignatures, input int) error {
+	c := r.c
+	if m.SharedSignature == nil || !c.verify(c.Funding.RemoteKey, c.Funding.spendHash(c.env.Ledger.Hasher(m.TxID), input), *m.SharedSignature) {
+		return errors.New("tx_signatures has no valid signature for the channel's funding")
+	}
+	return nil
+}
+
+func (env *Env) fate(k *candidate) chain.Fate { return env.Ledger.Fate(k.OutPoint.Hash) }
+
+// final reports whether something mined at that height is past any reorg that we allow for.
+func (env *Env) final(height int32) bool { return chain.Depth(height, env.Height) >= chain.FinalDepth }
+
+// confirmed reports whether k is final, and conflicted whether another spend of one of its inputs is.
+func (env *Env) confirmed(k *candidate) bool  { return env.final(env.fate(k).ConfirmedAt) }
+func (env *Env) conflicted(k *candidate) bool { return env.final(env.fate(k).ConflictAt) }

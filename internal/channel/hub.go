@@ -1,0 +1,311 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// hubSplice is the hub's part in a settlement. It takes the member through the coordinator's orders.
+type hubSplice struct {
+	part
+	Phase hubPhase
+	// Member is what the member brings, to carry out PeerRequest.
+	Member      splice.Share
+	PeerRequest uint64
+	// Step is the coordinator's last order, while it counts on this channel. Until is how long it waits
+	// for the member to be woken, and zero if it wakes none.
+	Step  letters.Step
+	Until time.Time
+	Place place
+
+	pursuit
+}
+
+type hubPhase uint8
+
+const (
+	// planning says that our share waits for the wallet.
+	planning hubPhase = iota
+	// called says that roll_call is sent.
+	called
+	// agreed says that the member's share is fixed too, so that drafts may follow.
+	agreed
+)
+
+// place is what the coordinator still wants of the channel.
+type place uint8
+
+const (
+	released place = iota
+	// held says that it may order more, so the part outlives a connection.
+	held
+	// dropped says that it went on without the member, and wants to hear when that is back.
+	dropped
+)
+
+func newHubSplice(c *Channel) *hubSplice {
+	s := new(hubSplice)
+	s.c, s.end = c, s
+	return s
+}
+
+func (s *hubSplice) layout() *splice.Part { return s.layoutWith(s.Member, s.Own) }
+
+func (s *hubSplice) fixes(request uint64) bool { return s.Phase != planning && s.holds(request) }
+
+func (s *hubSplice) locked() { s.c.withdraw(s.PeerRequest) }
+
+func (s *hubSplice) leaving(reason string) {
+	s.release()
+	if reason != "" {
+		s.noteLeftOut(reason)
+	}
+	s.refuse(reason, false)
+}
+
+func (s *hubSplice) release() {
+	if s.Place == held {
+		s.Place = released
+	}
+}
+
+// noteLeftOut records why the member's request is not in the newest transaction.
+func (s *hubSplice) noteLeftOut(reason string) {
+	if r := s.c.PeerRequest; r != nil {
+		r.LeftOut = reason
+	}
+}
+
+// Obey takes one of the coordinator's steps with the member. For the four that are reported on, a
+// Report follows. A draft's transaction must be in the Ledger.
+func (c *Channel) Obey(o *letters.Order) {
+	if o.Step == letters.Call && c.Waiting() {
+		s := newHubSplice(c)
+		c.splice = s
+		s.join(o.Roll, o.FeeRate)
+		s.callAgain()
+		s.step(o)
+		return
+	}
+	if s := as[*hubSplice](c); s != nil && s.Roll == o.Roll && c.Stage == active {
+		s.obey(o)
+	} else if o.Step <= letters.Ask {
+		c.raise((*Report)(Refusal(o, c.Alias, "it has left the settlement, or is offline")))
+	}
+}
+
+// Refusal is the report of a channel that cannot start on an order.
+func Refusal(o *letters.Order, alias ln.ShortID, reason string) *letters.Report {
+	return &letters.Report{Step: o.Step, Roll: o.Roll, Channel: alias, TxID: o.TxID, Refusal: reason, Offline: true}
+}
+
+func (s *hubSplice) obey(o *letters.Order) {
+	c := s.c
+	s.keepAlive()
+	switch o.Step {
+	case letters.Call, letters.Draft, letters.Commit, letters.Ask:
+		s.step(o)
+	case letters.Abort:
+		const why = "the settlement is changing its transaction"
+		s.Step = 0
+		s.abortAttempt(why)
+		s.abortUnasked(func(k *settlementCandidate) bool { return k.OutPoint.Hash == o.TxID }, why)
+	case letters.Sent:
+		s.release()
+		s.raw = nil
+		if c.Online() {
+			c.send(&lnwire.CandidateSent{On: c.on(), TxID: o.TxID})
+		}
+	case letters.End:
+		s.Step = 0
+		s.leave(o.Reason)
+		if o.Missed {
+			s.Place, c.Missed = dropped, missed{Count: c.Missed.Count + 1, Since: cmp.Or(c.Missed.Since, c.env.Now)}
+			if !s.absent && c.Online() {
+				c.memberHeard() // it came as its time ran out
+			}
+		}
+	}
+}
+
+// step takes on an order that is reported on. Advance carries it out, now or once the member is back.
+func (s *hubSplice) step(o *letters.Order) {
+	c := s.c
+	switch {
+	case c.Closing.Wanted:
+		c.raise((*Report)(Refusal(o, c.Alias, "it is closing")))
+		return
+	case o.Step == letters.Draft:
+		s.Draft, s.raw, s.draft, s.tries = o.TxID, o.Tx, draftDue, 0
+	case o.Step != letters.Call && (s.Step != o.Step-1 || s.Draft != o.TxID):
+		c.raise((*Report)(Refusal(o, c.Alias, "it lost its place in the round")))
+		return
+	}
+	s.Step, s.Place, s.Until = o.Step, held, time.Time{}
+	if o.Wait > 0 {
+		s.Until = c.env.Now.Add(o.Wait)
+	}
+	s.noteLeftOut("")
+	wasAbsent := s.absent
+	s.absent = false
+	switch {
+	case !c.Online():
+		s.lapsed = true
+		s.reportAbsent(peerOffline)
+	case wasAbsent:
+		s.reportAbsent(peerSilent)
+	case o.Step == letters.Call && s.Phase == agreed:
+		s.report(&letters.Report{Part: s.layout()})
+	}
+}
+
+// report tells the coordinator about the step that it last ordered, if it is counting on us.
+func (s *hubSplice) report(r *letters.Report) {
+	if s.Step == 0 {
+		return
+	}
+	r.Step, r.Roll, r.Channel, r.TxID = s.Step, s.Roll, s.c.Alias, s.Draft
+	s.c.raise((*Report)(r))
+	s.answerDue = time.Time{}
+	if r.Refusal != "" || r.Witnesses != nil {
+		s.Step = 0
+	}
+}
+
+func (s *hubSplice) refuse(reason string, offline bool) {
+	s.report(&letters.Report{Refusal: cmp.Or(reason, "it left"), Offline: offline})
+}
+
+// callAgain starts the part afresh, with the requests as they are now.
+func (s *hubSplice) callAgain() {
+	c := s.c
+	s.Phase, s.Planned, s.Member, s.Own, s.draft = planning, funding{}, splice.Share{}, splice.Share{}, draftDue
+	s.Request, s.PeerRequest = 0, 0
+	if r := c.Request.settling(); r != nil {
+		s.Request = r.ID
+	}
+	if r := c.PeerRequest; r != nil {
+		s.PeerRequest = r.ID
+	}
+	if s.Request == 0 && s.PeerRequest == 0 {
+		s.leave(requestCancelled)
+	}
+}
+
+// callRoll sends the roll call, once the wallet has given us coins.
+func (s *hubSplice) callRoll() {
+	// The member pays for moving the channel, unless only the hub wants it moved.
+	r, common := s.request(), ln.Weight(0)
+	if r != nil && s.PeerRequest == 0 {
+		common = splice.ChannelWeight
+	}
+	err := s.plan(r, common)
+	switch {
+	case err == nil:
+		s.Phase = called
+		s.ask(&lnwire.RollCall{On: s.c.on(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey})
+	case errors.Is(err, errWaiting):
+	case r == nil || s.PeerRequest == 0:
+		s.leave(err.Error())
+	default: // the hub's own wish must not cost the member its place
+		s.Request, s.Planned.Stake = 0, stake{}
+		s.callRoll()
+	}
+}
+
+func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
+	s.keepAlive()
+	if s.Phase != called {
+		return
+	}
+	if err := s.takeAnswer(m); err != nil {
+		s.leave(answerRefused + err.Error())
+		return
+	}
+	s.Phase, s.draft = agreed, draftOut // no draft so far holds this answer
+	s.fixCapacity()
+	s.report(&letters.Report{Part: s.layout()})
+}
+
+func (s *hubSplice) takeAnswer(m *lnwire.RollAnswer) (err error) {
+	c, share, common := s.c, splice.Share{Delta: m.Delta, Outputs: m.Outputs}, splice.ChannelWeight
+	for _, in := range m.Inputs {
+		share.Coins = append(share.Coins, wallet.Coin{OutPoint: in.OutPoint, Amount: in.Amount, Key: in.Key})
+	}
+	if s.PeerRequest == 0 {
+		common = 0
+	}
+	share.Fee, err = splice.CheckShare(share, s.Rate, common)
+	if err != nil {
+		return err
+	}
+	for _, in := range m.Inputs {
+		if !c.verify(in.Key, splice.ProofHash(c.ID, s.Roll, in.OutPoint), in.Proof) {
+			return errors.New("a coin has no proof of ownership")
+		}
+	}
+	if !curve.Valid(m.FundingKey) {
+		return errors.New("the funding key is not on the curve")
+	}
+	s.Member, s.Planned.RemoteKey, s.Planned.Stake.RemoteDelta = share, m.FundingKey, m.Delta
+	// The member's reserve is checked once the channel has drained, when both see the same balance.
+	if c.commits.Folded().Theirs+m.Delta.Msat()+c.room(c.commits.Rate()).InFlight < 0 || m.Delta > ln.MaxMoney-c.Funding.Capacity {
+		return errors.New("it takes out more than it has")
+	}
+	return c.env.Accept.checkSize(c.Funding.Capacity+s.Planned.Stake.LocalDelta+m.Delta, m.Delta)
+}
+
+// receiveTxSignatures records that the candidate can now confirm, and passes the channel's witnesses to
+// the coordinator. They leave the hub only inside a complete transaction.
+func (s *hubSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
+	c, k := s.c, s.find(m.TxID)
+	if !c.isHub() || !s.inputsSignable(k) || k.Phase != asked {
+		return nil
+	}
+	c.memberHeard()
+	at, _ := s.layout().Locate(c.env.Ledger.Tx(m.TxID))
+	if err := s.verifyShared(m, at.Input); err != nil {
+		return err
+	}
+	if len(m.Witnesses) != len(s.Member.Coins) {
+		return fmt.Errorf("%d witnesses for %d inputs", len(m.Witnesses), len(s.Member.Coins))
+	}
+	for i, coin := range s.Member.Coins {
+		hash := c.env.Ledger.Hasher(m.TxID).SigHash(at.Coins[i], commit.KeyScriptCode(coin.Key), coin.Amount)
+		sig, ok := keySignature(m.Witnesses[i])
+		if !ok || !c.verify(coin.Key, hash, sig) {
+			return fmt.Errorf("witness %d does not spend its coin with SIGHASH_ALL", i)
+		}
+		m.Witnesses[i] = commit.KeyWitness(coin.Key, sig)
+	}
+	ours := s.signInputs(m.TxID, at.Input, at.Coins[len(s.Member.Coins):], s.Own.Coins)
+	k.Phase = memberSigned
+	if s.Step == letters.Ask && s.Draft == m.TxID {
+		shared := commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
+		s.report(&letters.Report{Witnesses: slices.Concat([]wire.TxWitness{shared}, m.Witnesses, ours.Witnesses)})
+	}
+	return nil
+}
+
+// keySignature takes the SIGHASH_ALL signature out of a P2WPKH witness.
+func keySignature(w wire.TxWitness) (curve.Signature, bool) {
+	if len(w) != 2 || len(w[0]) == 0 || w[0][len(w[0])-1] != byte(txscript.SigHashAll) {
+		return curve.Signature{}, false
+	}
+	sig, err := curve.ParseDER(w[0][:len(w[0])-1])
+	return sig, err == nil
+}

@@ -1,0 +1,109 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// initiatorWeight is what the side that starts a standard splice pays for besides its own share.
+const initiatorWeight = commit.TxBaseWeight + splice.ChannelWeight
+
+// negotiation is the making of one standard candidate, from splice_init or tx_init_rbf until we sign.
+type negotiation struct {
+	c         *Channel
+	initiator bool
+	rate      ln.FeeRate
+	lockTime  uint32
+	// share is what we bring, to carry out request.
+	share   splice.Share
+	request uint64
+	// funding is the new one, once both sides have spoken.
+	funding funding
+	// builder is nil until the initiator has its answer.
+	builder *splice.Builder
+}
+
+// contribute puts in our request, which may be nil, if we can afford it.
+func (n *negotiation) contribute(r *request, common ln.Weight) error {
+	c := n.c
+	share, err := r.share(n.rate, common)
+	if err != nil {
+		return err
+	}
+	if err := c.checkOwnDelta(share.Delta, c.commits.Newest(), false); err != nil {
+		if r != nil && c.couldAfford(r.Amount, share.Fee, false) == nil {
+			return fmt.Errorf("%w for the payments in flight: %w", errPassing, err)
+		}
+		return err
+	}
+	n.share = share
+	if r != nil {
+		n.request = r.ID
+	}
+	return nil
+}
+
+// begin opens a standard splice, or a replacement within it. That keeps the first candidate's keys.
+func (n *negotiation) begin() {
+	s := as[*standardSplice](n.c)
+	if last := s.last(); last != nil {
+		n.funding = funding{Funding: commitments.Funding{KeyIndex: last.KeyIndex, LocalKey: last.LocalKey, RemoteKey: last.RemoteKey}, Since: last.Since}
+	} else {
+		n.funding, s = n.c.newFunding(), newStandardSplice(n.c)
+	}
+	s.negotiation, n.c.splice = n, s
+}
+
+func (n *negotiation) propose() {
+	if c := n.c; c.splice.candidateCount() > 0 {
+		c.send(&lnwire.TxInitRBF{On: c.on(), LockTime: n.lockTime, FeeRate: n.rate, Contribution: new(n.share.Delta)})
+	} else {
+		c.send(&lnwire.SpliceInit{On: c.on(), Contribution: n.share.Delta, FeeRate: n.rate, LockTime: n.lockTime, FundingKey: n.funding.LocalKey})
+	}
+}
+
+// build takes the peer's contribution, and queues our inputs and outputs. A replacement has no key.
+func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
+	c, f := n.c, &n.funding
+	if key != nil {
+		if !curve.Valid(*key) {
+			return errors.New("the funding key is not on the curve")
+		}
+		f.RemoteKey = *key
+	}
+	f.Stake, f.Capacity = c.standardStake(n.share.Delta, delta), c.Funding.Capacity+n.share.Delta+delta
+	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
+		return err
+	}
+	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.output())
+	if n.initiator {
+		n.builder.AddShared()
+	}
+	for _, coin := range n.share.Coins {
+		if err := n.builder.AddInput(c.Purse.Parents[slices.Index(c.Purse.Coins, coin)], coin.OutPoint.Index); err != nil {
+			return err
+		}
+	}
+	if n.initiator {
+		n.builder.AddOutput(f.output())
+	}
+	for _, out := range n.share.Outputs {
+		n.builder.AddOutput(out)
+	}
+	return nil
+}
+
+func (n *negotiation) takeTurn() {
+	if m := n.builder.Turn(); m != nil {
+		n.c.send(m)
+	}
+}

@@ -1,0 +1,327 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// negotiator speaks BOLT 2's stfu, splice_init, tx_init_rbf and tx_abort on one connection. Those can come
+// whatever splice is open, and only a proposal that both sides take up makes a standardSplice.
+type negotiator struct {
+	c *Channel
+	// abortSent means that splice messages are stale until the peer echoes tx_abort.
+	abortSent bool
+	// nextEcho stops two nodes from echoing a stray tx_abort for ever. It counts pauses, since each can leave one.
+	nextEcho int
+}
+
+// obstacle says why no standard splice, or replacement, can be negotiated now.
+func (g *negotiator) obstacle(replace bool) error {
+	c := g.c
+	switch open := c.splice.candidateCount(); {
+	case c.Closing.Wanted && (!replace || c.session.close.shutdown.has(byPeer)):
+		return errors.New("the channel is closing")
+	case c.part() != nil:
+		return errors.New("the channel is in a settlement")
+	case replace != (open > 0):
+		return errors.New("a splice needs no other to be open, and a replacement needs one")
+	case c.splice.locks() != (lock{}) || as[*standardSplice](c).unfinished() != nil:
+		return errors.New("the open splice is being signed or locked")
+	case open >= maxCandidates:
+		return errors.New("too many replacements are open")
+	}
+	if k, _ := c.likeliest(); replace && c.env.fate(k).ConfirmedAt != 0 {
+		return errors.New("the splice is in a block")
+	}
+	return nil
+}
+
+// plan returns the negotiation that we want to start, or nil. What cannot be done is failed here,
+// before anything is paused.
+func (g *negotiator) plan() *negotiation {
+	c := g.c
+	r, s := c.Request.direct(), as[*standardSplice](c)
+	var rate ln.FeeRate
+	var err error
+	switch {
+	case s.bumping() && s.unfinished() == nil:
+		rate, err = s.bump.rate, g.obstacle(true)
+		if err == nil && rate < splice.ReplacingFeeRate(s.last().Tx.FeeRate) {
+			err = errors.New("the peer has replaced the splice first")
+		}
+	case r != nil && r.Mode == op.SpliceNow && g.obstacle(false) == nil:
+		rate = max(cmp.Or(r.FeeRate, c.env.FeeRate), ln.MinFeeRate)
+	case r != nil && r.Mode == op.SpliceJoin && !r.carried():
+		g.prefetch(r)
+		return nil
+	default:
+		return nil
+	}
+	n := &negotiation{c: c, initiator: true, rate: rate, lockTime: uint32(c.env.Height)}
+	if err == nil {
+		err = n.contribute(r, initiatorWeight)
+	}
+	if err == nil {
+		return n
+	}
+	if errors.Is(err, errPassing) && !s.bumping() {
+		c.Request.hinder(err.Error())
+	} else if !errors.Is(err, errWaiting) {
+		g.giveUp(err.Error())
+	}
+	return nil
+}
+
+// prefetch gets coins for a request that joins the peer's splice, since the peer will not wait for our
+// wallet. It leaves room for a higher rate.
+func (g *negotiator) prefetch(r *request) {
+	_, err := r.share(2*g.c.env.FeeRate, 0)
+	if errors.Is(err, errNoCoins) {
+		g.giveUp(err.Error())
+	} else if errors.Is(err, errPassing) {
+		r.hinder(err.Error())
+	}
+}
+
+// giveUp fails the bump that we were trying, or else the request.
+func (g *negotiator) giveUp(reason string) {
+	if s := as[*standardSplice](g.c); s.bumping() {
+		s.endBump(op.Errorf(op.Rejected, "the splice was not replaced: %s", reason))
+	} else if r := g.c.Request.direct(); r != nil && !r.carried() {
+		r.finish(op.SpliceFailed, reason)
+	}
+}
+
+// busy reports whether the pause is in use.
+func (g *negotiator) busy() bool {
+	return g.c.part().attempting() || as[*standardSplice](g.c).negotiating()
+}
+
+// advance asks for quiet when we have something to negotiate, and speaks once it has it.
+func (g *negotiator) advance() (wake time.Time) {
+	c := g.c
+	if g.busy() {
+		return wake
+	}
+	if !c.pause.Paused() && !g.abortSent && g.plan() != nil {
+		if at := c.pause.RestsUntil(); c.env.Now.Before(at) {
+			return at
+		}
+		g.askForQuiet()
+	}
+	g.sendStfu()
+	if !c.pause.Initiator() || !c.pause.Quiescent() || !c.commits.Settled() || as[*standardSplice](c).unfinished() != nil {
+		return wake
+	}
+	if n := g.plan(); n != nil {
+		n.begin()
+		n.propose()
+	} else {
+		g.abort("the splice is no longer wanted")
+	}
+	return wake
+}
+
+func (g *negotiator) askForQuiet() {
+	c := g.c
+	var tries *int
+	if s := as[*standardSplice](c); s.bumping() {
+		tries = &s.bump.tries
+	} else {
+		tries = &c.Request.Tries
+	}
+	*tries++
+	if *tries > maxTries {
+		g.giveUp(fmt.Sprintf("the peer did not finish in %d pauses of under 2 s", maxTries))
+		return
+	}
+	c.pause.Ask(c.env.clock())
+}
+
+// sendStfu goes quiet as BOLT 2 does: only once our updates are in both commitments. We must also have
+// signed for the peer's, or Core Lightning hangs up.
+func (g *negotiator) sendStfu() {
+	if c := g.c; c.pause.Paused() && !c.pause.Quiet() && c.commits.OwnCommitted() {
+		c.pause.GoQuiet(c.env.clock())
+		c.send(&lnwire.Stfu{On: c.on(), Initiator: c.pause.Initiator()})
+	}
+}
+
+func orZero(amount *ln.Sat) ln.Sat { return *cmp.Or(amount, new(ln.Sat)) }
+
+// receive handles quiescence and the messages of a standard splice up to tx_complete.
+func (g *negotiator) receive(m lnwire.Message) error {
+	c := g.c
+	switch m := m.(type) {
+	case *lnwire.Stfu:
+		c.part().abortAttempt("the peer wants a standard splice")
+		return c.pause.ReceiveStfu(m.Initiator, c.Opener, c.env.clock())
+	case *lnwire.TxAbort:
+		g.receiveAbort(m)
+		return nil
+	}
+	if g.abortSent {
+		return nil
+	}
+	switch m := m.(type) {
+	case *lnwire.SpliceInit:
+		return g.receiveProposal(&negotiation{c: c, rate: m.FeeRate, lockTime: m.LockTime}, m.Contribution, &m.FundingKey)
+	case *lnwire.TxInitRBF:
+		return g.receiveProposal(&negotiation{c: c, rate: m.FeeRate, lockTime: m.LockTime}, orZero(m.Contribution), nil)
+	}
+	return g.receiveTurn(m)
+}
+
+// receiveTurn takes the answer to our proposal, or a step in building the transaction.
+func (g *negotiator) receiveTurn(m lnwire.Message) error {
+	s := as[*standardSplice](g.c)
+	proposed, replacing := s.negotiating() && s.negotiation.builder == nil, s.last() != nil
+	var err error
+	switch m := m.(type) {
+	case *lnwire.SpliceAck:
+		if !proposed || replacing {
+			return errors.New("splice_ack in answer to nothing")
+		}
+		err = s.negotiation.build(m.Contribution, &m.FundingKey)
+	case *lnwire.TxAckRBF:
+		if !proposed || !replacing {
+			return errors.New("tx_ack_rbf in answer to nothing")
+		}
+		err = s.negotiation.build(orZero(m.Contribution), nil)
+	default:
+		if !s.negotiating() || proposed {
+			return fmt.Errorf("unexpected %v", m.Type())
+		}
+		err = s.negotiation.builder.Receive(m)
+	}
+	n := s.negotiation
+	if err == nil {
+		n.takeTurn()
+		if n.builder.Done() {
+			err = s.signCommitment(n)
+		}
+	}
+	if err != nil {
+		g.abort(err.Error())
+		if n.initiator { // the same would only come up again
+			g.giveUp(err.Error())
+		}
+	}
+	return nil
+}
+
+// receiveProposal answers splice_init, or tx_init_rbf if there is no key. It refuses with tx_abort
+// wherever it may, because a peer that is disconnected only tries again.
+func (g *negotiator) receiveProposal(n *negotiation, delta ln.Sat, key *curve.Point) error {
+	c := g.c
+	g.sendStfu()
+	if !c.pause.Quiescent() || c.pause.Initiator() || g.busy() || !c.commits.Settled() {
+		return errors.New("a splice was proposed on a channel that is not quiet for it")
+	}
+	err := g.consider(n, key == nil)
+	if err == nil {
+		n.begin()
+		err = n.build(delta, key)
+	}
+	switch {
+	case err != nil:
+		g.abort(err.Error())
+	case key == nil:
+		c.send(&lnwire.TxAckRBF{On: c.on(), Contribution: new(n.share.Delta)})
+	default:
+		c.send(&lnwire.SpliceAck{On: c.on(), Contribution: n.share.Delta, FundingKey: n.funding.LocalKey})
+	}
+	return nil
+}
+
+// consider decides whether to take part in the peer's proposal, and what to add to it.
+func (g *negotiator) consider(n *negotiation, replace bool) error {
+	c := g.c
+	switch err := g.obstacle(replace); {
+	case err != nil:
+		return err
+	case !replace && c.env.Accept.NoStandardSplices:
+		return errors.New("we take splices only in settlements")
+	case n.rate < ln.MinFeeRate || replace && n.rate < splice.NextFeeRate(as[*standardSplice](c).last().Tx.FeeRate):
+		return errors.New("the fee rate is too low")
+	case int64(n.lockTime) > int64(c.env.Height)+maxLockAhead:
+		return errors.New("the lock time is in the future")
+	}
+	if r := c.Request.direct(); r != nil {
+		// What we put in an earlier candidate is carried over, or the replacement is refused.
+		err := n.contribute(r, 0)
+		if err != nil && r.carried() {
+			return fmt.Errorf("our contribution cannot follow: %w", err)
+		}
+	}
+	return nil
+}
+
+// abort ends the pause at once: whatever we send next reaches the peer after the tx_abort.
+func (g *negotiator) abort(reason string) {
+	g.sendAbort(reason)
+	g.c.resume()
+}
+
+func (g *negotiator) sendAbort(reason string) {
+	g.c.send(&lnwire.TxAbort{On: g.c.on(), Data: []byte(reason)})
+	g.abortSent = true
+}
+
+func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
+	if g.abortSent {
+		g.abortSent = false
+		return
+	}
+	c := g.c
+	s := as[*standardSplice](c)
+	k := s.unfinished()
+	if c.part().attempting() || k == nil && !c.pause.PeerQuiet() {
+		// Nothing is open, so this is a repeat or comes from a peer that is ahead of us in giving up.
+		if c.pause.Begun() >= g.nextEcho {
+			g.nextEcho = c.pause.Begun() + 1
+			c.send(&lnwire.TxAbort{On: c.on()})
+		}
+		return
+	}
+	refused := s.negotiating() && s.negotiation.initiator
+	c.send(&lnwire.TxAbort{On: c.on()})
+	// Once our input signatures are out, the peer can publish whatever it says here.
+	if k != nil && k.Phase == inputsUnsigned {
+		s.dropUnsigned(k)
+	}
+	c.resume()
+	if reason := "the peer aborted: " + peerText(m.Data); refused && string(m.Data) != outOfTime {
+		g.giveUp(reason)
+	} else {
+		c.Request.requeue(reason)
+	}
+}
+
+// reestablish carries on with the signing that a disconnection cut, as next_funding directs.
+func (g *negotiator) reestablish(m *lnwire.ChannelReestablish) {
+	c := g.c
+	s := as[*standardSplice](c)
+	if s.unfinished() != nil {
+		// No update may come between the two sides' signatures. The peer, though, may have finished.
+		c.pause.GoQuiet(c.env.clock())
+	}
+	if m.NextFunding == nil {
+		return
+	}
+	switch resent := s != nil && s.resend(m); {
+	case resent:
+	case m.NextFunding.TxID != c.Funding.OutPoint.Hash:
+		g.sendAbort("we have no such transaction")
+	case c.Funding.Signatures != nil:
+		c.send(c.Funding.Signatures)
+	}
+}

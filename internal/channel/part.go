@@ -1,0 +1,334 @@
+package channel
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// answerRefused begins the reason of a hub that will not take a member's part as it is.
+const answerRefused = "its answer was refused: "
+
+// part is the channel's place in one settlement, from the roll call until none of its candidates is
+// left. It reserves our coins and the balance that we take out. It is what a memberSplice and a hubSplice
+// have in common.
+type part struct {
+	rivals[*settlementCandidate]
+	// Planned is what every candidate will be, but for its outpoint.
+	Planned funding
+	Roll    uint64
+	Rate    ln.FeeRate
+	// Own is what we bring, to carry out Request.
+	Own     splice.Share
+	Request uint64
+	Draft   chainhash.Hash
+
+	end partEnd
+	// attempt is the candidate that the channel is paused for. It is listed when either side first signs for it.
+	attempt *settlementCandidate
+	// expires is when the part goes, if it has no candidate by then.
+	expires time.Time
+}
+
+// partEnd is the memberSplice or hubSplice that a part belongs to.
+type partEnd interface {
+	// layout is the part as it appears in a transaction.
+	layout() *splice.Part
+	// leaving comes before the part leaves the settlement, and locked after a candidate has become the funding.
+	leaving(reason string)
+	locked()
+	// attemptSigned and attemptFailed end an attempt on the current draft.
+	attemptSigned()
+	attemptFailed(reason string, got attemptProgress)
+}
+
+// settlementPhase is how far the signing of a settlement candidate's inputs has got.
+type settlementPhase uint8
+
+const (
+	// unasked candidates may be aborted, and do not outlive the connection.
+	unasked settlementPhase = iota
+	// asked says that the hub has sent ask_signatures. A member signs at once, so it skips this.
+	asked
+	// memberSigned says that the member has signed. From then on only a lock or death removes the candidate.
+	memberSigned
+)
+
+type settlementCandidate struct {
+	candidate
+	Phase settlementPhase
+	// Dead says who has sent candidate_dead.
+	Dead sides
+
+	// attempt is the one that made it, if that was on this connection.
+	attempt uint32
+	made    time.Time
+}
+
+func (k *settlementCandidate) standing() standing {
+	return standing{binding: k.Phase != unasked, signed: k.Phase == memberSigned, dead: k.Dead.has(byUs)}
+}
+
+func (c *Channel) isHub() bool    { return c.Settles && c.env.Coordinator }
+func (c *Channel) isMember() bool { return c.Settles && !c.env.Coordinator }
+
+// cannotJoin says why the channel cannot enter a settlement, or returns "".
+func (c *Channel) cannotJoin() string {
+	switch {
+	case c.Status() != op.ChannelOpen:
+		return "it is closing"
+	case c.splice.candidateCount() > 0 || c.pause.Paused():
+		return "it has another splice open"
+	}
+	return ""
+}
+
+// join begins the part at a roll call.
+func (p *part) join(roll uint64, rate ln.FeeRate) {
+	p.Roll, p.Rate = roll, rate
+	p.keepAlive()
+}
+
+func (p *part) keepAlive() { p.expires = p.c.env.Now.Add(partTimeout) }
+
+func (p *part) holds(request uint64) bool { return p.Request == request }
+
+// request returns our request if the part is to carry it out.
+func (p *part) request() *request {
+	if r := p.c.Request.settling(); r != nil && r.ID == p.Request {
+		return r
+	}
+	return nil
+}
+
+func (p *part) layoutWith(member, hub splice.Share) *splice.Part {
+	f := p.c.Funding
+	return &splice.Part{Spends: f.OutPoint, Capacity: f.Capacity, Funding: p.Planned.output(), Member: member, Hub: hub}
+}
+
+// plan fixes our share and our new key, or returns errWaiting until the wallet has given us coins. After
+// any other error the request is left out of this settlement, and one that the wallet cannot fund has failed.
+func (p *part) plan(r *request, common ln.Weight) error {
+	c := p.c
+	share, err := r.share(p.Rate, common)
+	if err == nil {
+		remote := p.Planned.Stake.RemoteDelta
+		p.Planned.Stake = c.ownStake(share.Delta, true)
+		p.Planned.Stake.RemoteDelta = remote
+		err = c.commits.CheckStake(p.Planned.Stake)
+	}
+	switch {
+	case err == nil:
+		fresh := c.newFunding()
+		fresh.Stake, fresh.RemoteKey = p.Planned.Stake, p.Planned.RemoteKey
+		p.Planned, p.Own = fresh, share
+	case errors.Is(err, errWaiting):
+	case errors.Is(err, errNoCoins):
+		r.finish(op.SpliceFailed, err.Error())
+	default:
+		r.hinder(err.Error())
+	}
+	return err
+}
+
+// fixCapacity follows the agreement on both shares.
+func (p *part) fixCapacity() {
+	p.Planned.Capacity = p.c.Funding.Capacity + p.Planned.Stake.LocalDelta + p.Planned.Stake.RemoteDelta
+}
+
+// leave takes the channel out of the settlement's remaining rounds, and tells the peer. What is signed stays.
+func (p *part) leave(reason string) {
+	p.quit(reason)
+	if c := p.c; c.Online() {
+		c.send(&lnwire.RollEnd{On: c.on(), Settlement: p.Roll, Reason: reason})
+	}
+}
+
+func (p *part) quit(reason string) {
+	c := p.c
+	p.end.leaving(reason)
+	p.abortAttempt(reason)
+	p.abortUnasked(func(*settlementCandidate) bool { return true }, reason)
+	p.expires = time.Time{}
+	if len(p.Candidates) == 0 {
+		c.splice = noSplice{}
+		if p.Request != 0 {
+			c.Request.requeue(reason)
+		}
+	}
+}
+
+// peerLeft takes the peer's roll_end. agreed says that both shares had been fixed.
+func (p *part) peerLeft(reason string, agreed bool) {
+	p.quit(reason)
+	if !agreed || strings.HasPrefix(reason, answerRefused) {
+		p.request().hinder(reason)
+	}
+}
+
+func (p *part) expire() (wake time.Time) {
+	switch {
+	case len(p.Candidates) > 0 || p.attempting():
+	case p.c.env.Now.Before(p.expires):
+		return p.expires
+	default:
+		p.leave("its settlement went on without it")
+	}
+	return wake
+}
+
+// inputsSignable reports whether input signatures for k, which may be nil, may be made or accepted.
+func (p *part) inputsSignable(k *settlementCandidate) bool {
+	return k != nil && !k.Dead.has(byUs) && p.signable(&k.candidate)
+}
+
+func (p *part) followChain() {
+	c := p.c
+	if !p.announceLock() {
+		p.announceDeaths()
+		return
+	}
+	if winner := p.winner(); winner != nil {
+		p.abortAttempt(overtaken)
+		p.closedOn(winner.OutPoint.Hash)
+		c.answerTo(winner.ShortID)
+	}
+}
+
+func (p *part) closedOn(funding chainhash.Hash) {
+	if p.decide(funding) {
+		p.end.locked()
+	}
+}
+
+func (p *part) announceDeaths() {
+	c := p.c
+	for _, k := range p.Candidates {
+		if !k.Dead.has(byUs) && c.env.conflicted(&k.candidate) {
+			k.Dead |= byUs
+			c.commits.Waive(&k.Funding)
+			c.send(&lnwire.CandidateDead{On: c.on(), TxID: k.OutPoint.Hash})
+		}
+	}
+	p.bury()
+}
+
+func (p *part) receiveDeath(id chainhash.Hash) {
+	if k := p.find(id); k != nil && !k.Dead.has(byPeer) {
+		k.Dead |= byPeer
+		p.bury()
+	}
+}
+
+// bury drops the candidates that both sides have announced dead.
+func (p *part) bury() {
+	dead := func(k *settlementCandidate) bool { return k.Dead == byBoth }
+	if p.attempting() && dead(p.attempt) {
+		p.abortAttempt("the transaction can no longer confirm")
+	}
+	if slices.ContainsFunc(p.Candidates, dead) {
+		p.drop(dead)
+		p.c.Request.requeue("its transaction can no longer confirm")
+	}
+}
+
+// announced reports whether there is a candidate that just these sides have called dead. It takes a nil part.
+func (p *part) announced(dead sides) bool {
+	return p != nil && slices.ContainsFunc(p.Candidates, func(k *settlementCandidate) bool { return k.Dead == dead })
+}
+
+func (p *part) forgetSession() {
+	p.drop(func(k *settlementCandidate) bool { return k.Phase == unasked })
+	for _, k := range p.Candidates {
+		k.attempt = 0
+	}
+	p.expires = time.Time{}
+}
+
+func (p *part) greet(m *lnwire.ChannelReestablish) {
+	for _, k := range p.Candidates {
+		m.Candidates = append(m.Candidates, lnwire.HeldCandidate{TxID: k.OutPoint.Hash, Dead: k.Dead.has(byUs)})
+	}
+}
+
+// reconcile compares the candidates that each side holds. The hub drops one that the member never
+// signed. Any other omission can only mean that the peer has buried it.
+func (p *part) reconcile(m *lnwire.ChannelReestablish) {
+	c := p.c
+	p.drop(func(k *settlementCandidate) bool {
+		id := k.OutPoint.Hash
+		if m.FundingLocked != nil && m.FundingLocked.TxID == id {
+			return false
+		}
+		i := slices.IndexFunc(m.Candidates, func(held lnwire.HeldCandidate) bool { return held.TxID == id })
+		if i < 0 || m.Candidates[i].Dead {
+			k.Dead |= byPeer
+		}
+		if i >= 0 && k.Phase != memberSigned && !k.Dead.has(byUs) {
+			c.send(&lnwire.AskSignatures{On: c.on(), TxID: id})
+		}
+		return i < 0 && k.Phase != memberSigned
+	})
+}
+
+// role is the channel's end of settlements on one connection: a *memberSession or a *hubSession.
+//
+//sumtype:decl
+type role interface {
+	// receive takes the messages that only the other end sends.
+	receive(m lnwire.Message) error
+}
+
+// roleAs returns the channel's role if it is online in that one, or nil.
+func roleAs[R role](c *Channel) (r R) {
+	if c.Online() {
+		r, _ = c.session.role.(R)
+	}
+	return r
+}
+
+// receiveSettlement handles our extension's messages. Those that are out of date are ignored, since
+// an abort or a dismissal can always cross them.
+func (c *Channel) receiveSettlement(m lnwire.Message) error {
+	c.memberHeard()
+	p := c.part()
+	switch m := m.(type) {
+	case *lnwire.AttemptSigned:
+		if p.attempting() && p.attempt.attempt == m.Attempt {
+			return p.receiveAttemptSigned(m)
+		}
+	case *lnwire.AttemptAbort:
+		if e := roleAs[*memberSession](c); e != nil {
+			e.forgetCall(m.Attempt)
+		}
+		if p != nil {
+			p.endAttempt(m.Attempt, "the peer aborted: "+peerText(m.Reason))
+		}
+	case *lnwire.CandidateDead:
+		if p != nil {
+			p.receiveDeath(m.TxID)
+		}
+	default:
+		return c.session.role.receive(m)
+	}
+	return nil
+}
+
+// peerText makes a peer's words safe to store and show.
+func peerText[T string | []byte](text T) string {
+	const limit = 200
+	return strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return '?'
+		}
+		return r
+	}, string(text[:min(len(text), limit)]))
+}

@@ -1,0 +1,182 @@
+package channel
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// spliceRecord is the splice as the book's record holds it. Its flags could say what no spliceState can,
+// so nothing but this file reads them.
+type spliceRecord struct {
+	Candidates        []*candidateRecord `cbor:",omitzero"`
+	LockSent, LockGot chainhash.Hash     `cbor:",omitzero"`
+	Part              *partRecord        `cbor:",omitzero"`
+}
+
+type candidateRecord struct {
+	candidate
+	Signed bool
+	// Standard is nil for a candidate of a settlement, which uses the rest.
+	Standard          *standardRecord `cbor:",omitzero"`
+	Roll              uint64
+	Asked             bool
+	DeadSent, DeadGot bool `cbor:",omitzero"`
+}
+
+type standardRecord struct {
+	splice.Result
+	Coins    []wallet.Coin
+	Complete bool
+}
+
+type partRecord struct {
+	funding
+	Roll                 uint64
+	Rate                 ln.FeeRate
+	Request, PeerRequest uint64
+	Member, Hub          splice.Share
+	Planned, Agreed      bool
+	Draft                chainhash.Hash
+	Step                 letters.Step
+	Held                 bool      `cbor:",omitzero"`
+	Until                time.Time `cbor:",omitzero"`
+	Dropped              bool      `cbor:",omitzero"`
+}
+
+// bookRecord is what is stored under bookKind.
+type bookRecord struct {
+	book
+	spliceRecord
+}
+
+func (c *Channel) bookRecord() *bookRecord {
+	r := &bookRecord{book: c.book}
+	c.splice.record(&r.spliceRecord)
+	return r
+}
+
+// channel is the reverse of bookRecord.
+func (r *bookRecord) channel(env *Env) *Channel {
+	c := &Channel{book: r.book, env: env}
+	c.splice = r.splice(c)
+	if c.Request != nil {
+		c.Request.c = c
+	}
+	return c
+}
+
+func (r *spliceRecord) splice(c *Channel) spliceState {
+	switch {
+	case r.Part != nil && c.env.Coordinator:
+		return r.hub(c)
+	case r.Part != nil:
+		return r.member(c)
+	case len(r.Candidates) > 0:
+		return r.standard(c)
+	}
+	return noSplice{}
+}
+
+func (s *standardSplice) record(r *spliceRecord) {
+	r.LockSent, r.LockGot = s.Lock.Sent, s.Lock.Got
+	for _, k := range s.Candidates {
+		r.Candidates = append(r.Candidates, &candidateRecord{
+			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
+			Standard: &standardRecord{Result: k.Tx, Coins: k.Coins, Complete: k.Phase == inputsComplete},
+		})
+	}
+}
+
+func (r *spliceRecord) standard(c *Channel) *standardSplice {
+	s := newStandardSplice(c)
+	s.Lock = lock{Sent: r.LockSent, Got: r.LockGot}
+	for _, stored := range r.Candidates {
+		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
+		if stored.Standard.Complete {
+			k.Phase = inputsComplete
+		} else if stored.Signed {
+			k.Phase = inputsSigned
+		}
+		s.Candidates = append(s.Candidates, k)
+	}
+	return s
+}
+
+func (r *spliceRecord) putPart(p *part) {
+	r.LockSent, r.LockGot = p.Lock.Sent, p.Lock.Got
+	r.Part = &partRecord{funding: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft}
+	for _, k := range p.Candidates {
+		r.Candidates = append(r.Candidates, &candidateRecord{
+			candidate: k.candidate, Roll: p.Roll, Asked: k.Phase == asked, Signed: k.Phase == memberSigned,
+			DeadSent: k.Dead.has(byUs), DeadGot: k.Dead.has(byPeer),
+		})
+	}
+}
+
+func (r *spliceRecord) getPart(p *part) {
+	p.Lock = lock{Sent: r.LockSent, Got: r.LockGot}
+	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.funding, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
+	for _, stored := range r.Candidates {
+		k := &settlementCandidate{candidate: stored.candidate}
+		if stored.Signed {
+			k.Phase = memberSigned
+		} else if stored.Asked {
+			k.Phase = asked
+		}
+		if stored.DeadSent {
+			k.Dead |= byUs
+		}
+		if stored.DeadGot {
+			k.Dead |= byPeer
+		}
+		p.Candidates = append(p.Candidates, k)
+	}
+}
+
+func (s *memberSplice) record(r *spliceRecord) {
+	r.putPart(&s.part)
+	r.Part.Member, r.Part.Planned, r.Part.Agreed = s.Own, s.Phase == answered, s.Phase == answered
+}
+
+func (r *spliceRecord) member(c *Channel) *memberSplice {
+	s := newMemberSplice(c)
+	r.getPart(&s.part)
+	s.Own = r.Part.Member
+	if r.Part.Agreed {
+		s.Phase = answered
+	}
+	return s
+}
+
+func (s *hubSplice) record(r *spliceRecord) {
+	r.putPart(&s.part)
+	p := r.Part
+	p.Hub, p.Member, p.PeerRequest, p.Step, p.Until = s.Own, s.Member, s.PeerRequest, s.Step, s.Until
+	p.Planned, p.Agreed, p.Held, p.Dropped = s.Phase != planning, s.Phase == agreed, s.Place == held, s.Place == dropped
+	for _, k := range r.Candidates {
+		k.Asked = k.Asked || k.Signed
+	}
+}
+
+func (r *spliceRecord) hub(c *Channel) *hubSplice {
+	s, p := newHubSplice(c), r.Part
+	r.getPart(&s.part)
+	s.Own, s.Member, s.PeerRequest, s.Step, s.Until = p.Hub, p.Member, p.PeerRequest, p.Step, p.Until
+	if p.Agreed {
+		s.Phase = agreed
+	} else if p.Planned {
+		s.Phase = called
+	}
+	if p.Held {
+		s.Place = held
+	} else if p.Dropped {
+		s.Place = dropped
+	}
+	return s
+}
