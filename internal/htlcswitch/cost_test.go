@@ -93,7 +93,7 @@ func loneForward(tb testing.TB) (forward, peel func(), in, out *costShard) {
 
 func TestWhatAForwardCostsBetweenShards(t *testing.T) {
 	forward, peel, in, out := loneForward(t)
-	// Two letters, their packets and the preimage. The race detector makes pools lose some of what they hold.
+	// Two letters, their packets and the preimage. The rest is slack for the rounding of two averages.
 	require.LessOrEqual(t, testing.AllocsPerRun(100, forward)-testing.AllocsPerRun(100, peel), 7.0)
 	require.Equal(t, 101, in.settled)
 	require.Less(t, (in.stored+out.stored)/in.settled, 170)

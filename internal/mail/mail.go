@@ -7,6 +7,7 @@
 package mail
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -118,7 +119,7 @@ func (b *Box) touch(peer group.Index) *link {
 // Send stores a letter with this Step's record. body is a registered pointer, and is encoded at
 // once. Send never refuses: a caller that takes on new work checks Backlog first.
 func (b *Box) Send(to group.Index, body any) {
-	letter := codec.Pack(body)
+	letter := b.pack(body)
 	b.add(to, letter, letter)
 }
 
@@ -127,7 +128,14 @@ func (b *Box) Send(to group.Index, body any) {
 func (b *Box) SendDerived(to group.Index, body any, stub codec.Flat) {
 	start := len(b.stubs)
 	b.stubs = append(b.stubs, b.record.Pack(stub)...)
-	b.add(to, codec.Pack(body), b.stubs[start:])
+	b.add(to, b.pack(body), b.stubs[start:])
+}
+
+func (b *Box) pack(body any) []byte {
+	if flat, ok := body.(codec.Flat); ok {
+		return bytes.Clone(b.record.Pack(flat))
+	}
+	return codec.Pack(body)
 }
 
 func (b *Box) add(to group.Index, letter, stored []byte) {
