@@ -61,19 +61,20 @@ func oversized(heap Heap, percent int) bool {
 func percent(bytes, live int64) int { return int(max(100, 100*bytes/max(live, leastLive))) }
 
 // Heap is in bytes. Live is what the last collection kept, and InUse adds all that was allocated since.
-// Allocated counts from the start of the process. Held is InUse and what is free but still resident.
-type Heap struct{ InUse, Live, Allocated, Held int64 }
+// Allocated and Allocations count from the start of the process. Held is InUse and what is free but still resident.
+type Heap struct{ InUse, Live, Allocated, Allocations, Held int64 }
 
 // Read measures this process's heap.
 func Read() Heap {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/tiny/allocs:objects"},
 	}
 	metrics.Read(samples)
-	bytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	inUse := bytes(0) + bytes(1)
-	return Heap{InUse: inUse, Live: bytes(2), Allocated: bytes(3), Held: inUse + bytes(4)}
+	sample := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	inUse := sample(0) + sample(1)
+	return Heap{InUse: inUse, Live: sample(2), Allocated: sample(3), Allocations: sample(5) + sample(6), Held: inUse + sample(4)}
 }
 
 // ForHub is the most headroom of a hub's process that has that many threads.

@@ -43,6 +43,9 @@ func (h *Host) flushLog() {
 	})
 }
 
+// Logged counts the bytes of records that this machine has logged since it started.
+func (h *Host) Logged() int64 { return h.log.Logged() }
+
 func (h *Host) runJobs() {
 	h.until(h.jobs.ready, func() error {
 		for _, job := range h.jobs.take(nil) {

@@ -33,6 +33,7 @@ type Log struct {
 	shortBy int64
 	oldest  uint64
 	current atomic.Uint64
+	logged  atomic.Int64
 
 	mu      sync.Mutex
 	waiting batch
@@ -283,6 +284,7 @@ func (l *Log) Flush() error {
 func (l *Log) write(frame []byte) error {
 	sealFrame(frame, l.current.Load(), l.offset)
 	l.offset += int64(len(frame))
+	l.logged.Add(int64(len(frame)))
 	if err := writeAndSync(l.file, frame); err != nil || !l.everyFlush {
 		return err
 	}
@@ -299,6 +301,9 @@ func (l *Log) Shorten(bytes int64) { l.shortBy = bytes }
 
 // Segment returns the number of the segment that is being written.
 func (l *Log) Segment() uint64 { return l.current.Load() }
+
+// Logged counts the bytes of records that have been written since Open, with their framing.
+func (l *Log) Logged() int64 { return l.logged.Load() }
 
 // DropBefore deletes the segments below a number that Segment returned.
 func (l *Log) DropBefore(number uint64) error {

@@ -197,6 +197,7 @@ func TestUsageCoversTheMeasuredIntervalOnly(t *testing.T) {
 	s.plan.Warmup = sec(9.5)
 	for second := range 120 {
 		s.run.Usage = append(s.run.Usage, record.Usage{CPU: time.Duration(second) * time.Millisecond, DiskBytes: int64(second) * 100})
+		s.run.Usage[second].Counters = record.Counters{}.Plus(int64(second), record.Counters{Logged: 300, Allocations: 10, Allocated: 1000})
 	}
 	s.pay(5, 5.1)
 	s.pay(50, 50.1)
@@ -204,6 +205,9 @@ func TestUsageCoversTheMeasuredIntervalOnly(t *testing.T) {
 	r, _ := s.judge()
 	require.InDelta(t, 90_500, r.HubCPUPerPayment, 0.01)
 	require.InDelta(t, 9050, r.HubBytesPerPayment, 0.01)
+	require.InDelta(t, 3*9050, r.HubRecordBytes*float64(max(1, r.Replicas)), 0.01)
+	require.InDelta(t, 905, r.HubAllocations, 0.01)
+	require.InDelta(t, 90500, r.HubAllocatedBytes, 0.01)
 	require.Equal(t, Second{T: 50, Payments: 1, HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
 	require.Equal(t, 2, r.Connections)
 }

@@ -53,6 +53,9 @@ type Result struct {
 	HubWaitSeconds      float64 `json:"hub_cpu_wait_s"`
 	HubCPUPerPayment    float64 `json:"hub_cpu_us_per_payment"`
 	HubBytesPerPayment  float64 `json:"hub_disk_bytes_per_payment"`
+	HubRecordBytes      float64 `json:"hub_record_bytes_per_payment"`
+	HubAllocations      float64 `json:"hub_allocations_per_payment"`
+	HubAllocatedBytes   float64 `json:"hub_allocated_bytes_per_payment"`
 	HubPeakRSS          int64   `json:"hub_peak_rss_bytes"`
 	HubForwardingIncome int64   `json:"hub_forwarding_fees_msat"`
 	PeerCPUPerPayment   float64 `json:"peer_cpu_us_per_payment"`
@@ -199,7 +202,7 @@ func (a *auditor) measureUsage() {
 	r.Scrapes, r.Events, r.Wakes = a.run.Scrapes, a.run.Events, a.run.Wakes
 	r.LoneRSS = sizes(a.run.Lone, func(m record.Memory) int64 { return m.RSS })
 	r.LonePrivate = sizes(a.run.Lone, func(m record.Memory) int64 { return m.Private })
-	var bytes, peerSeconds float64
+	var bytes, peerSeconds, logged, allocations, allocated float64
 	for i := 1; i < len(usage); i++ {
 		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes
 		wait, start := usage[i].Wait-usage[i-1].Wait, time.Duration(i-1)*time.Second
@@ -213,10 +216,16 @@ func (a *auditor) measureUsage() {
 		r.HubWaitSeconds += measured * wait.Seconds()
 		bytes += measured * float64(written)
 		peerSeconds += measured * peerCPU.Seconds()
+		counted := usage[i].Plus(-1, usage[i-1].Counters)
+		logged += measured * float64(counted.Logged)
+		allocations += measured * float64(counted.Allocations)
+		allocated += measured * float64(counted.Allocated)
 	}
 	if r.Payments > 0 {
 		r.HubCPUPerPayment, r.HubBytesPerPayment = r.HubCPUSeconds*1e6/float64(r.Payments), bytes/float64(r.Payments)
 		r.PeerCPUPerPayment = peerSeconds * 1e6 / float64(r.Payments)
+		r.HubRecordBytes = logged / float64(r.Payments*max(1, r.Replicas))
+		r.HubAllocations, r.HubAllocatedBytes = allocations/float64(r.Payments), allocated/float64(r.Payments)
 	}
 
 	type change struct {

@@ -51,6 +51,8 @@ type machine struct {
 	// past is what its earlier processes used, and now what the present one has.
 	past, now proc.Usage
 	heap      gctuner.Heap
+	// pastCounts and counts are the like of what they counted themselves.
+	pastCounts, counts record.Counters
 	// unsent is the next pulse.
 	unsent pulse
 }

@@ -144,6 +144,7 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	m.alter(func() {
 		m.child, m.started, m.paused, m.leads = nil, false, false, false
 		m.past, m.now, m.heap = m.total(), proc.Usage{}, gctuner.Heap{}
+		m.pastCounts, m.counts = m.pastCounts.Plus(1, m.counts), record.Counters{}
 	})
 	m.kill(child)
 

@@ -74,6 +74,9 @@ func (m *machine) watch(ctx context.Context, child *proc.Child) error {
 	m.alter(func() {
 		m.unsent.Add(seen.Watched)
 		m.heap, m.leads = seen.Heap, seen.Settler
+		if err == nil {
+			m.counts = record.Counters{Logged: seen.Logged, Allocations: seen.Heap.Allocations, Allocated: seen.Heap.Allocated}
+		}
 	})
 	return err
 }
@@ -98,7 +101,10 @@ func (m *machine) measure() record.Usage {
 	}
 	total := m.total()
 	m.unsent.Status.PeakRSS = total.PeakRSS
-	return record.Usage{CPU: total.CPU, Wait: total.Wait, DiskBytes: total.DiskBytes, RSS: m.now.RSS, Heap: m.heap.InUse, LiveHeap: m.heap.Live}
+	return record.Usage{
+		CPU: total.CPU, Wait: total.Wait, DiskBytes: total.DiskBytes, Counters: m.pastCounts.Plus(1, m.counts),
+		RSS: m.now.RSS, Heap: m.heap.InUse, LiveHeap: m.heap.Live,
+	}
 }
 
 func (m *machine) keepMeter(ctx context.Context) error {

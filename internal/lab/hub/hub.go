@@ -44,6 +44,8 @@ type Conditions struct {
 type Sight struct {
 	record.Watched
 	Heap gctuner.Heap
+	// Logged is the bytes of records since the process started.
+	Logged int64
 	// Settler says that it leads the control group, which drives settlements.
 	Settler bool
 }
@@ -161,7 +163,7 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 	}
 	if host := m.host.Load(); host != nil {
 		leader, ok := host.Leader(replica.GroupID{Index: group.Control})
-		sight.Settler = ok && leader == host.Self()
+		sight.Settler, sight.Logged = ok && leader == host.Self(), host.Logged()
 	}
 	return sight, nil
 }

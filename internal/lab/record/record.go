@@ -80,8 +80,17 @@ type Funds struct {
 type Usage struct {
 	CPU, Wait, PeerCPU time.Duration
 	DiskBytes          int64
+	Counters
 	// These are the hub's bytes at that moment.
 	RSS, Heap, LiveHeap int64
+}
+
+// Counters is what the hub has counted itself.
+type Counters struct{ Logged, Allocations, Allocated int64 }
+
+// Plus returns c with o added so many times.
+func (c Counters) Plus(times int64, o Counters) Counters {
+	return Counters{c.Logged + times*o.Logged, c.Allocations + times*o.Allocations, c.Allocated + times*o.Allocated}
 }
 
 // Memory is a process's resident bytes, and how many of them no other process shares.
@@ -89,12 +98,16 @@ type Memory struct{ RSS, Private int64 }
 
 // Add adds another process's figures, or another second's.
 func (u *Usage) Add(o Usage) {
-	*u = Usage{u.CPU + o.CPU, u.Wait + o.Wait, u.PeerCPU + o.PeerCPU, u.DiskBytes + o.DiskBytes, u.RSS + o.RSS, u.Heap + o.Heap, u.LiveHeap + o.LiveHeap}
+	*u = Usage{
+		u.CPU + o.CPU, u.Wait + o.Wait, u.PeerCPU + o.PeerCPU, u.DiskBytes + o.DiskBytes, u.Plus(1, o.Counters),
+		u.RSS + o.RSS, u.Heap + o.Heap, u.LiveHeap + o.LiveHeap,
+	}
 }
 
 // Since returns what was charged after an earlier reading, with the memory of now.
 func (u Usage) Since(o Usage) Usage {
 	u.Add(Usage{CPU: -o.CPU, Wait: -o.Wait, PeerCPU: -o.PeerCPU, DiskBytes: -o.DiskBytes})
+	u.Counters = u.Plus(-1, o.Counters)
 	return u
 }
 
