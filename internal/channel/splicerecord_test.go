@@ -1,0 +1,117 @@
+package channel
+
+import (
+	"encoding/base64"
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/letters"
+)
+
+// phases puts a splice in the words of testdata/format4-splices.txt.
+func phases(c *Channel) string {
+	var words []string
+	exchanged := func(k *candidate) string {
+		return map[[2]bool]string{{true, false}: "sent", {false, true}: "got", {true, true}: "exchanged"}[[2]bool{k.Sent, k.Got}]
+	}
+	switch s := c.splice.(type) {
+	case noSplice:
+		words = append(words, "none")
+	case *standardSplice:
+		words = append(words, "standard")
+		for _, k := range s.Candidates {
+			words = append(words, fmt.Sprintf("(%s %s)", exchanged(&k.candidate), []string{"unsigned", "signed", "complete"}[k.Phase]))
+		}
+	case *memberSplice:
+		words = append(words, "member", []string{"answering", "answered"}[s.Phase])
+	case *hubSplice:
+		words = append(words, "hub", []string{"planning", "called", "agreed"}[s.Phase], []string{"idle", "call", "draft", "commit", "ask"}[s.Step])
+	}
+	if p := c.part(); p != nil {
+		if p.Draft != (chainhash.Hash{}) {
+			words = append(words, "drafted")
+		}
+		for _, k := range p.Candidates {
+			death := []string{"", " dead-here", " dead-there", " dead"}[k.Dead]
+			words = append(words, fmt.Sprintf("(%s %s%s)", exchanged(&k.candidate), []string{"unasked", "asked", "signed"}[k.Phase], death))
+		}
+	}
+	if c.splice.locks().Sent != (chainhash.Hash{}) {
+		words = append(words, "lock-sent")
+	}
+	if c.splice.locks().Got != (chainhash.Hash{}) {
+		words = append(words, "lock-got")
+	}
+	return strings.Join(words, " ")
+}
+
+// meaning decodes CBOR with no struct to guide it, and leaves out the fields that are zero or empty.
+func meaning(t *testing.T, data []byte) any {
+	var prune func(v any) any
+	prune = func(v any) any {
+		switch v := v.(type) {
+		case map[any]any:
+			for key, field := range v {
+				v[key] = prune(field)
+				if f := reflect.ValueOf(v[key]); !f.IsValid() || f.IsZero() || f.Kind() == reflect.Slice && f.Len() == 0 {
+					delete(v, key)
+				}
+			}
+		case []any:
+			for i := range v {
+				v[i] = prune(v[i])
+			}
+		}
+		return v
+	}
+	var v any
+	require.NoError(t, codec.Unmarshal(data, &v))
+	return prune(v)
+}
+
+func TestFormat4SplicesOpenAtEveryPhase(t *testing.T) {
+	t.Parallel()
+	file, err := os.ReadFile("testdata/format4-splices.txt")
+	require.NoError(t, err)
+	count := 0
+	for line := range strings.Lines(string(file)) {
+		if strings.HasPrefix(line, "#") {
+			continue
+		}
+		count++
+		fields := strings.Split(strings.TrimSpace(line), " | ")
+		node, want := fields[0], fields[1]
+		t.Run(node+" "+want, func(t *testing.T) {
+			data, err := base64.StdEncoding.DecodeString(fields[2])
+			require.NoError(t, err)
+			c := codec.Stored[bookRecord](data).channel(&Env{Coordinator: node == "hub"})
+			require.Equal(t, want, phases(c))
+			require.Equal(t, meaning(t, data), meaning(t, codec.Marshal(&c.bookRecord().spliceRecord)), "nothing is lost or added")
+		})
+	}
+	require.GreaterOrEqual(t, count, 44)
+}
+
+// Format 4 has no Place and no Until, so the test above cannot show that those are kept.
+func TestEveryHubPhaseIsStored(t *testing.T) {
+	t.Parallel()
+	env := &Env{Coordinator: true}
+	for _, phase := range []hubPhase{planning, called, agreed} {
+		for _, at := range []place{released, held, dropped} {
+			c := &Channel{env: env}
+			s := newHubSplice(c)
+			s.Phase, s.Place, s.Step, s.Until = phase, at, letters.Call, time.Unix(1e9, 0).UTC()
+			c.splice = s
+			got := as[*hubSplice](codec.Stored[bookRecord](codec.Marshal(c.bookRecord())).channel(env))
+			require.Equal(t, []any{phase, at, s.Step, s.Until}, []any{got.Phase, got.Place, got.Step, got.Until})
+		}
+	}
+}
