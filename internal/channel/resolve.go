@@ -118,8 +118,7 @@ var spentReasons = map[onchain.Kind]string{
 func (c *Channel) noteProgress(s onchain.Status) {
 	cl := &c.Closing
 	before := cl.Progress
-	if cl.Progress = s; s != before {
-	}
+	cl.Progress = s
 	if !s.Settled {
 		cl.SettledAt = time.Time{}
 	} else if !before.Settled {
