@@ -31,7 +31,7 @@ An operator who goes one machine at a time anyway loses only time. `TestARunning
 
 `testdata/format4` (1.3 MB, 0.34 MB compressed) was written by c30e0fd's program. Processes were frozen to catch a commitment that was
 signed and not heard, in each direction, and an update that was not signed. The two revoked commitments came from starting earlier
-copies of the same nodes and closing by force. As a control, c30e0fd itself finishes the scene with the same assertions.
+copies of the same nodes and closing by force. As a control, c30e0fd itself finished the scene with the same balances.
 
 What we got wrong:
 
@@ -39,6 +39,9 @@ What we got wrong:
   of it on a connection that offers prepaid claims, finds that it has none, and fails it as `busy`. That is right, since it
   [could not enforce it](no-coin.md), and the payer can retry. HTLCs that it already held are not judged again. The test gives that
   phone a reserve, so that it still requires the stored commitment to be repeated and paid.
+- **That mining the open splices would prove their records.** With a channel's stored request made unreadable the test failed, but with
+  its coins or its part in the settlement made unreadable it passed: only a replacement reads those. It now bumps both once more, and
+  fails for all three.
 - **That a parked payment could be pinned.** Its hold is at most 10 minutes of real time, so a stored one has nearly always run out.
   The test requires only that both ends agree and that the balances follow.
 

@@ -80,7 +80,7 @@ func (w *midway) takeStock() {
 	// The mempool was not kept, so the nodes must broadcast what they stored.
 	for _, name := range []string{"alice", "bob", "carol"} {
 		p := w.named[name]
-		w.Broadcast(newestCandidate(p))
+		w.Broadcast(candidate(p, 2))
 		require.Len(w, w.anyHub().Channel(p.channelID).Candidates, 2)
 	}
 	w.named["dave"].LastSplice(pb.SpliceStatus_SPLICE_STATUS_QUEUED)
@@ -135,7 +135,14 @@ func (l *life) resized(p *phone, txid string, sat int64) (fee int64) {
 
 func (w *midway) finishSplices() {
 	carol, dave := w.named["carol"], w.named["dave"]
-	settlement, standard := newestCandidate(w.alice), newestCandidate(carol)
+	// A further bump needs the coins and terms that were stored.
+	id := clitest.Answer[pb.ListSettlementsResponse](w.anyHub(), "settlement", "list").Settlements[0].SettlementId
+	w.anyHub().Text("settlement", "bump", fmt.Sprint(id), "--sat-per-vbyte", "30")
+	settlement := w.waitForTransaction(3).Transactions[2].Txid
+	w.Broadcast(settlement)
+	carol.Text("splice", "bump", carol.channelID, "--sat-per-vbyte", "20")
+	standard := candidate(carol, 3)
+	w.Broadcast(standard)
 	w.Mine(chain.FinalDepth, w.machines()...)
 	w.resized(w.alice, settlement, settledIn)
 	w.resized(w.bob, settlement, -settledOut)

@@ -143,7 +143,7 @@ func (w *midway) beginSplices() {
 	carol.Text("splice", "in", carol.channelID, fmt.Sprint(standardIn, "sat"), "--mode", "now", "--fee-limit", "20000sat")
 	w.Broadcast(carol.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
 	carol.Text("splice", "bump", carol.channelID, "--sat-per-vbyte", "12")
-	w.Broadcast(newestCandidate(carol))
+	w.Broadcast(candidate(carol, 2))
 
 	dave.Text("splice", "in", dave.channelID, fmt.Sprint(queuedIn, "sat"))
 	w.requested(1)
@@ -168,10 +168,11 @@ func (l *life) settleWithBump() (txid string) {
 	return txid
 }
 
-func newestCandidate(p *phone) (txid string) {
+// candidate returns the newest of a channel that must have n.
+func candidate(p *phone, n int) (txid string) {
 	candidates := p.Channel(p.channelID).Candidates
-	require.Len(p, candidates, 2)
-	txid, _, _ = strings.Cut(candidates[1].FundingOutpoint, ":")
+	require.Len(p, candidates, n)
+	txid, _, _ = strings.Cut(candidates[n-1].FundingOutpoint, ":")
 	return txid
 }
 
