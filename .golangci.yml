@@ -9,6 +9,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - exhaustive
     - gochecksumtype
     - misspell
     - nilerr
@@ -16,6 +17,9 @@ linters:
     - unconvert
     - wastedassign
   settings:
+    exhaustive:
+      # Most switches on a constant pick out a few values. Those that must know them all say so.
+      explicit-exhaustive: true
     gochecksumtype:
       default-signifies-exhaustive: false
     depguard:

@@ -44,7 +44,7 @@ func (p *part) obstacle() string {
 
 func (p *part) startAttempt(number uint32) {
 	c := p.c
-	at, _ := p.end.layout().Locate(c.env.Ledger.Tx(p.Draft)) // the member checked it, and the hub built it
+	at, _ := p.end.layout().Locate(c.env.Txs.Tx(p.Draft)) // the member checked it, and the hub built it
 	p.attempt = &settlementCandidate{candidate: candidate{funding: p.Planned, Request: p.Request, Fee: p.Own.Fee}, attempt: number}
 	p.attempt.OutPoint = wire.OutPoint{Hash: p.Draft, Index: at.Output}
 	c.pause.GoQuiet(c.env.clock())

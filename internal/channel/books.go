@@ -10,7 +10,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// loss describes an HTLC that ended on this channel otherwise than the router was told.
+// loss describes an HTLC that ended on this channel otherwise than the switch was told.
 func (c *Channel) loss(h *commitments.HTLC) *op.Loss {
 	l := &op.Loss{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.Amount, At: c.env.Now}
 	if !h.Incoming {
@@ -19,7 +19,7 @@ func (c *Channel) loss(h *commitments.HTLC) *op.Loss {
 	return l
 }
 
-// settleRisk takes the router's word on an incoming HTLC. lost says that it brought a preimage too late.
+// settleRisk takes the switch's word on an incoming HTLC. lost says that it brought a preimage too late.
 func (c *Channel) settleRisk(id uint64, lost bool) {
 	i := slices.IndexFunc(c.Risks, func(l *op.Loss) bool { return l.HTLC == id })
 	if i < 0 {
@@ -32,7 +32,7 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 }
 
-// lapse takes back what the books and the router were told of an incoming HTLC that a close has lost.
+// lapse takes back what the books and the switch were told of an incoming HTLC that a close has lost.
 func (c *Channel) lapse(h *commitments.HTLC) {
 	if h.Preimage != nil { // or we had failed it before its preimage came
 		h.Preimage = nil

@@ -179,7 +179,7 @@ func (r *rivals[K]) signable(k *candidate) bool {
 // signInputs signs the channel's funding, at input shared of the transaction, and our coins.
 func (r *rivals[K]) signInputs(id chainhash.Hash, shared int, inputs []int, coins []wallet.Coin) *lnwire.TxSignatures {
 	c := r.c
-	hasher := c.env.Ledger.Hasher(id)
+	hasher := c.env.Txs.Hasher(id)
 	sig := c.sign(c.fundingKey(c.Funding), c.Funding.spendHash(hasher, shared))
 	m := &lnwire.TxSignatures{On: c.on(), TxID: id, SharedSignature: &sig}
 	for i, coin := range coins {
@@ -191,13 +191,13 @@ func (r *rivals[K]) signInputs(id chainhash.Hash, shared int, inputs []int, coin
 // verifyShared checks the peer's signature for spending the channel's funding.
 func (r *rivals[K]) verifyShared(m *lnwire.TxSignatures, input int) error {
 	c := r.c
-	if m.SharedSignature == nil || !c.verify(c.Funding.RemoteKey, c.Funding.spendHash(c.env.Ledger.Hasher(m.TxID), input), *m.SharedSignature) {
+	if m.SharedSignature == nil || !c.verify(c.Funding.RemoteKey, c.Funding.spendHash(c.env.Txs.Hasher(m.TxID), input), *m.SharedSignature) {
 		return errors.New("tx_signatures has no valid signature for the channel's funding")
 	}
 	return nil
 }
 
-func (env *Env) fate(k *candidate) chain.Fate { return env.Ledger.Fate(k.OutPoint.Hash) }
+func (env *Env) fate(k *candidate) chain.Fate { return env.Txs.Fate(k.OutPoint.Hash) }
 
 // final reports whether something mined at that height is past any reorg that we allow for.
 func (env *Env) final(height int32) bool { return chain.Depth(height, env.Height) >= chain.FinalDepth }

@@ -54,7 +54,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Stage == active {
 		c.checkExpiries()
 	}
-	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.bookChanged() || c.commits.Changed()
+	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.slowChanged() || c.commits.Changed()
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.

@@ -34,8 +34,8 @@ const (
 	forgotten // it never held money, and leaves no record
 )
 
-// book is the stored state that payments do not change.
-type book struct {
+// slowState is the stored state that payments do not change.
+type slowState struct {
 	Alias ln.ShortID
 	ID    ln.ChannelID
 	Peer  ln.NodeID
@@ -100,7 +100,7 @@ type session struct {
 
 // Channel is one channel. It is not safe for concurrent use.
 type Channel struct {
-	book
+	slowState
 	commits commitments.State
 	splice  spliceState
 	pause   quiesce.Quiescer
@@ -124,8 +124,8 @@ type Channel struct {
 	checking bool
 	reminder *reminder
 	unsaved  unsaved
-	// savedBook is the digest of the book that the store has.
-	savedBook uint64
+	// savedSlow is the digest of the slow state that the store has.
+	savedSlow uint64
 	events    []Event
 }
 
@@ -168,15 +168,6 @@ func (c *Channel) send(messages ...lnwire.Message) {
 	if c.session != nil {
 		c.session.conn.Out = append(c.session.conn.Out, messages...)
 	}
-}
-
-func (c *Channel) raise(event Event) { c.events = append(c.events, event) }
-
-// Events returns what the channel has raised since the last call.
-func (c *Channel) Events() []Event {
-	events := c.events
-	c.events = nil
-	return events
 }
 
 // Online reports whether the channel is re-established on a connection.

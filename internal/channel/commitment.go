@@ -86,7 +86,8 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 	if m.FundingTxID == nil {
 		return errors.New("batched commitment_signed without funding_txid")
 	}
-	if b.sigs = append(b.sigs, got); len(b.sigs) < b.size {
+	b.sigs = append(b.sigs, got)
+	if len(b.sigs) < b.size {
 		return nil
 	}
 	c.session.batch = nil

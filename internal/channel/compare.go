@@ -30,8 +30,8 @@ func (c *Channel) compareWithStore() error {
 		frozen, closer = codec.Marshal(c.frozen), c.closer.State()
 	}
 	switch store := c.env.Store; {
-	case !bytes.Equal(store.Get(c.key(bookKind)), codec.Marshal(c.bookRecord())):
-		return errors.New(describeChange(&c.book, &loaded[0].book))
+	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(c.slowRecord())):
+		return errors.New(describeChange(&c.slowState, &loaded[0].slowState))
 	case !bytes.Equal(store.Get(c.key(frozenKind)), frozen):
 		return errors.New("its snapshot")
 	case !bytes.Equal(store.Get(c.key(closerKind)), closer):
@@ -40,7 +40,7 @@ func (c *Channel) compareWithStore() error {
 	return c.commits.Compare(&loaded[0].commits)
 }
 
-func describeChange(a, b *book) string {
+func describeChange(a, b *slowState) string {
 	memory, stored := reflect.ValueOf(*a), reflect.ValueOf(*b)
 	for field, value := range memory.Fields() {
 		if field.IsExported() && !bytes.Equal(codec.Marshal(value.Interface()), codec.Marshal(stored.FieldByIndex(field.Index).Interface())) {

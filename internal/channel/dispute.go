@@ -146,7 +146,8 @@ func (c *Channel) advanceDispute() (wake time.Time) {
 		return wake
 	}
 	for d.conn != nil && d.conn.HangUp == "" {
-		if wake = d.retryAt(d.conn); c.Stage < onChain && c.env.Now.Before(wake) {
+		wake = d.retryAt(d.conn)
+		if c.Stage < onChain && c.env.Now.Before(wake) {
 			return wake
 		}
 		c.comeBack(d)
@@ -154,7 +155,8 @@ func (c *Channel) advanceDispute() (wake time.Time) {
 	if !c.Online() {
 		return time.Time{}
 	}
-	if wake = d.at.Add(mendedAfter); c.env.Now.Before(wake) {
+	wake = d.at.Add(mendedAfter)
+	if c.env.Now.Before(wake) {
 		return wake
 	}
 	c.dispute, c.unsaved.view = nil, true

@@ -23,7 +23,7 @@ type Env struct {
 	Curve  *curve.Batch
 	Rand   *rand.ChaCha8
 	Ring   *keys.Ring
-	Ledger *Ledger
+	Txs    *TxWatcher
 	Pruner *Pruner
 	Chain  chainhash.Hash
 	Policy ln.Policy

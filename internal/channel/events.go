@@ -96,3 +96,21 @@ func (*Broadcast) event()     {}
 func (*Peek) event()          {}
 func (*Lost) event()          {}
 func (*Spent) event()         {}
+
+// keptEvents is the most room that a channel keeps for its next events.
+const keptEvents = 4
+
+func (c *Channel) raise(event Event) { c.events = append(c.events, event) }
+
+// Drain hands over what the channel has raised. What act makes it raise waits for the next call.
+func (c *Channel) Drain(act func(Event)) {
+	raised := c.events
+	c.events = nil
+	for _, event := range raised {
+		act(event)
+	}
+	if c.events == nil && cap(raised) <= keptEvents {
+		clear(raised)
+		c.events = raised[:0]
+	}
+}

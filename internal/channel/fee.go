@@ -116,12 +116,14 @@ func (c *Channel) raiseFeeFloor() {
 func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	now := c.commits.Rate()
 	if !c.selfPaid() {
-		if rate = c.env.commitRate(); 4*max(rate-now, now-rate) <= now {
+		rate = c.env.commitRate()
+		if 4*max(rate-now, now-rate) <= now {
 			return now, false
 		}
 		return rate, rate > 2*now
 	}
-	switch rate = c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate()); {
+	rate = c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate())
+	switch {
 	case 4*rate > 5*now:
 		return rate, 3*rate > 4*now
 	// An HTLC's receiver judges it by the rate of the first commitment that has it, so the rate may not fall from then on.

@@ -101,7 +101,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 			frozen.Spends = s.Fundings[min(i-1, len(c.Retired))].OutPoint
 		}
 		if i > len(c.Retired) { // a candidate
-			frozen.ConfirmedAt = c.env.Ledger.Fate(f.OutPoint.Hash).ConfirmedAt
+			frozen.ConfirmedAt = c.env.Txs.Fate(f.OutPoint.Hash).ConfirmedAt
 			frozen.Weight, frozen.Fee = c.estimate(f.OutPoint.Hash)
 		}
 		s.Fundings = append(s.Fundings, frozen)
@@ -123,7 +123,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 // estimate returns about what a candidate's transaction weighs and pays. A member knows neither the
 // other inputs' witnesses nor the hub's bumps, so this errs toward a parent that needs more help.
 func (c *Channel) estimate(id chainhash.Hash) (ln.Weight, ln.Sat) {
-	tx := c.env.Ledger.Tx(id)
+	tx := c.env.Txs.Tx(id)
 	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(commit.FundingInputWeight-commit.InputWeight)
 	switch s := c.splice.(type) {
 	case *standardSplice:

@@ -20,7 +20,7 @@ type funding struct {
 	ShortID ln.ShortID `cbor:",omitzero"`
 	// Since is the first of the peer's commitments that we may have signed on it.
 	Since uint64 `cbor:",omitzero"`
-	// ConfirmedAt is kept from the lock on. Until then the Ledger knows.
+	// ConfirmedAt is kept from the lock on. Until then the TxWatcher knows.
 	ConfirmedAt int32 `cbor:",omitzero"`
 	// Signatures are ours for the standard splice that made it, in case the peer asks again.
 	Signatures *lnwire.TxSignatures `cbor:",omitzero"`
@@ -50,7 +50,7 @@ func (c *Channel) newFunding() funding {
 	return f
 }
 
-// restoreFundings gives the commitments of a channel that was just loaded what the book holds for them.
+// restoreFundings gives the commitments of a channel that was just loaded what the slow state holds for them.
 func (c *Channel) restoreFundings() {
 	c.commits.Restore(&c.Terms, (*host)(c), &c.Funding.Funding)
 	for k, is := range c.candidates {

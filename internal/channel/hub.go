@@ -91,7 +91,7 @@ func (s *hubSplice) noteLeftOut(reason string) {
 }
 
 // Obey takes one of the coordinator's steps with the member. For the four that are reported on, a
-// Report follows. A draft's transaction must be in the Ledger.
+// Report follows. A draft's transaction must be in the TxWatcher.
 func (c *Channel) Obey(o *letters.Order) {
 	if o.Step == letters.Call && c.Waiting() {
 		s := newHubSplice(c)
@@ -116,6 +116,7 @@ func Refusal(o *letters.Order, alias ln.ShortID, reason string) *letters.Report 
 func (s *hubSplice) obey(o *letters.Order) {
 	c := s.c
 	s.keepAlive()
+	//exhaustive:enforce
 	switch o.Step {
 	case letters.Call, letters.Draft, letters.Commit, letters.Ask:
 		s.step(o)
@@ -277,7 +278,7 @@ func (s *hubSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return nil
 	}
 	c.memberHeard()
-	at, _ := s.layout().Locate(c.env.Ledger.Tx(m.TxID))
+	at, _ := s.layout().Locate(c.env.Txs.Tx(m.TxID))
 	if err := s.verifyShared(m, at.Input); err != nil {
 		return err
 	}
@@ -285,7 +286,7 @@ func (s *hubSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return fmt.Errorf("%d witnesses for %d inputs", len(m.Witnesses), len(s.Member.Coins))
 	}
 	for i, coin := range s.Member.Coins {
-		hash := c.env.Ledger.Hasher(m.TxID).SigHash(at.Coins[i], commit.KeyScriptCode(coin.Key), coin.Amount)
+		hash := c.env.Txs.Hasher(m.TxID).SigHash(at.Coins[i], commit.KeyScriptCode(coin.Key), coin.Amount)
 		sig, ok := keySignature(m.Witnesses[i])
 		if !ok || !c.verify(coin.Key, hash, sig) {
 			return fmt.Errorf("witness %d does not spend its coin with SIGHASH_ALL", i)

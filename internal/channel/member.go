@@ -107,7 +107,7 @@ func (s *memberSplice) takeDraft(tx *wire.MsgTx) error {
 	}
 	s.abortAttempt("a new draft has come")
 	// Watching starts before the look-up, so that no spend of an input can fall between the two.
-	s.Draft, s.accepted = c.env.Ledger.Watch(tx), false
+	s.Draft, s.accepted = c.env.Txs.Watch(tx), false
 	s.setInRound(true)
 	c.Request.explain("")
 	s.checkInputs()
@@ -121,7 +121,7 @@ func (s *memberSplice) checkInputs() {
 		return
 	}
 	check := &CheckInputs{TxID: s.Draft}
-	for _, in := range c.env.Ledger.Tx(s.Draft).TxIn {
+	for _, in := range c.env.Txs.Tx(s.Draft).TxIn {
 		check.Inputs = append(check.Inputs, in.PreviousOutPoint)
 	}
 	c.checking = true
@@ -155,7 +155,7 @@ func (s *memberSplice) receiveAsk(id chainhash.Hash) {
 	if !s.inputsSignable(k) || s.beaten(k) || c.env.conflicted(&k.candidate) {
 		return
 	}
-	at, _ := s.layout().Locate(c.env.Ledger.Tx(id))
+	at, _ := s.layout().Locate(c.env.Txs.Tx(id))
 	c.send(s.signInputs(id, at.Input, at.Coins, s.Own.Coins))
 	k.Phase = memberSigned
 }

@@ -56,7 +56,8 @@ func maxClaimFee(owner *commit.Party, amount ln.Msat) ln.Sat {
 
 // claimFee returns as much of a fee as an HTLC can pay, or zero if that would not relay.
 func claimFee(owner *commit.Party, amount ln.Msat, fee ln.Sat) uint32 {
-	if fee = min(fee, maxClaimFee(owner, amount)); fee < ln.MinFeeRate.Fee(commit.SuccessWeight) {
+	fee = min(fee, maxClaimFee(owner, amount))
+	if fee < ln.MinFeeRate.Fee(commit.SuccessWeight) {
 		return 0
 	}
 	return uint32(fee)

@@ -80,7 +80,7 @@ func (s *hubSplice) pursueDraft() {
 // inDraft reports whether the draft holds the part as it is now. A member that is called again after a
 // failover can give a second answer, and the coordinator may have built on the first.
 func (s *hubSplice) inDraft() bool {
-	_, err := s.layout().Locate(s.c.env.Ledger.Tx(s.Draft))
+	_, err := s.layout().Locate(s.c.env.Txs.Tx(s.Draft))
 	return err == nil
 }
 
@@ -89,7 +89,7 @@ func (s *hubSplice) rawDraft() []byte {
 		return s.raw
 	}
 	var raw bytes.Buffer
-	_ = s.c.env.Ledger.Tx(s.Draft).SerializeNoWitness(&raw) // a Buffer takes every write
+	_ = s.c.env.Txs.Tx(s.Draft).SerializeNoWitness(&raw) // a Buffer takes every write
 	return raw.Bytes()
 }
 

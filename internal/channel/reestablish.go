@@ -112,7 +112,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		return errors.New("a second channel_reestablish")
 	}
 	err := c.checkNumbers(m)
-	if c.weigh(err); err != nil {
+	c.weigh(err)
+	if err != nil {
 		c.failIfFunded(err.Error())
 		return nil
 	}

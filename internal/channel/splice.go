@@ -93,7 +93,7 @@ func (c *Channel) Splicing() bool {
 	return c.Stage < onChain && (c.part() != nil || c.splice.candidateCount() > 0)
 }
 
-// Watching lists the transactions that the Ledger must keep for this channel.
+// Watching lists the transactions that the TxWatcher must keep for this channel.
 func (c *Channel) Watching(keep func(chainhash.Hash)) {
 	for k := range c.candidates {
 		keep(k.OutPoint.Hash)

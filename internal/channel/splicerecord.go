@@ -11,7 +11,7 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// spliceRecord is the splice as the book's record holds it. Its flags could say what no spliceState can,
+// spliceRecord is the splice as the slow state's record holds it. Its flags could say what no spliceState can,
 // so nothing but this file reads them.
 type spliceRecord struct {
 	Candidates        []*candidateRecord `cbor:",omitzero"`
@@ -49,21 +49,21 @@ type partRecord struct {
 	Dropped              bool      `cbor:",omitzero"`
 }
 
-// bookRecord is what is stored under bookKind.
-type bookRecord struct {
-	book
+// slowRecord is what is stored under slowKind.
+type slowRecord struct {
+	slowState
 	spliceRecord
 }
 
-func (c *Channel) bookRecord() *bookRecord {
-	r := &bookRecord{book: c.book}
+func (c *Channel) slowRecord() *slowRecord {
+	r := &slowRecord{slowState: c.slowState}
 	c.splice.record(&r.spliceRecord)
 	return r
 }
 
-// channel is the reverse of bookRecord.
-func (r *bookRecord) channel(env *Env) *Channel {
-	c := &Channel{book: r.book, env: env}
+// channel is the reverse of slowRecord.
+func (r *slowRecord) channel(env *Env) *Channel {
+	c := &Channel{slowState: r.slowState, env: env}
 	c.splice = r.splice(c)
 	if c.Request != nil {
 		c.Request.c = c

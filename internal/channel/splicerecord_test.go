@@ -92,9 +92,9 @@ func TestFormat4SplicesOpenAtEveryPhase(t *testing.T) {
 		t.Run(node+" "+want, func(t *testing.T) {
 			data, err := base64.StdEncoding.DecodeString(fields[2])
 			require.NoError(t, err)
-			c := codec.Stored[bookRecord](data).channel(&Env{Coordinator: node == "hub"})
+			c := codec.Stored[slowRecord](data).channel(&Env{Coordinator: node == "hub"})
 			require.Equal(t, want, phases(c))
-			require.Equal(t, meaning(t, data), meaning(t, codec.Marshal(&c.bookRecord().spliceRecord)), "nothing is lost or added")
+			require.Equal(t, meaning(t, data), meaning(t, codec.Marshal(&c.slowRecord().spliceRecord)), "nothing is lost or added")
 		})
 	}
 	require.GreaterOrEqual(t, count, 44)
@@ -110,7 +110,7 @@ func TestEveryHubPhaseIsStored(t *testing.T) {
 			s := newHubSplice(c)
 			s.Phase, s.Place, s.Step, s.Until = phase, at, letters.Call, time.Unix(1e9, 0).UTC()
 			c.splice = s
-			got := as[*hubSplice](codec.Stored[bookRecord](codec.Marshal(c.bookRecord())).channel(env))
+			got := as[*hubSplice](codec.Stored[slowRecord](codec.Marshal(c.slowRecord())).channel(env))
 			require.Equal(t, []any{phase, at, s.Step, s.Until}, []any{got.Phase, got.Place, got.Step, got.Until})
 		}
 	}

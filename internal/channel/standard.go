@@ -128,7 +128,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 		return err
 	}
 	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
-	k.OutPoint = wire.OutPoint{Hash: c.env.Ledger.Watch(tx), Index: result.FundingIndex}
+	k.OutPoint = wire.OutPoint{Hash: c.env.Txs.Watch(tx), Index: result.FundingIndex}
 	if s.find(k.OutPoint.Hash) != nil {
 		return errors.New("that transaction is a candidate already")
 	}
@@ -190,7 +190,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	case k.Phase == inputsUnsigned && s.beaten(k):
 		return nil // the peer has signed and cannot abort, so the lock must end this round
 	}
-	tx := c.env.Ledger.Tx(m.TxID).Copy()
+	tx := c.env.Txs.Tx(m.TxID).Copy()
 	err := s.verifyShared(m, k.sharedInput())
 	if err == nil {
 		err = k.Tx.AttachPeer(tx, m.Witnesses)

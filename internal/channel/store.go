@@ -13,7 +13,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// First bytes of keys. All but the Ledger's go on with the channel's alias.
+// First bytes of keys. All but the TxWatcher's go on with the channel's alias.
 const (
 	livePrefix    = 'c' // then one of the kinds below
 	historyPrefix = 'H' // then the last commitment that could hold an HTLC, and its key: pastHTLC
@@ -26,12 +26,12 @@ const (
 
 // The records of a channel that is not closed. Those of its commitments sort between the first two.
 const (
-	bookKind   = 'b'
+	slowKind   = 'b'
 	frozenKind = 'x' // onchain.Snapshot
 	closerKind = 'y'
 )
 
-// unsaved lists what has changed since the last Save, besides the book and the commitments.
+// unsaved lists what has changed since the last Save, besides the slow state and the commitments.
 type unsaved struct {
 	// view says that observers should be shown the channel again.
 	view bool
@@ -40,16 +40,16 @@ type unsaved struct {
 	closer []byte
 }
 
-// digest sums up what bookRecord holds.
+// digest sums up what slowRecord holds.
 func (c *Channel) digest() uint64 {
-	sum := c.env.digester.Digest(&c.book)
+	sum := c.env.digester.Digest(&c.slowState)
 	if c.part() != nil || c.splice.candidateCount() > 0 {
 		sum ^= c.env.digester.Digest(c.splice)
 	}
 	return sum
 }
 
-func (c *Channel) bookChanged() bool { return c.digest() != c.savedBook }
+func (c *Channel) slowChanged() bool { return c.digest() != c.savedSlow }
 
 func aliasKey(prefix byte, alias ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), uint64(alias))
@@ -68,14 +68,14 @@ func (c *Channel) Save() (viewChanged bool) {
 		return false
 	}
 	u, store, digest := c.unsaved, c.env.Store, c.digest()
-	bookChanged := digest != c.savedBook
-	c.unsaved, c.savedBook = unsaved{}, digest
+	slowChanged := digest != c.savedSlow
+	c.unsaved, c.savedSlow = unsaved{}, digest
 	if c.Gone() {
 		c.archive()
-		return u.view || bookChanged
+		return u.view || slowChanged
 	}
-	if bookChanged {
-		store.Put(c.key(bookKind), codec.Marshal(c.bookRecord()))
+	if slowChanged {
+		store.Put(c.key(slowKind), codec.Marshal(c.slowRecord()))
 	}
 	c.commits.Save(&c.env.writer, store, c.prefix(livePrefix))
 	if u.frozen {
@@ -84,7 +84,7 @@ func (c *Channel) Save() (viewChanged bool) {
 	if u.closer != nil {
 		store.Put(c.key(closerKind), u.closer)
 	}
-	return u.view || bookChanged
+	return u.view || slowChanged
 }
 
 // archive replaces a finished channel's records with its last View.
@@ -119,9 +119,9 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 	var c *Channel
 	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
 		switch kind := key[9]; kind {
-		case bookKind: // sorts first
-			c = codec.Stored[bookRecord](value).channel(env)
-			c.savedBook = c.digest()
+		case slowKind: // sorts first
+			c = codec.Stored[slowRecord](value).channel(env)
+			c.savedSlow = c.digest()
 			channels = append(channels, c)
 		case frozenKind, closerKind:
 			c.loadCloser(kind, value)

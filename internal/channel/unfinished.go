@@ -17,7 +17,7 @@ type Unfinished struct {
 func (c *Channel) HasHTLCs() bool { return c.Stage == active && len(c.commits.HTLCs()) > 0 }
 
 // Stirred reports whether the channel's payments or its connection have changed since the last Save.
-func (c *Channel) Stirred() bool { return c.unsaved.view || c.commits.Changed() || c.bookChanged() }
+func (c *Channel) Stirred() bool { return c.unsaved.view || c.commits.Changed() || c.slowChanged() }
 
 // Unfinished is for a channel that HasHTLCs.
 func (c *Channel) Unfinished() Unfinished {

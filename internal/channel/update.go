@@ -142,7 +142,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 	return c.commits.ReceiveRemoval(h, o)
 }
 
-// passOn hands an irrevocable incoming HTLC to the router.
+// passOn hands an irrevocable incoming HTLC to the switch.
 func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
 	c.raise(&Committed{
 		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,

@@ -44,7 +44,7 @@ func (c *Channel) View() *op.Channel {
 		v.Candidates = append(v.Candidates, op.Candidate{
 			Funding: k.OutPoint, Capacity: k.Capacity, LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta,
 			Settlement: roll, Signed: is.signed, Dead: is.dead, LockSent: locks.Sent == id, LockReceived: locks.Got == id,
-			Confirmations: chain.Depth(c.env.Ledger.Fate(id).ConfirmedAt, c.env.Height),
+			Confirmations: chain.Depth(c.env.Txs.Fate(id).ConfirmedAt, c.env.Height),
 		})
 	}
 	if k, _ := c.likeliest(); k != nil {

@@ -22,6 +22,7 @@ type Totals struct {
 
 // Count adds one channel.
 func (t *Totals) Count(c *Channel) {
+	//exhaustive:enforce
 	switch c.Status {
 	case ChannelOpening:
 		t.Opening += c.Local

@@ -28,9 +28,7 @@ type inputsChecked struct {
 // collect acts on what the channels have raised, in the Step that stores its cause.
 func (s *shard) collect(channels []*entry) {
 	for _, e := range channels {
-		for _, event := range e.Events() {
-			s.act(e, event)
-		}
+		e.Drain(func(event channel.Event) { s.act(e, event) })
 	}
 	if len(s.committed) > 0 {
 		s.htlcSwitch.Committed(s.committed)

@@ -83,7 +83,7 @@ func (s *shard) obey(o *letters.Order) {
 		if err != nil {
 			panic(fmt.Errorf("the coordinator's draft: %w", err))
 		}
-		s.shared.Ledger.Watch(tx)
+		s.shared.Txs.Watch(tx)
 	}
 	for _, alias := range o.Channels {
 		if e := s.use(alias); e != nil {

@@ -148,7 +148,7 @@ func Start(cfg Config) group.Start {
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
 		s.shared = channel.Env{
-			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Ledger: channel.LoadLedger(env),
+			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: channel.LoadTxWatcher(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
 			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
 		}
@@ -243,7 +243,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		wake = group.Sooner(wake, s.shedLoad())
 	}
 	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
-	if s.shared.Ledger.Cluttered() {
+	if s.shared.Txs.Cluttered() {
 		s.sweep()
 	}
 	wake = group.Sooner(wake, group.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
@@ -373,7 +373,7 @@ const feeUpdatesPerBlock = 64
 func (s *shard) block(b *chain.Block) {
 	s.checkReorg(b)
 	s.shared.Pass(b.Height, s.blocks.News(b))
-	changed := s.shared.Ledger.Connect(b)
+	changed := s.shared.Txs.Connect(b)
 	feeUpdates := 0
 	for _, e := range s.channels {
 		if e.Block(b) {
@@ -393,7 +393,7 @@ func (s *shard) block(b *chain.Block) {
 }
 
 func (s *shard) sweep() {
-	s.shared.Ledger.Sweep(func(keep func(chainhash.Hash)) {
+	s.shared.Txs.Sweep(func(keep func(chainhash.Hash)) {
 		for _, e := range s.channels {
 			e.Watching(keep)
 		}

@@ -102,7 +102,7 @@ func (h *history) apply(record []byte) {
 	for _, alias := range changed {
 		draft := store.NewDraft(&h.state)
 		stored := lnchannel.Inspect(&lnchannel.Env{
-			Store: draft, Curve: h.curve, Ring: h.ring, Ledger: lnchannel.LoadLedger(draft),
+			Store: draft, Curve: h.curve, Ring: h.ring, Txs: lnchannel.LoadTxWatcher(draft),
 			Coordinator: h.node == h.hub, Height: h.chain.Tip().Height,
 		}, alias)
 		h.checkStored(alias, stored)
