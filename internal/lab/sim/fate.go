@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -60,6 +61,17 @@ func (e *end) fateOf(hash ln.Hash) (fate, update) {
 		}
 	}
 	return unclaimed, u
+}
+
+// lostInClose reports whether the payee has seen its channel close for good, with no output left for the payment.
+func (p *payment) lostInClose() bool {
+	e, tip := p.to, p.to.chain.Tip().Height
+	f, _ := e.current()
+	if _, depth := e.spender(f.at); depth <= chain.FinalDepth || !e.sound() || e.node.missed(tip-chain.FinalDepth, tip) > 0 {
+		return false
+	}
+	out, _ := e.other().fateOf(p.order.Hash)
+	return out == burnt || out == returned
 }
 
 // unenforced is the most that a hub does not go on chain for: twice the fee of a close, in the dearest market.

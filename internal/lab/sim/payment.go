@@ -96,7 +96,11 @@ func (p *payment) askPayee(request any, answer func(any)) {
 func (p *payment) endHold() {
 	cancel := func(any) { p.askPayee(&op.CancelInvoice{Hash: p.order.Hash}, nil) }
 	if p.intent == holdThenSettle {
-		p.askPayee(&op.SettleInvoice{Preimage: p.preimage}, func(any) {
+		lost := p.lostInClose()
+		p.askPayee(&op.SettleInvoice{Preimage: p.preimage}, func(answer any) {
+			if _, settled := answer.(*op.Invoice); settled && lost {
+				p.to.fail("%v was settled, after a close had left nothing to claim", p)
+			}
 			p.released = p.to.now
 			cancel(nil)
 		})
