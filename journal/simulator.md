@@ -98,3 +98,5 @@ the channel on and with no write of its own in that step. The simulator allows t
 ## Seeds are not regressions
 
 Any change to the node sends a seed another way, so each fault above is kept as a small test.
+
+[Deadlines](simulating-deadlines.md) has what this version could not find, and what was added.

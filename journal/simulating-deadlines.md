@@ -1,0 +1,111 @@
+# Making the simulator find faults of deadlines
+
+## The problem
+
+100,012 seeds passed on code in which an honest hub kept a payee's money, a blind hub forwarded, an old phone published a revoked
+commitment, and three kinds of channel closed or stopped for nothing. The reason was plain once we counted. A storm had about 15 blocks
+and an HTLC 120, on purpose, so that "no channel closes unless asked" could be a rule. Nothing that depends on a deadline was ever tried.
+And the rule on payments ended with "the chain may have had the last word" whenever a channel had been forced closed.
+
+## Time
+
+A real block is 600 s and the node's timers are 1 to 60 s. Raft's heartbeats make each simulated second cost something, so 150 real blocks
+were out of reach, and moving every clock on at each block would only have tested elections. A long storm has a block every 2 s instead.
+That bends the ratio by 300, and most false alarms came from there (below). Three seeds in eight are long. They keep a third of the usual
+traffic and short faults, and a delay of 288 blocks where the others have 720, since waiting that out was much of their cost.
+
+## Rules that allow for a cause
+
+With real deadlines a close can be right, so each rule needs to know what the faults made impossible. We took that from the faults, not from
+the node: a phone that sleeps and would hear a push counts as reachable, whether or not the hub raised a wake. Had we asked "was the link
+up?", the missing wake would have excused itself. Likewise the closer's own absence is no excuse, which is all it takes to see a phone that
+closes as it wakes. A node is held to be blind only for payments that were ordered after it had to know, so that a frozen gate or a repeat
+after a reconnection cannot look like a fault.
+
+For payments, `fate.go` finds the commitment that closed each channel and the witness that spent each HTLC. Both ends' records are held
+against that, and the count of coins uses it.
+
+## On the code before the fixes
+
+The first version ran on 0273631. Of seeds 1 to 400, 77 failed.
+
+| Fault | Seeds | First | Rule |
+| --- | --- | --- | --- |
+| A blind node offers or claims | 32 | 4 | No new HTLC while blind |
+| A sleeping payee is signed to, and not woken | 13, and 10 closes | 48, 17 | No offer to a suspended phone; no needless close |
+| An old phone on a syncing server | 10 | 100 | No revoked broadcast |
+| Paid at one end, failed at the other | 4 | 40 | Both ends agree |
+| A phone with no coin loses a claim | 2 | 244 | A running payee keeps it |
+| A drained channel stops | 1 | 44 | Honest nodes never warn each other |
+| A phone closes as it wakes | 1 | 174 | No needless close |
+| The hub keeps a payee's money | 0 | | |
+
+We read few of those traces, so the rows go by the rule that fired. The other 4 were a wait that was too short for a payer with no coin.
+
+## With each fix taken out
+
+Each change was made alone in a copy of 17e58d7, and run for seeds 1 to 300, which all pass without it. The third row needed one more rule, and
+was run a few commits later: before it, all 300 passed.
+
+| Fault | Change | Failed | First | Rule |
+| --- | --- | --- | --- | --- |
+| The hub keeps a payee's money | `htlcPath` goes by the snapshot's preimage | 1; 5 of 900 | 244 | The hub gains only its fees |
+| The ends disagree | `lapsed` is false for an HTLC with no output | 5 | 31 | Both ends agree |
+| A lost payment can be settled | `claimable` is always true | 1 | 157 | The same |
+| A blind node goes on | `Follower.Blind` returns nothing | 33 | 9 | No new HTLC while blind |
+| It keeps its leads | `SetUnfit` does nothing | 13 | 68 | A leader sees the chain |
+| Catching up uses up the wait | `Follower.News` is always true | 9 | 38 | No revoked broadcast |
+| A drained channel stops | No room is kept for crossing HTLCs, and `checkRelays` takes no shared fee | 7 | 62 | Honest nodes never warn each other |
+| Connected taken for awake | `doubted` returns nil | 15 | 2 | No offer to a suspended phone |
+| No wake for a committed HTLC | `keepVigil` does nothing | 5 | 6 | No needless close |
+| Closing on waking | `hearsFirst` waits only for unread blocks | 5 | 65 | The same |
+| No coin | `claimPrepaid` does nothing | 4 | 22 | A running payee keeps its claim |
+| One down, another restarts | `mindSideline` does nothing | 17 | 1 | The hub goes on by itself |
+| Members sleep | No wake for a settlement (in one run with the row above) | 68 | 2 | The last splice locks |
+
+The first attempt at this table was nearly empty: of five fixes taken out, 200 seeds caught one, once. Rules were not the trouble. The
+fixes had made the faults harder to reach, and the draws had to follow.
+
+- **Draining.** Commitments now pay 5 sat/vB, so it takes about 100 crossing HTLCs where 36 had done. The number is now drawn from what the
+  opener has kept back, and the link is held so that they do cross.
+- **Old copies** were 30 s old, and had nothing to catch up on. Half of the long seeds now copy the phones' disks and mine 160 blocks first.
+- **The hub's gain** needs a payee whose preimage arrives and whose claim does not. With prepaid claims that is rare. It came back once phones
+  with only the released features could lack a coin, and once a second mishap often followed the first. It is still the rarest.
+
+## What it found in the mended code
+
+| Fault in the node | Seeds | Check |
+| --- | --- | --- |
+| A shard compared the end of a settlement's wait, set by another machine's clock, with its own. With 20 s between them no member was woken | 15 of 500 | Sleeping members lock |
+| After a crash in an opening, the search for lost channels swept a known channel's balance too. The export called it a deposit, and wrote the channel off | 1 of 700 | The export reconciles |
+| Leaving the close of an unfunded channel to the peer was not stored | 1 of 500 | Store against memory |
+
+## Where the simulator was wrong
+
+| It failed | Because | Now |
+| --- | --- | --- |
+| A close 2 blocks after a held payment was settled | The hub waits 3 s before it probes, and the blocks took 1.9 s | A preimage of the last 15 s is a cause |
+| A close 11 s after a failover | A new leader wakes nobody for 10 s | A fault counts for 15 s, not 10 |
+| A close after eight wakes | They were lost while the phone was offline | Pushes wait for it |
+| An HTLC from a machine with a pruned server | It had just taken the lead, from where the last leader had read to | Counted from its first missed block |
+| No leader, or a blind one | In the 30 ms of a handover; 50 ms after another server recovered | A second's grace; a recovery starts the 15 s again |
+| A payer with no coin had no answer in 5 minutes | Its timeout waits for its own balance | It must have one when its channel has closed |
+| A channel never closed | Its splices were dead and never broadcast, so their coins were unknown | Read from `tx_add_input` |
+| An old phone published a revoked commitment | It was ordered to, the revocation had been lost on the way, and the hub called that commitment current | Allowed in just that case |
+
+The last narrows an old rule. We considered making the phone wait instead. An honest hub does not have the secret, and a dishonest one can
+claim the same numbers whenever it likes, so waiting would protect nobody.
+
+## Store against memory
+
+`CompareWithStore` holds a channel's records against its memory after each save. A first version decoded the channel and encoded both, and
+made four packages' tests cost half as much again. That of 19c784d only encoded, added about 6% to them, and was 12 to 15% of a seed. The shipped node
+pays a nil check for each saved channel.
+
+At 19c784d we switched off each of the 55 calls of `changed()` in turn, and ran the short tests of five packages. The comparison caught 42.
+The other 13 are reached by the full tests, but in the short ones memory and store never differed without them.
+
+## Cost
+
+`go test ./internal/lab/sim` took 193 s of CPU at c30e0fd, and 410 s with long storms. Shorter delays and a lazier collector brought that to
+270 s, for the same 200 seeds and twice the simulated time. The host was busy, so these are rough.
