@@ -3,8 +3,6 @@ package channel
 import (
 	"slices"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -33,34 +31,29 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 }
 
 // lapse takes back what the books and the switch were told of an incoming HTLC that a close has lost.
-func (c *Channel) lapse(h *commitments.HTLC) {
+func (r *resolver) lapse(h *commitments.HTLC) {
 	if h.Preimage != nil { // or we had failed it before its preimage came
 		h.Preimage = nil
-		c.rebook(h, h.Amount)
+		r.rebook(h, h.Amount)
 	}
 }
 
 // regain undoes lapse.
-func (c *Channel) regain(h *commitments.HTLC) {
+func (r *resolver) regain(h *commitments.HTLC) {
 	if preimage := h.Outcome().Preimage; preimage != nil {
 		h.Preimage = preimage
-		c.rebook(h, -h.Amount)
+		r.rebook(h, -h.Amount)
 	}
 }
 
-func (c *Channel) rebook(h *commitments.HTLC, lost ln.Msat) {
+func (r *resolver) rebook(h *commitments.HTLC, lost ln.Msat) {
+	c := r.c
 	loss := c.loss(h)
 	loss.Amount = lost
 	c.raise((*Loss)(loss))
 	if h.Outcome().Invoiced {
 		c.raise(&Reversed{Hash: h.Hash, Amount: lost})
 	}
-}
-
-// fundAt names the first funding output.
-func (c *Channel) fundAt(at wire.OutPoint) {
-	c.Funding.OutPoint = at
-	c.Opening.Start = op.Start{TxID: at.Hash, Capacity: c.Funding.Capacity, Share: c.Balance(), At: c.env.Now}
 }
 
 // resized says what a candidate does when it locks.
@@ -81,8 +74,8 @@ func (c *Channel) Books() *op.ChannelBooks {
 		Channel: c.Alias, Opener: c.Opener, Funded: !c.Unfunded(), Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
 		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
-	if c.closer != nil {
-		b.Claimed = c.closer.Claimed()
+	if c.resolver != nil {
+		b.Claimed = c.resolver.closer.Claimed()
 	}
 	for k := range c.candidates {
 		b.Candidates = append(b.Candidates, *c.resized(k))

@@ -32,21 +32,21 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		return false
 	}
 	if c.Recovers() {
-		c.closer.Connect(b)
+		c.resolver.closer.Connect(b)
 		return true
 	}
 	c.extendAsking()
 	if c.Opening.ReadySent {
 		c.checkFunding(b)
 	} else {
-		c.findFunding(b)
+		c.Opening.findFunding(b)
 		c.Funding.ConfirmedAt = c.Opening.Height
 	}
 	if c.Stage < onChain && !c.Unfunded() && c.spentIn(b) {
 		c.freeze()
 	}
 	if c.Stage == onChain {
-		c.closer.Connect(b)
+		c.resolver.closer.Connect(b)
 		return true
 	}
 	c.forgetRetired(b.Height)

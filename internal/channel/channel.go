@@ -15,7 +15,6 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -113,13 +112,8 @@ type Channel struct {
 	unsure bool
 	// dormant says that, besides, we have revoked nothing since the restart.
 	dormant bool
-	// These are set from the stage onChain.
-	frozen  *onchain.Snapshot
-	closer  *onchain.Closer
-	telling telling
-	// peeking says that a Peek is unanswered, and nextPeek when another may follow.
-	peeking  bool
-	nextPeek time.Time
+	// resolver is set from the stage onChain.
+	resolver *resolver
 	// checking says that a CheckInputs is unanswered.
 	checking bool
 	reminder *reminder
@@ -181,20 +175,20 @@ func (c *Channel) receive(m lnwire.Message) error {
 	s := c.session
 	switch _, signature := m.(*lnwire.CommitmentSigned); {
 	case c.Stage == onChain:
-		c.receiveFrozen(m)
+		c.resolver.receive(m)
 		return nil
 	case s == nil || c.Gone() || m.Type() == lnwire.TypePaidHTLCs: // it is repeated when we have seen the close too
 		return nil
 	case s.batch != nil && !signature:
 		return fmt.Errorf("%v inside a batch", m.Type())
 	case c.Stage < confirming:
-		return c.receiveOpening(m)
+		return c.Opening.receive(m)
 	}
 	switch m := m.(type) {
 	case *lnwire.ChannelReestablish:
 		return c.receiveReestablish(m)
 	case *lnwire.ChannelReady: // some nodes send it before their channel_reestablish
-		return c.receiveReady(m)
+		return c.Opening.receiveReady(m)
 	}
 	if !s.live {
 		return fmt.Errorf("%v before channel_reestablish", m.Type())
@@ -260,7 +254,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	c.endOverduePause()
 	retry := c.advanceDispute()
 	if c.Stage == confirming {
-		c.advanceOpening()
+		c.Opening.advance()
 	}
 	if c.Stage == active {
 		c.announceFates()
@@ -293,7 +287,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = group.Sooner(wake, e.announceRequest())
 	}
 	if c.Stage == onChain {
-		wake = c.advanceOnChain()
+		wake = c.resolver.advance()
 	}
 	c.returnCoins()
 	if c.Request != nil {

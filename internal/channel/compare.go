@@ -26,8 +26,8 @@ func (c *Channel) compareWithStore() error {
 		return nil
 	}
 	var frozen, closer []byte
-	if c.closer != nil {
-		frozen, closer = codec.Marshal(c.frozen), c.closer.State()
+	if c.resolver != nil {
+		frozen, closer = codec.Marshal(c.resolver.frozen), c.resolver.closer.State()
 	}
 	switch store := c.env.Store; {
 	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(c.slowRecord())):

@@ -3,12 +3,10 @@ package channel
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
@@ -72,22 +70,19 @@ func (c *Channel) freeze() {
 	}
 	c.Disconnect()
 	c.Stage, c.Closing.Wanted = onChain, true
+	c.resolver = &resolver{c: c}
 	if c.unsure {
-		c.startAsking()
+		c.resolver.startAsking()
 	}
-	c.startClosing(c.snapshot())
+	c.resolver.start(c.resolver.snapshot())
 }
 
-func (c *Channel) startClosing(s *onchain.Snapshot) {
-	c.frozen, c.unsaved.frozen = s, true
-	c.startCloser(nil)
+func (r *resolver) startCloser(saved []byte) {
+	r.closer = onchain.New(onchain.Config{Ring: r.c.env.Ring, Curve: r.c.env.Curve, Past: r.past}, r.frozen, saved)
 }
 
-func (c *Channel) startCloser(saved []byte) {
-	c.closer = onchain.New(onchain.Config{Ring: c.env.Ring, Curve: c.env.Curve, Past: c.past}, c.frozen, saved)
-}
-
-func (c *Channel) snapshot() *onchain.Snapshot {
+func (r *resolver) snapshot() *onchain.Snapshot {
+	c := r.c
 	s := &onchain.Snapshot{
 		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
 		Revocations: *c.commits.Revocations(), Behind: c.Closing.Behind, Sweep: c.Closing.LocalScript,
@@ -102,7 +97,7 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 		}
 		if i > len(c.Retired) { // a candidate
 			frozen.ConfirmedAt = c.env.Txs.Fate(f.OutPoint.Hash).ConfirmedAt
-			frozen.Weight, frozen.Fee = c.estimate(f.OutPoint.Hash)
+			frozen.Weight, frozen.Fee = r.estimate(f.OutPoint.Hash)
 		}
 		s.Fundings = append(s.Fundings, frozen)
 	}
@@ -122,7 +117,8 @@ func (c *Channel) snapshot() *onchain.Snapshot {
 
 // estimate returns about what a candidate's transaction weighs and pays. A member knows neither the
 // other inputs' witnesses nor the hub's bumps, so this errs toward a parent that needs more help.
-func (c *Channel) estimate(id chainhash.Hash) (ln.Weight, ln.Sat) {
+func (r *resolver) estimate(id chainhash.Hash) (ln.Weight, ln.Sat) {
+	c := r.c
 	tx := c.env.Txs.Tx(id)
 	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(commit.FundingInputWeight-commit.InputWeight)
 	switch s := c.splice.(type) {
@@ -139,34 +135,25 @@ func frozenCommitment(at commitments.Commitment) onchain.Commitment {
 	return onchain.Commitment{Number: at.Number, Point: at.Point, FeeRate: at.Rate, ToUs: at.Ours, ToThem: at.Theirs, HTLCs: at.HTLCs}
 }
 
-// loadCloser reads the two records of a frozen channel, of which the snapshot sorts first.
-func (c *Channel) loadCloser(kind byte, value []byte) {
-	if kind == frozenKind {
-		c.frozen = codec.Stored[onchain.Snapshot](value)
-		c.startCloser(nil)
-	} else {
-		c.startCloser(slices.Clone(value))
-	}
-}
-
-// greetFrozen asks the peer to close too. Our numbers go first, so that a peer with an old disk
+// greet asks the peer to close too. Our numbers go first, so that a peer with an old disk
 // learns that before our error tempts it to publish.
-func (c *Channel) greetFrozen(conn *Conn) {
-	c.telling = telling{}
+func (r *resolver) greet(conn *Conn) {
+	c := r.c
+	r.telling = telling{}
 	if c.Closing.Forced && !c.Recovers() && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
 		conn.Out = append(conn.Out, c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))})
 	}
 }
 
-// receiveFrozen takes from a message what still matters: a preimage, or word on our own state.
-func (c *Channel) receiveFrozen(m lnwire.Message) {
+// receive takes from a message what still matters: a preimage, or word on our own state.
+func (r *resolver) receive(m lnwire.Message) {
 	switch m := m.(type) {
 	case *lnwire.UpdateFulfillHTLC:
-		c.closer.Learn(m.HTLC, m.Preimage)
+		r.closer.Learn(m.HTLC, m.Preimage)
 	case *lnwire.PaidHTLCs:
-		c.receivePaid(m)
+		r.receivePaid(m)
 	case *lnwire.ChannelReestablish:
-		c.weigh(c.checkNumbers(m))
+		r.c.weigh(r.c.checkNumbers(m))
 	}
 }
 
@@ -175,8 +162,8 @@ func (c *Channel) weigh(err error) {
 	switch {
 	case errors.Is(err, errBehind):
 		c.Closing.Behind, c.Closing.Reason = true, err.Error()
-		if c.closer != nil {
-			c.closer.MarkBehind()
+		if c.resolver != nil {
+			c.resolver.closer.MarkBehind()
 		}
 	case errors.Is(err, errWrongSecret), errors.Is(err, errUnsigned): // neither says that our state is current
 	case c.Closing.LeftToPeer && err == nil:
@@ -190,8 +177,9 @@ func (c *Channel) weigh(err error) {
 
 // holding reports whether our commitment must stay unpublished for now: because a cooperative close
 // is signed, or because the peer has yet to say that our disk is current.
-func (c *Channel) holding() bool {
-	if c.Closing.AskUntil != 0 && c.askedEnough() {
+func (r *resolver) holding() bool {
+	c := r.c
+	if c.Closing.AskUntil != 0 && r.askedEnough() {
 		c.Closing.AskUntil = 0
 	}
 	return !c.Closing.Forced || c.Closing.AskUntil != 0

@@ -49,7 +49,8 @@ func (c *Channel) remember(h *commitments.HTLC) {
 }
 
 // past lists the finished HTLCs that the peer's commitment with that number may have held.
-func (c *Channel) past(number uint64) iter.Seq[onchain.PastHTLC] {
+func (r *resolver) past(number uint64) iter.Seq[onchain.PastHTLC] {
+	c := r.c
 	return func(yield func(onchain.PastHTLC) bool) {
 		from := historyKey(c.Alias, number)
 		c.env.Store.Scan(aliasKey(historyPrefix, c.Alias), from, func(key, value []byte) bool {

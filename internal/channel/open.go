@@ -21,7 +21,7 @@ import (
 // smallChannel is the limit for a peer without option_support_large_channel.
 const smallChannel ln.Sat = 1 << 24
 
-// opening is what is kept of how the channel began.
+// opening takes the channel from open_channel to channel_ready, and is then kept as the record of how it began.
 type opening struct {
 	// Ticket is the opener's name for the request that made it.
 	Ticket letters.Ticket
@@ -36,12 +36,14 @@ type opening struct {
 	Aliased bool
 	// GivenUp, if not empty, is why the channel closes as soon as its funding is mined.
 	GivenUp string
+
+	c *Channel
 }
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
 	c := &Channel{env: env, splice: noSplice{}}
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
-	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth}
+	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
 	c.beginSession(conn)
 	c.session.live = true
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
@@ -58,7 +60,8 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	return c
 }
 
-func (c *Channel) terms(kind lnwire.Features) (lnwire.ChannelTerms, lnwire.ChannelKeys) {
+func (o *opening) terms(kind lnwire.Features) (lnwire.ChannelTerms, lnwire.ChannelKeys) {
+	c := o.c
 	l := &c.Local
 	first, _ := c.commits.LocalPoints()
 	return lnwire.ChannelTerms{
@@ -79,7 +82,8 @@ func channelType(peer *lnwire.Init) lnwire.Features {
 }
 
 // takeTerms checks and adopts what the peer announced.
-func (c *Channel) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
+func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
+	c := o.c
 	switch {
 	case t.ChannelType == nil || !t.ChannelType.Equal(lnwire.AnchorChannel()) && !t.ChannelType.Equal(channelType(c.session.conn.Init)):
 		return errors.New("channel_type must be anchors with zero-fee HTLC transactions")
@@ -106,7 +110,7 @@ func (c *Channel) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
 	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
 	c.commits.SetFirstPoint(k.FirstPoint)
-	c.Opening.Aliased = t.ChannelType.Has(lnwire.ScidAlias)
+	o.Aliased = t.ChannelType.Has(lnwire.ScidAlias)
 	return nil
 }
 
@@ -141,7 +145,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
 	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, c.SharesFee)
 	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate}
-	m.ChannelTerms, m.ChannelKeys = c.terms(channelType(conn.Init))
+	m.ChannelTerms, m.ChannelKeys = c.Opening.terms(channelType(conn.Init))
 	c.send(m)
 	return c, nil
 }
@@ -164,12 +168,12 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 		return nil, err
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
-	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
+	if err := c.Opening.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return nil, err
 	}
 	c.ID, c.Opening.TempID, c.Stage = m.ID, m.ID, accepted
 	answer := &lnwire.AcceptChannel{On: c.on(), MinimumDepth: c.Opening.Depth}
-	answer.ChannelTerms, answer.ChannelKeys = c.terms(*m.ChannelType)
+	answer.ChannelTerms, answer.ChannelKeys = c.Opening.terms(*m.ChannelType)
 	c.send(answer)
 	return c, nil
 }
@@ -185,21 +189,23 @@ func (c *Channel) Stored() bool { return c.Stage >= confirming }
 // Unfunded reports whether the channel's funding has yet to be mined.
 func (c *Channel) Unfunded() bool { return c.Opening.Height == 0 }
 
-// receiveOpening refuses the channel, not the connection, when the peer's terms or signature are bad.
-func (c *Channel) receiveOpening(m lnwire.Message) error {
+// receive refuses the channel, not the connection, when the peer's terms or signature are bad.
+func (o *opening) receive(m lnwire.Message) error {
+	c := o.c
 	err := fmt.Errorf("unexpected %v", m.Type())
 	switch m := m.(type) {
 	case *lnwire.AcceptChannel:
 		if c.Stage == proposed {
-			err = c.receiveAccept(m)
+			err = o.receiveAccept(m)
 		}
 	case *lnwire.FundingCreated:
 		if c.Stage == accepted && !c.Opener {
-			err = c.receiveFundingCreated(m)
+			err = o.receiveFundingCreated(m)
 		}
 	case *lnwire.FundingSigned:
 		if c.Stage == created {
-			if err = c.begin(m.Signature); err == nil {
+			err = o.begin(m.Signature)
+			if err == nil {
 				c.raise(&FundingSigned{})
 			}
 		}
@@ -210,17 +216,18 @@ func (c *Channel) receiveOpening(m lnwire.Message) error {
 	return nil
 }
 
-func (c *Channel) receiveAccept(m *lnwire.AcceptChannel) error {
+func (o *opening) receiveAccept(m *lnwire.AcceptChannel) error {
+	c := o.c
 	if m.MinimumDepth > maxDepth {
 		return fmt.Errorf("minimum_depth must be at most %d", maxDepth)
 	}
 	if m.ChannelType != nil && !m.ChannelType.Equal(channelType(c.session.conn.Init)) {
 		return errors.New("channel_type is not the one that we proposed")
 	}
-	if err := c.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
+	if err := o.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return err
 	}
-	c.Opening.Depth, c.Stage = max(c.Opening.Depth, m.MinimumDepth), accepted
+	o.Depth, c.Stage = max(o.Depth, m.MinimumDepth), accepted
 	c.raise(&Accepted{Output: c.Funding.output()})
 	return nil
 }
@@ -230,14 +237,22 @@ func (c *Channel) Fund(at wire.OutPoint) {
 	if c.Stage != accepted {
 		return
 	}
-	c.fundAt(at)
+	c.Opening.fundAt(at)
 	c.send(&lnwire.FundingCreated{On: c.on(), TxID: at.Hash, Index: uint16(at.Index), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
 	c.ID, c.Stage = ln.NewChannelID(at), created
 }
 
-func (c *Channel) receiveFundingCreated(m *lnwire.FundingCreated) error {
-	c.fundAt(wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)})
-	if err := c.begin(m.Signature); err != nil {
+// fundAt names the first funding output.
+func (o *opening) fundAt(at wire.OutPoint) {
+	c := o.c
+	c.Funding.OutPoint = at
+	o.Start = op.Start{TxID: at.Hash, Capacity: c.Funding.Capacity, Share: c.Balance(), At: c.env.Now}
+}
+
+func (o *opening) receiveFundingCreated(m *lnwire.FundingCreated) error {
+	c := o.c
+	o.fundAt(wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)})
+	if err := o.begin(m.Signature); err != nil {
 		return err
 	}
 	c.ID = ln.NewChannelID(c.Funding.OutPoint)
@@ -246,7 +261,8 @@ func (c *Channel) receiveFundingCreated(m *lnwire.FundingCreated) error {
 }
 
 // begin takes the signature on our first commitment. From then on the channel is stored.
-func (c *Channel) begin(sig curve.Signature) error {
+func (o *opening) begin(sig curve.Signature) error {
+	c := o.c
 	if err := c.commits.AcceptFirst(&c.Funding.Funding, commit.Sigs{Commit: sig}); err != nil {
 		return err
 	}
@@ -269,8 +285,9 @@ func (c *Channel) forget(why *op.Error) {
 
 // findFunding looks in a block for the first funding. One with the wrong script or amount, or in a
 // coinbase, counts as never mined.
-func (c *Channel) findFunding(b *chain.Block) {
-	o, at := &c.Opening, c.Funding.OutPoint
+func (o *opening) findFunding(b *chain.Block) {
+	c := o.c
+	at := c.Funding.OutPoint
 	if o.Height >= b.Height {
 		o.Height = 0
 	}
@@ -284,24 +301,26 @@ func (c *Channel) findFunding(b *chain.Block) {
 	}
 }
 
-func (c *Channel) advanceOpening() {
-	o := &c.Opening
+func (o *opening) advance() {
+	c := o.c
 	if o.GivenUp != "" {
 		c.failIfFunded(o.GivenUp)
 	} else if c.Online() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
 		o.ReadySent = true
-		c.sendReady()
-		c.activate()
+		o.sendReady()
+		o.activate()
 	}
 }
 
-func (c *Channel) sendReady() {
+func (o *opening) sendReady() {
+	c := o.c
 	_, next := c.commits.LocalPoints()
 	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: next, Alias: new(c.Alias), Estimate: c.tellEstimate()})
 }
 
-func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
-	if c.Opening.ReadyGot {
+func (o *opening) receiveReady(m *lnwire.ChannelReady) error {
+	c := o.c
+	if o.ReadyGot {
 		return nil
 	}
 	if !curve.Valid(m.NextPoint) {
@@ -311,20 +330,21 @@ func (c *Channel) receiveReady(m *lnwire.ChannelReady) error {
 		c.Hint.Channel = *m.Alias
 	}
 	c.receiveEstimate(m.Estimate)
-	c.Opening.ReadyGot = true
+	o.ReadyGot = true
 	c.commits.SetSecondPoint(m.NextPoint)
-	c.activate()
+	o.activate()
 	return nil
 }
 
-func (c *Channel) activate() {
-	if !c.Opening.ReadySent || !c.Opening.ReadyGot {
+func (o *opening) activate() {
+	c := o.c
+	if !o.ReadySent || !o.ReadyGot {
 		return
 	}
 	if c.Hint.Channel == 0 {
-		c.Hint.Channel = c.Opening.ShortID
+		c.Hint.Channel = o.ShortID
 	}
 	c.Stage = active
 	c.raiseFeeFloor()
-	c.answerTo(c.Opening.ShortID)
+	c.answerTo(o.ShortID)
 }

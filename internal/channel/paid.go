@@ -22,42 +22,43 @@ type telling struct {
 }
 
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
-func (c *Channel) tellPaid() {
-	if len(c.commits.HTLCs()) == 0 && !c.telling.asked {
+func (r *resolver) tellPaid() {
+	c := r.c
+	if len(c.commits.HTLCs()) == 0 && !r.telling.asked {
 		return
 	}
-	m := &lnwire.PaidHTLCs{On: c.on(), Reply: c.telling.asked}
+	m := &lnwire.PaidHTLCs{On: c.on(), Reply: r.telling.asked}
 	for _, h := range c.commits.HTLCs() {
-		if preimage := c.proof(h); preimage != nil {
+		if preimage := r.proof(h); preimage != nil {
 			m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{Offered: !h.Incoming, ID: h.ID, Preimage: *preimage})
 		}
 	}
-	if now := (telling{sent: true, count: len(m.HTLCs)}); now != c.telling {
-		c.telling = now
+	if now := (telling{sent: true, count: len(m.HTLCs)}); now != r.telling {
+		r.telling = now
 		c.raise(&Tell{Message: m})
 	}
 }
 
 // proof returns the preimage to show for an HTLC, or nil. If an invoice's money may never reach us, its
 // payer is better refunded than given a proof of payment, unless another part gives it one anyway.
-func (c *Channel) proof(h *commitments.HTLC) *ln.Preimage {
+func (r *resolver) proof(h *commitments.HTLC) *ln.Preimage {
 	if !h.Incoming || h.Outcome() == nil {
 		return h.Preimage
 	}
 	o := h.Outcome()
-	if o.Invoiced && !o.Split && (h.Preimage == nil || c.IsDust(h.Amount) || c.Closing.Behind) {
+	if o.Invoiced && !o.Split && (h.Preimage == nil || r.c.IsDust(h.Amount) || r.c.Closing.Behind) {
 		return nil
 	}
 	return o.Preimage
 }
 
-func (c *Channel) receivePaid(m *lnwire.PaidHTLCs) {
+func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 	for _, h := range m.HTLCs {
 		if h.Offered {
-			c.closer.Acknowledge(h.ID, h.Preimage)
+			r.closer.Acknowledge(h.ID, h.Preimage)
 		} else {
-			c.closer.Learn(h.ID, h.Preimage)
+			r.closer.Learn(h.ID, h.Preimage)
 		}
 	}
-	c.telling.asked = c.telling.asked || !m.Reply
+	r.telling.asked = r.telling.asked || !m.Reply
 }

@@ -136,7 +136,8 @@ func (c *Channel) urgent(h *commitments.HTLC) bool {
 }
 
 // startAsking has our commitment wait for the rest of askPatience.
-func (c *Channel) startAsking() {
+func (r *resolver) startAsking() {
+	c := r.c
 	c.Closing.AskUntil = max(1, c.env.Height+askPatience-c.env.watched)
 }
 
@@ -148,7 +149,8 @@ func (c *Channel) extendAsking() {
 }
 
 // askedEnough reports whether our commitment may go out without the peer's word.
-func (c *Channel) askedEnough() bool {
+func (r *resolver) askedEnough() bool {
+	c := r.c
 	if c.env.Height >= max(c.Closing.AskUntil, c.env.Tip) {
 		return true
 	}

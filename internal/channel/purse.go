@@ -27,7 +27,7 @@ type purse struct {
 // Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
 func (c *Channel) Granted(g *letters.Grant) {
 	if g.Claims {
-		c.closer.Grant(g.Coins, c.env.Height)
+		c.resolver.closer.Grant(g.Coins, c.env.Height)
 		return
 	}
 	p := &c.Purse

@@ -21,7 +21,8 @@ func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()
 	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
-	c.startClosing(s)
+	c.resolver = &resolver{c: c}
+	c.resolver.start(s)
 	return c
 }
 
@@ -30,7 +31,7 @@ func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
 
 // MayBe reports whether a stand-in's commitment fits the channel of a backup, which began with first.
 func (c *Channel) MayBe(k *onchain.Backup, first commit.Obscured) bool {
-	return c.Recovers() && c.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.frozen.Found.Number.Follows(first)
+	return c.Recovers() && c.resolver.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.resolver.frozen.Found.Number.Follows(first)
 }
 
 // Identify tells a stand-in which channel it stands for.
@@ -48,9 +49,9 @@ func (c *Channel) Backup() onchain.Backup {
 
 // Accounts names the closing transactions that the channel takes care of.
 func (c *Channel) Accounts(add func(chainhash.Hash)) {
-	if c.closer != nil {
-		add(c.closer.ClosedBy())
-		for _, id := range c.closer.Claimed() {
+	if c.resolver != nil {
+		add(c.resolver.closer.ClosedBy())
+		for _, id := range c.resolver.closer.Claimed() {
 			add(id)
 		}
 	}
@@ -58,10 +59,10 @@ func (c *Channel) Accounts(add func(chainhash.Hash)) {
 
 // LostHTLCs counts the HTLCs in a stand-in's commitment.
 func (c *Channel) LostHTLCs() int {
-	if !c.Recovers() || c.frozen.Found == nil {
+	if !c.Recovers() || c.resolver.frozen.Found == nil {
 		return 0
 	}
-	return c.frozen.Found.HTLCs
+	return c.resolver.frozen.Found.HTLCs
 }
 
 func (c *Channel) lostHTLCsAlarm() string {

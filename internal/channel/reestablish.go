@@ -27,7 +27,9 @@ func (c *Channel) beginSession(conn *Conn) {
 // greet starts a session, and sends channel_reestablish.
 func (c *Channel) greet(conn *Conn) {
 	if c.Stage >= onChain {
-		c.greetFrozen(conn)
+		if c.resolver != nil {
+			c.resolver.greet(conn)
+		}
 		return
 	}
 	if c.Opening.GivenUp != "" {
@@ -125,7 +127,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	c.memberHeard()
 	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && c.splice.candidateCount()+len(c.Retired) == 0 {
-		c.sendReady()
+		c.Opening.sendReady()
 	}
 	if c.Stage == active {
 		c.announcePolicy()

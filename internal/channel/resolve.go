@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -28,46 +29,77 @@ type (
 	}
 )
 
-// advanceOnChain carries out what the Closer decides.
-func (c *Channel) advanceOnChain() (wake time.Time) {
-	if c.frozen.Sweep == nil && c.haveScript() {
-		c.frozen.Sweep, c.unsaved.frozen = c.Closing.LocalScript, true
+// resolver takes a channel from the stage onChain to its end. It passes on what its Closer decides.
+type resolver struct {
+	c       *Channel
+	frozen  *onchain.Snapshot
+	closer  *onchain.Closer
+	telling telling
+	// peeking says that a Peek is unanswered, and nextPeek when another may follow.
+	peeking  bool
+	nextPeek time.Time
+	// unsavedFrozen says that the snapshot has changed, and unsavedState holds the Closer's state if that is new.
+	unsavedFrozen bool
+	unsavedState  []byte
+}
+
+func (r *resolver) start(s *onchain.Snapshot) {
+	r.frozen, r.unsavedFrozen = s, true
+	r.startCloser(nil)
+}
+
+func (r *resolver) save() {
+	c := r.c
+	if r.unsavedFrozen {
+		c.env.Store.Put(c.key(frozenKind), codec.Marshal(r.frozen))
 	}
-	view := onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: c.holding()}
-	r := c.closer.Act(view)
-	if r.State != nil {
-		c.unsaved.closer = r.State
+	if r.unsavedState != nil {
+		c.env.Store.Put(c.key(closerKind), r.unsavedState)
 	}
-	if len(r.Broadcast) > 0 {
-		c.raise(&Broadcast{Txs: r.Broadcast})
-		if r.Status.Kind == onchain.Unspent && c.Closing.TxID == (chainhash.Hash{}) {
-			c.Closing.TxID = r.Broadcast[0].TxHash()
+	r.unsavedFrozen, r.unsavedState = false, nil
+}
+
+// advance carries out what the Closer decides.
+func (r *resolver) advance() (wake time.Time) {
+	c := r.c
+	if r.frozen.Sweep == nil && c.haveScript() {
+		r.frozen.Sweep, r.unsavedFrozen = c.Closing.LocalScript, true
+	}
+	view := onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: r.holding()}
+	act := r.closer.Act(view)
+	if act.State != nil {
+		r.unsavedState = act.State
+	}
+	if len(act.Broadcast) > 0 {
+		c.raise(&Broadcast{Txs: act.Broadcast})
+		if act.Status.Kind == onchain.Unspent && c.Closing.TxID == (chainhash.Hash{}) {
+			c.Closing.TxID = act.Broadcast[0].TxHash()
 		}
 	}
-	for _, o := range r.Outcomes {
+	for _, o := range act.Outcomes {
 		if h := c.commits.Find(false, o.ID); h != nil && o.Preimage != nil {
 			h.Preimage = o.Preimage
 		}
-		c.raise(&Ended{Origin: o.Origin, Outcome: c.outcome(o)})
+		c.raise(&Ended{Origin: o.Origin, Outcome: r.outcome(o)})
 	}
-	for _, id := range r.Lapsed {
-		c.lapse(c.commits.Find(true, id))
+	for _, id := range act.Lapsed {
+		r.lapse(c.commits.Find(true, id))
 	}
-	for _, id := range r.Regained {
-		c.regain(c.commits.Find(true, id))
+	for _, id := range act.Regained {
+		r.regain(c.commits.Find(true, id))
 	}
-	for _, id := range r.Unclaimable {
+	for _, id := range act.Unclaimable {
 		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
-	c.tellPaid()
-	if r.Release {
+	r.tellPaid()
+	if act.Release {
 		c.raise(&ReleaseCoins{Claims: true})
 	}
-	for _, need := range r.Needs {
+	for _, need := range act.Needs {
 		c.raise(&NeedCoins{Need: need, Claims: true})
 	}
-	c.noteProgress(r.Status)
-	return c.peek()
+	r.noteProgress(act.Status)
+	return r.peek()
 }
 
 // peekEvery is the time between looks into the mempool, while an HTLC that we offered is on chain.
@@ -75,28 +107,29 @@ const peekEvery = 15 * time.Second
 
 // peek looks for the peer's claim before it is mined. One that pays too little to be mined would
 // keep our timeout out, and its preimage from us, until the incoming HTLC had expired.
-func (c *Channel) peek() (wake time.Time) {
-	outputs := c.closer.Contested()
+func (r *resolver) peek() (wake time.Time) {
+	outputs := r.closer.Contested()
 	switch {
-	case len(outputs) == 0 || c.peeking:
-	case c.env.Now.Before(c.nextPeek):
-		return c.nextPeek
+	case len(outputs) == 0 || r.peeking:
+	case r.c.env.Now.Before(r.nextPeek):
+		return r.nextPeek
 	default:
-		c.peeking = true
-		c.raise(&Peek{Outputs: outputs})
+		r.peeking = true
+		r.c.raise(&Peek{Outputs: outputs})
 	}
 	return wake
 }
 
 // Overheard answers Peek.
 func (c *Channel) Overheard(txs []*wire.MsgTx) {
-	c.peeking, c.nextPeek = false, c.env.Now.Add(peekEvery)
+	c.resolver.peeking, c.resolver.nextPeek = false, c.env.Now.Add(peekEvery)
 	for _, tx := range txs {
-		c.closer.Overhear(tx)
+		c.resolver.closer.Overhear(tx)
 	}
 }
 
-func (c *Channel) outcome(o onchain.Outcome) Outcome {
+func (r *resolver) outcome(o onchain.Outcome) Outcome {
+	c := r.c
 	switch {
 	case o.Preimage != nil:
 		return Outcome{Preimage: o.Preimage}
@@ -115,7 +148,8 @@ var spentReasons = map[onchain.Kind]string{
 	onchain.Lost:    "a splice that our state lacks has confirmed: waiting for the peer to close",
 }
 
-func (c *Channel) noteProgress(s onchain.Status) {
+func (r *resolver) noteProgress(s onchain.Status) {
+	c := r.c
 	cl := &c.Closing
 	before := cl.Progress
 	cl.Progress = s
@@ -135,7 +169,7 @@ func (c *Channel) noteProgress(s onchain.Status) {
 		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
 	}
 	if s.Final {
-		c.endSplices(s)
+		r.endSplices(s)
 	}
 	if s.Finished {
 		c.Stage = closed
@@ -146,7 +180,8 @@ func (c *Channel) noteProgress(s onchain.Status) {
 }
 
 // endSplices settles the candidates once the close is final. Ending the request frees its coins.
-func (c *Channel) endSplices(s onchain.Status) {
+func (r *resolver) endSplices(s onchain.Status) {
+	c := r.c
 	c.splice.closedOn(s.Funding.Hash)
 	switch {
 	case c.Request == nil:

@@ -64,7 +64,7 @@ func (c *Channel) slowRecord() *slowRecord {
 // channel is the reverse of slowRecord.
 func (r *slowRecord) channel(env *Env) *Channel {
 	c := &Channel{slowState: r.slowState, env: env}
-	c.splice = r.splice(c)
+	c.splice, c.Opening.c = r.splice(c), c
 	if c.Request != nil {
 		c.Request.c = c
 	}

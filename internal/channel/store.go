@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -35,9 +36,6 @@ const (
 type unsaved struct {
 	// view says that observers should be shown the channel again.
 	view bool
-	// frozen is for the snapshot, and closer holds the Closer's state if that is new.
-	frozen bool
-	closer []byte
 }
 
 // digest sums up what slowRecord holds.
@@ -78,11 +76,8 @@ func (c *Channel) Save() (viewChanged bool) {
 		store.Put(c.key(slowKind), codec.Marshal(c.slowRecord()))
 	}
 	c.commits.Save(&c.env.writer, store, c.prefix(livePrefix))
-	if u.frozen {
-		store.Put(c.key(frozenKind), codec.Marshal(c.frozen))
-	}
-	if u.closer != nil {
-		store.Put(c.key(closerKind), u.closer)
+	if c.resolver != nil {
+		c.resolver.save()
 	}
 	return u.view || slowChanged
 }
@@ -118,13 +113,16 @@ func Load(env *Env) []*Channel {
 func load(env *Env, prefix []byte) (channels []*Channel) {
 	var c *Channel
 	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
-		switch kind := key[9]; kind {
+		switch key[9] {
 		case slowKind: // sorts first
 			c = codec.Stored[slowRecord](value).channel(env)
 			c.savedSlow = c.digest()
 			channels = append(channels, c)
-		case frozenKind, closerKind:
-			c.loadCloser(kind, value)
+		case frozenKind: // sorts before the Closer's state
+			c.resolver = &resolver{c: c, frozen: codec.Stored[onchain.Snapshot](value)}
+			c.resolver.startCloser(nil)
+		case closerKind:
+			c.resolver.startCloser(slices.Clone(value))
 		default:
 			c.commits.Read(key[9:], value)
 		}

@@ -83,8 +83,8 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 		h.ClaimedAt = c.env.Tip
 	}
 	// Even after a failure was sent, a commitment that holds the HTLC may yet confirm.
-	if c.closer != nil && o.Preimage != nil {
-		c.closer.Fulfil(id, *o.Preimage)
+	if c.resolver != nil && o.Preimage != nil {
+		c.resolver.closer.Fulfil(id, *o.Preimage)
 	}
 }
 
