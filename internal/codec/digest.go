@@ -10,7 +10,7 @@ import (
 	"unsafe"
 )
 
-// Digester tells whether a stored value has changed, at a fiftieth of the cost of encoding it. It hashes
+// Digester tells whether a stored value has changed, at a small part of the cost of encoding it. It hashes
 // the memory of the exported and embedded fields, through pointers, slices and interfaces. The zero
 // Digester is ready for use.
 type Digester struct{ data []byte }
@@ -24,29 +24,38 @@ func (d *Digester) Digest(v any) uint64 {
 	return maphash.Bytes(digestSeed, d.data)
 }
 
-// A plan lists the parts of a type's memory that count.
+// A plan says what counts in a type's memory.
 type plan struct {
-	id    uint64
-	parts []part
+	id uint64
+	// mask clears padding, addresses and unexported fields.
+	mask []byte
+	// references are the fields whose first word, unless it is nil, leads to more.
+	references []reference
 }
 
-// part is size plain bytes, unless it has follow.
-type part struct {
-	offset, size uintptr
-	follow       func(data []byte, at unsafe.Pointer) []byte
+type reference struct {
+	offset uintptr
+	follow func(data []byte, field unsafe.Pointer) []byte
 }
 
 func (p *plan) append(data []byte, base unsafe.Pointer) []byte {
-	for i := range p.parts {
-		part := &p.parts[i]
-		if at := unsafe.Add(base, part.offset); part.follow != nil {
-			data = part.follow(data, at)
-		} else {
-			data = append(data, unsafe.Slice((*byte)(at), part.size)...)
+	data = append(data, unsafe.Slice((*byte)(base), len(p.mask))...)
+	copied, mask := data[len(data)-len(p.mask):], p.mask
+	for ; len(mask) >= 8 && len(copied) >= 8; copied, mask = copied[8:], mask[8:] {
+		le.PutUint64(copied, le.Uint64(copied)&le.Uint64(mask))
+	}
+	for i := range mask {
+		copied[i] &= mask[i]
+	}
+	for _, r := range p.references {
+		if field := unsafe.Add(base, r.offset); *(*unsafe.Pointer)(field) != nil {
+			data = r.follow(le.AppendUint32(append(data, 1), uint32(r.offset)), field)
 		}
 	}
-	return data
+	return append(data, 0)
 }
+
+var le = binary.LittleEndian
 
 var (
 	finishedPlans sync.Map // by reflect.Type
@@ -69,7 +78,7 @@ func finishedPlan(t reflect.Type) *plan {
 func planFor(t reflect.Type) *plan {
 	p := plans[t]
 	if p == nil {
-		p = &plan{id: uint64(len(plans) + 1)}
+		p = &plan{id: uint64(len(plans) + 1), mask: make([]byte, t.Size())}
 		plans[t] = p
 		p.add(t, 0)
 	}
@@ -79,63 +88,44 @@ func planFor(t reflect.Type) *plan {
 func (p *plan) add(t reflect.Type, offset uintptr) {
 	switch kind := t.Kind(); {
 	case kind >= reflect.Bool && kind <= reflect.Complex128:
-		p.addBytes(offset, t.Size())
+		for i := range t.Size() {
+			p.mask[offset+i] = 0xff
+		}
 	case kind == reflect.Array:
 		for i := range uintptr(t.Len()) {
 			p.add(t.Elem(), offset+i*t.Elem().Size())
 		}
-	case kind == reflect.Struct && t != reflect.TypeFor[time.Time]():
+	case kind == reflect.Struct:
 		for field := range t.Fields() {
-			if field.IsExported() || field.Anonymous {
+			// A time is stored without its location.
+			if field.IsExported() || field.Anonymous || t == reflect.TypeFor[time.Time]() && field.Type.Kind() != reflect.Pointer {
 				p.add(field.Type, offset+field.Offset)
 			}
 		}
 	default:
-		p.parts = append(p.parts, part{offset: offset, follow: follower(t)})
-	}
-}
-
-// addBytes joins neighbours, but never across padding, which holds anything.
-func (p *plan) addBytes(offset, size uintptr) {
-	if n := len(p.parts) - 1; n >= 0 && p.parts[n].follow == nil && p.parts[n].offset+p.parts[n].size == offset {
-		p.parts[n].size += size
-	} else {
-		p.parts = append(p.parts, part{offset: offset, size: size})
+		p.references = append(p.references, reference{offset, follower(t)})
 	}
 }
 
 func follower(t reflect.Type) func([]byte, unsafe.Pointer) []byte {
 	switch t.Kind() {
-	case reflect.Struct:
-		return func(data []byte, at unsafe.Pointer) []byte {
-			t := (*time.Time)(at)
-			return appendWord(appendWord(data, uint64(t.Unix())), uint64(t.Nanosecond()))
-		}
 	case reflect.String:
-		return func(data []byte, at unsafe.Pointer) []byte {
-			s := *(*string)(at)
-			return append(appendWord(data, uint64(len(s))), s...)
+		return func(data []byte, field unsafe.Pointer) []byte {
+			s := *(*string)(field)
+			return append(le.AppendUint64(data, uint64(len(s))), s...)
 		}
 	case reflect.Pointer:
 		elem := planFor(t.Elem())
-		return func(data []byte, at unsafe.Pointer) []byte {
-			if to := *(*unsafe.Pointer)(at); to != nil {
-				return elem.append(append(data, 1), to)
-			}
-			return append(data, 0)
-		}
+		return func(data []byte, field unsafe.Pointer) []byte { return elem.append(data, *(*unsafe.Pointer)(field)) }
 	case reflect.Slice:
 		return sliceFollower(t.Elem())
 	case reflect.Interface:
-		return func(data []byte, at unsafe.Pointer) []byte {
-			if *(*unsafe.Pointer)(at) == nil { // its type word
-				return appendWord(data, 0)
-			}
-			return appendPointee(data, reflect.NewAt(t, at).Elem().Elem())
+		return func(data []byte, field unsafe.Pointer) []byte {
+			return appendPointee(data, reflect.NewAt(t, field).Elem().Elem())
 		}
 	case reflect.Map:
-		return func(data []byte, at unsafe.Pointer) []byte {
-			return append(data, Marshal(reflect.NewAt(t, at).Interface())...)
+		return func(data []byte, field unsafe.Pointer) []byte {
+			return append(data, Marshal(reflect.NewAt(t, field).Interface())...)
 		}
 	default:
 		panic(fmt.Sprintf("a %v cannot be stored", t))
@@ -144,12 +134,9 @@ func follower(t reflect.Type) func([]byte, unsafe.Pointer) []byte {
 
 func sliceFollower(t reflect.Type) func([]byte, unsafe.Pointer) []byte {
 	elem, size, isBytes := planFor(t), t.Size(), t.Kind() == reflect.Uint8
-	return func(data []byte, at unsafe.Pointer) []byte {
-		s := *(*[]byte)(at) // every slice has this header
-		if s == nil {
-			return append(data, 0)
-		}
-		data = appendWord(append(data, 1), uint64(len(s)))
+	return func(data []byte, field unsafe.Pointer) []byte {
+		s := *(*[]byte)(field) // every slice has this header
+		data = le.AppendUint64(data, uint64(len(s)))
 		if isBytes {
 			return append(data, s...)
 		}
@@ -168,11 +155,9 @@ func appendPointee(data []byte, v reflect.Value) []byte {
 		v = held
 	}
 	p := finishedPlan(v.Type().Elem())
-	data = appendWord(data, p.id)
+	data = le.AppendUint64(data, p.id)
 	if v.IsNil() {
 		return append(data, 0)
 	}
 	return p.append(append(data, 1), v.UnsafePointer())
 }
-
-func appendWord(data []byte, n uint64) []byte { return binary.LittleEndian.AppendUint64(data, n) }
