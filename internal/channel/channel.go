@@ -226,6 +226,9 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.FeeEstimate:
 		c.receiveEstimate(m.Estimate)
 		return nil
+	case *lnwire.Hurry:
+		c.session.traffic.peerPatient = false
+		return nil
 	case *lnwire.StartBatch:
 		return c.receiveStartBatch(m)
 	case *lnwire.CommitmentSigned:

@@ -43,12 +43,16 @@ func (c *Channel) sendSigned(list []commitments.Signatures) {
 	if len(list) > 1 {
 		c.send(&lnwire.StartBatch{On: c.on(), Size: uint16(len(list)), MessageType: new(lnwire.TypeCommitmentSigned)})
 	}
+	s := c.session
+	s.traffic.patient = c.mayLinger() && s.conn.Init.Has(lnwire.Lingering)
 	for i := range list {
-		c.send(c.signedMessage(list[i].TxID, list[i].Sigs))
+		m := c.signedMessage(list[i].TxID, list[i].Sigs)
+		m.Patient = s.traffic.patient
+		c.send(m)
 	}
 }
 
-func (c *Channel) signedMessage(funding chainhash.Hash, sigs commit.Sigs) lnwire.Message {
+func (c *Channel) signedMessage(funding chainhash.Hash, sigs commit.Sigs) *lnwire.CommitmentSigned {
 	both := &struct { // in one allocation
 		m       lnwire.CommitmentSigned
 		funding chainhash.Hash
@@ -72,6 +76,7 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 	if m.FundingTxID != nil {
 		got.TxID = *m.FundingTxID
 	}
+	c.session.traffic.peerPatient = m.Patient
 	b := c.session.batch
 	if b == nil {
 		if k := as[*standardSplice](c).unfinished(); k != nil && (m.FundingTxID == nil || got.TxID == k.OutPoint.Hash) {

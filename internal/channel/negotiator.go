@@ -149,7 +149,11 @@ func (g *negotiator) askForQuiet() {
 // sendStfu goes quiet as BOLT 2 does: only once our updates are in both commitments. We must also have
 // signed for the peer's, or Core Lightning hangs up.
 func (g *negotiator) sendStfu() {
-	if c := g.c; c.pause.Paused() && !c.pause.Quiet() && c.commits.OwnCommitted() {
+	switch c := g.c; {
+	case !c.pause.Paused() || c.pause.Quiet():
+	case !c.commits.OwnCommitted():
+		c.hurry()
+	default:
 		c.pause.GoQuiet(c.env.clock())
 		c.send(&lnwire.Stfu{On: c.on(), Initiator: c.pause.Initiator()})
 	}

@@ -27,6 +27,8 @@ const (
 	SharedFee Feature = 310
 	// Resets lets one channel be re-established without the connection's ending.
 	Resets Feature = 312
+	// Lingering lets the receiver of a preimage, too, wait for the next payment before it signs.
+	Lingering Feature = 314
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 )
@@ -38,7 +40,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

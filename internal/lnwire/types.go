@@ -69,6 +69,7 @@ const (
 	TypeAskHeight               Type = 41071
 	TypeHeight                  Type = 41073
 	TypeFeeEstimate             Type = 41053
+	TypeHurry                   Type = 41101
 )
 
 var kinds = map[Type]struct {
@@ -137,6 +138,7 @@ var kinds = map[Type]struct {
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
 	TypeFeeEstimate:             {"fee_estimate", func() Message { return new(FeeEstimate) }},
+	TypeHurry:                   {"hurry", func() Message { return new(Hurry) }},
 }
 
 // String returns the name that the specification uses.

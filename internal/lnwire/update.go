@@ -120,6 +120,8 @@ type CommitmentSigned struct {
 	Signature      curve.Signature
 	HTLCSignatures []curve.Signature
 	FundingTxID    *chainhash.Hash
+	// Patient lets the receiver hold back an answer that would only remove settled HTLCs. It needs Lingering.
+	Patient bool
 	Extension
 }
 
@@ -130,6 +132,7 @@ func (m *CommitmentSigned) layout(c *Coder) {
 	if Optional(c, 1, &m.FundingTxID) {
 		c.Fixed(m.FundingTxID[:])
 	}
+	c.Flag(patientRecord, &m.Patient)
 }
 
 func signatures(c *Coder, list *[]curve.Signature) {

@@ -29,10 +29,11 @@ func findSigs(list []Signatures, f *Funding) *commit.Sigs {
 // CanSign reports whether updates are waiting, and no revocation is outstanding.
 func (s *State) CanSign() bool { return !s.AwaitsRevocation() && s.nextSigned() != s.acked.cut }
 
-// OnlyProofsWait reports whether all that our next signature would add is preimages of ours.
-func (s *State) OnlyProofsWait() bool {
+// OnlyProofsWait reports whether all that our next signature would add is the removal of paid HTLCs:
+// by us, or with peers also by the peer.
+func (s *State) OnlyProofsWait(peers bool) bool {
 	next, last := s.nextSigned(), s.acked.cut
-	return next.peer == last.peer && !s.RateMoving() && !slices.ContainsFunc(s.htlcs, func(h *HTLC) bool {
+	return (peers || next.peer == last.peer) && !s.RateMoving() && !slices.ContainsFunc(s.htlcs, func(h *HTLC) bool {
 		return h.addedBy(next) && !h.addedBy(last) || h.removedBy(next) && !h.removedBy(last) && h.outcome.Preimage == nil
 	})
 }
