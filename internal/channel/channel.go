@@ -105,9 +105,11 @@ type Channel struct {
 	pause   quiesce.Quiescer
 
 	env     *Env
-	keys    *commit.Secrets
+	keys    commit.Secrets
 	session *session
-	dispute *dispute
+	// firstFunding is where Funding points until a lock, so that a payment finds it in the cache.
+	firstFunding funding
+	dispute      *dispute
 	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
 	unsure bool
 	// dormant says that, besides, we have revoked nothing since the restart.
@@ -125,11 +127,10 @@ type Channel struct {
 
 // secrets derives the channel's keys on first use, so that loading many channels costs little.
 func (c *Channel) secrets() *commit.Secrets {
-	if c.keys == nil {
-		secrets := c.env.Ring.Channel(c.Peer, c.Salt, c.PaymentKey)
-		c.keys = &secrets
+	if c.keys.Seed == [32]byte{} {
+		c.keys = c.env.Ring.Channel(c.Peer, c.Salt, c.PaymentKey)
 	}
-	return c.keys
+	return &c.keys
 }
 
 func (c *Channel) serial() uint64 {

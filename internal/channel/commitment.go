@@ -53,12 +53,8 @@ func (c *Channel) sendSigned(list []commitments.Signatures) {
 }
 
 func (c *Channel) signedMessage(funding chainhash.Hash, sigs commit.Sigs) *lnwire.CommitmentSigned {
-	both := &struct { // in one allocation
-		m       lnwire.CommitmentSigned
-		funding chainhash.Hash
-	}{funding: funding}
-	both.m = lnwire.CommitmentSigned{On: c.on(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: &both.funding}
-	return &both.m
+	s := &c.env.slabs
+	return s.signatures.new(lnwire.CommitmentSigned{On: c.on(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: s.txids.new(funding)})
 }
 
 func (c *Channel) receiveStartBatch(m *lnwire.StartBatch) error {
@@ -114,7 +110,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 
 func (c *Channel) sendRevocation() {
 	secret, next := c.commits.Revocation()
-	c.send(&lnwire.RevokeAndAck{On: c.on(), Secret: secret, NextPoint: next})
+	c.send(c.env.slabs.revocations.new(lnwire.RevokeAndAck{On: c.on(), Secret: secret, NextPoint: next}))
 }
 
 // repeatSigned sends our last signatures again, after the updates that they cover.

@@ -57,6 +57,7 @@ type Env struct {
 	record   codec.Walker
 	writer   commitments.Writer
 	digester codec.Digester
+	slabs    slabs
 }
 
 // Conn is one connection to a peer, shared by all its channels.

@@ -48,7 +48,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.session.live = true
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.PaymentKey = env.PaymentKeys.draw(env)
-	c.Funding = &funding{}
+	c.Funding = &c.firstFunding
 	c.commits.Open(&c.Terms, (*host)(c), &c.Funding.Funding, ours, rate)
 	*c.Funding = c.newFunding()
 	c.Funding.Capacity = capacity

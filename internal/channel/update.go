@@ -51,9 +51,9 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 }
 
 func (c *Channel) sendAdd(h *commitments.HTLC) {
-	m := &lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
+	m := c.env.slabs.adds.new(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
 		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees,
-	}}
+	}})
 	if len(h.Onion) == lnwire.ShortOnionSize {
 		c.send(m)
 	} else {
@@ -64,7 +64,7 @@ func (c *Channel) sendAdd(h *commitments.HTLC) {
 func (c *Channel) sendRemoval(h *commitments.HTLC) {
 	switch o := h.Outcome(); {
 	case o.Preimage != nil:
-		c.send(&lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage})
+		c.send(c.env.slabs.fulfils.new(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
 	case o.Malformed != 0:
 		c.send(&lnwire.UpdateFailMalformedHTLC{On: c.on(), HTLC: h.ID, OnionHash: o.OnionHash, Code: o.Malformed})
 	default:

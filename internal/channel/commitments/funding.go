@@ -29,15 +29,15 @@ type Funding struct {
 	Sent, Got bool `cbor:",omitzero"`
 
 	waived bool
-	secret *curve.Scalar
+	secret curve.Scalar
 }
 
 // FundingKey returns the secret of a funding's LocalKey.
 func (s *State) FundingKey(f *Funding) curve.Scalar {
-	if f.secret == nil {
-		f.secret = new(s.host.FundingKey(f.KeyIndex))
+	if f.secret == (curve.Scalar{}) {
+		f.secret = s.host.FundingKey(f.KeyIndex)
 	}
-	return *f.secret
+	return f.secret
 }
 
 // AddCandidate lists a funding that may replace the current one.
@@ -52,7 +52,6 @@ func (s *State) SignFirst(f *Funding) commit.Sigs {
 // AcceptFirst checks and keeps the peer's signatures on a funding for the commitment that we hold. The
 // peer must then sign each later one on it too.
 func (s *State) AcceptFirst(f *Funding, sigs commit.Sigs) error {
-	got := Signatures{TxID: f.OutPoint.Hash, Sigs: sigs}
 	s.derivePoints()
 	d := s.draft(func(other *Funding) bool { return other == f })
 	defer d.release()
@@ -60,7 +59,8 @@ func (s *State) AcceptFirst(f *Funding, sigs commit.Sigs) error {
 	if err := s.verify(d, s.held, s.local.current); err != nil {
 		return err
 	}
-	f.Got, s.sigs = true, append(s.sigs, got)
+	f.Got = true
+	s.addSigs(Signatures{TxID: f.OutPoint.Hash, Sigs: sigs})
 	return nil
 }
 
@@ -70,7 +70,21 @@ func (s *State) Waive(f *Funding) { f.waived = true }
 // Drop forgets a candidate, or a funding that Lock has replaced, and the peer's signatures on it.
 func (s *State) Drop(f *Funding) {
 	s.candidates = slices.DeleteFunc(s.candidates, func(other *Funding) bool { return other == f })
-	s.sigs = slices.DeleteFunc(s.sigs, func(got Signatures) bool { return got.TxID == f.OutPoint.Hash })
+	s.dropSigs(func(got Signatures) bool { return got.TxID == f.OutPoint.Hash })
+}
+
+func (s *State) addSigs(got Signatures) {
+	if s.sigs == nil {
+		s.sigs = s.room.sigs[:0]
+	}
+	s.sigs = append(s.sigs, got)
+	s.sigFundings++
+}
+
+func (s *State) dropSigs(match func(Signatures) bool) {
+	before := len(s.sigs)
+	s.sigs = slices.DeleteFunc(s.sigs, match)
+	s.sigFundings += uint64(before - len(s.sigs))
 }
 
 // Lock makes a candidate the funding, moves its deltas into the balances, and drops the other candidates.

@@ -128,6 +128,13 @@ func (s *State) Find(incoming bool, id uint64) *HTLC {
 	return nil
 }
 
+func (s *State) add(h *HTLC) {
+	if s.htlcs == nil {
+		s.htlcs = s.room.htlcs[:0]
+	}
+	s.htlcs = append(s.htlcs, h)
+}
+
 // Committed reports whether an incoming HTLC has been given to Host.Committed.
 func (s *State) Committed(h *HTLC) bool { return h.addedBy(s.acked.cut) }
 

@@ -18,22 +18,23 @@ func (s *State) Read(key, value []byte) {
 		h := (*HTLC)(codec.Stored[addRecord](value))
 		h.ID, _ = binary.Uvarint(key[1:])
 		h.Incoming, h.saved.added = kind == peerAddKind, true
-		s.htlcs = append(s.htlcs, h)
+		s.add(h)
 	case ownEndKind, peerEndKind:
 		id, _ := binary.Uvarint(key[1:])
 		codec.StoredIn(value, (*endRecord)(s.Find(kind == peerEndKind, id)))
 	case txidsKind:
-		codec.StoredIn(value, &s.saved.txids)
+		for _, id := range *codec.Stored[txidsRecord](value) {
+			s.addSigs(Signatures{TxID: id})
+		}
 	case progressKind:
 		r := &s.saved.progress
 		codec.StoredIn(value, r)
 		s.progress, s.fees, s.remote, s.saved.revoked = r.progress, r.fees, r.first, r.acked.number
 	case sigsKind:
-		codec.StoredIn(value, (*sigsRecord)(&s.sigs))
-		for i := range s.sigs {
-			s.sigs[i].TxID = s.saved.txids[i]
+		for i, stored := range *codec.Stored[sigsRecord](value) {
+			s.sigs[i].Sigs = stored.Sigs
 		}
-		s.noteSigsSaved()
+		s.saved.sigs = s.sigsEdition()
 	case slotKind: // slots fill from the lowest
 		r := codec.Stored[slotRecord](value)
 		s.revocations.Slots = append(s.revocations.Slots, r.Slot)

@@ -34,9 +34,7 @@ type saved struct {
 	next cut
 	// revoked counts the revocations.
 	revoked uint64
-	// A commitment's signature differs whenever any of its HTLCs' do.
-	txids      txidsRecord
-	signatures []curve.Signature
+	sigs    sigsEdition
 	// gone are the HTLCs that have records and are no longer listed, and stale the keys of an older format.
 	gone  []goneHTLC
 	stale [][]byte
@@ -156,28 +154,30 @@ func (s *State) dropOnion(h *HTLC) {
 	}
 }
 
-func (s *State) saveSigs(w *Writer) {
-	was := &s.saved
-	sameFundings, sameSigs := len(s.sigs) == len(was.txids), len(s.sigs) == len(was.txids)
-	for i := 0; sameFundings && i < len(s.sigs); i++ {
-		sameFundings, sameSigs = s.sigs[i].TxID == was.txids[i], sameSigs && s.sigs[i].Sigs.Commit == was.signatures[i]
-	}
-	if sameFundings && sameSigs {
-		return
-	}
-	s.noteSigsSaved()
-	if !sameFundings {
-		w.put(w.key(txidsKind), &was.txids)
-	}
-	w.put(w.key(sigsKind), (*sigsRecord)(&s.sigs))
+// sigsEdition differs for any two lists of the peer's signatures that a State has had. Comparing the
+// lists would cost each Save several cache misses.
+type sigsEdition struct {
+	number uint64
+	// fundings counts the changes to which fundings they are on.
+	fundings uint64
 }
 
-func (s *State) noteSigsSaved() {
+func (s *State) sigsEdition() sigsEdition { return sigsEdition{s.held.number, s.sigFundings} }
+
+func (s *State) saveSigs(w *Writer) {
 	was := &s.saved
-	was.txids, was.signatures = was.txids[:0], was.signatures[:0]
-	for i := range s.sigs {
-		was.txids, was.signatures = append(was.txids, s.sigs[i].TxID), append(was.signatures, s.sigs[i].Sigs.Commit)
+	if was.sigs == s.sigsEdition() {
+		return
 	}
+	if was.sigs.fundings != s.sigFundings {
+		var txids txidsRecord
+		for i := range s.sigs {
+			txids = append(txids, s.sigs[i].TxID)
+		}
+		w.put(w.key(txidsKind), &txids)
+	}
+	w.put(w.key(sigsKind), (*sigsRecord)(&s.sigs))
+	was.sigs = s.sigsEdition()
 }
 
 func (s *State) saveRevocations(w *Writer) {

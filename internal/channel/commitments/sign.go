@@ -73,10 +73,15 @@ func (s *State) Accept(offered []Signatures) error {
 	}
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
 	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true
-	clear(s.sigs)
-	s.sigs = s.sigs[:0]
+	s.dropSigs(func(old Signatures) bool {
+		return !slices.ContainsFunc(d.fundings, func(f *Funding) bool { return f.OutPoint.Hash == old.TxID })
+	})
 	for i, f := range d.fundings {
-		s.sigs = append(s.sigs, Signatures{TxID: f.OutPoint.Hash, Sigs: d.sigs[i]})
+		if kept := findSigs(s.sigs, f); kept != nil {
+			*kept = d.sigs[i]
+		} else {
+			s.addSigs(Signatures{TxID: f.OutPoint.Hash, Sigs: d.sigs[i]})
+		}
 	}
 	s.fold()
 	return nil

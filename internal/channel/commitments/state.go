@@ -96,6 +96,8 @@ type State struct {
 	candidates []*Funding
 	// sigs are the peer's for the commitment that we hold.
 	sigs []Signatures
+	// sigFundings is for sigsEdition. Only addSigs and dropSigs change the length of sigs.
+	sigFundings uint64
 
 	// local is derived on first use, so that loading many channels costs little.
 	local, remote points
@@ -103,6 +105,11 @@ type State struct {
 	revocations   commit.Revocations
 
 	saved saved
+	// room spares the usual lists an allocation, and each use of them a cache miss.
+	room struct {
+		htlcs [4]*HTLC
+		sigs  [1]Signatures
+	}
 }
 
 // Open starts a State on its first funding, of which ours is our share. It keeps the pointers, and

@@ -16,7 +16,7 @@ const maxFeeUpdates = 32
 // Offer logs an HTLC of ours. The caller has checked that it fits the Room.
 func (s *State) Offer(a Add, origin []byte) *HTLC {
 	h := &HTLC{Add: a, ID: s.nextIDs.own, Origin: origin, addSeq: s.next.own, since: s.latest.number + 1}
-	s.htlcs = append(s.htlcs, h)
+	s.add(h)
 	s.nextIDs.own++
 	s.next.own++
 	return h
@@ -31,7 +31,7 @@ func (s *State) ReceiveAdd(id uint64, a Add) error {
 	case a.Amount < max(1, s.terms.Local.MinHTLC):
 		return errors.New("HTLC below our minimum")
 	}
-	s.htlcs = append(s.htlcs, &HTLC{Add: a, ID: id, Incoming: true, addSeq: s.next.peer, since: s.latest.number + 1})
+	s.add(&HTLC{Add: a, ID: id, Incoming: true, addSeq: s.next.peer, since: s.latest.number + 1})
 	s.nextIDs.peer++
 	s.next.peer++
 	v := s.view(s.nextHeld())
