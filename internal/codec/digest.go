@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"math/bits"
+	"math/rand/v2"
 	"reflect"
 	"sync"
 	"time"
@@ -28,10 +30,16 @@ func (d *Digester) Digest(v any) uint64 {
 type plan struct {
 	id uint64
 	// mask clears padding, addresses and unexported fields.
-	mask []byte
+	mask   []byte
+	blocks []block
 	// references are the fields whose first word, unless it is nil, leads to more.
 	references []reference
 }
+
+const blockSize = 16
+
+// block is for that many bytes of a value. Its key is secret, like the seed.
+type block struct{ mask, key [2]uint64 }
 
 type reference struct {
 	offset uintptr
@@ -39,13 +47,18 @@ type reference struct {
 }
 
 func (p *plan) append(data []byte, base unsafe.Pointer) []byte {
-	data = append(data, unsafe.Slice((*byte)(base), len(p.mask))...)
-	copied, mask := data[len(data)-len(p.mask):], p.mask
-	for ; len(mask) >= 8 && len(copied) >= 8; copied, mask = copied[8:], mask[8:] {
-		le.PutUint64(copied, le.Uint64(copied)&le.Uint64(mask))
+	// The whole blocks go through NH, the universal hash of UMAC, with one multiplication each.
+	var high, low uint64
+	for i := range p.blocks {
+		b, at := &p.blocks[i], (*[blockSize]byte)(unsafe.Add(base, i*blockSize))
+		h, l := bits.Mul64(le.Uint64(at[:])&b.mask[0]+b.key[0], le.Uint64(at[8:])&b.mask[1]+b.key[1])
+		var carry uint64
+		low, carry = bits.Add64(low, l, 0)
+		high, _ = bits.Add64(high, h, carry)
 	}
-	for i := range mask {
-		copied[i] &= mask[i]
+	data = le.AppendUint64(le.AppendUint64(data, high), low)
+	for i := len(p.blocks) * blockSize; i < len(p.mask); i++ {
+		data = append(data, *(*byte)(unsafe.Add(base, i))&p.mask[i])
 	}
 	for _, r := range p.references {
 		if field := unsafe.Add(base, r.offset); *(*unsafe.Pointer)(field) != nil {
@@ -81,6 +94,9 @@ func planFor(t reflect.Type) *plan {
 		p = &plan{id: uint64(len(plans) + 1), mask: make([]byte, t.Size())}
 		plans[t] = p
 		p.add(t, 0)
+		for mask := p.mask; len(mask) >= blockSize; mask = mask[blockSize:] {
+			p.blocks = append(p.blocks, block{[2]uint64{le.Uint64(mask), le.Uint64(mask[8:])}, [2]uint64{rand.Uint64(), rand.Uint64()}})
+		}
 	}
 	return p
 }
