@@ -25,11 +25,13 @@ func (s *slab[T]) new(v T) *T {
 	return p
 }
 
-// slabs are for the messages that every payment sends.
+// slabs are for the messages and events of every payment.
 type slabs struct {
 	adds        slab[lnwire.UpdateAddShort]
 	fulfils     slab[lnwire.UpdateFulfillHTLC]
 	signatures  slab[lnwire.CommitmentSigned]
 	txids       slab[chainhash.Hash]
 	revocations slab[lnwire.RevokeAndAck]
+	committed   slab[Committed]
+	ended       slab[Ended]
 }

@@ -134,7 +134,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		h.Preimage = o.Preimage
-		c.raise(&Ended{Origin: h.Origin, Outcome: o})
+		c.raise(c.env.slabs.ended.new(Ended{Origin: h.Origin, Outcome: o}))
 	}
 	if err := c.mayUpdate(); err != nil {
 		return err
@@ -144,10 +144,10 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 
 // passOn hands an irrevocable incoming HTLC to the switch.
 func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
-	c.raise(&Committed{
+	c.raise(c.env.slabs.committed.new(Committed{
 		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
 		Refuse: overDust || c.session.close.shutdown.has(byUs) || c.uprooted() || c.unenforceable(h),
-	})
+	}))
 }
 
 // retire ends an HTLC whose removal is irrevocable. Only now is a failure passed on.
