@@ -67,6 +67,9 @@ func (w *Walker) end() error {
 // Reading reports whether the fields are being filled in.
 func (w *Walker) Reading() bool { return w.reading }
 
+// SkipRest has a reader ignore the remaining fields.
+func (w *Walker) SkipRest() { w.data = nil }
+
 // More reports whether a last, optional field follows. A writer says so with present.
 func (w *Walker) More(present bool) bool {
 	if w.reading {

@@ -38,14 +38,14 @@ func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {
 	a.flush()
 	writes(b)
 	a.signAll()
-	writes(a, "q")
+	writes(a, "g")
 	a.flush()
 	b.signAll()
-	writes(b, "j", "q", "s")
+	writes(b, "j", "g", "s")
 	b.flush()
-	writes(a, "q", "s", "v")
+	writes(a, "g", "s", "v")
 	a.flush()
-	writes(b, "q", "v")
+	writes(b, "g", "v")
 
 	b.resolve(b.HTLCs()[0], true)
 	b.LogRemovals(b.sendUpdate)
@@ -54,8 +54,8 @@ func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {
 	writes(a, "k")
 	require.Less(t, len(a.store.records["k\x00"]), 48, "a preimage, and little else")
 	a.settle()
-	writes(a, "-i", "-k", "q", "s", "v")
-	writes(b, "-j", "-l", "q", "s", "v")
+	writes(a, "-i", "-k", "g", "s", "v")
+	writes(b, "-j", "-l", "g", "s", "v")
 }
 
 func TestARestartKeepsAPreimageThatWasNeverSigned(t *testing.T) {
@@ -141,7 +141,7 @@ func TestAPeerThatBreaksTheRulesIsRefused(t *testing.T) {
 
 func TestCompareNoticesEachRecord(t *testing.T) {
 	for want, change := range map[string]func(*State){
-		`"q"`: func(s *State) { s.ours++ },
+		`"g"`: func(s *State) { s.ours++ },
 		`"v`:  func(s *State) { s.remote.next[1]++ },
 		`"s"`: func(s *State) { s.sigs[0].Sigs.HTLCs[0][0]++ },
 		`"o"`: func(s *State) { s.sigs[0].TxID[0]++ },

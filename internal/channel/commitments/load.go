@@ -15,9 +15,9 @@ import (
 func (s *State) Read(key, value []byte) {
 	switch kind := key[0]; kind {
 	case ownAddKind, peerAddKind:
-		h := (*HTLC)(codec.Stored[addRecord](value))
+		h := &HTLC{Incoming: kind == peerAddKind, saved: savedHTLC{added: true}}
 		h.ID, _ = binary.Uvarint(key[1:])
-		h.Incoming, h.saved.added = kind == peerAddKind, true
+		codec.StoredIn(value, &addReader{h, s.acked.cut})
 		s.add(h)
 	case ownEndKind, peerEndKind:
 		id, _ := binary.Uvarint(key[1:])
@@ -54,9 +54,6 @@ func (s *State) Restore(terms *Terms, host Host, current *Funding) {
 	}
 	s.next, s.nextIDs, s.saved.next = s.signed(), s.signedIDs, s.signed()
 	slices.SortFunc(s.htlcs, func(a, b *HTLC) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.addSeq, b.addSeq)) })
-	for _, h := range s.htlcs {
-		s.dropOnion(h)
-	}
 }
 
 // StoredOnion returns an HTLC's onion, which the store keeps for as long as the HTLC is listed. get reads a key.

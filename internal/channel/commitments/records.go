@@ -12,6 +12,8 @@ import (
 
 // The kinds of record, which are the first bytes of their keys. Each is written by one kind of change.
 const (
+	progressKind = 'g'
+
 	// The addition of an HTLC, ours or the peer's, goes on with its id. It is written once.
 	ownAddKind  = 'i'
 	peerAddKind = 'j'
@@ -19,10 +21,9 @@ const (
 	ownEndKind  = 'k'
 	peerEndKind = 'l'
 
-	txidsKind    = 'o' // the fundings that the signatures are on
-	progressKind = 'q'
-	sigsKind     = 's'
-	slotKind     = 'v' // then the slot: one revocation
+	txidsKind = 'o' // the fundings that the signatures are on
+	sigsKind  = 's'
+	slotKind  = 'v' // then the slot: one revocation
 )
 
 // htlcKey names the two records of an HTLC.
@@ -130,10 +131,30 @@ func (r *slotRecord) Walk(w *codec.Walker) {
 type addRecord HTLC
 
 func (h *addRecord) Walk(w *codec.Walker) {
+	h.walkToOnion(w)
+	codec.Bytes(w, &h.Onion)
+}
+
+func (h *addRecord) walkToOnion(w *codec.Walker) {
 	success, timeout := h.Fees.Success != 0, h.Fees.Timeout != 0
 	w.Flags(&success, &timeout)
 	h.walkFees(w, success, timeout)
 	h.walkTerms(w)
+}
+
+// addReader reads an addRecord, but leaves its onion in the store if acked holds the HTLC.
+type addReader struct {
+	h     *HTLC
+	acked cut
+}
+
+func (r *addReader) Walk(w *codec.Walker) {
+	(*addRecord)(r.h).walkToOnion(w)
+	if r.h.addedBy(r.acked) {
+		w.SkipRest()
+	} else {
+		codec.Bytes(w, &r.h.Onion)
+	}
 }
 
 func (h *addRecord) walkFees(w *codec.Walker, success, timeout bool) {
@@ -152,7 +173,6 @@ func (h *addRecord) walkTerms(w *codec.Walker) {
 	codec.Number(w, &h.addSeq)
 	codec.Number(w, &h.since)
 	codec.Bytes(w, &h.Origin)
-	codec.Bytes(w, &h.Onion)
 }
 
 // end is all that can differ between two versions of an HTLC's end record. The zero end has none.

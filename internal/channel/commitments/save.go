@@ -99,7 +99,7 @@ func (s *State) Changed() bool {
 		slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return h.lasting(signed) != h.saved })
 }
 
-// Save writes what has changed, under keys that go on from prefix with a letter from 'h' to 'v'. It
+// Save writes what has changed, under keys that go on from prefix with a letter from 'g' to 'v'. It
 // may use the spare capacity of prefix.
 func (s *State) Save(w *Writer, store Store, prefix []byte) {
 	w.store, w.prefix = store, prefix
@@ -134,7 +134,9 @@ func (s *State) saveHTLCs(w *Writer) {
 		if h.saved.added && !was.added {
 			w.create(h.key().append(w.prefix, ownAddKind), (*addRecord)(h))
 		}
-		s.dropOnion(h)
+		if h.addedBy(s.acked.cut) {
+			h.Onion = nil // it will not be sent or passed on again
+		}
 		switch {
 		case h.saved.end == was.end:
 		case was.end == end{}:
@@ -144,13 +146,6 @@ func (s *State) saveHTLCs(w *Writer) {
 		default:
 			w.put(h.key().append(w.prefix, ownEndKind), (*endRecord)(h))
 		}
-	}
-}
-
-// dropOnion leaves to the store an onion that will not be sent or passed on again.
-func (s *State) dropOnion(h *HTLC) {
-	if h.Onion != nil && h.saved.added && h.addedBy(s.acked.cut) {
-		h.Onion = nil
 	}
 }
 
