@@ -65,7 +65,7 @@ func TestARestartKeepsAPreimageThatWasNeverSigned(t *testing.T) {
 	b.resolve(b.HTLCs()[0], true)
 	b.LogRemovals(b.sendUpdate)
 	b.flush()
-	a.disconnect(true)
+	a.disconnect(restart)
 	h = a.Find(false, h.ID)
 	require.Equal(t, h.Hash, h.Preimage.Hash())
 	require.Nil(t, h.Outcome())

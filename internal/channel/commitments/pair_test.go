@@ -251,12 +251,27 @@ func (n *node) settle() {
 	}
 }
 
+// outage is a way for a connection to end.
+type outage int
+
+const (
+	hangUp outage = iota
+	restart
+	upgrade
+	outages
+)
+
 // disconnect loses what this end has sent.
-func (n *node) disconnect(restart bool) {
+func (n *node) disconnect(how outage) {
 	n.out = nil
-	if restart {
+	switch how {
+	case restart:
 		n.save()
 		n.State = *n.load()
+	case upgrade:
+		n.downgrade()
+		n.State = *n.load()
+	default:
 	}
 	n.Rewind()
 }

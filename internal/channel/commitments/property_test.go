@@ -11,8 +11,9 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Two honest ends do anything in any order, lose connections and restart. Neither may ever refuse the
-// other, the store must follow memory, and in the end each payment has one story that the balances match.
+// Two honest ends do anything in any order, lose connections, and restart on records of either format.
+// Neither may ever refuse the other, the store must follow memory, and in the end each payment has one
+// story that the balances match.
 func TestTwoEndsAgreeWhateverTheOrder(t *testing.T) {
 	seeds := uint64(60)
 	if testing.Short() {
@@ -71,8 +72,8 @@ func (w *walk) step(n *node) {
 			require.NoError(n.t, n.deliver())
 		}
 	case choice < 98:
-		n.disconnect(w.IntN(2) == 0)
-		n.far.disconnect(w.IntN(2) == 0)
+		n.disconnect(outage(w.IntN(int(outages))))
+		n.far.disconnect(outage(w.IntN(int(outages))))
 		n.reestablish()
 		n.far.reestablish()
 	default:
