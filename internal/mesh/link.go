@@ -15,7 +15,7 @@ import (
 )
 
 // keptBuffer is the largest buffer that is kept after a burst.
-const keptBuffer = 1 << 20
+const keptBuffer = 4 << 20
 
 // link is the connection to one other machine. All that queues during a write leaves in the next.
 type link struct {

@@ -10,19 +10,25 @@ import (
 type Snapshot struct{ cursor *cursor }
 
 // Snapshot must be closed before the DB is.
-func (g *Group) Snapshot() *Snapshot { return &Snapshot{g.open(nil, nil, nil)} }
+func (g *Group) Snapshot() *Snapshot {
+	c := g.open(nil, nil, nil)
+	// The cursor has keys in the old entries, which must not be reused.
+	g.dirty.entries = append(make([]byte, 0, cap(g.dirty.entries)), g.dirty.entries...)
+	return &Snapshot{c}
+}
 
 // Read returns the next record of about size bytes, or nil at the end.
-func (s *Snapshot) Read(size int) (record []byte) {
-	for len(record) < size {
+func (s *Snapshot) Read(size int) []byte {
+	var w writer
+	for len(w.record) < size {
 		key, value := s.cursor.next()
 		if value == nil {
 			s.Close()
 			break
 		}
-		record = appendWrite(record, key, value, false)
+		w.write(key, value, false)
 	}
-	return record
+	return w.record
 }
 
 // Close may be called more than once.

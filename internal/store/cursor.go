@@ -9,7 +9,7 @@ import (
 // cursor merges tables and pebble into one ordered run of live keys.
 type cursor struct {
 	db     *DB
-	layers [][]cell // newest first
+	layers [3][]cell // newest first
 	stored *pebble.Iterator
 	skip   int  // the length of the group's prefix on pebble's keys
 	behind bool // stored is on a key that has been used
@@ -18,7 +18,10 @@ type cursor struct {
 // open starts at from, which is not below prefix. newest lies over everything that is applied.
 func (g *Group) open(prefix, from []byte, newest []cell) *cursor {
 	c := &cursor{db: g.db}
-	c.layers = [][]cell{newest, g.dirty.sorted(prefix, from), g.frozen.sorted(prefix, from)}
+	c.layers = [...][]cell{newest, g.dirty.sorted(prefix, from), nil}
+	if g.frozen != nil {
+		c.layers[2] = g.frozen().sorted(prefix, from)
+	}
 	if !g.inPebble {
 		return c
 	}
@@ -53,7 +56,7 @@ func (c *cursor) next() (key, value []byte) {
 			c.behind = false
 		}
 		var lowest *cell
-		for _, layer := range c.layers {
+		for _, layer := range &c.layers {
 			if len(layer) > 0 && (lowest == nil || byKey(layer[0], *lowest) < 0) {
 				lowest = &layer[0]
 			}
@@ -69,7 +72,7 @@ func (c *cursor) next() (key, value []byte) {
 		if lowest == nil {
 			return nil, nil
 		}
-		for i, layer := range c.layers {
+		for i, layer := range &c.layers {
 			if len(layer) > 0 && bytes.Equal(layer[0].key, lowest.key) {
 				c.layers[i] = layer[1:]
 			}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sync"
 )
 
 // Draft is a leader's view of its group: the applied state, under the writes that are not applied
@@ -11,34 +12,50 @@ import (
 // A write only extends a record. A hub's shards seldom read, so records are indexed when somebody does.
 type Draft struct {
 	base *Group
-	// records holds those that are not applied, oldest first. The last one is open.
-	records [][]byte
-	retired uint64
-	// usual is the size that a new record starts with.
-	usual int
+	// records holds those that are not retired, oldest first. The last one is open, and nil until it is written to.
+	records []*writer
 
-	// ahead has the writes that come before offset in records[indexed].
-	ahead           map[string]draftCell
+	// ahead has the writes that come before offset in records[indexed]. It may also have some that are
+	// applied by now, which does no harm. The records of those wait in retired.
+	ahead           table
 	indexed, offset int
+	retired         []*writer
+	held, stale     int // bytes in ahead, and how many of them are applied
 }
 
-type draftCell struct {
-	cell
-	record uint64 // the last that writes it, counted from the Draft's first
+// writers lets a record be made in memory that is still in the processor's cache.
+var writers = sync.Pool{New: func() any { return new(writer) }}
+
+// maxKeptRecord keeps one large record from pinning its memory in the pool.
+const maxKeptRecord = 1 << 20
+
+func recycle(w *writer) {
+	if w != nil && cap(w.record) <= maxKeptRecord {
+		w.record, w.inRun = w.record[:0], false
+		writers.Put(w)
+	}
+}
+
+func (w *writer) bytes() []byte {
+	if w == nil {
+		return nil
+	}
+	return slices.Clip(w.record)
 }
 
 // NewDraft starts from what g has applied.
 func NewDraft(g *Group) *Draft {
-	return &Draft{base: g, records: [][]byte{nil}, ahead: map[string]draftCell{}}
+	return &Draft{base: g, records: []*writer{nil}, ahead: table{shifting: true}}
 }
 
 func (d *Draft) index() {
 	for ; ; d.indexed, d.offset = d.indexed+1, 0 {
-		record := d.records[d.indexed]
-		eachKnownWrite(record[d.offset:], func(key, value []byte, _ bool) {
-			d.ahead[string(key)] = draftCell{cell{key, value}, d.retired + uint64(d.indexed)}
-		})
-		d.offset = len(record)
+		w := d.records[d.indexed]
+		if fresh := w.bytes()[d.offset:]; len(fresh) > 0 {
+			d.ahead.add(fresh)
+			d.offset, d.held = len(w.record), d.held+len(fresh)
+			w.inRun = false // What follows must be readable by itself.
+		}
 		if d.indexed == len(d.records)-1 {
 			return
 		}
@@ -48,26 +65,20 @@ func (d *Draft) index() {
 // Get returns nil if there is no such key. The caller must not change the result.
 func (d *Draft) Get(key []byte) []byte {
 	d.index()
-	if c, found := d.ahead[string(key)]; found {
-		return c.value
+	if value, found := d.ahead.get(key); found {
+		return bytes.Clone(value)
 	}
 	return d.base.Get(key)
 }
 
 // Scan visits the keys that begin with prefix and are not below from, until visit returns false.
+// visit must not write, and must copy what it keeps.
 func (d *Draft) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
 	d.index()
-	var ahead []cell
-	for _, c := range d.ahead {
-		if within(c.key, prefix, from) {
-			ahead = append(ahead, c.cell)
-		}
-	}
-	slices.SortFunc(ahead, byKey)
-	c := d.base.open(prefix, from, ahead)
+	c := d.base.open(prefix, from, d.ahead.sorted(prefix, from))
 	defer c.close()
 	for {
 		if key, value := c.next(); value == nil || !visit(key, value) {
@@ -92,39 +103,50 @@ func filled(value []byte) []byte {
 // Delete removes a key, if it is there.
 func (d *Draft) Delete(key []byte) { d.write(key, nil, false) }
 
-func (d *Draft) open() *[]byte { return &d.records[len(d.records)-1] }
+func (d *Draft) open() **writer { return &d.records[len(d.records)-1] }
 
 func (d *Draft) write(key, value []byte, created bool) {
 	open := d.open()
 	if *open == nil {
-		*open = make([]byte, 0, d.usual)
+		*open = writers.Get().(*writer)
 	}
-	*open = appendWrite(*open, key, value, created)
+	(*open).write(key, value, created)
 }
 
 // Written reports whether anything has been written since the last Seal.
-func (d *Draft) Written() bool { return len(*d.open()) > 0 }
+func (d *Draft) Written() bool { return *d.open() != nil }
 
-// Seal returns those writes as one record.
+// Seal returns those writes as one record. Its memory is used again after its Retire, so what is
+// applied must be a copy.
 func (d *Draft) Seal() []byte {
-	record := *d.open()
-	d.records, d.usual = append(d.records, nil), min(len(record)+len(record)/4+256, 256<<10)
+	record := (*d.open()).bytes()
+	d.records = append(d.records, nil)
 	return record
 }
 
 // Retire says that the group has applied the oldest sealed record.
 func (d *Draft) Retire() {
-	known := d.records[0]
-	if d.indexed == 0 {
-		known, d.offset = known[:d.offset], 0
-	} else {
-		d.indexed--
-	}
-	eachKnownWrite(known, func(key, _ []byte, _ bool) {
-		if c, found := d.ahead[string(key)]; found && c.record == d.retired {
-			delete(d.ahead, string(key))
-		}
-	})
+	w := d.records[0]
 	d.records = slices.Delete(d.records, 0, 1)
-	d.retired++
+	if d.indexed > 0 {
+		d.indexed, d.stale, d.retired = d.indexed-1, d.stale+len(w.bytes()), append(d.retired, w)
+	} else {
+		d.stale = d.held // What ahead lacks of this record may overwrite what it has.
+		recycle(w)
+	}
+	if 2*d.stale >= d.held {
+		d.forget()
+	}
+}
+
+// forget empties ahead, for the next read to fill again.
+func (d *Draft) forget() {
+	if d.held > 0 {
+		d.ahead.reset()
+	}
+	for _, w := range d.retired {
+		recycle(w)
+	}
+	clear(d.retired)
+	d.retired, d.indexed, d.offset, d.held, d.stale = d.retired[:0], 0, 0, 0, 0
 }

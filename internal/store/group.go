@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -42,8 +43,16 @@ type Group struct {
 	space
 	inPebble bool  // false spares a young group all look-ups
 	dirty    table // written since the last Freeze
-	frozen   table // on its way into pebble
+	// frozen returns what is on its way into pebble, indexed by whichever goroutine asks first. It may be nil.
+	frozen func() *table
 }
+
+// maxLag is how much a group applies before it indexes any, which bounds the wait of its next read to
+// a few milliseconds. It then indexes a stride at a time.
+const (
+	maxLag = 8 << 20
+	stride = 256 << 10
+)
 
 // Group loads a group, with the mark of its last checkpoint, or nil if it has had none.
 func (db *DB) Group(id uint64) (g *Group, mark []byte) {
@@ -54,11 +63,16 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 	return g, mark
 }
 
-// Apply carries out a record that a Draft made.
+// Apply carries out a record that a Draft made. It keeps the record, which must never change.
 func (g *Group) Apply(record []byte) error {
-	v := volley{table: &g.dirty}
-	defer v.land()
-	return eachWrite(record, v.add)
+	if err := checkRecord(record); err != nil || len(record) == 0 {
+		return err
+	}
+	g.dirty.add(record)
+	if g.dirty.lag > maxLag {
+		g.dirty.index(maxLag - stride)
+	}
+	return nil
 }
 
 // Get returns nil if there is no such key.
@@ -66,8 +80,13 @@ func (g *Group) Get(key []byte) []byte {
 	if value, found := g.dirty.get(key); found {
 		return value
 	}
-	if value, found := g.frozen.get(key); found || !g.inPebble {
-		return value
+	if g.frozen != nil {
+		if value, found := g.frozen().get(key); found {
+			return value
+		}
+	}
+	if !g.inPebble {
+		return nil
 	}
 	return g.db.get(g.key(nil, key))
 }
@@ -76,31 +95,35 @@ func (g *Group) Get(key []byte) []byte {
 type Checkpoint struct {
 	group *Group
 	space
-	table table
+	table func() *table
 	mark  []byte
 }
 
 // Freeze begins a checkpoint. The one before it must have been released.
 func (g *Group) Freeze(mark []byte) *Checkpoint {
-	g.dirty, g.frozen, g.inPebble = table{}, g.dirty, true
+	t := g.dirty
+	g.dirty, g.inPebble = table{}, true
+	g.frozen = sync.OnceValue(func() *table {
+		t.index(0)
+		return &t
+	})
 	return &Checkpoint{g, g.space, g.frozen, mark}
 }
 
 // Save writes checkpoints into pebble, from any goroutine. They are durable after the next Sync.
 func (db *DB) Save(checkpoints []*Checkpoint) error {
-	return db.write(func(b *pebble.Batch) error {
-		for _, c := range checkpoints {
-			if err := c.fill(db, b); err != nil {
-				return err
-			}
+	// Only a group's keys and its mark need go together, and pebble reuses a batch that is small.
+	for _, c := range checkpoints {
+		if err := db.write(c.fill); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	return db.Err()
 }
 
-func (c *Checkpoint) fill(db *DB, b *pebble.Batch) (err error) {
+func (c *Checkpoint) fill(b *pebble.Batch) (err error) {
 	var key []byte
-	for _, cell := range c.table.sorted(nil, nil) {
+	for _, cell := range c.table().sorted(nil, nil) {
 		key = c.key(key[:0], cell.key)
 		if cell.value != nil {
 			err = errors.Join(err, b.Set(key, cell.value, nil))
@@ -114,6 +137,6 @@ func (c *Checkpoint) fill(db *DB, b *pebble.Batch) (err error) {
 // Release frees the memory of a checkpoint that has been saved. It belongs on the group's goroutine.
 func (c *Checkpoint) Release() {
 	if c.group.space == c.space {
-		c.group.frozen = table{}
+		c.group.frozen, c.group.dirty.expected = nil, c.table().used
 	}
 }

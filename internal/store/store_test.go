@@ -1,8 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -18,6 +20,16 @@ func open(t testing.TB, fs vfs.FS) *DB {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	return db
+}
+
+// appendWrite writes as format 4 did.
+func appendWrite(record, key, value []byte, created bool) []byte {
+	head := 2 * uint64(len(key))
+	if created {
+		head++
+	}
+	record = append(binary.AppendUvarint(record, head), key...)
+	return append(binary.AppendUvarint(record, uint64(len(value))), value...)
 }
 
 func record(pairs ...string) (r []byte) {
@@ -69,7 +81,7 @@ func TestLayersReadAsOneMap(t *testing.T) {
 				delete(model, key)
 				draft.Delete([]byte(key))
 			case 5:
-				sealed = append(sealed, draft.Seal())
+				sealed = append(sealed, slices.Clone(draft.Seal()))
 			case 6, 7:
 				if len(sealed) > 0 {
 					require.NoError(t, g.Apply(sealed[0]))
@@ -101,7 +113,8 @@ func TestLayersReadAsOneMap(t *testing.T) {
 		for range append(sealed, draft.Seal()) {
 			draft.Retire()
 		}
-		require.Empty(t, draft.ahead)
+		require.Empty(t, draft.ahead.records)
+		require.Empty(t, draft.retired)
 	}
 }
 
@@ -170,10 +183,14 @@ func TestDirectoryIsChecked(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	f.Add(record("key", "value", "deleted", ""))
+	var w writer
+	w.write([]byte("key"), []byte("value"), true)
+	w.write([]byte("keys"), nil, false)
+	f.Add(w.record)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		g, copied := new(Group), new(Group)
 		if g.Apply(data) == nil {
-			require.NoError(t, copied.Apply(g.Snapshot().Read(len(data)+1)))
+			require.NoError(t, copied.Apply(g.Snapshot().Read(math.MaxInt)))
 			require.Equal(t, scan(NewDraft(g), "", ""), scan(NewDraft(copied), "", ""))
 		}
 	})

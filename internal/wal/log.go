@@ -20,7 +20,7 @@ import (
 const (
 	suffix = ".log"
 	// keptBuffer is the largest buffer that is kept after a burst.
-	keptBuffer = 1 << 20
+	keptBuffer = 4 << 20
 )
 
 // Log has no goroutine of its own. Append may be called from any goroutine, Flush from one, and

@@ -228,7 +228,7 @@ func (l *life) Append(records [][]byte, flushed func()) {
 	if !l.alive() {
 		return
 	}
-	w := write{records: records, flushed: flushed}
+	w := write{records: copyAll(records), flushed: flushed}
 	for _, record := range records {
 		l.note(record)
 		change, err := core.DecodeChange(record)
@@ -245,6 +245,14 @@ func (l *life) Append(records [][]byte, flushed func()) {
 	if len(l.unflushed) == 1 {
 		l.later(l.between(l.flush/2, l.flush), l.flushLog)
 	}
+}
+
+// copyAll copies what a Core has only lent.
+func copyAll(lent [][]byte) (own [][]byte) {
+	for _, part := range lent {
+		own = append(own, slices.Clone(part))
+	}
+	return own
 }
 
 func (l *life) flushLog() {
@@ -334,6 +342,7 @@ func (l *life) Send(to int, packets [][]byte) {
 	if !l.alive() || l.now < max(l.mesh.cut[l.number][to], l.cutOff, other.cutOff) {
 		return
 	}
+	packets = copyAll(packets)
 	for _, packet := range packets {
 		l.note(packet)
 	}

@@ -50,6 +50,7 @@ func (do Do) Enter(c *Core) { do(c) }
 // goroutines that run flushed and job.
 type Outside interface {
 	// Append adds records to the log, and calls flushed once they and all earlier ones are durable.
+	// Like Send, it must copy what it keeps of the list.
 	Append(records [][]byte, flushed func())
 	// Background runs jobs one at a time, in order. An error must stop the machine.
 	Background(job func() error)
@@ -114,16 +115,12 @@ type Core struct {
 	lastCall uint64
 
 	unflushed int
-	write     write
+	records   parcel // for the log, at the end of this turn
+	write     *write // nil if nothing waits for that
 	outbox    outbox
-}
-
-// write is what goes to the log at the end of this turn, and what may happen once it is there.
-type write struct {
-	records [][]byte
-	bytes   int
-	packets outbox
-	then    []func()
+	// These are places to work.
+	change      Change
+	raftMessage raftMessage
 }
 
 // New makes a Core. Replay must see the whole log before anything else is called.
@@ -242,29 +239,7 @@ func (c *Core) settle() {
 	}
 	c.openGates()
 	c.outbox.send(c.Outside)
-	c.outbox = nil
-	if len(c.write.then) == 0 && c.write.packets == nil {
-		return
-	}
-	w, outside := c.write, c.Outside
-	c.write = write{}
-	outside.Append(w.records, func() {
-		w.packets.send(outside) // Acknowledgements do not wait for this Core's next turn.
-		outside.Resume(Do(func(c *Core) { c.flushed(w) }))
-	})
-}
-
-func (c *Core) flushed(w write) {
-	c.unflushed -= w.bytes
-	for _, then := range w.then {
-		then()
-	}
-	stalled := c.stalled
-	c.stalled = nil
-	for _, r := range stalled {
-		r.queued = false
-		r.schedule()
-	}
+	c.submitWrite()
 }
 
 // background runs job off this goroutine, and then done on it.

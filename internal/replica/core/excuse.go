@@ -7,7 +7,7 @@ import (
 
 // Excuse returns the packet that says, for a Core in a long Run, that its replica of a group is busy
 // and not dead. It moves only timers, on which no answer rests.
-func Excuse(id GroupID) []byte { return head(excusePacket, id, 0) }
+func Excuse(id GroupID) []byte { return appendHead(nil, excusePacket, id) }
 
 func (s *seat) onExcuse(from int) {
 	switch s.advance(); {

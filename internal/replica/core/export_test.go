@@ -4,20 +4,20 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/codec"
 )
 
-func PackRaft(id GroupID, m *raftpb.Message) []byte { return packRaft(id, FirstCrew(id, 3), m) }
+func PackRaft(id GroupID, m *raftpb.Message) []byte {
+	return new(raftMessage).appendPacket(nil, id, FirstCrew(id, 3), m)
+}
 
 // UnpackRaft returns nil for any other kind of packet.
 func UnpackRaft(packet []byte) *raftpb.Message {
-	m := new(raftpb.Message)
-	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+crewBytes ||
-		proto.Unmarshal(packet[packetHead:len(packet)-crewBytes], m) != nil {
+	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+crewBytes {
 		return nil
 	}
+	m, _ := unpackRaft(packet[packetHead : len(packet)-crewBytes])
 	return m
 }
 
@@ -37,8 +37,8 @@ func SamplePackets(body []byte) [][]byte {
 	var id GroupID
 	stamp := FirstCrew(id, 3).appendTo
 	return [][]byte{
-		stamp(append(head(raftPacket, id, 1), 0x08)),
-		pack(messagePacket, id, &letter{Body: body}),
+		stamp(append(appendHead(nil, raftPacket, id), 0x08)),
+		slices.Concat(appendHead(nil, messagePacket, id), []byte{0, 0}, body),
 		pack(callPacket, id, &exchange{Life: 1, Term: 2, ID: 1, Body: body}),
 		pack(answerPacket, id, &exchange{ID: 1, Body: body}),
 		stamp(pack(noticePacket, id, &notice{Term: 2, Floor: 1})),

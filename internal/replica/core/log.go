@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"harborlane.example/spliced/internal/codec"
 )
 
 // position names an entry. Two logs that share one agree on everything up to it.
@@ -28,13 +30,18 @@ type entry struct {
 
 func changesCrew(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 }
 
-func plain(entries []*raftpb.Entry) []entry {
-	out := make([]entry, len(entries))
-	for i, e := range entries {
+func (e *entry) walk(w *codec.Walker) {
+	codec.Number(w, &e.Term)
+	codec.Bytes(w, &e.Crew)
+	codec.Bytes(w, &e.Data)
+}
+
+func appendPlain(out []entry, entries []*raftpb.Entry) []entry {
+	for _, e := range entries {
 		if changesCrew(e) {
-			out[i] = entry{Term: e.GetTerm(), Crew: e.Data}
+			out = append(out, entry{Term: e.GetTerm(), Crew: e.Data})
 		} else {
-			out[i] = entry{Term: e.GetTerm(), Data: e.Data}
+			out = append(out, entry{Term: e.GetTerm(), Data: e.Data})
 		}
 	}
 	return out
@@ -43,10 +50,16 @@ func plain(entries []*raftpb.Entry) []entry {
 func numbered(after uint64, entries []entry) []*raftpb.Entry {
 	out := make([]*raftpb.Entry, len(entries))
 	for i, e := range entries {
-		out[i] = &raftpb.Entry{Term: new(e.Term), Index: new(after + 1 + uint64(i)), Data: e.Data}
+		// One allocation holds the entry and the numbers that it points to.
+		n := &struct {
+			raftpb.Entry
+			term, index uint64
+		}{term: e.Term, index: after + 1 + uint64(i)}
+		n.Term, n.Index, n.Data = &n.term, &n.index, e.Data
 		if e.Crew != nil {
-			out[i].Type, out[i].Data = raftpb.EntryConfChangeV2.Enum(), e.Crew
+			n.Type, n.Data = raftpb.EntryConfChangeV2.Enum(), e.Crew
 		}
+		out[i] = &n.Entry
 	}
 	return out
 }

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"log/slog"
 	"time"
 
@@ -182,7 +183,7 @@ func (l *life) Background(job func() error) {
 
 func (l *life) Send(to int, packets [][]byte) {
 	for _, packet := range packets {
-		l.transmit(l.number, to, packet)
+		l.transmit(l.number, to, bytes.Clone(packet))
 	}
 }
 

@@ -2,41 +2,33 @@ package core
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 )
 
-// A packet is its kind, its group, and a body: protobuf for Raft's messages, CBOR for ours.
+// A packet is its kind, its group, and a body, which is CBOR unless every payment sends it.
 // Those between seats end with the sender's Crew.
 type packetKind byte
 
 const packetHead = 7
 
 const (
-	raftPacket    packetKind = iota + 1
-	messagePacket            // letter
-	callPacket               // exchange
-	answerPacket             // exchange
-	noticePacket             // notice
-	behindPacket             // behind
-	pollPacket               // question
-	reportPacket             // report
-	fetchPacket              // fetch
-	piecePacket              // piece
-	wishPacket               // Wish
-	excusePacket             // nothing
+	raftPacket    packetKind = iota + 1 // raftMessage
+	messagePacket                       // see appendLetter
+	callPacket                          // exchange
+	answerPacket                        // exchange
+	noticePacket                        // notice
+	behindPacket                        // behind
+	pollPacket                          // question
+	reportPacket                        // report
+	fetchPacket                         // fetch
+	piecePacket                         // piece
+	wishPacket                          // Wish
+	excusePacket                        // nothing
 )
-
-type letter struct {
-	_    struct{} `cbor:",toarray"`
-	From group.Index
-	Body []byte
-}
 
 // exchange is a call, or its answer. An answer has no Life or Term, and without a Body it says that
 // the call will not be served under that ID.
@@ -46,22 +38,19 @@ type exchange struct {
 	Body           []byte
 }
 
-func head(kind packetKind, id GroupID, bodySize int) []byte {
-	packet := append(make([]byte, 0, packetHead+bodySize), byte(kind))
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(packet, id.Node), uint16(id.Index))
+func appendHead(data []byte, kind packetKind, id GroupID) []byte {
+	data = binary.BigEndian.AppendUint32(append(data, byte(kind)), id.Node)
+	return binary.BigEndian.AppendUint16(data, uint16(id.Index))
 }
 
 func pack(kind packetKind, id GroupID, body any) []byte {
 	encoded := codec.Marshal(body)
-	return append(head(kind, id, len(encoded)), encoded...)
+	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+crewBytes), kind, id), encoded...)
 }
 
-func packRaft(id GroupID, crew Crew, m *raftpb.Message) []byte {
-	packet, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(head(raftPacket, id, proto.Size(m)+crewBytes), m)
-	if err != nil {
-		panic(err) // Raft's messages have no field that can fail to encode.
-	}
-	return crew.appendTo(packet)
+// appendLetter appends the packet of a message between groups: its sender u16, and the message.
+func appendLetter(data []byte, to GroupID, from group.Index, message any) []byte {
+	return codec.AppendPacked(binary.BigEndian.AppendUint16(appendHead(data, messagePacket, to), uint16(from)), message)
 }
 
 // PacketGroup returns the group that a packet is for.
@@ -75,35 +64,6 @@ func PacketGroup(packet []byte) (id GroupID, ok bool) {
 // ForApp reports whether only an App's Step can act on a packet, so that it need not end a rest.
 func ForApp(packet []byte) bool { return packetKind(packet[0]) == messagePacket }
 
-// outbox holds packets by machine.
-type outbox [][][]byte
-
-func (o *outbox) add(machine int, packet []byte) {
-	for len(*o) <= machine {
-		*o = append(*o, nil)
-	}
-	(*o)[machine] = append((*o)[machine], packet)
-}
-
-// take moves all that another holds to the end of this one.
-func (o *outbox) take(other *outbox) {
-	for machine, packets := range *other {
-		for _, packet := range packets {
-			o.add(machine, packet)
-		}
-		clear(packets)
-		(*other)[machine] = packets[:0]
-	}
-}
-
-func (o outbox) send(outside Outside) {
-	for machine, packets := range o {
-		if len(packets) > 0 {
-			outside.Send(machine, packets)
-		}
-	}
-}
-
 func (r *replica) send(machine int, kind packetKind, body any) {
 	r.core.outbox.add(machine, pack(kind, r.id, body))
 }
@@ -112,7 +72,7 @@ func (s *seat) tell(machine int, kind packetKind, body any) {
 	s.core.outbox.add(machine, s.crew.appendTo(pack(kind, s.id, body)))
 }
 
-// Receive takes a packet from another machine.
+// Receive takes a packet from another machine. It may keep the packet, which must never change.
 func (c *Core) Receive(from int, packet []byte) {
 	id, ok := PacketGroup(packet)
 	r := c.groups[id]
@@ -135,7 +95,7 @@ func handle[T any](from int, body []byte, handler func(from int, body *T) error)
 func (r *replica) receive(from int, kind packetKind, body []byte) error {
 	switch kind {
 	case messagePacket:
-		return handle(from, body, r.onLetter)
+		return r.onLetter(body)
 	case callPacket:
 		return handle(from, body, r.onCall)
 	case answerPacket:
@@ -205,10 +165,13 @@ func (s *seat) receive(from int, kind packetKind, body []byte) error {
 	return fmt.Errorf("unknown kind %d", kind)
 }
 
-func (r *replica) onLetter(_ int, l *letter) error {
-	body, err := codec.Unpack(l.Body)
+func (r *replica) onLetter(letter []byte) error {
+	if len(letter) < 2 {
+		return errors.New("the letter has no sender")
+	}
+	body, err := codec.Unpack(letter[2:])
 	if err == nil && r.reign != nil {
-		r.deliver(&group.Message{From: l.From, Body: body})
+		r.deliver(&group.Message{From: group.Index(binary.BigEndian.Uint16(letter)), Body: body})
 	}
 	return err
 }

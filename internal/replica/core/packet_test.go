@@ -10,7 +10,7 @@ func FuzzPacketGroup(f *testing.F) {
 	f.Add(pack(noticePacket, GroupID{7, 3}, &notice{Term: 1, Floor: 2}))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if id, ok := PacketGroup(packet); ok {
-			require.Equal(t, packet[:packetHead], head(packetKind(packet[0]), id, 0))
+			require.Equal(t, packet[:packetHead], appendHead(nil, packetKind(packet[0]), id))
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/store"
@@ -148,7 +147,7 @@ func (g *reign) Send(to group.Index, message any) {
 	g.After(func() {
 		c, id := g.replica.core, GroupID{g.replica.id.Node, to}
 		if machine, ok := c.Outside.Leader(id); ok && machine != c.Self {
-			g.outbox.add(machine, pack(messagePacket, id, &letter{From: g.Self(), Body: codec.Pack(message)}))
+			g.outbox.to(machine).add(func(data []byte) []byte { return appendLetter(data, id, g.Self(), message) })
 		} else {
 			c.Outside.Submit(id, &group.Message{From: g.Self(), Body: message})
 		}

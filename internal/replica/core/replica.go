@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,6 +25,7 @@ type replica struct {
 	floor    uint64 // the last entry that every member is known to have flushed
 	sequence uint64 // of the last Change
 	writing  int    // Changes that are not flushed
+	wrote    func() // counts one of them off
 	changed  bool   // listed in Core.changed
 
 	seat   *seat  // nil on a single machine
@@ -65,11 +67,7 @@ func (c *Change) Walk(w *codec.Walker) {
 		codec.Number(w, field)
 	}
 	codec.Bytes(w, &c.Crew)
-	codec.List(w, &c.Entries, func(e *entry, w *codec.Walker) {
-		codec.Number(w, &e.Term)
-		codec.Bytes(w, &e.Crew)
-		codec.Bytes(w, &e.Data)
-	})
+	codec.List(w, &c.Entries, (*entry).walk)
 }
 
 // DecodeChange reads a record that a Core appended.
@@ -87,6 +85,7 @@ func (c *Core) group(id GroupID) *replica {
 		return r
 	}
 	r := &replica{core: c, id: id, leader: Nobody}
+	r.wrote = func() { r.writing-- }
 	c.groups[id] = r
 	if !c.alone() {
 		c.ticking = append(c.ticking, r)
@@ -151,11 +150,15 @@ func (r *replica) markChanged() {
 	}
 }
 
-func (r *replica) encode(after position, entries []*raftpb.Entry, commit uint64, crew []byte) []byte {
-	return codec.Marshal(&Change{
+func (r *replica) appendChange(data []byte, after position, entries []*raftpb.Entry, commit uint64, crew []byte) []byte {
+	change := &r.core.change
+	*change = Change{
 		Node: r.id.Node, Index: r.id.Index, Sequence: r.sequence,
-		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: plain(entries), Crew: crew,
-	})
+		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: appendPlain(change.Entries[:0], entries), Crew: crew,
+	}
+	data = codec.Append(data, change)
+	clear(change.Entries)
+	return data
 }
 
 func (r *replica) mark() []byte {
@@ -163,7 +166,7 @@ func (r *replica) mark() []byte {
 	if r.seat != nil {
 		crew = r.seat.crew.appendTo(nil)
 	}
-	return r.encode(r.log.at(r.applied), r.log.after(r.applied), r.applied, crew)
+	return r.appendChange(nil, r.log.at(r.applied), r.log.after(r.applied), r.applied, crew)
 }
 
 // append puts entries after an index, in memory at once and on disk with the term at the next flush.
@@ -174,13 +177,12 @@ func (r *replica) append(after uint64, entries []*raftpb.Entry, commit uint64) {
 	if s := r.seat; s != nil && s.storedEpoch != s.crew.Epoch {
 		crew, s.storedEpoch = s.crew.appendTo(nil), s.crew.Epoch
 	}
-	record := r.encode(r.log.at(after), entries, commit, crew)
+	size := c.records.add(func(data []byte) []byte { return r.appendChange(data, r.log.at(after), entries, commit, crew) })
 	r.log.replace(after, entries)
 	r.writing++
-	c.unflushed += len(record)
-	c.write.bytes += len(record)
-	c.write.records = append(c.write.records, record)
-	c.write.then = append(c.write.then, func() { r.writing-- })
+	c.unflushed += size
+	w := c.nextWrite()
+	w.bytes, w.then = w.bytes+size, append(w.then, r.wrote)
 }
 
 // whenFlushed runs then once all that this replica has appended is durable.
@@ -189,7 +191,8 @@ func (r *replica) whenFlushed(then func()) {
 		then()
 		return
 	}
-	r.core.write.then = append(r.core.write.then, then)
+	w := r.core.nextWrite()
+	w.then = append(w.then, then)
 }
 
 // applyTo carries out the entries up to a committed index.
@@ -230,7 +233,7 @@ func (r *replica) committed() uint64 {
 	return r.applied
 }
 
-// propose adds the leader's next entry.
+// propose adds a copy of data as the leader's next entry.
 //
 // A single replica needs no Raft. Nobody can overrule it, so it applies the entry at once, and only
 // the gate waits for the flush.
@@ -240,7 +243,7 @@ func (r *replica) propose(data []byte) {
 		return
 	}
 	index := r.applied + 1
-	r.append(r.applied, numbered(r.applied, []entry{{Data: data}}), index)
+	r.append(r.applied, numbered(r.applied, []entry{{Data: bytes.Clone(data)}}), index)
 	r.applyTo(index)
 	r.whenFlushed(func() {
 		r.soloFlushed = index

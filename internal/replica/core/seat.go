@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -205,14 +204,15 @@ func (s *seat) tick() {
 	}
 }
 
+// propose relies on Raft to copy data.
 func (s *seat) propose(data []byte) { s.check(s.node.Propose(data)) }
 
 func (s *seat) onRaft(from int, body []byte) error {
 	if s.node == nil {
 		return nil
 	}
-	m := new(raftpb.Message)
-	if err := proto.Unmarshal(body, m); err != nil {
+	m, err := unpackRaft(body)
+	if err != nil {
 		return err
 	}
 	kind := m.GetType()
@@ -322,9 +322,9 @@ func (s *seat) store(m *raftpb.Message, newTerm bool) {
 		case to == s.core.Self:
 			s.whenFlushed(s.still(func() { s.check(s.node.Step(response)) }))
 		case s.writing > 0:
-			s.core.write.packets.add(to, packRaft(s.id, s.crew, response))
+			s.post(&s.core.nextWrite().packets, response)
 		default:
-			s.core.outbox.add(to, packRaft(s.id, s.crew, response))
+			s.post(&s.core.outbox, response)
 		}
 	}
 }
@@ -346,5 +346,5 @@ func (s *seat) transmit(m *raftpb.Message) {
 		}
 		*probe = false
 	}
-	s.core.outbox.add(to, packRaft(s.id, s.crew, m))
+	s.post(&s.core.outbox, m)
 }

@@ -135,7 +135,7 @@ func (s *seat) onFetch(from int, f *fetch) error {
 		}
 		if p.State == nil {
 			n := leading(src.entries, pieceBytes)
-			p.Entries, src.entries, src.snapshot = plain(src.entries[:n]), src.entries[n:], nil
+			p.Entries, src.entries, src.snapshot = appendPlain(nil, src.entries[:n]), src.entries[n:], nil
 			p.Final = len(src.entries) == 0
 		}
 	}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeysShareTheirBeginnings(t *testing.T) {
+	long := strings.Repeat("k", 2*maxShared)
+	pairs := []string{"channel-1a", "1", "channel-1b", "2", "channel", "", "", "3", long + "a", "4", long + "b", "5"}
+	var w writer
+	for pair := range slices.Chunk(pairs, 2) {
+		w.write([]byte(pair[0]), []byte(pair[1]), false)
+	}
+	var read []string
+	require.NoError(t, EachWrite(w.record, func(key, value []byte) { read = append(read, string(key), string(value)) }))
+	require.Equal(t, pairs, read)
+	require.Less(t, len(w.record), len(record(pairs...))-maxShared)
+
+	require.Error(t, checkRecord([]byte{runStart, 2, 1, 0}), "it shares with nothing")
+	require.Error(t, checkRecord(w.record[:len(w.record)-1]))
+}
+
+// Keys come and go in thousands, so that slots collide, move up and are used again. A Snapshot that is
+// taken on the way must see none of that.
+func TestABusyTableReadsAsAMap(t *testing.T) {
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		g, _ := open(t, vfs.NewMem()).Group(1)
+		draft, model := NewDraft(g), map[string]string{}
+		var snapshot *Snapshot
+		var then map[string]string
+		for step := range 40_000 {
+			switch key := fmt.Sprint("k", random.IntN(3000)); {
+			case step%97 == 0:
+				require.Equal(t, model[key], string(draft.Get([]byte(key))))
+			case model[key] == "":
+				model[key] = fmt.Sprint(step)
+				draft.Create([]byte(key), []byte(model[key]))
+			case random.IntN(3) == 0:
+				model[key] = fmt.Sprint(step)
+				draft.Put([]byte(key), []byte(model[key]))
+			default:
+				delete(model, key)
+				draft.Delete([]byte(key))
+			}
+			if step%50 == 49 {
+				require.NoError(t, g.Apply(slices.Clone(draft.Seal())))
+				draft.Retire()
+			}
+			switch step + 1 {
+			case 15_000:
+				checkpoint(t, g, "mark")
+			case 25_000:
+				snapshot, then = g.Snapshot(), maps.Clone(model)
+			}
+		}
+		for i := range 3000 {
+			key := fmt.Sprint("k", i)
+			require.Equal(t, model[key], string(g.Get([]byte(key))))
+		}
+		require.Len(t, scan(draft, "", ""), 2*len(model))
+
+		copied := map[string]string{}
+		for piece := snapshot.Read(1000); piece != nil; piece = snapshot.Read(1000) {
+			require.NoError(t, EachWrite(piece, func(key, value []byte) { copied[string(key)] = string(value) }))
+		}
+		require.Equal(t, then, copied)
+	}
+}
+
+func TestAGroupThatIsNotReadIndexesOnlyWhatBoundsTheNextRead(t *testing.T) {
+	g, value := new(Group), strings.Repeat("v", 64<<10)
+	for i := range 2 * maxLag / len(value) {
+		require.NoError(t, g.Apply(record(fmt.Sprint(i), value)))
+		require.LessOrEqual(t, g.dirty.lag, maxLag)
+		require.True(t, g.dirty.used == 0 || g.dirty.lag > maxLag/2)
+	}
+	require.Equal(t, value, string(g.Get([]byte("0"))))
+	require.Zero(t, g.dirty.lag)
+}
+
+func TestAGroupCanBeReadWhileItsCheckpointIsSaved(t *testing.T) {
+	g, _ := open(t, vfs.NewMem()).Group(1)
+	for i := range 5000 {
+		require.NoError(t, g.Apply(record(fmt.Sprint(i), "value")))
+	}
+	c, saved := g.Freeze(nil), make(chan error)
+	go func() { saved <- g.db.Save([]*Checkpoint{c}) }()
+	require.Len(t, scan(NewDraft(g), "", ""), 10_000)
+	require.NoError(t, <-saved)
+}
+
+func TestWhatGetReturnsOutlivesItsRecord(t *testing.T) {
+	draft := NewDraft(new(Group))
+	draft.Put([]byte("key"), []byte("first"))
+	kept := draft.Get([]byte("key"))
+	draft.Seal()
+	draft.Retire()
+	draft.Put([]byte("key"), []byte("later"))
+	require.Equal(t, "first", string(kept))
+}
+
+// BenchmarkFollow is a follower's work for one checkpoint's worth of a shard, without pebble's.
+func BenchmarkFollow(b *testing.B) {
+	const channels, writesEach = 1000, 8
+	random, draft, value := rand.New(rand.NewPCG(1, 1)), NewDraft(new(Group)), make([]byte, 300)
+	var records [][]byte
+	keys := make([][]byte, 8000)
+	for i := range keys {
+		prefix := fmt.Sprintf("c%08d", random.IntN(channels))
+		keys[i] = fmt.Appendf(nil, "%si%08d", prefix, i)
+		draft.Create(keys[i], value)
+		for kind := range writesEach - 2 {
+			draft.Put(fmt.Append(nil, prefix, kind), value[:50])
+		}
+		draft.Delete(keys[max(0, i-200)])
+		if i%4 == 3 {
+			records = append(records, slices.Clone(draft.Seal()))
+			draft.Retire()
+		}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		g := new(Group)
+		for _, r := range records {
+			require.NoError(b, g.Apply(r))
+		}
+		g.Get(keys[0])
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(keys)*writesEach), "ns/write")
+}
