@@ -11,25 +11,24 @@ import (
 // vector turns every job into a sum of multiples of points, so that jobs of all kinds share lanes.
 type vector struct {
 	target *lanes.Target
-	passes sync.Pool
+	passes *sync.Pool
 }
 
 // vectorBackends lists the fastest first.
 func vectorBackends() (all []candidate) {
 	for _, t := range lanes.Targets {
-		v := &vector{target: t}
-		v.passes.New = func() any { return &pass{machine: t.NewMachine()} }
-		all = append(all, candidate{v, t.Supported})
+		passes := &sync.Pool{New: func() any { return &pass{machine: t.NewMachine()} }}
+		all = append(all, candidate{vector{t, passes}, t.Supported})
 	}
 	return all
 }
 
-func (v *vector) name() string { return v.target.Name }
+func (v vector) name() string { return v.target.Name }
 
 // passSize bounds the working memory. A longer pass would gain nothing.
 const passSize = 128
 
-func (v *vector) run(jobs []job) {
+func (v vector) run(jobs []job) {
 	p := v.passes.Get().(*pass)
 	for jobs := range slices.Chunk(jobs, passSize) {
 		p.run(jobs)
@@ -117,6 +116,7 @@ func (p *pass) admit(j *job) {
 	case j.kind == kindTweakAdd && modular.N.Holds(x):
 		term(j.p, x, false)
 		base(x)
+		s.PublicBase = true
 	case j.kind == kindCombine && usable(x) && usable(y):
 		term(j.p, x, true)
 		term(j.q, y, true)
@@ -132,6 +132,7 @@ func (p *pass) admit(j *job) {
 	case j.kind == kindVerify && usable(r) && usable(sigS) && modular.N.Smaller(sigS) == sigS:
 		term(j.p, r, true)
 		base(j.y.reduced())
+		s.PublicBase = true
 		p.checks = append(p.checks, len(p.jobs))
 	default:
 		return

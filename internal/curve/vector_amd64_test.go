@@ -14,7 +14,7 @@ func plantNonces(t *testing.T, fast backend) {
 	s := newSource(0)
 	for _, planted := range []Scalar{{}, order, toScalar(btcec.S256().P)} {
 		jobs := []job{s.job(kindSign), s.job(kindSign), s.job(kindVerify)}
-		want, p := oracle(jobs), &pass{machine: fast.(*vector).target.NewMachine()}
+		want, p := oracle(jobs), &pass{machine: fast.(vector).target.NewMachine()}
 		for i := range jobs {
 			p.admit(&jobs[i])
 		}

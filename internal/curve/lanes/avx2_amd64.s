@@ -258,7 +258,31 @@ DATA constants<>+2016(SB)/8, $0x0000000100000000
 DATA constants<>+2024(SB)/8, $0x0000000100000000
 DATA constants<>+2032(SB)/8, $0x0000000100000000
 DATA constants<>+2040(SB)/8, $0x0000000100000000
-GLOBL constants<>(SB), RODATA|NOPTR, $2048
+DATA constants<>+2048(SB)/8, $0x000000ffffffffff
+DATA constants<>+2056(SB)/8, $0x000000ffffffffff
+DATA constants<>+2064(SB)/8, $0x000000ffffffffff
+DATA constants<>+2072(SB)/8, $0x000000ffffffffff
+DATA constants<>+2080(SB)/8, $0x000000000fffffff
+DATA constants<>+2088(SB)/8, $0x000000000fffffff
+DATA constants<>+2096(SB)/8, $0x000000000fffffff
+DATA constants<>+2104(SB)/8, $0x000000000fffffff
+DATA constants<>+2112(SB)/8, $0x000000000000ffff
+DATA constants<>+2120(SB)/8, $0x000000000000ffff
+DATA constants<>+2128(SB)/8, $0x000000000000ffff
+DATA constants<>+2136(SB)/8, $0x000000000000ffff
+DATA constants<>+2144(SB)/8, $0x001ffffdfffff85e
+DATA constants<>+2152(SB)/8, $0x001ffffdfffff85e
+DATA constants<>+2160(SB)/8, $0x001ffffdfffff85e
+DATA constants<>+2168(SB)/8, $0x001ffffdfffff85e
+DATA constants<>+2176(SB)/8, $0x001ffffffffffffe
+DATA constants<>+2184(SB)/8, $0x001ffffffffffffe
+DATA constants<>+2192(SB)/8, $0x001ffffffffffffe
+DATA constants<>+2200(SB)/8, $0x001ffffffffffffe
+DATA constants<>+2208(SB)/8, $0x0001fffffffffffe
+DATA constants<>+2216(SB)/8, $0x0001fffffffffffe
+DATA constants<>+2224(SB)/8, $0x0001fffffffffffe
+DATA constants<>+2232(SB)/8, $0x0001fffffffffffe
+GLOBL constants<>(SB), RODATA|NOPTR, $2240
 
 // func mulAVX2(out *byte, a *byte, b *byte)
 // Requires: AVX, AVX2, FMA3
@@ -10466,5 +10490,96 @@ TEXT ·pickBaseAVX2(SB), $160-32
 	VBLENDVPD Y5, Y1, Y0, Y0
 	VBLENDVPD Y12, Y0, Y2, Y0
 	VMOVDQU   Y0, 256(AX)
+	VZEROUPPER
+	RET
+
+// func unpackAVX2(out *byte, from *byte, word *byte, shift *byte)
+// Requires: AVX, AVX2
+TEXT ·unpackAVX2(SB), $0-32
+	MOVQ      out+0(FP), AX
+	MOVQ      from+8(FP), BX
+	MOVQ      word+16(FP), CX
+	MOVQ      shift+24(FP), DX
+	VMOVDQU   (CX), Y0
+	VPSRLVQ   (DX), Y0, Y0
+	VMOVDQU   256(BX), Y1
+	VMOVDQU   constants<>+192(SB), Y2
+	VPAND     Y1, Y2, Y3
+	VPSRLQ    $0x34, Y1, Y1
+	VMOVDQU   320(BX), Y4
+	VPAND     constants<>+2048(SB), Y4, Y5
+	VPSRLQ    $0x28, Y4, Y4
+	VMOVDQU   384(BX), Y6
+	VPAND     constants<>+2080(SB), Y6, Y7
+	VPSLLQ    $0x35, Y0, Y0
+	VPSLLQ    $0x0c, Y5, Y5
+	VPSLLQ    $0x18, Y7, Y7
+	VPSRLQ    $0x1c, Y6, Y6
+	VMOVDQU   448(BX), Y8
+	VPAND     constants<>+2112(SB), Y8, Y9
+	VPADDQ    Y1, Y5, Y1
+	VPSRLQ    $0x10, Y8, Y8
+	VMOVDQU   constants<>+2144(SB), Y5
+	VPSUBQ    Y3, Y5, Y5
+	VPADDQ    Y4, Y7, Y4
+	VPSLLQ    $0x24, Y9, Y9
+	VMOVDQU   constants<>+2176(SB), Y7
+	VPSUBQ    Y1, Y7, Y10
+	VMOVDQU   constants<>+2208(SB), Y11
+	VPSUBQ    Y8, Y11, Y11
+	VBLENDVPD Y0, Y3, Y5, Y3
+	VPADDQ    Y6, Y9, Y6
+	VPSUBQ    Y4, Y7, Y5
+	VBLENDVPD Y0, Y1, Y10, Y1
+	VBLENDVPD Y0, Y8, Y11, Y8
+	VPSUBQ    Y6, Y7, Y7
+	VBLENDVPD Y0, Y4, Y5, Y4
+	VPSRLQ    $0x30, Y8, Y5
+	VPAND     constants<>+384(SB), Y8, Y8
+	VBLENDVPD Y0, Y6, Y7, Y0
+	VPMULUDQ  constants<>+416(SB), Y5, Y6
+	VPSLLQ    $0x20, Y5, Y5
+	VPADDQ    Y6, Y5, Y5
+	VPADDQ    Y3, Y5, Y3
+	VPSRLQ    $0x34, Y3, Y5
+	VPAND     Y3, Y2, Y3
+	VPADDQ    Y1, Y5, Y1
+	VMOVDQU   Y3, 320(AX)
+	VPSRLQ    $0x34, Y1, Y3
+	VPAND     Y1, Y2, Y1
+	VPADDQ    Y4, Y3, Y3
+	VMOVDQU   Y1, 384(AX)
+	VPSRLQ    $0x34, Y3, Y1
+	VPAND     Y3, Y2, Y3
+	VMOVDQU   (BX), Y4
+	VPAND     Y4, Y2, Y5
+	VPSRLQ    $0x34, Y4, Y4
+	VPADDQ    Y0, Y1, Y0
+	VMOVDQU   Y3, 448(AX)
+	VMOVDQU   64(BX), Y1
+	VPAND     constants<>+2048(SB), Y1, Y3
+	VMOVDQU   Y5, (AX)
+	VPSRLQ    $0x28, Y1, Y1
+	VPSRLQ    $0x34, Y0, Y5
+	VPAND     Y0, Y2, Y0
+	VPSLLQ    $0x0c, Y3, Y3
+	VMOVDQU   128(BX), Y2
+	VPAND     constants<>+2080(SB), Y2, Y6
+	VPSRLQ    $0x1c, Y2, Y2
+	VMOVDQU   192(BX), Y7
+	VPAND     constants<>+2112(SB), Y7, Y9
+	VPADDQ    Y8, Y5, Y5
+	VMOVDQU   Y0, 512(AX)
+	VPADDQ    Y4, Y3, Y3
+	VPSLLQ    $0x18, Y6, Y6
+	VPSLLQ    $0x24, Y9, Y9
+	VPSRLQ    $0x10, Y7, Y7
+	VMOVDQU   Y5, 576(AX)
+	VMOVDQU   Y3, 64(AX)
+	VPADDQ    Y1, Y6, Y1
+	VPADDQ    Y2, Y9, Y2
+	VMOVDQU   Y7, 256(AX)
+	VMOVDQU   Y1, 128(AX)
+	VMOVDQU   Y2, 192(AX)
 	VZEROUPPER
 	RET

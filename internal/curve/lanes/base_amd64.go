@@ -1,6 +1,10 @@
 package lanes
 
-import "harborlane.example/spliced/internal/curve/modular"
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
 
 const baseMultiples = 1 << (baseWindow - 1)
 
@@ -15,58 +19,75 @@ var generator = point{
 	z: one,
 }
 
-func (m *Machine) makeBaseTable() *baseTable {
-	rows := aligned[baseTable]()
-	table := make([]points, baseMultiples)
-	values := make([]point, m.width*baseMultiples)
+// multiplesOfG gives each odd multiple of each window's power of G, normalized, a few at a time.
+func (t *Target) multiplesOfG(of ladder, give func(window, i int, p *point)) {
+	const strip = 64
+	m := t.newMachine()
+	values := make([]point, m.width*strip)
 	var all []*point
 	for i := range values {
 		all = append(all, &values[i])
 	}
-	var power points
+	power, multiple, twice := &m.table[0], &m.table[1], &m.table[2]
 	power.set(0, &generator)
-	for first := 0; first < baseWindows; first += m.width {
+	for first := 0; first < of.windows; first += m.width {
 		for l := range m.width {
 			p := power.lane(0)
-			table[0].set(l, &p)
-			for range baseWindow {
-				m.double(&power, &power)
+			multiple.set(l, &p)
+			for range of.window {
+				m.double(power, power)
 			}
 		}
-		m.extend(table, &m.next)
-		for i := range values {
-			values[i] = table[i%baseMultiples].lane(i / baseMultiples)
-		}
-		m.normalize(all)
-		for i, p := range values[:min(m.width, baseWindows-first)*baseMultiples] {
-			row := &rows[first+i/baseMultiples]
-			for limb := range p.x {
-				row.x[limb][i%baseMultiples], row.y[limb][i%baseMultiples] = p.x[limb], p.y[limb]
+		m.double(twice, multiple)
+		used := all[:min(m.width, of.windows-first)*strip]
+		for start := 0; start < 1<<(of.window-1); start += strip {
+			for i := range strip {
+				for l := range m.width {
+					values[l*strip+i] = multiple.lane(l)
+				}
+				m.add(multiple, multiple, twice)
+			}
+			m.normalize(used)
+			for i, p := range used {
+				give(first+i/strip, start+i%strip, p)
 			}
 		}
 	}
+}
+
+func (t *Target) makeBaseTable() *baseTable {
+	rows := aligned[baseTable]()
+	t.multiplesOfG(baseLadder, func(window, i int, p *point) {
+		for limb := range p.x {
+			rows[window].x[limb][i], rows[window].y[limb][i] = p.x[limb], p.y[limb]
+		}
+	})
 	return rows
 }
 
 // addBase adds Base·G to a vector's worth of sums. One table serves both halves of a scalar, since
 // the second half's total can be multiplied by λ afterwards.
 func (m *Machine) addBase(sums []*Sum) {
+	ladder, digits, addRows := wideLadder, &m.publicDigits, m.addWideRows
+	if slices.ContainsFunc(sums, func(s *Sum) bool { return !s.PublicBase }) {
+		ladder, digits, addRows = baseLadder, &m.digits, m.addRows
+	}
 	apart := len(sums) <= m.half()
 	for l, s := range sums {
 		m.total.set(l, s.total())
 		if apart {
 			m.total.set(m.half()+l, &infinity)
 		}
-		m.setDigits(l, baseLadder, s.Base, apart)
+		m.setDigits(digits, l, ladder, s.Base, apart)
 	}
-	m.addRows(&m.digits[0])
+	addRows(&digits[0])
 	if apart {
 		m.joinHalves()
 	} else {
 		// λ³ is one, so what is there already comes through unchanged.
 		m.timesLambda(&m.total)
 		m.timesLambda(&m.total)
-		m.addRows(&m.digits[1])
+		addRows(&digits[1])
 		m.timesLambda(&m.total)
 	}
 	for l, s := range sums {

@@ -9,14 +9,17 @@ type ladder struct{ window, windows int }
 const (
 	pointWindow = 5
 	baseWindow  = 7
+	wideWindow  = 11
 	// halfBits is the least L that holds either half of a split scalar.
 	halfBits    = 130
 	baseWindows = (halfBits + baseWindow - 1) / baseWindow
+	wideWindows = (halfBits + wideWindow - 1) / wideWindow
 )
 
 var (
 	pointLadder = ladder{pointWindow, halfBits / pointWindow}
 	baseLadder  = ladder{baseWindow, baseWindows}
+	wideLadder  = ladder{wideWindow, wideWindows}
 )
 
 // digits holds each lane's v, with a whole number of windows in each word.
@@ -30,13 +33,13 @@ func (d *digits) set(lane int, l ladder, v modular.Int) {
 
 // setDigits gives a lane the first half of k. The second goes to the upper lane if apart, and to the
 // second set of digits if not.
-func (m *Machine) setDigits(lane int, l ladder, k modular.Int, apart bool) {
+func (m *Machine) setDigits(to *[2]digits, lane int, l ladder, k modular.Int, apart bool) {
 	v1, v2 := l.split(k)
-	m.digits[0].set(lane, l, v1)
+	to[0].set(lane, l, v1)
 	if apart {
-		m.digits[0].set(m.half()+lane, l, v2)
+		to[0].set(m.half()+lane, l, v2)
 	} else {
-		m.digits[1].set(lane, l, v2)
+		to[1].set(lane, l, v2)
 	}
 }
 

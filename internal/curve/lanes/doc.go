@@ -2,7 +2,7 @@
 // four with AVX2. It is empty on processors other than amd64.
 //
 // Branches and addresses depend only on the shape of each sum and on whether its input points are
-// valid, never on a scalar or a result.
+// valid, never on a result, or on a scalar that is not marked as public.
 package lanes
 
 //go:generate go run -C gen . -part ifma -out ../ifma_amd64.s

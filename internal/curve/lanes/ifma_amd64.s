@@ -31,7 +31,13 @@ DATA constants<>+200(SB)/8, $0xffffffffffffffff
 DATA constants<>+208(SB)/8, $0x002ffffcfffff48d
 DATA constants<>+216(SB)/8, $0x002ffffffffffffd
 DATA constants<>+224(SB)/8, $0x0002fffffffffffd
-GLOBL constants<>(SB), RODATA|NOPTR, $232
+DATA constants<>+232(SB)/8, $0x000000ffffffffff
+DATA constants<>+240(SB)/8, $0x000000000fffffff
+DATA constants<>+248(SB)/8, $0x000000000000ffff
+DATA constants<>+256(SB)/8, $0x001ffffdfffff85e
+DATA constants<>+264(SB)/8, $0x001ffffffffffffe
+DATA constants<>+272(SB)/8, $0x0001fffffffffffe
+GLOBL constants<>(SB), RODATA|NOPTR, $280
 
 // func mulIFMA(out *byte, a *byte, b *byte)
 // Requires: AVX, AVX512F, AVX512IFMA
@@ -4740,5 +4746,97 @@ TEXT ·pickBaseIFMA(SB), $0-32
 	VPADDQ           Z15, Z0, Z0
 	VMOVDQU64        Z1, 512(AX)
 	VMOVDQU64        Z0, 576(AX)
+	VZEROUPPER
+	RET
+
+// func unpackIFMA(out *byte, from *byte, word *byte, shift *byte)
+// Requires: AVX, AVX512F, AVX512IFMA
+TEXT ·unpackIFMA(SB), $0-32
+	MOVQ             out+0(FP), AX
+	MOVQ             from+8(FP), BX
+	MOVQ             word+16(FP), CX
+	MOVQ             shift+24(FP), DX
+	VMOVDQU64        (CX), Z0
+	VPSRLVQ          (DX), Z0, Z0
+	VMOVDQU64        256(BX), Z1
+	VPBROADCASTQ     constants<>+24(SB), Z2
+	VPANDQ           Z1, Z2, Z3
+	VPSRLQ           $0x34, Z1, Z1
+	VMOVDQU64        320(BX), Z4
+	VPBROADCASTQ     constants<>+232(SB), Z5
+	VPANDQ           Z4, Z5, Z6
+	VPSRLQ           $0x28, Z4, Z4
+	VMOVDQU64        384(BX), Z7
+	VPBROADCASTQ     constants<>+240(SB), Z8
+	VPANDQ           Z7, Z8, Z9
+	VPSRLQ           $0x1c, Z7, Z7
+	VMOVDQU64        448(BX), Z10
+	VPBROADCASTQ     constants<>+248(SB), Z11
+	VPANDQ           Z10, Z11, Z12
+	VPSLLQ           $0x35, Z0, Z0
+	VPSLLQ           $0x0c, Z6, Z6
+	VPBROADCASTQ     constants<>+256(SB), Z13
+	VPSUBQ           Z3, Z13, Z13
+	VMOVDQU64        (BX), Z14
+	VPANDQ           Z14, Z2, Z15
+	VPSLLQ           $0x18, Z9, Z9
+	VPSLLQ           $0x24, Z12, Z12
+	VMOVDQU64        64(BX), Z16
+	VPANDQ           Z16, Z5, Z5
+	VMOVDQU64        128(BX), Z17
+	VPANDQ           Z17, Z8, Z8
+	VPSRAQ           $0x3f, Z0, Z0
+	VPADDQ           Z1, Z6, Z1
+	VPSRLQ           $0x10, Z10, Z10
+	VMOVDQU64        192(BX), Z6
+	VPANDQ           Z6, Z11, Z11
+	VPADDQ           Z4, Z9, Z4
+	VPADDQ           Z7, Z12, Z7
+	VPSRLQ           $0x34, Z14, Z14
+	VPSLLQ           $0x0c, Z5, Z5
+	VPBROADCASTQ     constants<>+264(SB), Z9
+	VPSUBQ           Z1, Z9, Z12
+	VPBROADCASTQ     constants<>+272(SB), Z18
+	VPSUBQ           Z10, Z18, Z18
+	VPTERNLOGQ       $0xb8, Z3, Z0, Z13
+	VPSRLQ           $0x28, Z16, Z16
+	VPSUBQ           Z4, Z9, Z3
+	VPSUBQ           Z7, Z9, Z9
+	VMOVDQU64        Z15, (AX)
+	VPADDQ           Z14, Z5, Z5
+	VPSLLQ           $0x18, Z8, Z8
+	VPTERNLOGQ       $0xb8, Z1, Z0, Z12
+	VPTERNLOGQ       $0xb8, Z10, Z0, Z18
+	VPSRLQ           $0x1c, Z17, Z17
+	VPSLLQ           $0x24, Z11, Z11
+	VPTERNLOGQ       $0xb8, Z4, Z0, Z3
+	VPTERNLOGQ       $0xb8, Z7, Z0, Z9
+	VMOVDQU64        Z5, 64(AX)
+	VPADDQ           Z16, Z8, Z8
+	VPSRLQ           $0x10, Z6, Z6
+	VPSRLQ           $0x30, Z18, Z0
+	VPANDQ.BCST      constants<>+8(SB), Z18, Z18
+	VPADDQ           Z17, Z11, Z11
+	VMOVDQU64        Z8, 128(AX)
+	VMOVDQU64        Z6, 256(AX)
+	VPMADD52LUQ.BCST constants<>+16(SB), Z0, Z13
+	VMOVDQU64        Z11, 192(AX)
+	VPSRLQ           $0x34, Z13, Z0
+	VPANDQ           Z13, Z2, Z13
+	VPADDQ           Z12, Z0, Z0
+	VMOVDQU64        Z13, 320(AX)
+	VPSRLQ           $0x34, Z0, Z1
+	VPANDQ           Z0, Z2, Z0
+	VPADDQ           Z3, Z1, Z1
+	VMOVDQU64        Z0, 384(AX)
+	VPSRLQ           $0x34, Z1, Z0
+	VPANDQ           Z1, Z2, Z1
+	VPADDQ           Z9, Z0, Z0
+	VMOVDQU64        Z1, 448(AX)
+	VPSRLQ           $0x34, Z0, Z1
+	VPANDQ           Z0, Z2, Z0
+	VPADDQ           Z18, Z1, Z1
+	VMOVDQU64        Z0, 512(AX)
+	VMOVDQU64        Z1, 576(AX)
 	VZEROUPPER
 	RET

@@ -27,9 +27,12 @@ type Target struct {
 	pickPoint func(out *points, table *oddMultiples, word, shift *vector)
 	// pickBase is pickPoint for a table that the lanes share. It does not write z.
 	pickBase func(out *points, table *baseRow, word, shift *vector)
+	// unpack is the end of pickBase, for multiples that the caller has fetched from the wide table.
+	unpack func(out *points, from *packed, word, shift *vector)
 
 	built sync.Once
 	base  *baseTable
+	wide  *wideTable
 }
 
 // Targets lists the fastest first.
@@ -37,12 +40,12 @@ var Targets = []*Target{
 	{
 		Name: "avx512-ifma", Supported: cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA, width: 8,
 		mul: mulIFMA, squareOne: squareOneIFMA, squareTwo: squareTwoIFMA, ySquared: ySquaredIFMA,
-		add: addIFMA, addAffine: addAffineIFMA, double: doubleIFMA, pickPoint: pickPointIFMA, pickBase: pickBaseIFMA,
+		add: addIFMA, addAffine: addAffineIFMA, double: doubleIFMA, pickPoint: pickPointIFMA, pickBase: pickBaseIFMA, unpack: unpackIFMA,
 	},
 	{
 		Name: "avx2", Supported: cpu.X86.HasAVX2 && cpu.X86.HasFMA, width: 4,
 		mul: mulAVX2, squareOne: squareOneAVX2, squareTwo: squareTwoAVX2, ySquared: ySquaredAVX2,
-		add: addAVX2, addAffine: addAffineAVX2, double: doubleAVX2, pickPoint: pickPointAVX2, pickBase: pickBaseAVX2,
+		add: addAVX2, addAffine: addAffineAVX2, double: doubleAVX2, pickPoint: pickPointAVX2, pickBase: pickBaseAVX2, unpack: unpackAVX2,
 	},
 }
 
@@ -58,6 +61,7 @@ func addAffineIFMA(out, p, q *points)
 func doubleIFMA(out, p *points)
 func pickPointIFMA(out *points, table *oddMultiples, word, shift *vector)
 func pickBaseIFMA(out *points, table *baseRow, word, shift *vector)
+func unpackIFMA(out *points, from *packed, word, shift *vector)
 
 func mulAVX2(out, a, b *elements)
 func squareOneAVX2(out, a *elements, times int)
@@ -68,3 +72,4 @@ func addAffineAVX2(out, p, q *points)
 func doubleAVX2(out, p *points)
 func pickPointAVX2(out *points, table *oddMultiples, word, shift *vector)
 func pickBaseAVX2(out *points, table *baseRow, word, shift *vector)
+func unpackAVX2(out *points, from *packed, word, shift *vector)

@@ -140,6 +140,20 @@ func TestBaseTable(t *testing.T) {
 	})
 }
 
+func TestWideTable(t *testing.T) {
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		power := modelG
+		for w := range m.wide {
+			want, twice := power, power.plus(power)
+			for _, entry := range &m.wide[w] {
+				require.Equal(t, want, model(entry))
+				want = want.plus(twice)
+			}
+			power = power.times(modular.Small(1 << wideWindow))
+		}
+	})
+}
+
 func TestNoncesAreThoseOfRFC6979(t *testing.T) {
 	eachTarget(t, func(t *testing.T, m *Machine) {
 		random, has := rand.New(rand.NewPCG(1, 1)), shaSupported

@@ -35,7 +35,7 @@ func TestSplitFitsAndAddsUp(t *testing.T) {
 	for i := range int64(81) {
 		scalars = append(scalars, withLambda(big.NewInt(i/9-4), big.NewInt(i%9-4)))
 	}
-	for _, l := range []ladder{pointLadder, baseLadder} {
+	for _, l := range []ladder{pointLadder, baseLadder, wideLadder} {
 		length := l.window * l.windows
 		spelled := func(v modular.Int) *big.Int {
 			n := toBig(v)
@@ -82,6 +82,11 @@ func bothLayouts(t *testing.T, test func(t *testing.T, m *Machine, count int)) {
 
 // The point that the fixed-base ladder starts from is free, so any of its additions can be steered.
 func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
+	t.Run("secret", func(t *testing.T) { steerFixedBase(t, baseLadder) })
+	t.Run("public", func(t *testing.T) { steerFixedBase(t, wideLadder) })
+}
+
+func steerFixedBase(t *testing.T, l ladder) {
 	bothLayouts(t, func(t *testing.T, m *Machine, count int) {
 		random := rand.New(rand.NewPCG(1, 1))
 		k, start := drawScalar(random), modelG.times(drawScalar(random))
@@ -89,7 +94,7 @@ func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
 		run := func(start model) []meeting {
 			sums := make([]*Sum, count)
 			for i := range sums {
-				sums[i] = &Sum{Base: k, Terms: [2]Term{{value: start.point()}}}
+				sums[i] = &Sum{Base: k, PublicBase: l == wideLadder, Terms: [2]Term{{value: start.point()}}}
 			}
 			met := observe(t, m, func() { m.addBase(sums) })
 			for _, s := range sums {
@@ -98,16 +103,40 @@ func TestEveryFixedBaseAdditionMeetsEveryException(t *testing.T) {
 			return met
 		}
 		ordinary := run(start)
-		require.Greater(t, len(ordinary), baseWindows)
+		require.Greater(t, len(ordinary), l.windows)
 		for i, was := range ordinary {
 			for name, wanted := range exceptions {
 				nudge := wanted(was.next).plus(was.total.negated())
-				if count > m.half() && i >= baseWindows {
+				if count > m.half() && i >= l.windows {
 					nudge = nudge.times(lambda) // by then the start has been multiplied by λ²
 				}
 				require.Equal(t, meeting{wanted(was.next), was.next}, run(start.plus(nudge))[i], "%s at addition %d", name, i)
 			}
 		}
+	})
+}
+
+func TestNoSecretReachesTheWideTable(t *testing.T) {
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		random := rand.New(rand.NewPCG(1, 1))
+		// fetched gives the points that were last read from the table, with the same public scalars each time.
+		fetched := func(count int, secrets uint) [wideWindows]packed {
+			m, sums := m.NewMachine(), make([]Sum, count)
+			for i := range sums {
+				sums[i] = Sum{HasBase: true, PublicBase: true, Base: modular.Small(uint64(i + 1))}
+				if secrets>>i&1 == 1 {
+					sums[i] = Sum{HasBase: true, Base: drawScalar(random)}
+				}
+			}
+			m.Run(sums)
+			return m.fetched
+		}
+		for range 300 {
+			count, secrets := 1+random.IntN(3*m.width), random.Uint()&random.Uint()
+			require.True(t, fetched(count, secrets) == fetched(count, secrets), "%d sums, %b", count, secrets)
+		}
+		require.NotZero(t, fetched(1, 0))
+		require.Zero(t, fetched(2, 1))
 	})
 }
 

@@ -9,14 +9,6 @@ var betas = func() *elements {
 	return all
 }()
 
-// extend fills the table from its first entry, and leaves 2P in twice.
-func (m *Machine) extend(table []points, twice *points) {
-	m.double(twice, &table[0])
-	for i := 1; i < len(table); i++ {
-		m.add(&table[i], &table[i-1], twice)
-	}
-}
-
 // scale multiplies a vector's worth of terms by their factors. With lanes to spare, each half of a
 // factor takes its own, which saves half the additions.
 func (m *Machine) scale(terms []*Term) {
@@ -27,9 +19,12 @@ func (m *Machine) scale(terms []*Term) {
 		if apart {
 			m.table[0].set(m.half()+l, &t.value)
 		}
-		m.setDigits(l, pointLadder, t.Factor, apart)
+		m.setDigits(&m.digits, l, pointLadder, t.Factor, apart)
 	}
-	m.extend(m.table[:], &m.next)
+	m.double(&m.next, &m.table[0])
+	for i := 1; i < len(m.table); i++ {
+		m.add(&m.table[i], &m.table[i-1], &m.next)
+	}
 	for w := pointLadder.windows - 1; w >= 0; w-- {
 		word, shift := first.at(pointLadder, w)
 		if w == pointLadder.windows-1 {

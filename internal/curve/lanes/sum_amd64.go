@@ -22,6 +22,8 @@ type Sum struct {
 	Count   int
 	HasBase bool
 	Base    modular.Int // below the group order
+	// PublicBase lets the time taken depend on Base.
+	PublicBase bool
 
 	// OK is false if a term is not on the curve or the sum is at infinity. If not, Result is the
 	// sum in compressed form.
@@ -36,32 +38,36 @@ func (s *Sum) total() *point { return &s.Terms[0].value }
 type Machine struct {
 	*Target
 	*registers
-	terms, scaled        []*Term
-	paired, based, moved []*Sum
-	totals               []*point
-	zs, products         []elements
-	watch                func() // lets tests see which points each addition meets
+	terms, scaled                []*Term
+	paired, based, public, moved []*Sum
+	totals                       []*point
+	zs, products                 []elements
+	watch                        func() // lets tests see which points each addition meets
 }
 
 // registers is the working memory that does not grow with the number of sums.
 type registers struct {
 	total, next points
 	digits      [2]digits
-	table       oddMultiples
-	roots       roots
-	drawings    [4]drawing
+	// publicDigits are kept apart, or an idle lane would index the wide table by what was left in it.
+	publicDigits [2]digits
+	fetched      [wideWindows]packed
+	table        oddMultiples
+	roots        roots
+	drawings     [4]drawing
 }
 
 // NewMachine must be called only if the target is Supported.
 func (t *Target) NewMachine() *Machine {
-	m := &Machine{Target: t, registers: aligned[registers]()}
-	t.built.Do(func() { t.base = m.makeBaseTable() })
-	return m
+	t.built.Do(func() { t.base, t.wide = t.makeBaseTable(), t.makeWideTable() })
+	return t.newMachine()
 }
+
+func (t *Target) newMachine() *Machine { return &Machine{Target: t, registers: aligned[registers]()} }
 
 // Run computes the sums. Each stage fills its lanes from all the sums that need it.
 func (m *Machine) Run(sums []Sum) {
-	m.terms, m.scaled = m.terms[:0], m.scaled[:0]
+	m.terms, m.scaled, m.public = m.terms[:0], m.scaled[:0], m.public[:0]
 	m.paired, m.based, m.moved, m.totals = m.paired[:0], m.based[:0], m.moved[:0], m.totals[:0]
 	for i := range sums {
 		for t := range sums[i].Count {
@@ -78,6 +84,7 @@ func (m *Machine) Run(sums []Sum) {
 	for sums := range slices.Chunk(m.paired, m.width) {
 		m.addPairs(sums)
 	}
+	m.based = append(m.based, m.public...) // the first few fill the last vector of secrets
 	for sums := range slices.Chunk(m.based, m.width) {
 		m.addBase(sums)
 	}
@@ -110,7 +117,9 @@ func (m *Machine) plan(s *Sum) {
 		s.Result = terms[0].Point
 		return
 	}
-	if s.HasBase {
+	if s.HasBase && s.PublicBase {
+		m.public = append(m.public, s)
+	} else if s.HasBase {
 		m.based = append(m.based, s)
 	}
 	m.moved, m.totals = append(m.moved, s), append(m.totals, s.total())

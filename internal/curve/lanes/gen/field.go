@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"math/big"
 
 	"github.com/mmcloughlin/avo/operand"
@@ -38,6 +39,20 @@ func limbwise(limb func(i int) *value) (e element) {
 
 func loadElement(from operand.Mem) element {
 	return limbwise(func(i int) *value { return load(from.Offset(i*vectorSize), tight[i]) })
+}
+
+// loadNumber reads four whole words, lowest first.
+func loadNumber(from operand.Mem) element {
+	rest := constant(0)
+	return limbwise(func(i int) *value {
+		if i == 4 {
+			return rest
+		}
+		word, have := load(from.Offset(i*vectorSize), math.MaxUint64), i*(64-limbBits)
+		limb := add(rest, times(below(word, limbBits-have), 1<<have))
+		rest = above(word, limbBits-have)
+		return limb
+	})
 }
 
 // checked returns an element that is about to be stored.

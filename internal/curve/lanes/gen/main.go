@@ -101,4 +101,8 @@ func kernels() {
 		x, y := pickBase(p[1], loadDigit(p[2], p[3], baseWindow))
 		return storeElements(p[0], x, y)
 	})
+	kernel("unpack", "out, from, word, shift", func(p []operand.Mem) []*value {
+		y := loadDigit(p[2], p[3], wideWindow).signed(loadNumber(p[1].Offset(4 * vectorSize)))
+		return storeElements(p[0], loadNumber(p[1]), y)
+	})
 }

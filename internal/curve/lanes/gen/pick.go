@@ -10,6 +10,7 @@ import (
 const (
 	pointWindow = 5
 	baseWindow  = 7
+	wideWindow  = 11
 )
 
 // A digit is w bits b that stand for the odd number 2b + 1 - 2^w.
