@@ -12,7 +12,8 @@ var payment = []kind{
 	kindTweakAdd, kindSign, kindMulAdd, kindTweakAdd, kindVerify, kindPublic, kindTweakAdd, kindValid,
 }
 
-// BenchmarkRun reports the time for one job on the back end in use, by kind and by size of batch.
+// BenchmarkRun reports the time for one job on the back end in use, by kind and by size of batch. Its
+// points recur, so the lanes remember every square root. On a hub they must find some.
 func BenchmarkRun(b *testing.B) {
 	s := newSource(0)
 	for range 20 {

@@ -7,8 +7,8 @@ import (
 )
 
 // selfTest compares a back end with libsecp256k1 on every kind of job, on failures among them, and
-// on additions of equal and opposite points. Each stage gets a full vector and a nearly empty one,
-// which take different paths.
+// on additions of equal and opposite points. The jobs run together and then alone, since a full
+// vector and a nearly empty one take different paths.
 func selfTest(b backend) error {
 	var x Scalar
 	draw := func() Scalar { x = sha256.Sum256(x[:]); return x }
@@ -34,9 +34,16 @@ func selfTest(b backend) error {
 	for k := range kinds {
 		jobs = append(jobs, job{kind: k, p: q, q: p, x: draw(), y: draw(), sig: sig, entropy: draw()})
 	}
+	for range 5 { // enough to fill a vector with public scalars
+		jobs = append(jobs, job{kind: kindTweakAdd, p: q, x: draw()})
+	}
 	want := slices.Clone(jobs)
 	libsecp{}.run(want)
-	return differ(b, jobs, want)
+	err := differ(b, jobs, want)
+	for i := 0; i < len(jobs) && err == nil; i++ {
+		err = differ(b, jobs[i:i+1], want[i:i+1])
+	}
+	return err
 }
 
 // differ runs a copy of the jobs, and reports the first result that is not as wanted.

@@ -16,28 +16,62 @@ type roots struct {
 
 // decode sets each term's value and says whether it is valid.
 func (m *Machine) decode(terms []*Term) {
-	r := &m.roots
+	m.unknown, m.repeated = m.unknown[:0], m.repeated[:0]
+	for _, t := range terms {
+		t.value = point{x: toElement(t.x()), z: one}
+		t.value.y = toElement(m.hints.recall(&t.value.x))
+	}
 	for terms := range slices.Chunk(terms, 2*m.width) {
-		for i, t := range terms {
-			x := modular.FromBytes((*[32]byte)(t.Point[1:]))
-			t.valid = t.Point[0]|1 == 3 && modular.P.Holds(x)
-			t.value = point{x: toElement(x), z: one}
-			r.x[i/m.width].set(i%m.width, &t.value.x)
+		m.checkRoots(terms, false)
+	}
+	for _, t := range terms {
+		// The signatures of a commitment's HTLCs come one after another, with one key.
+		switch last := len(m.unknown) - 1; {
+		case t.valid:
+		case last >= 0 && m.unknown[last].Point == t.Point:
+			t.twin, m.repeated = m.unknown[last], append(m.repeated, t)
+		default:
+			m.unknown = append(m.unknown, t)
 		}
-		m.findRoots((len(terms) + m.width - 1) / m.width)
-		for i, t := range terms {
-			v, l := i/m.width, i%m.width
-			t.valid = t.valid && r.spare[v].lane(l).least() == r.yy[v].lane(l).least()
-			y := r.y[v].lane(l).least()
-			if byte(y.Odd()) != t.Point[0]&1 {
-				y = modular.P.Sub(modular.Int{}, y)
-			}
-			t.value.y = toElement(y)
-		}
+	}
+	for terms := range slices.Chunk(m.unknown, 2*m.width) {
+		m.checkRoots(terms, true)
+	}
+	for _, t := range m.unknown {
+		m.hints.remember(&t.value.x, t.value.y.least())
+	}
+	for _, t := range m.repeated {
+		t.value, t.valid = t.twin.value, t.twin.valid
 	}
 }
 
-// findRoots raises x³ + 7 to (p+1)/4 in n vectors, which gives its root y if it has one. It leaves y² in spare.
+func (t *Term) x() modular.Int { return modular.FromBytes((*[32]byte)(t.Point[1:])) }
+
+// checkRoots says whether each term is valid with the y that it has, or with a new one, and gives y its sign.
+func (m *Machine) checkRoots(terms []*Term, anew bool) {
+	r, n := &m.roots, (len(terms)+m.width-1)/m.width
+	for i, t := range terms {
+		r.x[i/m.width].set(i%m.width, &t.value.x)
+		r.y[i/m.width].set(i%m.width, &t.value.y)
+	}
+	for v := range n {
+		m.ySquared(&r.yy[v], &r.x[v])
+	}
+	if anew {
+		m.findRoots(n)
+	}
+	for v := range n {
+		m.squareOne(&r.spare[v], &r.y[v], 1)
+	}
+	for i, t := range terms {
+		v, l := i/m.width, i%m.width
+		t.valid = t.Point[0]|1 == 3 && modular.P.Holds(t.x()) && r.spare[v].lane(l).least() == r.yy[v].lane(l).least()
+		y := r.y[v].lane(l).least()
+		t.value.y = toElement(modular.Choose(y.Odd()^uint64(t.Point[0]&1), y, modular.P.Sub(modular.Int{}, y)))
+	}
+}
+
+// findRoots raises yy to (p+1)/4 in n vectors, which gives its root y if it has one.
 func (m *Machine) findRoots(n int) {
 	r := &m.roots
 	// step sets out to a, squared so many times, times b.
@@ -50,9 +84,6 @@ func (m *Machine) findRoots(n int) {
 		for v := 0; v < n && b != nil; v++ {
 			m.mul(&out[v], &out[v], &b[v])
 		}
-	}
-	for v := range n {
-		m.ySquared(&r.yy[v], &r.x[v])
 	}
 	y, spare := &r.y, &r.spare
 	step(&r.x2, &r.yy, 1, &r.yy)
@@ -69,5 +100,4 @@ func (m *Machine) findRoots(n int) {
 	step(y, y, 23, &r.x22)
 	step(y, y, 6, &r.x2)
 	step(y, y, 2, nil)
-	step(spare, y, 1, nil)
 }

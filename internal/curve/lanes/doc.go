@@ -1,8 +1,8 @@
 // Package lanes computes sums of multiples of secp256k1 points, eight at a time with AVX-512 IFMA or
 // four with AVX2. It is empty on processors other than amd64.
 //
-// Branches and addresses depend only on the shape of each sum and on whether its input points are
-// valid, never on a result, or on a scalar that is not marked as public.
+// Branches and addresses depend only on the shape of each sum, on its input points and on a scalar that is
+// marked as public. They never depend on another scalar or on a result.
 package lanes
 
 //go:generate go run -C gen . -part ifma -out ../ifma_amd64.s

@@ -33,6 +33,7 @@ type Target struct {
 	built sync.Once
 	base  *baseTable
 	wide  *wideTable
+	hints *hints
 }
 
 // Targets lists the fastest first.

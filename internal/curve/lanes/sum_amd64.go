@@ -14,6 +14,7 @@ type Term struct {
 
 	value point
 	valid bool
+	twin  *Term // an earlier one with the same point
 }
 
 // Sum is the first Count of its Terms plus, if HasBase, Base·G.
@@ -39,6 +40,7 @@ type Machine struct {
 	*Target
 	*registers
 	terms, scaled                []*Term
+	unknown, repeated            []*Term
 	paired, based, public, moved []*Sum
 	totals                       []*point
 	zs, products                 []elements
@@ -59,7 +61,7 @@ type registers struct {
 
 // NewMachine must be called only if the target is Supported.
 func (t *Target) NewMachine() *Machine {
-	t.built.Do(func() { t.base, t.wide = t.makeBaseTable(), t.makeWideTable() })
+	t.built.Do(func() { t.base, t.wide, t.hints = t.makeBaseTable(), t.makeWideTable(), new(hints) })
 	return t.newMachine()
 }
 
