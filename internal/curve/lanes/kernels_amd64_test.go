@@ -111,7 +111,7 @@ func TestKernelsCannotBranchOrIndexOnData(t *testing.T) {
 			`|V(FN?MADD231|SUB|BLENDV)PD|VMOVDQ[AU](64)?|VSHUFPS|SHA256(MSG[12]|RNDS2))(\.BCST)?`
 	)
 	allowed := regexp.MustCompile(`^(` + opcode + ` (` + operand + `, )+` + operand +
-		`|MOVQ \w+\+\d+\(FP\), [A-D]X|LEAQ (31|63)\(SP\), R8|ANDQ \$-(32|64), R8|DECQ CX|JNZ again|again:|VZEROUPPER|RET` +
+		`|MOVQ \w+\+\d+\(FP\), [A-D]X|LEAQ (31|63)\(SP\), R8|ANDQ \$-(32|64), R8|PREFETCHT0 \(AX\)|DECQ CX|JNZ again|again:|VZEROUPPER|RET` +
 		`|(//|#include|DATA|GLOBL|TEXT).*|)$`)
 	require.Greater(t, strings.Count(code, "VPMADD52"), 1000)
 	require.Greater(t, strings.Count(code, "VFMADD"), 500)

@@ -119,8 +119,8 @@ func steerFixedBase(t *testing.T, l ladder) {
 func TestNoSecretReachesTheWideTable(t *testing.T) {
 	eachTarget(t, func(t *testing.T, m *Machine) {
 		random := rand.New(rand.NewPCG(1, 1))
-		// fetched gives the points that were last read from the table, with the same public scalars each time.
-		fetched := func(count int, secrets uint) [wideWindows]packed {
+		// fetched gives the indexes that were last read in the table, with the same public scalars each time.
+		fetched := func(count int, secrets uint) [wideWindows]vector {
 			m, sums := m.NewMachine(), make([]Sum, count)
 			for i := range sums {
 				sums[i] = Sum{HasBase: true, PublicBase: true, Base: modular.Small(uint64(i + 1))}
@@ -133,7 +133,8 @@ func TestNoSecretReachesTheWideTable(t *testing.T) {
 		}
 		for range 300 {
 			count, secrets := 1+random.IntN(3*m.width), random.Uint()&random.Uint()
-			require.True(t, fetched(count, secrets) == fetched(count, secrets), "%d sums, %b", count, secrets)
+			first, second := fetched(count, secrets), fetched(count, secrets)
+			require.Equal(t, first, second, "%d sums, %b", count, secrets)
 		}
 		require.NotZero(t, fetched(1, 0))
 		require.Zero(t, fetched(2, 1))

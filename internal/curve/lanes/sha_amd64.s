@@ -205,6 +205,13 @@ TEXT ·compress(SB), NOSPLIT, $0-32
 	VMOVDQU     X0, 16(AX)
 	RET
 
+// func prefetch(entry *byte)
+// Requires: MMX+
+TEXT ·prefetch(SB), $0-8
+	MOVQ       entry+0(FP), AX
+	PREFETCHT0 (AX)
+	RET
+
 // func hasSHA() bool
 // Requires: CPUID
 TEXT ·hasSHA(SB), NOSPLIT, $0-1

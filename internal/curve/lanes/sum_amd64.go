@@ -53,7 +53,8 @@ type registers struct {
 	digits      [2]digits
 	// publicDigits are kept apart, or an idle lane would index the wide table by what was left in it.
 	publicDigits [2]digits
-	fetched      [wideWindows]packed
+	fetched      [wideWindows]vector // indexes of the wide table
+	entries      packed
 	table        oddMultiples
 	roots        roots
 	drawings     [4]drawing

@@ -59,11 +59,18 @@ func squarings(name string, vectors int) {
 	build.RET()
 }
 
+func prefetch() {
+	build.TEXT("prefetch", 0, "func(entry *byte)")
+	build.PREFETCHT0(operand.Mem{Base: build.Load(build.Param("entry"), reg.RAX)})
+	build.RET()
+}
+
 func main() {
 	part := flag.String("part", "", "what to write: ifma, avx2 or sha")
 	flag.Parse()
 	if *part == "sha" {
 		compress()
+		prefetch()
 		hasSHA()
 	} else {
 		cpu = map[string]processor{"ifma": ifmaProcessor, "avx2": avx2Processor}[*part]
