@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"slices"
+	"unsafe"
 
 	"harborlane.example/spliced/internal/curve/modular"
 )
@@ -19,6 +20,9 @@ func (m *Machine) decode(terms []*Term) {
 	m.unknown, m.repeated = m.unknown[:0], m.repeated[:0]
 	for _, t := range terms {
 		t.value = point{x: toElement(t.x()), z: one}
+		prefetch(unsafe.Pointer(m.hints.of(&t.value.x)))
+	}
+	for _, t := range terms {
 		t.value.y = toElement(m.hints.recall(&t.value.x))
 	}
 	for terms := range slices.Chunk(terms, 2*m.width) {

@@ -7,4 +7,4 @@ package lanes
 
 //go:generate go run -C gen . -part ifma -out ../ifma_amd64.s
 //go:generate go run -C gen . -part avx2 -out ../avx2_amd64.s
-//go:generate go run -C gen . -part sha -out ../sha_amd64.s
+//go:generate go run -C gen . -part common -out ../common_amd64.s

@@ -62,6 +62,11 @@ func (v *points) set(l int, p *point) {
 	v.z.set(l, &p.z)
 }
 
+// prefetch starts to load a cache line. Its address must not depend on a secret.
+//
+//go:noescape
+func prefetch(line unsafe.Pointer)
+
 // aligned allocates a T, which must hold no pointers, at the start of a cache line. A vector that
 // straddles two takes twice as long to load.
 func aligned[T any]() *T {

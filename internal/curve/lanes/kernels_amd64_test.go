@@ -103,7 +103,9 @@ func TestKernelsCannotBranchOrIndexOnData(t *testing.T) {
 	}
 	code, cpuid, found := strings.Cut(string(source), "TEXT ·hasSHA")
 	require.True(t, found)
+	cpuid, rest, _ := strings.Cut(cpuid, "RET\n")
 	require.NotContains(t, cpuid, "TEXT")
+	code += rest
 	const (
 		vector  = `[XYZ]\d+`
 		operand = `(` + vector + `|\$0x\w+|\d*\((AX|BX|CX|DX|R8)\)|\w+<>(\+\d+)?\(SB\))`

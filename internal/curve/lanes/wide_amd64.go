@@ -1,6 +1,10 @@
 package lanes
 
-import "harborlane.example/spliced/internal/curve/modular"
+import (
+	"unsafe"
+
+	"harborlane.example/spliced/internal/curve/modular"
+)
 
 // A wideTable is a baseTable with wider windows, so that it takes 24 additions and not 38. It is too large
 // to read whole, and an address gives its digit away, so it serves only public scalars.
@@ -19,11 +23,6 @@ func (t *Target) makeWideTable() *wideTable {
 	return rows
 }
 
-// prefetch starts to load an entry into the cache.
-//
-//go:noescape
-func prefetch(entry *wideEntry)
-
 // addWideRows asks for all its entries first, so that their cache misses pass during the additions.
 func (m *Machine) addWideRows(d *digits) {
 	const indexMask = 1<<(wideWindow-1) - 1
@@ -32,7 +31,7 @@ func (m *Machine) addWideRows(d *digits) {
 		for l, bits := range word[:m.width] {
 			bits >>= shift[0] % 64
 			m.fetched[w][l] = (bits ^ (bits>>(wideWindow-1)&1 - 1)) & indexMask // a negative digit counts down
-			prefetch(&m.wide[w][m.fetched[w][l]])
+			prefetch(unsafe.Pointer(&m.wide[w][m.fetched[w][l]]))
 		}
 	}
 	for w := range m.fetched {

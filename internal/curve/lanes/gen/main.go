@@ -60,15 +60,15 @@ func squarings(name string, vectors int) {
 }
 
 func prefetch() {
-	build.TEXT("prefetch", 0, "func(entry *byte)")
-	build.PREFETCHT0(operand.Mem{Base: build.Load(build.Param("entry"), reg.RAX)})
+	build.TEXT("prefetch", 0, "func(line *byte)")
+	build.PREFETCHT0(operand.Mem{Base: build.Load(build.Param("line"), reg.RAX)})
 	build.RET()
 }
 
 func main() {
-	part := flag.String("part", "", "what to write: ifma, avx2 or sha")
+	part := flag.String("part", "", "what to write: ifma, avx2 or common")
 	flag.Parse()
-	if *part == "sha" {
+	if *part == "common" {
 		compress()
 		prefetch()
 		hasSHA()
