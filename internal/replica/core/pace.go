@@ -36,8 +36,8 @@ func (p *pace) took(now time.Time, events int) {
 }
 
 // economize lengthens the rest after a replicated turn, if that would otherwise have too little to do.
-func (p *pace) economize(events, bytes int, hurried bool) {
-	p.thrift.took(p.last, events, bytes)
+func (p *pace) economize(turn tally, hurried bool) {
+	p.thrift.took(p.last, turn)
 	if hurried {
 		p.hurried = p.last
 	}

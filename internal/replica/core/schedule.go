@@ -77,13 +77,15 @@ func (c *Core) stepApps() {
 	if c.Err() != nil {
 		return // An App may have been told that a key is absent when it could not be read.
 	}
-	bytes := 0
+	done := tally{events: events}
 	for _, g := range turn {
-		bytes += g.finishStep()
+		if bytes := g.finishStep(); bytes > 0 {
+			done.records, done.bytes = done.records+1, done.bytes+bytes
+		}
 	}
 	c.pace.took(c.now, events)
 	if !c.alone() {
-		c.pace.economize(events, bytes, slices.ContainsFunc(turn, func(g *reign) bool { return g.hurried }))
+		c.pace.economize(done, slices.ContainsFunc(turn, func(g *reign) bool { return g.hurried }))
 	}
 	if !c.runnable.empty() || slices.ContainsFunc(turn, func(g *reign) bool { return g.behind }) {
 		c.pace.rest = 0 // The turn was full.

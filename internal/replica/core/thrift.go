@@ -8,13 +8,16 @@ const (
 	thriftPeriod  = 250 * time.Millisecond
 	steadyPeriods = 3
 	steadyRate    = 160
-	// A replicated turn costs about as much as the work that writes 8 kB. It waits for worthyBytes,
-	// but no longer than thriftyRest.
-	worthyBytes = 24 << 10
-	thriftyRest = 20 * time.Millisecond
+	// A replicated turn costs about as much as the work that writes 6 kB, and each of its records as
+	// 500 bytes. It waits for four times that, but no longer than thriftyRest.
+	turnWorth, recordWorth = 24 << 10, 2 << 10
+	thriftyRest            = 20 * time.Millisecond
 	// After it has held someone up, thrift keeps away for leastRespite, doubled at each relapse.
 	leastRespite, mostRespite = 2 * time.Second, time.Minute
 )
+
+// tally is what one or more turns did.
+type tally struct{ events, records, bytes int }
 
 // thrift spaces the turns of a cluster's machine whose traffic is steady but light. Without it nearly
 // every event has three flushes and six packets to itself, which cost ten times the event.
@@ -24,8 +27,9 @@ const (
 type thrift struct {
 	rest time.Duration
 	// The period under way.
-	began         time.Time
-	events, bytes int
+	began time.Time
+	turns int
+	tally
 
 	// steady counts the periods in a row, and unhindered is the lowest rate of those without a rest.
 	steady     int
@@ -35,13 +39,14 @@ type thrift struct {
 	resumes time.Time
 }
 
-// took notes a turn that handled some events and wrote some bytes.
-func (t *thrift) took(now time.Time, events, bytes int) {
+// took notes a turn.
+func (t *thrift) took(now time.Time, turn tally) {
 	if length := now.Sub(t.began).Abs(); length >= thriftPeriod {
 		t.judge(now, length)
-		t.began, t.events, t.bytes = now, 0, 0
+		t.began, t.turns, t.tally = now, 0, tally{}
 	}
-	t.events, t.bytes = t.events+events, t.bytes+bytes
+	t.turns++
+	t.tally = tally{t.events + turn.events, t.records + turn.records, t.bytes + turn.bytes}
 }
 
 func (t *thrift) judge(now time.Time, length time.Duration) {
@@ -64,7 +69,8 @@ func (t *thrift) judge(now time.Time, length time.Duration) {
 	}
 	t.rest = 0
 	if t.steady >= steadyPeriods {
-		t.rest = min(length*worthyBytes/time.Duration(max(1, t.bytes)), thriftyRest)
+		worth := turnWorth + recordWorth*t.records/t.turns
+		t.rest = min(length*time.Duration(worth)/time.Duration(max(1, t.bytes)), thriftyRest)
 	}
 }
 

@@ -22,7 +22,7 @@ func paced(bytes int, hurried bool, arrival func(last, turn time.Duration) time.
 			taken++
 		}
 		p.took(start.Add(now), taken)
-		p.economize(taken, taken*bytes, hurried)
+		p.economize(tally{taken, 1, taken * bytes}, hurried)
 		events += taken
 	}
 	return turns, events, waits
