@@ -21,7 +21,7 @@ The age of the oldest operation may grow by only 0.4 s between two looks, so a p
 ## When leads move
 
 A fixed limit of 3 s is not enough. When all disks take 5 s, each machine crosses it at another moment, and would hand over to one that is about to. So members
-tell each other their longest wait of the last 5 to 10 s, and a leader gives way only to one that is over three times faster. In simulated time,
+tell each other their longest wait of the last 15 to 30 s, and a leader gives way only to one that is over three times faster. In simulated time,
 flushes of up to 400 ms on one machine, 5 s on all, 3 to 6 s mixed, and for ever on all moved no lead in 30 s. One write to a hung disk moved its leads within 4 s.
 
 **A wrong guess.** The first version let a blind leader hand over to any member that was not yet unfit. With two blind machines and a third whose

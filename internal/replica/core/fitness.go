@@ -24,7 +24,7 @@ const (
 	// A leader whose disk has hung gives way only to a member whose own is hungRatio times faster, going
 	// by its longest wait in the last diskMemoryTicks or twice that.
 	hungRatio       = 3
-	diskMemoryTicks = 100
+	diskMemoryTicks = 300
 	// notableWait is the shortest that is worth telling the others of.
 	notableWait = 500 * time.Millisecond
 )
