@@ -188,22 +188,17 @@ func (c *Core) Close() {
 // even without any, or the zero time.
 func (c *Core) Run(now time.Time) (wake time.Time) {
 	c.now = now
-	// After a stall there is one tick, not all that were missed: our silence is not the leader's.
-	if len(c.ticking) > 0 && (!now.Before(c.nextTick) || c.nextTick.Sub(now) > tickEvery) {
-		c.nextTick = c.tickAfter(now)
-		c.fitness.tick()
-		for _, r := range c.ticking {
-			r.tick()
-		}
-	}
 	c.settle() // Other machines wait for this, so it goes before the Apps' long work.
-	c.stepApps()
-	c.settle()
-
-	wake = c.nextTick
-	if next, resting := c.pace.restsUntil(now); resting {
-		return sooner(wake, next)
+	if !c.Resting() {
+		c.stepApps()
+		c.tick() // Heartbeats leave with the turn's records.
+		c.settle()
 	}
+
+	if next, resting := c.pace.restsUntil(now); resting {
+		return next
+	}
+	wake = c.nextTick
 	if !c.runnable.empty() {
 		return now
 	}
@@ -211,6 +206,18 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 		wake = sooner(wake, c.alarms[0].wake)
 	}
 	return wake
+}
+
+// tick passes one tick if it is due. After a stall it is not all that were missed: our silence is not the leader's.
+func (c *Core) tick() {
+	if len(c.ticking) == 0 || c.now.Before(c.nextTick) && c.nextTick.Sub(c.now) <= tickEvery {
+		return
+	}
+	c.nextTick = c.tickAfter(c.now)
+	c.fitness.tick()
+	for _, r := range c.ticking {
+		r.tick()
+	}
 }
 
 func (c *Core) tickAfter(now time.Time) time.Time {

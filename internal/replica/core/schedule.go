@@ -57,9 +57,6 @@ func (r *replica) schedule() {
 
 // stepApps gives a Step to the Apps that have waited longest.
 func (c *Core) stepApps() {
-	if c.Resting() {
-		return
-	}
 	for len(c.alarms) > 0 && !c.alarms[0].wake.After(c.now) {
 		g := c.alarms[0]
 		c.alarms.set(g, time.Time{})

@@ -68,8 +68,10 @@ type seat struct {
 
 // contact is what a replica keeps about another machine, beside Raft.
 type contact struct {
-	probe      bool
-	heardUntil int // the tick from which it counts as absent
+	probe bool
+	// appended and acknowledged say what has passed since a heartbeat was last due.
+	appended, acknowledged bool
+	heardUntil             int // the tick from which it counts as absent
 	// missedFrom is missTicks after its last packet of any kind, and reported the tick of its last report.
 	missedFrom, reported int
 	report               *report
@@ -244,6 +246,8 @@ func (s *seat) onRaft(from int, body []byte) error {
 		return nil
 	case kind == raftpb.MsgHeartbeatResp || m.GetReject():
 		s.contact(from).probe = true
+	case kind == raftpb.MsgAppResp:
+		s.contact(from).acknowledged = true
 	}
 	s.stir()
 	return s.node.Step(m)
@@ -340,11 +344,19 @@ func (s *seat) transmit(m *raftpb.Message) {
 	case raftpb.MsgApp:
 		// Raft announces every commit with an empty append, which doubles the traffic. No follower
 		// is in a hurry to know, so only those that probe for a lost message are sent.
-		probe := &s.contact(to).probe
-		if len(m.Entries) == 0 && !*probe {
+		c := s.contact(to)
+		if len(m.Entries) == 0 && !c.probe {
 			return
 		}
-		*probe = false
+		c.probe, c.appended = false, c.appended || len(m.Entries) > 0
+	case raftpb.MsgHeartbeat:
+		// Records and their acknowledgements have told both ends all that this would.
+		c := s.contact(to)
+		needless := c.appended && c.acknowledged
+		c.appended, c.acknowledged = false, false
+		if needless {
+			return
+		}
 	}
 	s.post(&s.core.outbox, m)
 }
