@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -119,7 +120,7 @@ func (h *Host) open() (err error) {
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
-			c.Threads, c.Parallel = cfg.Workers, parallel(cfg.Workers)
+			c.Threads, c.Parallel, c.Yield = cfg.Workers, parallel(cfg.Workers), runtime.Gosched
 		}
 		rand.Read(c.Seed[:])
 		w.core = core.New(c)

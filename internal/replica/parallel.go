@@ -3,19 +3,22 @@ package replica
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // parallel returns a core.Config.Parallel that uses up to so many goroutines, the caller's included.
 // Each takes the next task when it is free, so the caller never waits for one that found no core.
-func parallel(threads int) func(n int, task func(i int)) {
-	return func(n int, task func(i int)) {
+func parallel(threads int) func(n int, task func(i int)) time.Duration {
+	return func(n int, task func(i int)) time.Duration {
 		var (
-			next atomic.Int64
-			left sync.WaitGroup
+			next, took atomic.Int64
+			left       sync.WaitGroup
 		)
 		work := func() {
 			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				began := time.Now()
 				task(i)
+				took.Add(int64(time.Since(began)))
 				left.Done()
 			}
 		}
@@ -25,5 +28,6 @@ func parallel(threads int) func(n int, task func(i int)) {
 		}
 		work()
 		left.Wait()
+		return time.Duration(took.Load())
 	}
 }

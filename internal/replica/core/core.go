@@ -79,12 +79,15 @@ type Config struct {
 	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind.
 	RetainBytes int
 	// Threads is how many tasks Parallel can run at once. Parallel calls task(0) to task(n-1), beginning
-	// them in that order, and returns when all have. Without it, they run one after another.
+	// them in that order, and returns the sum of the times that they took. Without it, they run one after
+	// another, and the time is guessed.
 	Threads  int
-	Parallel func(n int, task func(i int))
-	DB       *store.DB
-	Outside  Outside
-	Log      *slog.Logger
+	Parallel func(n int, task func(i int)) time.Duration
+	// Yield, if set, is called now and then during long work, to let other goroutines have the thread.
+	Yield   func()
+	DB      *store.DB
+	Outside Outside
+	Log     *slog.Logger
 }
 
 // maxUnflushed is how much a Core may have waiting for the disk before it takes on no more.
@@ -108,6 +111,7 @@ type Core struct {
 	opening  []*reign   // their gates have effects to let out
 	runnable runQueue
 	stalled  []*replica // would be runnable, but for maxUnflushed
+	cost     cost
 	pace     pace
 	fitness  fitness
 	alarms   alarms

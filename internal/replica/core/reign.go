@@ -105,22 +105,20 @@ func (g *reign) applied(e *raftpb.Entry) {
 	}
 }
 
-// finishStep proposes what the Step wrote, and puts its effects behind that. It returns the record's size.
-func (g *reign) finishStep() (bytes int) {
+// finishStep proposes what the Step wrote, and puts its effects behind that.
+func (g *reign) finishStep() {
 	r := g.replica
 	// A single replica cannot have been deposed, so a fence would prove nothing.
 	if g.Written() || g.fenced && !r.core.alone() {
 		record := g.Seal()
 		g.proposed++
-		bytes = len(record)
-		g.backlogBytes += bytes
+		g.backlogBytes += len(record)
 		r.propose(record)
 	}
 	g.gate.hold(g.proposed, g.effects)
 	g.effects, g.fenced = nil, false
 	r.core.alarms.set(g, g.next)
 	g.release()
-	return bytes
 }
 
 // release has what is committed let out before this Run ends, or the reign does.

@@ -17,6 +17,9 @@ const (
 	// A Step gets this many events at most, and a turn takes on no further App once it has as many for
 	// each thread, so that acknowledgements and heartbeats never wait long.
 	maxTurnEvents = 512
+	// A replicated turn is also full at about turnTime. Its effects wait for it and for the next, so when
+	// there is more to do than that, several short turns answer sooner than a long one.
+	turnTime = 8 * time.Millisecond
 )
 
 // Submit queues an event for a group's App if it leads here, and drops it otherwise.
@@ -70,15 +73,14 @@ func (c *Core) stepApps() {
 	if len(turn) == 0 || c.Err() != nil {
 		return
 	}
-	c.stepAll(turn)
+	done := tally{events: events, work: c.stepAll(turn)}
 	if c.Err() != nil {
 		return // An App may have been told that a key is absent when it could not be read.
 	}
-	done := tally{events: events}
 	for _, g := range turn {
-		if bytes := g.finishStep(); bytes > 0 {
-			done.records, done.bytes = done.records+1, done.bytes+bytes
-		}
+		before := g.proposed
+		g.finishStep()
+		done.records += int(g.proposed - before)
 	}
 	c.pace.took(c.now, events)
 	if !c.alone() {
@@ -91,19 +93,21 @@ func (c *Core) stepApps() {
 
 // nextTurn takes Apps from the queue until the turn is full.
 func (c *Core) nextTurn() (turn []*reign, events int) {
-	for load := 0; !c.runnable.empty() && load < c.Threads*maxTurnEvents; {
+	perThread := maxTurnEvents
+	if !c.alone() {
+		perThread = min(c.cost.within(turnTime), perThread)
+	}
+	for load := 0; !c.runnable.empty() && load < c.Threads*perThread; {
 		r := c.runnable.next()
 		if r.queued = false; !r.wantsStep() {
 			continue
 		}
 		g := r.reign
 		turn = append(turn, g)
-		weight := min(max(1, len(g.inbox)), maxTurnEvents)
-		c.runnable.charge(g.hurried, weight)
-		if g.loads() {
-			weight = maxTurnEvents // Several in a row could cost an election.
-		}
-		load, events = load+weight, events+min(len(g.inbox), maxTurnEvents)
+		taken := min(len(g.inbox), maxTurnEvents)
+		c.runnable.charge(g.hurried, max(1, taken))
+		load, events = load+g.work(), events+taken
+		perThread = max(perThread, g.work()) // The other threads may as well be busy for as long.
 	}
 	return turn, events
 }

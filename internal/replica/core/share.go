@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/curve"
 )
@@ -12,13 +13,39 @@ import (
 // long parts, the Steps and their effects, touch nothing but their own reign. So they are dealt into
 // shares for other threads, if there is enough to do. See journal/quiet-hub.md.
 const (
-	// A share of Steps has about shareEvents or more, which fill the vector lanes.
-	shareEvents = 64
+	// A share of Steps takes about shareTime or more. A shorter one would leave the vector lanes empty.
+	shareTime = 3 * time.Millisecond
+	// An App that is behind has about this many events' work besides its inbox.
+	backlogEvents = 64
 	// A share of effects has about shareEffects or more, which repay the waking of a thread.
 	shareEffects = 96
 	// Weights are rough, so a thread that finishes early finds another share.
 	sharesPerThread = 2
 )
+
+// cost is the time that Steps have lately taken for an event. It differs tenfold between processors.
+type cost struct {
+	time   time.Duration
+	events int
+}
+
+const (
+	// The estimate begins as guessedEvents at guessedCost, and rests on up to costEvents.
+	guessedCost               = 50 * time.Microsecond
+	guessedEvents, costEvents = 256, 4096
+)
+
+func (c *cost) add(took time.Duration, events int) {
+	c.time, c.events = c.time+took, c.events+events
+	for c.events > costEvents {
+		c.time, c.events = c.time/2, c.events/2
+	}
+}
+
+// within returns how many events fit in a time: one at least.
+func (c *cost) within(d time.Duration) int {
+	return max(1, int(d*time.Duration(c.events+guessedEvents)/(c.time+guessedEvents*guessedCost)))
+}
 
 type share struct {
 	reigns []*reign
@@ -50,27 +77,50 @@ func (c *Core) deal(reigns []*reign, least int, weigh func(*reign) int) []share 
 	return shares
 }
 
-func (c *Core) each(shares []share, run func(i int, reigns []*reign)) {
-	if len(shares) > 1 && c.Parallel != nil {
-		c.Parallel(len(shares), func(i int) { run(i, shares[i].reigns) })
-		return
+func (c *Core) each(shares []share, run func(i int, s share)) (took time.Duration) {
+	if c.Parallel != nil {
+		return c.Parallel(len(shares), func(i int) { run(i, shares[i]) })
 	}
 	for i, s := range shares {
-		run(i, s.reigns)
+		run(i, s)
+		took += time.Duration(s.weight) * guessedCost
 	}
+	return took
 }
 
-// stepAll gives each App a Step. Those of a share run side by side on one curve batch.
-func (c *Core) stepAll(turn []*reign) {
-	shares := c.deal(turn, shareEvents, (*reign).work)
+// stepAll gives each App a Step, and returns the time that they took on all threads.
+func (c *Core) stepAll(turn []*reign) time.Duration {
+	shares := c.deal(turn, c.cost.within(shareTime), (*reign).work)
 	for len(c.batches) < len(shares) {
 		c.batches = append(c.batches, curve.NewBatchFrom(c.newRand()))
 	}
-	c.each(shares, func(i int, reigns []*reign) {
-		for _, g := range reigns {
-			g.curve.Join(c.batches[i])
+	took := c.each(shares, func(i int, s share) { c.stepShare(s, c.batches[i]) })
+	events := 0
+	for _, s := range shares {
+		events += s.weight
+	}
+	c.cost.add(took, events)
+	return took
+}
+
+// stepShare runs Steps side by side on one curve batch.
+func (c *Core) stepShare(s share, batch *curve.Batch) {
+	left, tasks := len(s.reigns), len(s.reigns)
+	if c.Yield != nil && s.weight >= c.cost.within(shareTime/2) {
+		tasks++
+	}
+	batch.Each(tasks, func(i int) {
+		if i < len(s.reigns) {
+			s.reigns[i].curve.Join(batch)
+			s.reigns[i].step()
+			left--
+			return
 		}
-		c.batches[i].Each(len(reigns), func(i int) { reigns[i].step() })
+		// With Steps on every thread, the log, the sockets and the followers would wait for the turn to end.
+		for left > 0 {
+			c.Yield()
+			batch.Wait()
+		}
 	})
 }
 
@@ -78,9 +128,9 @@ func (c *Core) stepAll(turn []*reign) {
 func (g *reign) work() int {
 	switch events := min(len(g.inbox), maxTurnEvents); {
 	case g.loads():
-		return maxTurnEvents
+		return maxTurnEvents // Several in a row could cost an election.
 	case g.behind:
-		return events + shareEvents
+		return min(events+backlogEvents, maxTurnEvents)
 	default:
 		return max(1, events)
 	}
@@ -91,8 +141,8 @@ func (c *Core) openGates() {
 	if len(c.opening) == 0 {
 		return
 	}
-	c.each(c.deal(c.opening, shareEffects, func(g *reign) int { return g.gate.passed() }), func(_ int, reigns []*reign) {
-		for _, g := range reigns {
+	c.each(c.deal(c.opening, shareEffects, func(g *reign) int { return g.gate.passed() }), func(_ int, s share) {
+		for _, g := range s.reigns {
 			g.gate.open()
 		}
 	})

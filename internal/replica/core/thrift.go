@@ -8,16 +8,19 @@ const (
 	thriftPeriod  = 250 * time.Millisecond
 	steadyPeriods = 3
 	steadyRate    = 160
-	// A replicated turn costs about as much as the work that writes 6 kB, and each of its records as
-	// 500 bytes. It waits for four times that, but no longer than thriftyRest.
-	turnWorth, recordWorth = 24 << 10, 2 << 10
+	// A replicated turn costs its three machines over 1 ms, and each record 60 us more. It waits until its
+	// Steps have about three times as much to do, but no longer than thriftyRest.
+	turnWorth, recordWorth = 3 * time.Millisecond, 180 * time.Microsecond
 	thriftyRest            = 20 * time.Millisecond
 	// After it has held someone up, thrift keeps away for leastRespite, doubled at each relapse.
 	leastRespite, mostRespite = 2 * time.Second, time.Minute
 )
 
 // tally is what one or more turns did.
-type tally struct{ events, records, bytes int }
+type tally struct {
+	events, records int
+	work            time.Duration
+}
 
 // thrift spaces the turns of a cluster's machine whose traffic is steady but light. Without it nearly
 // every event has three flushes and six packets to itself, which cost ten times the event.
@@ -46,7 +49,7 @@ func (t *thrift) took(now time.Time, turn tally) {
 		t.began, t.turns, t.tally = now, 0, tally{}
 	}
 	t.turns++
-	t.tally = tally{t.events + turn.events, t.records + turn.records, t.bytes + turn.bytes}
+	t.tally = tally{t.events + turn.events, t.records + turn.records, t.work + turn.work}
 }
 
 func (t *thrift) judge(now time.Time, length time.Duration) {
@@ -69,8 +72,9 @@ func (t *thrift) judge(now time.Time, length time.Duration) {
 	}
 	t.rest = 0
 	if t.steady >= steadyPeriods {
-		worth := turnWorth + recordWorth*t.records/t.turns
-		t.rest = min(length*time.Duration(worth)/time.Duration(max(1, t.bytes)), thriftyRest)
+		worth := turnWorth + recordWorth*time.Duration(t.records)/time.Duration(t.turns)
+		busy := t.work.Seconds() / length.Seconds()
+		t.rest = time.Duration(min(float64(worth)/busy, float64(thriftyRest)))
 	}
 }
 

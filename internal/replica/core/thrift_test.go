@@ -9,7 +9,7 @@ import (
 
 // paced runs turns for a minute. Given the time of a turn, arrival returns that of the next event.
 // It returns how many turns and events there were, and how many of the turns had to wait.
-func paced(bytes int, hurried bool, arrival func(last, turn time.Duration) time.Duration) (turns, events, waits int) {
+func paced(hurried bool, arrival func(last, turn time.Duration) time.Duration) (turns, events, waits int) {
 	var p pace
 	start := time.Unix(1000, 0)
 	for now, next := time.Duration(0), time.Duration(0); now < time.Minute; turns++ {
@@ -22,7 +22,7 @@ func paced(bytes int, hurried bool, arrival func(last, turn time.Duration) time.
 			taken++
 		}
 		p.took(start.Add(now), taken)
-		p.economize(tally{taken, 1, taken * bytes}, hurried)
+		p.economize(tally{taken, 1, time.Duration(taken) * guessedCost}, hurried)
 		events += taken
 	}
 	return turns, events, waits
@@ -33,28 +33,28 @@ func every(gap time.Duration) func(last, turn time.Duration) time.Duration {
 }
 
 func TestSparseEventsWaitForNothing(t *testing.T) {
-	_, _, waits := paced(200, false, every(10*time.Millisecond))
+	_, _, waits := paced(false, every(10*time.Millisecond))
 	require.Zero(t, waits)
 }
 
 func TestSteadyLightTrafficSharesTurns(t *testing.T) {
-	turns, events, _ := paced(200, false, every(2500*time.Microsecond))
+	turns, events, _ := paced(false, every(2500*time.Microsecond))
 	require.Greater(t, events, 7*turns)
 }
 
 func TestHeavyTrafficRestsNoLongerThanItNeeds(t *testing.T) {
-	turns, _, _ := paced(400, false, every(100*time.Microsecond))
+	turns, _, _ := paced(false, every(100*time.Microsecond))
 	require.InEpsilon(t, int(time.Minute/longestRest), turns, 0.02)
 }
 
 func TestADeadlineSuspendsThrift(t *testing.T) {
-	_, _, waits := paced(200, true, every(2500*time.Microsecond))
+	_, _, waits := paced(true, every(2500*time.Microsecond))
 	require.Zero(t, waits)
 }
 
 func TestASenderThatWaitsForEachAnswerIsSeldomHeldUp(t *testing.T) {
 	const gap = 3 * time.Millisecond
-	_, events, waits := paced(200, false, func(_, turn time.Duration) time.Duration { return turn + gap })
+	_, events, waits := paced(false, func(_, turn time.Duration) time.Duration { return turn + gap })
 	require.Less(t, waits, events/200)
 	require.Greater(t, events, int(time.Minute/gap)*97/100)
 }

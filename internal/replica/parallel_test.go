@@ -1,0 +1,80 @@
+package replica_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/replica"
+)
+
+// crowding notes the most goroutines that were ever inside at once.
+type crowding struct{ inside, most atomic.Int32 }
+
+func (c *crowding) visit() {
+	n := c.inside.Add(1)
+	for most := c.most.Load(); n > most && !c.most.CompareAndSwap(most, n); {
+		most = c.most.Load()
+	}
+	time.Sleep(100 * time.Microsecond)
+	c.inside.Add(-1)
+}
+
+func TestThreadsFollowTheLoad(t *testing.T) {
+	const groups, workers = 8, 3
+	host, err := replica.Open(replica.Config{Dir: t.TempDir(), Workers: workers})
+	require.NoError(t, err)
+	defer host.Close()
+
+	var (
+		steps, effects crowding
+		released       [groups]atomic.Int64
+		wrong          atomic.Int64
+	)
+	for i := range groups {
+		host.Add(replica.GroupID{Index: group.Index(i)}, func(env group.Env) group.App {
+			batch := env.Curve()
+			return grouptest.Func(func(events []any) (wake time.Time) {
+				for _, event := range events {
+					var point curve.Point
+					batch.Public(curve.Scalar{31: byte(i + 1)}, &point)
+					batch.Wait()
+					steps.visit()
+					env.Put([]byte("point"), point[:])
+					env.After(func() {
+						effects.visit()
+						if released[i].Add(1) != event.(int64) || point == (curve.Point{}) {
+							wrong.Add(1)
+						}
+					})
+				}
+				return wake
+			})
+		})
+	}
+	sent := int64(0)
+	send := func(each int) {
+		for range each {
+			sent++
+			for i := range groups {
+				host.Submit(replica.GroupID{Index: group.Index(i)}, sent)
+			}
+		}
+		for i := range groups {
+			eventually(t, "every effect has run", func() bool { return released[i].Load() == sent })
+		}
+	}
+
+	send(4)
+	require.EqualValues(t, 1, steps.most.Load())
+	require.EqualValues(t, 1, effects.most.Load())
+	send(400)
+	require.EqualValues(t, workers, steps.most.Load())
+	require.EqualValues(t, workers, effects.most.Load())
+	require.Zero(t, wrong.Load())
+}
