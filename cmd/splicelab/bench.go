@@ -58,7 +58,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.HubMachines, "hub-machines", 0, "hub processes (default 3)")
 	flags.IntVar(&options.HubCores, "hub-cores", 0, "cores for the whole hub, enforced by CPU affinity (default three eighths of them)")
 	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default that of spliced init)")
-	flags.IntVar(&options.HubWorkers, "hub-workers", 0, "goroutines that run groups on each hub machine (default what spliced run would choose)")
+	flags.IntVar(&options.HubWorkers, "hub-workers", 0, "the most threads that share a turn on each hub machine (default what spliced run would choose)")
 	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
 	flags.IntVar(&options.LonePeers, "lone-peers", 0, "give `N` more processes one peer each")
 	flags.StringVar((*string)(&options.Role), "role", "", "this host's part in a run across hosts: lead, hub or peers")

@@ -42,7 +42,7 @@ type Hardware struct {
 	DialMesh func(ctx context.Context, addr string) (net.Conn, error)
 	// Door wraps the listener for peers.
 	Door func(net.Listener) net.Listener
-	// Workers is how many goroutines run groups. Zero suits the cores.
+	// Workers is the most goroutines that share a turn. Zero suits the cores.
 	Workers int
 }
 

@@ -158,6 +158,6 @@ func (c *Core) openGates() {
 // newRand returns a generator for use on another thread.
 func (c *Core) newRand() *rand.ChaCha8 {
 	var seed [32]byte
-	c.rand.Read(seed[:])
+	_, _ = c.rand.Read(seed[:]) // It cannot fail.
 	return rand.NewChaCha8(seed)
 }
