@@ -91,6 +91,7 @@ fixes had made the faults harder to reach, and the draws had to follow.
 | No leader, or a blind one | In the 30 ms of a handover; 50 ms after another server recovered | A second's grace; a recovery starts the 15 s again |
 | A payer with no coin had no answer in 5 minutes | Its timeout waits for its own balance | It must have one when its channel has closed |
 | A channel never closed | Its splices were dead and never broadcast, so their coins were unknown | Read from `tx_add_input` |
+| The hub signed before its disk had the commitment | It was a repeat, asked for by a liar's stale `channel_reestablish` that the hub read after a reset | The transcript keeps such a stray |
 | An old phone published a revoked commitment | It was ordered to, the revocation had been lost on the way, and the hub called that commitment current | Allowed in just that case |
 
 The last narrows an old rule. We considered making the phone wait instead. An honest hub does not have the secret, and a dishonest one can

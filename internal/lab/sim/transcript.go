@@ -35,6 +35,9 @@ type talk struct {
 	// After a channel_reset it goes on once it has greeted the peer again and has its hello, in either order.
 	reset, greeted bool
 	hello          *lnwire.ChannelReestablish
+	// stray is a liar's hello that came out of place. The node may have read it only after a reset that we
+	// have yet to see, which shows if it goes on without another.
+	stray *lnwire.ChannelReestablish
 }
 
 func (k *link) talk(c *channel) *talk {
@@ -51,9 +54,11 @@ func (k *link) resumeTalk(e *end, m *lnwire.ChannelReestablish) {
 	case t.reset && !t.greeted:
 		t.hello = m
 	case t.reset || !t.resumed:
-		t.resumed, t.reset, t.hello = true, false, nil
+		t.resumed, t.reset, t.hello, t.stray = true, false, nil, nil
 		t.signs, t.holds, t.batch = m.NextCommitment, m.NextRevocation, 0
 		t.proposed = slices.Clip(e.other().contents[m.NextCommitment-1][e.side])
+	default:
+		t.stray = m
 	}
 }
 
@@ -70,6 +75,9 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 		message = &short.UpdateAddHTLC
 	}
 	t, u := k.talk(e.channel), update{kind: message.Type()}
+	if t.reset && t.greeted && t.stray != nil && u.kind != lnwire.TypeChannelReestablish {
+		k.resumeTalk(e, t.stray)
+	}
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:
 		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
