@@ -49,7 +49,7 @@ func newRound(seed byte, htlcs, fundings int) *round {
 		ownerKey, otherKey := draw(), draw()
 		r.ownerKeys, r.otherKeys = append(r.ownerKeys, ownerKey), append(r.otherKeys, otherKey)
 		opener, accepter := ln.Msat(1e9), ln.Msat(random.IntN(600_000))
-		f := Funding{wire.OutPoint{Hash: chainhash.Hash(draw()), Index: random.Uint32N(600)}, 2e6, curve.Public(ownerKey), curve.Public(otherKey), opener, accepter}
+		f := Funding{wire.OutPoint{Hash: chainhash.Hash(draw()), Index: random.Uint32N(600)}, 2e6, curve.Public(ownerKey), curve.Public(otherKey), opener, accepter, nil}
 		if !r.spec.OwnerOpened {
 			f.ToOwner, f.ToOther = accepter, opener
 		}

@@ -7,9 +7,8 @@
 package commit
 
 import (
-	"crypto/sha256"
-
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 )
 
 // Basepoints are the public keys from which one side's per-commitment keys derive.
@@ -50,11 +49,14 @@ func tweak(first, second curve.Point) curve.Scalar {
 	var both [2 * len(first)]byte
 	copy(both[:], first[:])
 	copy(both[len(first):], second[:])
-	return sha256.Sum256(both[:])
+	return hashes.SHA256(both[:])
 }
 
-func queueKey(b *curve.Batch, base, point curve.Point, out *curve.Point) {
-	b.TweakAdd(base, tweak(point, base), out)
+// queueKey returns what the key's secret adds to its basepoint's.
+func queueKey(b *curve.Batch, base, point curve.Point, out *curve.Point) curve.Scalar {
+	by := tweak(point, base)
+	b.TweakAdd(base, by, out)
+	return by
 }
 
 // queueRevocationKey uses the secret of either term, if given, to make that term a multiple of G.

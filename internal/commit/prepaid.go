@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -34,15 +35,15 @@ func (t *Template) numberPrepaid() {
 	}
 }
 
-var htlcSequenceHash = doubleSHA(le.AppendUint32(nil, HTLCSequence))
+var htlcSequenceHash = hashes.Double(le.AppendUint32(nil, HTLCSequence))
 
 func (t *Template) prepaidDigest(h *htlcOutput, at wire.OutPoint) [32]byte {
 	all := covered{
 		version:   txVersion,
-		prevouts:  doubleSHA(appendOutPoint(make([]byte, 0, 36), at)),
+		prevouts:  hashes.Double(appendOutPoint(make([]byte, 0, 36), at)),
 		sequences: htlcSequenceHash,
-		outputs:   doubleSHA(appendOutput(make([]byte, 0, 43), h.amount-h.fee, t.toOwner[:])),
-		lockTime:  h.second.lockTime,
+		outputs:   t.secondOutputs(h.amount - h.fee),
+		lockTime:  h.lockTime,
 		hashType:  txscript.SigHashAll,
 	}
 	return all.digest(at, HTLCSequence, h.witnessScript, h.amount)

@@ -1,11 +1,11 @@
 package commit
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/bits"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 )
 
 const (
@@ -44,7 +44,7 @@ func descend(secret curve.Scalar, levels int, number uint64) curve.Scalar {
 	for bit := levels - 1; bit >= 0; bit-- {
 		if number>>bit&1 == 0 {
 			secret[bit/8] ^= 1 << (bit % 8)
-			secret = sha256.Sum256(secret[:])
+			secret = hashes.SHA256(secret[:])
 		}
 	}
 	return secret

@@ -1,14 +1,11 @@
 package commit
 
 import (
-	"bytes"
-	"crypto/sha256"
-
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
-	"golang.org/x/crypto/ripemd160" //nolint:staticcheck // Bitcoin's scripts are defined with it
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -41,20 +38,24 @@ func (s script) number(n uint32) script {
 	return s
 }
 
-func ripemd(digest [32]byte) []byte {
-	h := ripemd160.New()
-	h.Write(digest[:])
-	return h.Sum(nil)
-}
+// maxScript is the length of the longest witness script, that of a received HTLC.
+const maxScript = 146
 
-func keyHash(p curve.Point) []byte { return ripemd(sha256.Sum256(p[:])) }
+// scriptRoom keeps a script on the stack, when only its hash is wanted.
+type scriptRoom [maxScript]byte
+
+func (r *scriptRoom) start() script { return r[:0] }
+
+func (s script) pushHash(hash [20]byte) script { return s.push(hash[:]) }
+
+func keyHash(p curve.Point) [20]byte { return hashes.Hash160(p[:]) }
 
 // scriptOutput is a P2WSH output script.
 type scriptOutput [34]byte
 
 func payTo(witnessScript []byte) scriptOutput {
 	out := scriptOutput{txscript.OP_0, txscript.OP_DATA_32}
-	*(*[32]byte)(out[2:]) = sha256.Sum256(witnessScript)
+	*(*[32]byte)(out[2:]) = hashes.SHA256(witnessScript)
 	return out
 }
 
@@ -70,11 +71,13 @@ func WitnessSignature(sig curve.Signature, covers txscript.SigHashType) []byte {
 }
 
 // FundingScript returns the two-of-two witness script. The order of the keys does not matter.
-func FundingScript(a, b curve.Point) []byte {
-	if bytes.Compare(a[:], b[:]) > 0 {
+func FundingScript(a, b curve.Point) []byte { return newScript(71).funding(a, b) }
+
+func (s script) funding(a, b curve.Point) script {
+	if !sorted(&a, &b) {
 		a, b = b, a
 	}
-	return newScript(71).op(txscript.OP_2).push(a[:]).push(b[:]).op(txscript.OP_2, txscript.OP_CHECKMULTISIG)
+	return s.op(txscript.OP_2).push(a[:]).push(b[:]).op(txscript.OP_2, txscript.OP_CHECKMULTISIG)
 }
 
 // FundingOutput returns the output script of a funding output.
@@ -82,18 +85,18 @@ func FundingOutput(a, b curve.Point) []byte { return ScriptOutput(FundingScript(
 
 // FundingWitness spends a funding output.
 func FundingWitness(a, b curve.Point, sigA, sigB curve.Signature) wire.TxWitness {
-	if bytes.Compare(a[:], b[:]) > 0 {
+	if !sorted(&a, &b) {
 		sigA, sigB = sigB, sigA
 	}
 	return wire.TxWitness{nil, WitnessSignature(sigA, txscript.SigHashAll), WitnessSignature(sigB, txscript.SigHashAll), FundingScript(a, b)}
 }
 
 // KeyOutput returns the P2WPKH output script for a key.
-func KeyOutput(p curve.Point) []byte { return newScript(22).op(txscript.OP_0).push(keyHash(p)) }
+func KeyOutput(p curve.Point) []byte { return newScript(22).op(txscript.OP_0).pushHash(keyHash(p)) }
 
 // KeyScriptCode returns the script that a signature for a P2WPKH output covers.
 func KeyScriptCode(p curve.Point) []byte {
-	return newScript(25).op(txscript.OP_DUP, txscript.OP_HASH160).push(keyHash(p)).op(txscript.OP_EQUALVERIFY, txscript.OP_CHECKSIG)
+	return newScript(25).op(txscript.OP_DUP, txscript.OP_HASH160).pushHash(keyHash(p)).op(txscript.OP_EQUALVERIFY, txscript.OP_CHECKSIG)
 }
 
 // KeyWitness spends a P2WPKH output.
@@ -102,29 +105,36 @@ func KeyWitness(p curve.Point, sig curve.Signature) wire.TxWitness {
 }
 
 // AnchorScript returns the witness script of the anchor of the side with that funding key.
-func AnchorScript(fundingKey curve.Point) []byte {
-	return newScript(40).push(fundingKey[:]).op(txscript.OP_CHECKSIG, txscript.OP_IFDUP,
+func AnchorScript(fundingKey curve.Point) []byte { return newScript(40).anchor(fundingKey) }
+
+func (s script) anchor(fundingKey curve.Point) script {
+	return s.push(fundingKey[:]).op(txscript.OP_CHECKSIG, txscript.OP_IFDUP,
 		txscript.OP_NOTIF, txscript.OP_16, txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_ENDIF)
 }
 
 // RemoteScript returns the witness script of to_remote, which pays the side that did not publish.
-func RemoteScript(payment curve.Point) []byte {
-	return newScript(37).push(payment[:]).op(txscript.OP_CHECKSIGVERIFY, txscript.OP_1, txscript.OP_CHECKSEQUENCEVERIFY)
+func RemoteScript(payment curve.Point) []byte { return newScript(37).remote(payment) }
+
+func (s script) remote(payment curve.Point) script {
+	return s.push(payment[:]).op(txscript.OP_CHECKSIGVERIFY, txscript.OP_1, txscript.OP_CHECKSEQUENCEVERIFY)
 }
 
 // DelayedScript returns the witness script of to_local, and of the output of each HTLC transaction.
-func (k *Keys) DelayedScript(delay uint16) []byte {
-	return newScript(78).
-		op(txscript.OP_IF).push(k.Revocation[:]).
+func (k *Keys) DelayedScript(delay uint16) []byte { return newScript(78).delayed(k, delay) }
+
+func (s script) delayed(k *Keys, delay uint16) script {
+	return s.op(txscript.OP_IF).push(k.Revocation[:]).
 		op(txscript.OP_ELSE).number(uint32(delay)).op(txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_DROP).push(k.Delayed[:]).
 		op(txscript.OP_ENDIF, txscript.OP_CHECKSIG)
 }
 
 // HTLCScript returns the witness script of an HTLC output. The amount plays no part.
-func (k *Keys) HTLCScript(h HTLC) []byte { return k.htlcScript(keyHash(k.Revocation), h) }
+func (k *Keys) HTLCScript(h HTLC) []byte {
+	return newScript(maxScript).htlc(k, keyHash(k.Revocation), &h)
+}
 
-func (k *Keys) htlcScript(revocationHash []byte, h HTLC) []byte {
-	s := newScript(146).op(txscript.OP_DUP, txscript.OP_HASH160).push(revocationHash).
+func (s script) htlc(k *Keys, revocationHash [20]byte, h *HTLC) script {
+	s = s.op(txscript.OP_DUP, txscript.OP_HASH160).pushHash(revocationHash).
 		op(txscript.OP_EQUAL, txscript.OP_IF, txscript.OP_CHECKSIG, txscript.OP_ELSE).
 		push(k.OtherHTLC[:]).op(txscript.OP_SWAP, txscript.OP_SIZE).number(32).op(txscript.OP_EQUAL)
 	if h.Offered {
@@ -145,5 +155,5 @@ func (s script) bothSign(owner curve.Point) script {
 
 // reveal requires the preimage of hash.
 func (s script) reveal(hash ln.Hash) script {
-	return s.op(txscript.OP_HASH160).push(ripemd(hash)).op(txscript.OP_EQUALVERIFY)
+	return s.op(txscript.OP_HASH160).pushHash(hashes.RIPEMD160(hash)).op(txscript.OP_EQUALVERIFY)
 }

@@ -1,21 +1,16 @@
 package commit
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
 var le = binary.LittleEndian
-
-func doubleSHA(data []byte) [32]byte {
-	sum := sha256.Sum256(data)
-	return sha256.Sum256(sum[:])
-}
 
 func appendOutPoint(buf []byte, o wire.OutPoint) []byte {
 	return le.AppendUint32(append(buf, o.Hash[:]...), o.Index)
@@ -54,7 +49,7 @@ func (c *covered) digest(spent wire.OutPoint, sequence uint32, scriptCode []byte
 	buf = appendScript(appendOutPoint(buf, spent), scriptCode)
 	buf = le.AppendUint32(le.AppendUint64(buf, uint64(amount)), sequence)
 	buf = le.AppendUint32(append(buf, c.outputs[:]...), c.lockTime)
-	return doubleSHA(le.AppendUint32(buf, uint32(c.hashType)))
+	return hashes.Double(le.AppendUint32(buf, uint32(c.hashType)))
 }
 
 // Hasher computes the SIGHASH_ALL digests of a transaction's segwit version 0 inputs, each in
@@ -71,15 +66,15 @@ func NewHasher(tx *wire.MsgTx) *Hasher {
 	for _, in := range tx.TxIn {
 		buf = appendOutPoint(buf, in.PreviousOutPoint)
 	}
-	h.all.prevouts, buf = doubleSHA(buf), buf[:0]
+	h.all.prevouts, buf = hashes.Double(buf), buf[:0]
 	for _, in := range tx.TxIn {
 		buf = le.AppendUint32(buf, in.Sequence)
 	}
-	h.all.sequences, buf = doubleSHA(buf), buf[:0]
+	h.all.sequences, buf = hashes.Double(buf), buf[:0]
 	for _, out := range tx.TxOut {
 		buf = appendOutput(buf, ln.Sat(out.Value), out.PkScript)
 	}
-	h.all.outputs = doubleSHA(buf)
+	h.all.outputs = hashes.Double(buf)
 	return h
 }
 

@@ -1,13 +1,13 @@
 package commit
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -30,31 +30,29 @@ type Sigs struct {
 // commitment, then with the position of each HTLC signature. It builds no transaction.
 func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]byte)) {
 	t.lay(f, l)
-	spent := appendOutPoint(make([]byte, 0, 36), f.OutPoint)
 	sequence := le.AppendUint32(make([]byte, 0, 4), t.sequence)
 	all := covered{
 		version:   txVersion,
-		prevouts:  doubleSHA(spent),
-		sequences: doubleSHA(sequence),
-		outputs:   doubleSHA(l.outputs),
+		prevouts:  l.prevouts,
+		sequences: hashes.Double(sequence),
+		outputs:   hashes.Double(l.outputs),
 		lockTime:  t.lockTime,
 		hashType:  txscript.SigHashAll,
 	}
-	visit(-1, all.digest(f.OutPoint, t.sequence, FundingScript(f.OwnerKey, f.OtherKey), f.Capacity))
+	var room scriptRoom
+	visit(-1, all.digest(f.OutPoint, t.sequence, room.start().funding(f.OwnerKey, f.OtherKey), f.Capacity))
 	if len(t.htlcs) == 0 {
 		return
 	}
 
-	buf := appendCount(le.AppendUint32(make([]byte, 0, 64), txVersion), 1)
-	buf = append(appendScript(append(buf, spent...), nil), sequence...)
-	serialized := sha256.New()
-	serialized.Write(appendCount(buf, l.count))
-	serialized.Write(l.outputs)
-	serialized.Write(le.AppendUint32(buf[:0], t.lockTime))
-	txid := sha256.Sum256(serialized.Sum(buf[:0]))
+	l.tx = appendCount(le.AppendUint32(l.tx[:0], txVersion), 1)
+	l.tx = append(appendScript(appendOutPoint(l.tx, f.OutPoint), nil), sequence...)
+	l.tx = le.AppendUint32(append(appendCount(l.tx, l.count), l.outputs...), t.lockTime)
+	txid := hashes.Double(l.tx)
 	for i := range t.htlcs {
 		h, at := &t.htlcs[i], wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}
-		visit(i, h.second.digest(at, HTLCSequence, h.witnessScript, h.amount))
+		second := covered{version: txVersion, outputs: h.secondOutputs, lockTime: h.lockTime, hashType: HTLCHashType}
+		visit(i, second.digest(at, HTLCSequence, h.witnessScript, h.amount))
 		if h.prepaidSig != 0 {
 			visit(h.prepaidSig, t.prepaidDigest(h, at))
 		}
@@ -65,20 +63,26 @@ func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]
 // fundingKeys[i] is the secret of fundings[i].OtherKey. It waits on b once.
 func (t *Template) Sign(b *curve.Batch, fundings []Funding, fundingKeys []curve.Scalar, htlcBase curve.Scalar) []Sigs {
 	sigs := make([]Sigs, len(fundings))
+	t.SignInto(sigs, b, fundings, fundingKeys, htlcBase)
+	return sigs
+}
+
+// SignInto is Sign with one element of sigs for each funding. It allocates only their HTLCs.
+func (t *Template) SignInto(sigs []Sigs, b *curve.Batch, fundings []Funding, fundingKeys []curve.Scalar, htlcBase curve.Scalar) {
+	clear(sigs)
 	if t.Err() != nil {
-		return sigs
+		return
 	}
 	var htlcKey curve.Scalar
 	if len(t.htlcs) > 0 {
-		htlcKey = DeriveSecret(htlcBase, t.other.HTLC, t.point)
+		htlcKey = curve.AddScalars(htlcBase, t.otherHTLCTweak)
 	}
-	var l layout
 	for i := range fundings {
 		s := &sigs[i]
 		if len(t.htlcs) > 0 {
 			s.HTLCs = make([]curve.Signature, t.htlcSigs)
 		}
-		t.digests(&fundings[i], &l, func(htlc int, hash [32]byte) {
+		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {
 			if htlc < 0 {
 				b.Sign(fundingKeys[i], hash, &s.Commit)
 			} else {
@@ -87,7 +91,6 @@ func (t *Template) Sign(b *curve.Batch, fundings []Funding, fundingKeys []curve.
 		})
 	}
 	b.Wait()
-	return sigs
 }
 
 // Verify checks the other side's signatures on each funding, as the owner. It waits on b once.
@@ -104,11 +107,10 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 		}
 	}
 	each := 1 + t.htlcSigs
-	valid := make([]bool, each*len(fundings))
-	var l layout
+	t.valid = append(t.valid[:0], make([]bool, each*len(fundings))...)
 	for i := range fundings {
-		t.digests(&fundings[i], &l, func(htlc int, hash [32]byte) {
-			ok := &valid[i*each+1+htlc]
+		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {
+			ok := &t.valid[i*each+1+htlc]
 			if htlc < 0 {
 				b.Verify(fundings[i].OtherKey, hash, sigs[i].Commit, ok)
 			} else {
@@ -117,7 +119,7 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 		})
 	}
 	b.Wait()
-	for i, ok := range valid {
+	for i, ok := range t.valid {
 		switch {
 		case ok:
 		case i%each == 0:

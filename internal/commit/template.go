@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -48,6 +49,8 @@ type Spec struct {
 	// Each side knows one of these: the secret of Point, or that of Other's revocation basepoint.
 	// Giving it changes no result and saves time.
 	PointSecret, RevocationSecret *curve.Scalar
+	// Memo, if set, saves time too.
+	Memo *ChannelMemo
 }
 
 // Funding is the part of a commitment that depends on the output it spends.
@@ -57,19 +60,26 @@ type Funding struct {
 	OwnerKey, OtherKey curve.Point
 	// The balances leave out HTLCs, and come before the fee and anchors.
 	ToOwner, ToOther ln.Msat
+	// Memo, if set, saves time.
+	Memo *FundingMemo
 }
 
-// Template is a commitment's keys and scripts, ready for any funding.
+// Template is a commitment's keys and scripts, ready for any funding. It is not safe for concurrent use.
 type Template struct {
-	owner, other       *Party
+	owner              *Party
 	ownerOpened        bool
-	point              curve.Point
 	keys               Keys // without the HTLC keys if there are no HTLC outputs
+	otherHTLCTweak     curve.Scalar
 	cost               ln.Sat
 	sequence, lockTime uint32
 	toOwner, toOther   scriptOutput
 	htlcs              []htlcOutput // in transaction order
 	htlcSigs           int
+
+	// Working memory, which Derive keeps.
+	scripts script // the HTLCs' witness scripts
+	layout  layout
+	valid   []bool
 }
 
 type output struct {
@@ -86,17 +96,27 @@ func (o *output) compare(other *output) int {
 
 type htlcOutput struct {
 	output
-	index         int // in Spec.HTLCs
-	expiry        uint32
-	witnessScript []byte
-	second        covered // what the other side signs of the HTLC transaction
-	fee           ln.Sat
-	prepaidSig    int
+	index            int // in Spec.HTLCs
+	expiry, lockTime uint32
+	witnessScript    []byte
+	secondOutputs    [32]byte // hashed, of the HTLC transaction
+	fee              ln.Sat
+	prepaidSig       int
 }
 
 // NewTemplate derives the keys and scripts. It waits on b.
 func NewTemplate(b *curve.Batch, s Spec) *Template {
-	t := &Template{owner: s.Owner, other: s.Other, ownerOpened: s.OwnerOpened, point: s.Point}
+	t := new(Template)
+	t.Derive(b, s)
+	return t
+}
+
+// Derive is NewTemplate in the memory of an earlier one.
+func (t *Template) Derive(b *curve.Batch, s Spec) {
+	*t = Template{
+		owner: s.Owner, ownerOpened: s.OwnerOpened,
+		htlcs: t.htlcs[:0], scripts: t.scripts[:0], layout: t.layout, valid: t.valid[:0],
+	}
 	untrimmed := 0
 	for i := range s.HTLCs {
 		if !s.Owner.Trims(s.HTLCs[i].Amount) {
@@ -107,42 +127,48 @@ func NewTemplate(b *curve.Batch, s Spec) *Template {
 	queueKey(b, s.Owner.Delayed, s.Point, &t.keys.Delayed)
 	if untrimmed > 0 {
 		queueKey(b, s.Owner.HTLC, s.Point, &t.keys.OwnerHTLC)
-		queueKey(b, s.Other.HTLC, s.Point, &t.keys.OtherHTLC)
+		t.otherHTLCTweak = queueKey(b, s.Other.HTLC, s.Point, &t.keys.OtherHTLC)
 	}
 	b.Wait()
 
-	obscured := s.Number ^ obscurer(s.Owner, s.Other, s.OwnerOpened)
+	memo := s.Memo
+	if memo == nil {
+		memo = new(ChannelMemo)
+	}
+	obscuring, toOther := memo.recall(&s)
+	obscured := s.Number ^ obscuring
 	t.sequence = sequenceTag<<24 | uint32(obscured>>24)&low24
 	t.lockTime = lockTimeTag<<24 | uint32(obscured)&low24
 	t.cost = Cost(s.FeeRate, untrimmed)
-	t.toOwner = payTo(t.keys.DelayedScript(s.Owner.Delay))
-	t.toOther = payTo(RemoteScript(s.Other.Payment))
+	var room scriptRoom
+	t.toOwner, t.toOther = payTo(room.start().delayed(&t.keys, s.Owner.Delay)), toOther
 	if untrimmed > 0 {
 		t.addHTLCs(s.HTLCs, untrimmed)
 	}
-	return t
+}
+
+// secondOutputs hashes the one output of an HTLC transaction.
+func (t *Template) secondOutputs(amount ln.Sat) [32]byte {
+	return hashes.Double(appendOutput(make([]byte, 0, outputSize), amount, t.toOwner[:]))
 }
 
 func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int) {
-	t.htlcs = make([]htlcOutput, 0, untrimmed)
+	t.htlcs, t.scripts = slices.Grow(t.htlcs, untrimmed), slices.Grow(t.scripts, untrimmed*maxScript)
 	revocationHash := keyHash(t.keys.Revocation)
-	for i, h := range htlcs {
+	for i := range htlcs {
+		h, start := &htlcs[i], len(t.scripts)
 		if t.owner.Trims(h.Amount) {
 			continue
 		}
-		witnessScript := t.keys.htlcScript(revocationHash, h)
+		t.scripts = t.scripts.htlc(&t.keys, revocationHash, h)
 		t.htlcs = append(t.htlcs, htlcOutput{
-			output:        output{h.Amount.Sat(), payTo(witnessScript)},
+			output:        output{h.Amount.Sat(), payTo(t.scripts[start:])},
 			index:         i,
 			expiry:        h.Expiry,
+			lockTime:      h.LockTime(),
 			fee:           h.Fee,
-			witnessScript: witnessScript,
-			second: covered{
-				version:  txVersion,
-				outputs:  doubleSHA(appendOutput(make([]byte, 0, 43), h.Amount.Sat(), t.toOwner[:])),
-				lockTime: h.LockTime(),
-				hashType: HTLCHashType,
-			},
+			witnessScript: t.scripts[start:],
+			secondOutputs: t.secondOutputs(h.Amount.Sat()),
 		})
 	}
 	slices.SortFunc(t.htlcs, func(a, b htlcOutput) int {
@@ -204,30 +230,37 @@ func (t *Template) balances(f *Funding) (toOwner, toOther ln.Sat) {
 
 // layout is a commitment's outputs on one funding.
 type layout struct {
-	count   int
-	outputs []byte   // serialized, in order
-	htlcAt  []uint32 // the position of each of the template's HTLC outputs
+	prevouts [32]byte // hashed
+	count    int
+	outputs  []byte   // serialized, in order
+	tx       []byte   // room to serialize all of the transaction
+	htlcAt   []uint32 // the position of each of the template's HTLC outputs
 }
 
 const outputSize = int(FundingOutputWeight / 4)
 
 // lay merges the outputs that depend on the funding with the sorted HTLC outputs. It reuses l's memory.
 func (t *Template) lay(f *Funding, l *layout) {
+	memo := f.Memo
+	if memo == nil {
+		memo = new(FundingMemo)
+	}
+	prevouts, ownerAnchor, otherAnchor := memo.recall(f)
 	own := make([]output, 0, 4)
-	side := func(balance ln.Sat, script scriptOutput, fundingKey curve.Point) {
+	side := func(balance ln.Sat, script, anchor scriptOutput) {
 		if balance > 0 {
 			own = append(own, output{balance, script})
 		}
 		if balance > 0 || len(t.htlcs) > 0 {
-			own = append(own, output{AnchorAmount, payTo(AnchorScript(fundingKey))})
+			own = append(own, output{AnchorAmount, anchor})
 		}
 	}
 	toOwner, toOther := t.balances(f)
-	side(toOwner, t.toOwner, f.OwnerKey)
-	side(toOther, t.toOther, f.OtherKey)
+	side(toOwner, t.toOwner, ownerAnchor)
+	side(toOther, t.toOther, otherAnchor)
 	slices.SortFunc(own, func(a, b output) int { return a.compare(&b) })
 
-	l.count = len(own) + len(t.htlcs)
+	l.prevouts, l.count = prevouts, len(own)+len(t.htlcs)
 	l.outputs = slices.Grow(l.outputs[:0], l.count*outputSize)
 	l.htlcAt = slices.Grow(l.htlcAt[:0], len(t.htlcs))
 	for at := range uint32(l.count) {

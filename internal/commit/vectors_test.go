@@ -144,7 +144,7 @@ func TestCommitmentVectors(t *testing.T) {
 				h := p.HTLCs[id]
 				spec.HTLCs = append(spec.HTLCs, HTLC{Offered: h.Direction == "offered", Amount: h.Amount, Hash: ln.Preimage(h.Preimage).Hash(), Expiry: h.Expiry})
 			}
-			f := Funding{wire.OutPoint{Hash: *txid, Index: p.Index}, p.Capacity, point("local_funding_pubkey"), point("remote_funding_pubkey"), c.ToLocal, c.ToRemote}
+			f := Funding{wire.OutPoint{Hash: *txid, Index: p.Index}, p.Capacity, point("local_funding_pubkey"), point("remote_funding_pubkey"), c.ToLocal, c.ToRemote, nil}
 
 			asRemote := spec
 			asRemote.RevocationSecret = new(secret("remote_revocation_basepoint_secret"))

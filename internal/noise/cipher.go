@@ -2,11 +2,11 @@ package noise
 
 import (
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"harborlane.example/spliced/internal/hashes"
 )
 
 const (
@@ -26,11 +26,9 @@ type cipherState struct {
 
 // split is BOLT 8's HKDF: two keys from a chaining key and a secret.
 func split(chain [32]byte, secret []byte) (first, second [32]byte) {
-	keys, err := hkdf.Key(sha256.New, secret, chain[:], "", 64)
-	if err != nil {
-		panic(err) // only for lengths other than these
-	}
-	return [32]byte(keys), [32]byte(keys[32:])
+	key := hashes.HMAC(chain[:], secret)
+	first = hashes.HMAC(key[:], []byte{1})
+	return first, hashes.HMAC(key[:], first[:], []byte{2})
 }
 
 func (s *cipherState) reset(chain, key [32]byte) {

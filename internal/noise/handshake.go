@@ -5,12 +5,12 @@ package noise
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 )
 
 const (
@@ -83,7 +83,7 @@ type handshake struct {
 }
 
 func newHandshake(socket io.ReadWriter, responder curve.Point) *handshake {
-	h := &handshake{socket: socket, transcript: sha256.Sum256([]byte(protocolName))}
+	h := &handshake{socket: socket, transcript: hashes.SHA256([]byte(protocolName))}
 	h.chain = h.transcript
 	h.absorb([]byte(prologue))
 	h.absorb(responder[:])
@@ -91,7 +91,7 @@ func newHandshake(socket io.ReadWriter, responder curve.Point) *handshake {
 }
 
 func (h *handshake) absorb(data []byte) {
-	h.transcript = sha256.Sum256(append(h.transcript[:], data...))
+	h.transcript = hashes.SHA256(append(append(make([]byte, 0, 96), h.transcript[:]...), data...))
 }
 
 func (h *handshake) encrypt(act, plain []byte) []byte {

@@ -2,6 +2,7 @@
 package onion
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/crypto/chacha20"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -32,36 +34,32 @@ const (
 // Secret is shared by the sender and one hop.
 type Secret [32]byte
 
-func mac(key []byte, data ...[]byte) (sum [macSize]byte) {
-	h := hmac.New(sha256.New, key)
-	for _, d := range data {
-		h.Write(d)
-	}
-	h.Sum(sum[:0])
-	return sum
-}
+func (s Secret) key(purpose string) [32]byte { return hashes.HMAC([]byte(purpose), s[:]) }
 
 // mac authenticates data under the key that s yields for purpose.
 func (s Secret) mac(purpose string, data ...[]byte) [macSize]byte {
-	key := mac([]byte(purpose), s[:])
-	return mac(key[:], data...)
+	key := s.key(purpose)
+	return hashes.HMAC(key[:], data...)
 }
 
-func (s Secret) stream(purpose string) *chacha20.Cipher {
-	key := mac([]byte(purpose), s[:])
+func (s Secret) stream(purpose string) chacha20.Cipher {
+	key := s.key(purpose)
 	c, err := chacha20.NewUnauthenticatedCipher(key[:], make([]byte, chacha20.NonceSize))
 	if err != nil {
 		panic(err) // both lengths are fixed
 	}
-	return c
+	return *c
 }
 
 // xor encrypts or decrypts data in place.
-func (s Secret) xor(purpose string, data []byte) { s.stream(purpose).XORKeyStream(data, data) }
+func (s Secret) xor(purpose string, data []byte) {
+	stream := s.stream(purpose)
+	stream.XORKeyStream(data, data)
+}
 
 // blinding is the factor between one hop's public key and the next's.
 func (s Secret) blinding(key curve.Point) curve.Scalar {
-	return sha256.Sum256(append(key[:], s[:]...))
+	return hashes.SHA256(append(append(make([]byte, 0, len(key)+len(s)), key[:]...), s[:]...))
 }
 
 // Hop is a node on a route and what it is to read.
@@ -171,9 +169,13 @@ func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
 		return Layer{}, InvalidVersion
 	}
 	point, body := curve.Point(packet[1:headSize]), packet[headSize:headSize+room]
-	var secret Secret
-	b.ECDH(point, key, (*[32]byte)(&secret))
+	// The batch writes its results to the heap, so they share the next packet's memory.
+	memory := make([]byte, len(packet)+len(Secret{}))
+	next, shared := memory[:len(packet):len(packet)], (*[32]byte)(memory[len(packet):])
+	b.ECDH(point, key, shared)
 	b.Wait()
+	secret := Secret(*shared)
+	clear(shared[:])
 	if secret == (Secret{}) {
 		return Layer{}, InvalidKey
 	}
@@ -181,26 +183,25 @@ func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
 		return Layer{}, InvalidHMAC
 	}
 
-	stream, plain := secret.stream("rho"), make([]byte, room)
+	stream, plain := secret.stream("rho"), next[headSize:headSize+room]
 	stream.XORKeyStream(plain, body)
 	length, lengthSize, err := lnwire.ReadBigSize(plain)
 	rest := plain[lengthSize:]
 	if err != nil || length < minPayload || len(rest) < macSize || length > uint64(len(rest)-macSize) {
 		return Layer{Secret: secret}, InvalidPayload
 	}
-	layer := Layer{Secret: secret, Payload: rest[:length]}
+	layer := Layer{Secret: secret, Payload: bytes.Clone(rest[:length])}
 	tag, rest := rest[length:length+macSize], rest[length+macSize:]
 	if [macSize]byte(tag) == [macSize]byte{} {
 		return layer, 0
 	}
 
-	var next curve.Point
-	b.Mul(point, secret.blinding(point), &next)
-	layer.Next = make([]byte, len(packet))
-	tail := layer.Next[headSize+copy(layer.Next[headSize:], rest) : headSize+room]
+	b.Mul(point, secret.blinding(point), (*curve.Point)(next[1:headSize]))
+	copy(next[headSize+room:], tag)
+	tail := plain[copy(plain, rest):]
+	clear(tail)
 	stream.XORKeyStream(tail, tail)
-	copy(layer.Next[headSize+room:], tag)
 	b.Wait()
-	copy(layer.Next[1:], next[:])
+	layer.Next = next
 	return layer, 0
 }

@@ -20,6 +20,7 @@ type draft struct {
 	sigs     []commit.Sigs
 	htlcs    []commit.HTLC
 	secret   curve.Scalar
+	template commit.Template
 	// point and valid receive curve results.
 	point curve.Point
 	valid bool
@@ -56,7 +57,7 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 	for _, f := range d.fundings {
 		o := commit.Funding{
 			OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.LocalKey, OtherKey: f.RemoteKey,
-			ToOwner: v.Ours + f.Stake.LocalDelta.Msat(), ToOther: v.Theirs + f.Stake.RemoteDelta.Msat(),
+			ToOwner: v.Ours + f.Stake.LocalDelta.Msat(), ToOther: v.Theirs + f.Stake.RemoteDelta.Msat(), Memo: &f.memo,
 		}
 		if !local {
 			o.OwnerKey, o.OtherKey, o.ToOwner, o.ToOther = o.OtherKey, o.OwnerKey, o.ToOther, o.ToOwner
@@ -65,7 +66,7 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 	}
 	spec := commit.Spec{
 		Owner: &s.terms.Remote.Party, Other: &s.terms.Local.Party, OwnerOpened: s.terms.Opener == local,
-		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs,
+		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs, Memo: &s.memo,
 	}
 	if local {
 		d.secret = s.Secret(at.number)
@@ -73,7 +74,8 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 	} else {
 		spec.RevocationSecret = &s.host.Secrets().Revocation
 	}
-	return commit.NewTemplate(s.host.Curve(), spec)
+	d.template.Derive(s.host.Curve(), spec)
+	return &d.template
 }
 
 func (s *State) latestPoint() curve.Point {
@@ -88,10 +90,11 @@ func (s *State) sign(list []Signatures, match func(*Funding) bool) []Signatures 
 	d := s.draft(match)
 	defer d.release()
 	for _, f := range d.fundings {
-		d.keys = append(d.keys, s.FundingKey(f))
+		d.keys, d.sigs = append(d.keys, s.FundingKey(f)), append(d.sigs, commit.Sigs{})
 	}
 	t := s.template(d, false, s.latest, s.latestPoint())
-	for i, sigs := range t.Sign(s.host.Curve(), d.on, d.keys, s.host.Secrets().HTLC) {
+	t.SignInto(d.sigs, s.host.Curve(), d.on, d.keys, s.host.Secrets().HTLC)
+	for i, sigs := range d.sigs {
 		list = append(list, Signatures{TxID: d.fundings[i].OutPoint.Hash, Sigs: sigs})
 	}
 	return list

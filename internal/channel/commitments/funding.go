@@ -30,6 +30,7 @@ type Funding struct {
 
 	waived bool
 	secret curve.Scalar
+	memo   commit.FundingMemo
 }
 
 // FundingKey returns the secret of a funding's LocalKey.

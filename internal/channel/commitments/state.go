@@ -102,6 +102,7 @@ type State struct {
 	// local is derived on first use, so that loading many channels costs little.
 	local, remote points
 	secrets       secrets
+	memo          commit.ChannelMemo
 	revocations   commit.Revocations
 
 	saved saved

@@ -1,0 +1,46 @@
+package commit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// One Template and one pair of memos serve both sides' commitments, of any size, as in a channel.
+func TestMemosAndReusedMemoryChangeNoCommitment(t *testing.T) {
+	for seed := range byte(8) {
+		r := newRound(seed, 12, 2)
+		var (
+			reused  Template
+			channel ChannelMemo
+			funding FundingMemo
+		)
+		for turn, htlcs := range []int{3, 0, 12, 1, 0, 5, 2, 2} {
+			spec, f := r.spec, r.fundings[turn/4]
+			spec.HTLCs = spec.HTLCs[:htlcs]
+			if turn%2 == 1 {
+				spec.Owner, spec.Other, spec.OwnerOpened = spec.Other, spec.Owner, !spec.OwnerOpened
+				f.OwnerKey, f.OtherKey, f.ToOwner, f.ToOther = f.OtherKey, f.OwnerKey, f.ToOther, f.ToOwner
+			}
+			want := allDigests(NewTemplate(r.b, spec), f)
+			spec.Memo, f.Memo = &channel, &funding
+			reused.Derive(r.b, spec)
+			require.Equal(t, want, allDigests(&reused, f))
+		}
+	}
+}
+
+func allDigests(t *Template, f Funding) (all [][32]byte) {
+	t.digests(&f, &t.layout, func(_ int, hash [32]byte) { all = append(all, hash) })
+	return all
+}
+
+func TestHashingACommitmentAllocatesNothing(t *testing.T) {
+	r := newRound(1, 5, 1)
+	template := NewTemplate(r.b, r.spec)
+	require.Zero(t, testing.AllocsPerRun(5, func() {
+		template.htlcs, template.scripts = template.htlcs[:0], template.scripts[:0]
+		template.addHTLCs(r.spec.HTLCs, len(r.spec.HTLCs))
+		template.digests(&r.fundings[0], &template.layout, func(int, [32]byte) {})
+	}))
+}
