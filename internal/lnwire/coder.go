@@ -1,10 +1,13 @@
 package lnwire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/ln"
 )
@@ -20,8 +23,10 @@ var (
 type Coder struct {
 	buf     []byte // what is left to read, or what has been written
 	reading bool
+	copying bool // the fields that are read must not alias buf
 	err     error
 	records recordState
+	spareID *chainhash.Hash // allocated with the message, for its FundingTxID
 }
 
 // NewReader returns a Coder that fills fields from data. Byte slices that it fills alias data.
@@ -60,6 +65,13 @@ func (c *Coder) take(n uint64) []byte {
 	return taken
 }
 
+func (c *Coder) kept(data []byte) []byte {
+	if c.copying {
+		return bytes.Clone(data)
+	}
+	return data
+}
+
 // Fixed codes a field of fixed size, such as a hash or a key.
 func (c *Coder) Fixed(field []byte) {
 	if c.reading {
@@ -72,7 +84,7 @@ func (c *Coder) Fixed(field []byte) {
 // Sized codes a slice whose length both sides know.
 func (c *Coder) Sized(v *[]byte, n int) {
 	if c.reading {
-		*v = c.take(uint64(n))
+		*v = c.kept(c.take(uint64(n)))
 	} else {
 		c.buf = append(c.buf, *v...)
 	}

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -83,14 +85,21 @@ func TypeOf(data []byte) (t Type, ok bool) {
 	return Type(binary.BigEndian.Uint16(data)), true
 }
 
-// Decode parses one message. The result's byte slices alias data.
+// Decode parses one message. It keeps nothing of data.
 func Decode(data []byte) (Message, error) {
 	t, ok := TypeOf(data)
 	if !ok {
 		return nil, errors.New("message has no type")
 	}
 	var m Message
+	reader := Coder{buf: data[2:], reading: true, copying: true}
 	switch kind, known := kinds[t]; {
+	case t == TypeCommitmentSigned:
+		both := new(struct {
+			CommitmentSigned
+			funding chainhash.Hash
+		})
+		m, reader.spareID = &both.CommitmentSigned, &both.funding
 	case known:
 		m = kind.make()
 	case t%2 == 1 || t.Gossip():
@@ -98,7 +107,7 @@ func Decode(data []byte) (Message, error) {
 	default:
 		return nil, fmt.Errorf("message type %d is even and unknown", uint16(t))
 	}
-	_, unknown, err := run(Coder{buf: data[2:], reading: true}, m)
+	_, unknown, err := run(reader, m)
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", t, err)
 	}

@@ -64,7 +64,9 @@ func samples() (all []Message) {
 
 func TestEveryFieldSurvives(t *testing.T) {
 	for _, m := range samples() {
-		got, err := Decode(Encode([]byte("prefix"), m)[len("prefix"):])
+		data := Encode([]byte("prefix"), m)
+		got, err := Decode(data[len("prefix"):])
+		clear(data) // a connection reuses it
 		require.NoError(t, err)
 		require.Equal(t, m, got)
 	}

@@ -96,7 +96,7 @@ func (c *Coder) seek(t uint64, toEnd bool) (found bool) {
 		case next%2 == 0:
 			c.Fail(fmt.Errorf("TLV %d is even and unknown", next))
 		default:
-			r.unknown = append(r.unknown, Record{next, value})
+			r.unknown = append(r.unknown, Record{next, c.kept(value)})
 		}
 	}
 	return false

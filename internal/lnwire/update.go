@@ -129,7 +129,10 @@ func (m *CommitmentSigned) layout(c *Coder) {
 	m.code(c)
 	c.Fixed(m.Signature[:])
 	signatures(c, &m.HTLCSignatures)
-	if Optional(c, 1, &m.FundingTxID) {
+	if c.Record(1, m.FundingTxID != nil) {
+		if c.reading {
+			m.FundingTxID = c.spareID
+		}
 		c.Fixed(m.FundingTxID[:])
 	}
 	c.Flag(patientRecord, &m.Patient)

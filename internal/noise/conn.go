@@ -1,6 +1,7 @@
 package noise
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -26,6 +27,9 @@ var ErrTooLong = errors.New("message is longer than 65,535 bytes")
 // frames lends large buffers, for only as long as a transfer is in progress.
 var frames = sync.Pool{New: func() any { return new([maxFrame]byte) }}
 
+// idlers lends the small ones. Most connections wait only for init, and are polled from then on.
+var idlers = sync.Pool{New: func() any { return new([idleSize]byte) }}
+
 // Conn carries whole messages. One goroutine may read while another writes.
 type Conn struct {
 	socket io.ReadWriter
@@ -33,7 +37,7 @@ type Conn struct {
 	send   cipherState
 
 	receive cipherState
-	idle    []byte          // nil unless Read has had to wait
+	idle    *[idleSize]byte // nil unless Read has had to wait
 	lent    *[maxFrame]byte // replaces idle while a message is incomplete
 	unread  []byte          // within idle or lent
 	frame   int             // the next frame's size, or 0 until its header is decrypted
@@ -92,6 +96,12 @@ func (c *Conn) Ready() bool {
 
 // Read returns the next message, in memory that is the caller's. Errors are final.
 func (c *Conn) Read() ([]byte, error) {
+	message, err := c.Next()
+	return bytes.Clone(message), err
+}
+
+// Next is Read without the copy. The message is good until the reader's next call of any method.
+func (c *Conn) Next() ([]byte, error) {
 	for !c.Ready() {
 		c.await()
 	}
@@ -99,7 +109,8 @@ func (c *Conn) Read() ([]byte, error) {
 		return nil, c.err
 	}
 	var message []byte
-	message, c.err = c.receive.open(nil, c.unread[headerSize:c.frame], nil)
+	sealed := c.unread[headerSize:c.frame]
+	message, c.err = c.receive.open(sealed[:0], sealed, nil)
 	c.unread, c.frame = c.unread[c.frame:], 0
 	return message, c.err
 }
@@ -107,8 +118,11 @@ func (c *Conn) Read() ([]byte, error) {
 // Poll is Ready after one call of read, which takes what the socket has without waiting.
 func (c *Conn) Poll(read func([]byte) (int, error)) bool {
 	if !c.Ready() {
-		c.idle = nil
 		c.fill(c.borrow(), read)
+		if c.idle != nil {
+			idlers.Put(c.idle)
+			c.idle = nil
+		}
 	}
 	return c.Ready()
 }
@@ -137,9 +151,9 @@ func (c *Conn) await() {
 	}
 	c.Rest()
 	if c.idle == nil {
-		c.idle = make([]byte, idleSize)
+		c.idle = idlers.Get().(*[idleSize]byte)
 	}
-	c.fill(c.idle, read)
+	c.fill(c.idle[:], read)
 }
 
 // fill moves the unread input to buf, and reads more behind it.

@@ -51,7 +51,7 @@ func (id *Identity) initiate(socket io.ReadWriter, remote curve.Point, ephemeral
 	if err != nil {
 		return nil, fmt.Errorf("handshake act two: %w", err)
 	}
-	if err := h.prove(h.encrypt([]byte{version}, id.public[:]), id.secret, theirs); err != nil {
+	if err := h.prove(h.encrypt(h.newAct(), id.public[:]), id.secret, theirs); err != nil {
 		return nil, fmt.Errorf("handshake act three: %w", err)
 	}
 	send, receive := split(h.chain, nil)
@@ -80,6 +80,10 @@ type handshake struct {
 	cipherState
 	socket     io.ReadWriter
 	transcript [32]byte
+	// What a batch or a socket writes to must be on the heap, so it is here.
+	shared    [32]byte
+	ephemeral curve.Point
+	act       [1 + pointSize + 2*tagSize]byte
 }
 
 func newHandshake(socket io.ReadWriter, responder curve.Point) *handshake {
@@ -89,6 +93,8 @@ func newHandshake(socket io.ReadWriter, responder curve.Point) *handshake {
 	h.absorb(responder[:])
 	return h
 }
+
+func (h *handshake) newAct() []byte { return append(h.act[:0], version) }
 
 func (h *handshake) absorb(data []byte) {
 	h.transcript = hashes.SHA256(append(append(make([]byte, 0, 96), h.transcript[:]...), data...))
@@ -108,12 +114,12 @@ func (h *handshake) decrypt(sealed []byte) ([]byte, error) {
 }
 
 func (h *handshake) agree(ours curve.Scalar, theirs curve.Point) error {
-	var shared [32]byte
-	compute(func(b *curve.Batch) { b.ECDH(theirs, ours, &shared) })
-	if shared == [32]byte{} {
+	defer clear(h.shared[:])
+	compute(func(b *curve.Batch) { b.ECDH(theirs, ours, &h.shared) })
+	if h.shared == [32]byte{} {
 		return errors.New("invalid key for ECDH")
 	}
-	h.mix(shared)
+	h.mix(h.shared)
 	return nil
 }
 
@@ -135,9 +141,9 @@ func (h *handshake) check(tag []byte, ours curve.Scalar, theirs curve.Point) err
 	return err
 }
 
-// readAct returns the size bytes between an act's version and its final tag.
+// readAct returns the size bytes between an act's version and its final tag, which are good until the next act.
 func (h *handshake) readAct(size int) (body, tag []byte, err error) {
-	act := make([]byte, 1+size+tagSize)
+	act := h.act[:1+size+tagSize]
 	if _, err := io.ReadFull(h.socket, act); err != nil {
 		return nil, nil, err
 	}
@@ -148,10 +154,9 @@ func (h *handshake) readAct(size int) (body, tag []byte, err error) {
 }
 
 func (h *handshake) sendEphemeral(ephemeral curve.Scalar, theirs curve.Point) error {
-	var public curve.Point
-	compute(func(b *curve.Batch) { b.Public(ephemeral, &public) })
-	h.absorb(public[:])
-	return h.prove(append([]byte{version}, public[:]...), ephemeral, theirs)
+	compute(func(b *curve.Batch) { b.Public(ephemeral, &h.ephemeral) })
+	h.absorb(h.ephemeral[:])
+	return h.prove(append(h.newAct(), h.ephemeral[:]...), ephemeral, theirs)
 }
 
 func (h *handshake) receiveEphemeral(ours curve.Scalar) (curve.Point, error) {

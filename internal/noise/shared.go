@@ -17,6 +17,8 @@ type cohort struct {
 // fullCohort is the size past which a batch gains little, and another core had better start one.
 const fullCohort = 32
 
+var batches = sync.Pool{New: func() any { return curve.NewBatch() }}
+
 var open struct {
 	sync.Mutex
 	cohort *cohort
@@ -28,7 +30,7 @@ func compute(add func(*curve.Batch)) {
 	r := open.cohort
 	first := r == nil
 	if first {
-		r = &cohort{batch: curve.NewBatch()}
+		r = &cohort{batch: batches.Get().(*curve.Batch)}
 		r.done.Add(1)
 		open.cohort = r
 	}
@@ -50,5 +52,6 @@ func compute(add func(*curve.Batch)) {
 	}
 	open.Unlock()
 	r.batch.Wait()
+	batches.Put(r.batch)
 	r.done.Done()
 }

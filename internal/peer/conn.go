@@ -38,16 +38,15 @@ func (c *conn) closeWith(ctx context.Context) func() bool {
 }
 
 func (c *conn) send(messages ...lnwire.Message) error {
-	encoded := make([][]byte, len(messages))
-	for i, m := range messages {
-		encoded[i] = lnwire.Encode(nil, m)
-	}
-	return c.Write(encoded)
+	b := batches.Get().(*batch)
+	defer b.recycle()
+	b.add(messages)
+	return c.Write(b.split())
 }
 
 // receive reads one message of the exchange that comes before a link.
 func (c *conn) receive() (lnwire.Message, error) {
-	data, err := c.Read()
+	data, err := c.Next()
 	if err != nil {
 		return nil, err
 	}
@@ -108,8 +107,8 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 	return c, nil
 }
 
-func (m *Manager) ourInit() *lnwire.Init {
-	return &lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{m.cfg.Chain}, Coordinator: m.cfg.Coordinator}
+func initFor(cfg *Config) *lnwire.Init {
+	return &lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator}
 }
 
 // checkInit accepts a connection's first message if it is an init that we can work with.

@@ -250,7 +250,7 @@ func (k *keeper) dial(ctx context.Context, addr string, timeout time.Duration) (
 func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next string, err error) {
 	keep := c.closeWith(ctx)
 	defer keep()
-	if err := c.send(k.m.ourInit()); err != nil {
+	if err := c.send(k.m.ourInit); err != nil {
 		return nil, "", err
 	}
 	first, err := c.receive()

@@ -123,7 +123,7 @@ func (m *Manager) identify(v *visitor) (err error) {
 
 func (m *Manager) greet(v *visitor) error {
 	v.greeted = true
-	return v.send(m.ourInit())
+	return v.send(m.ourInit)
 }
 
 // route brings a visitor to its shard's leader. It returns a link if that is here, and otherwise

@@ -22,9 +22,8 @@ var errSecondInit = errors.New("init: sent twice")
 
 // input is what one socket read brought.
 type input struct {
-	messages []lnwire.Message
-	size     int // against Limits.UnreadInput
-	work     int // against Limits.Rate
+	*delivery
+	work int // against Limits.Rate
 	// answers says that it is the first since a Probe.
 	answers bool
 }
@@ -32,12 +31,14 @@ type input struct {
 // read takes one turn at the input, and arranges the next or ends the link. Only a tap can make it wait.
 func (s *session) read() {
 	for {
-		var in input
+		in := input{delivery: s.newDelivery()}
 		err := s.gather(&in)
 		s.conn.Rest()
 		open, over := s.account(&in)
-		if open && (len(in.messages) > 0 || in.answers) {
-			s.deliver(&in)
+		if open && (len(in.Messages) > 0 || in.answers) {
+			s.m.cfg.Deliver(s.peer, &in.Received)
+		} else {
+			in.recycle()
 		}
 		switch {
 		case err != nil || !open:
@@ -58,7 +59,7 @@ func (s *session) read() {
 // back, so what the connection has ready says nothing about it.
 func (s *session) gather(in *input) error {
 	for ready := s.tapped() || s.conn.Poll(s.socket.TryRead); ready; {
-		data, err := s.stream.Read()
+		data, err := s.next()
 		if err != nil {
 			return err
 		}
@@ -69,6 +70,14 @@ func (s *session) gather(in *input) error {
 		ready = !s.tapped() && in.work < min(turnWork, s.m.cfg.Limits.Rate) && s.conn.Ready()
 	}
 	return nil
+}
+
+// next returns a message that is good until the next call.
+func (s *session) next() ([]byte, error) {
+	if s.tapped() {
+		return s.stream.Read()
+	}
+	return s.conn.Next()
 }
 
 // account counts input against the link's bounds. It reports whether the link is still open, and
@@ -156,33 +165,7 @@ func (s *session) take(in *input, data []byte) error {
 		s.sentAway = m
 	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Relay:
 	default:
-		if in.messages == nil {
-			in.messages = make([]lnwire.Message, 0, 4)
-		}
-		in.messages = append(in.messages, message)
-		in.size += len(data) + messageOverhead
+		in.add(message, len(data)+messageOverhead)
 	}
 	return nil
-}
-
-// delivery is a Received, and what it counts for until it is handled.
-type delivery struct {
-	Received
-	session *session
-	size    int
-}
-
-func (s *session) deliver(in *input) {
-	d := &delivery{Received{Link: s, Messages: in.messages}, s, in.size}
-	d.Done = d.done
-	s.m.cfg.Deliver(s.peer, &d.Received)
-}
-
-func (d *delivery) done() {
-	s := d.session
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unread -= d.size
-	d.size = 0
-	s.resume()
 }

@@ -40,8 +40,8 @@ func (u *Up) Handled() { u.ticket.release() }
 type Received struct {
 	Link     Link
 	Messages []lnwire.Message
-	// Done must be called once the messages are handled. Until then they count against the bound
-	// on the link's unread input.
+	// Done must be called once, when the messages are handled. Until then they count against the bound
+	// on the link's unread input. After it the Received and its slice are reused, but the messages are not.
 	Done func()
 }
 

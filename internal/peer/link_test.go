@@ -169,12 +169,13 @@ func FuzzTake(f *testing.F) {
 	f.Add(lnwire.Encode(nil, &lnwire.Ping{PongBytes: 9}))
 	f.Add(lnwire.Encode(nil, &lnwire.Stfu{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var in input
-		err := (&session{reason: errClosedHere}).take(&in, data)
+		s := &session{reason: errClosedHere}
+		in := input{delivery: s.newDelivery()}
+		err := s.take(&in, data)
 		require.Positive(t, in.work, "every message counts against the rate")
-		if len(in.messages) > 0 {
+		if len(in.Messages) > 0 {
 			require.NoError(t, err)
-			require.Equal(t, data, lnwire.Encode(nil, in.messages[0]))
+			require.Equal(t, data, lnwire.Encode(nil, in.Messages[0]))
 		}
 	})
 }

@@ -37,6 +37,7 @@ var (
 type Manager struct {
 	cfg        Config
 	identity   *noise.Identity
+	ourInit    *lnwire.Init
 	handshakes *handshakes
 	admission  *admission
 	expected   expectations
@@ -68,6 +69,7 @@ func NewManager(cfg Config) *Manager {
 	m := &Manager{
 		cfg:        cfg,
 		identity:   noise.NewIdentity(cfg.Key),
+		ourInit:    initFor(&cfg),
 		handshakes: newHandshakes(cfg.Limits),
 		admission:  newAdmission(cfg.Limits),
 		crowded:    rate.Sometimes{Interval: time.Minute},

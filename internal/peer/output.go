@@ -54,6 +54,16 @@ type batch struct {
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
+// add returns how many bytes the messages take.
+func (b *batch) add(messages []lnwire.Message) int {
+	start := len(b.data)
+	for _, m := range messages {
+		b.data = lnwire.Encode(b.data, m)
+		b.ends = append(b.ends, len(b.data))
+	}
+	return len(b.data) - start
+}
+
 func (b *batch) split() [][]byte {
 	start := 0
 	for _, end := range b.ends {
@@ -79,10 +89,19 @@ func (s *session) Send(messages ...lnwire.Message) {
 	}
 }
 
+var emptyPong = new(lnwire.Pong)
+
+func pongOf(size int) *lnwire.Pong {
+	if size == 0 {
+		return emptyPong
+	}
+	return &lnwire.Pong{Ignored: make([]byte, size)}
+}
+
 func (s *session) pong(size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queue(&lnwire.Pong{Ignored: make([]byte, size)}) {
+	if s.queue(pongOf(size)) {
 		s.out.next.pongs += size + messageOverhead
 		if s.out.next.pongs > maxQueuedPongs {
 			s.endLocked(errNotReading, 0)
@@ -108,13 +127,7 @@ func (s *session) queue(messages ...lnwire.Message) bool {
 	if s.out.next == nil {
 		s.out.next = batches.Get().(*batch)
 	}
-	b := s.out.next
-	for _, m := range messages {
-		start := len(b.data)
-		b.data = lnwire.Encode(b.data, m)
-		b.ends = append(b.ends, len(b.data))
-		s.out.size += len(b.data) - start
-	}
+	s.out.size += s.out.next.add(messages)
 	if s.out.size > s.m.cfg.Limits.UnreadOutput {
 		s.out.next = nil
 		s.endLocked(errNotReading, 0)

@@ -56,12 +56,26 @@ func (s *Signal) enlist(f func()) bool {
 	return true
 }
 
+// sleeper is a goroutine in wait.
+type sleeper struct {
+	woken sync.WaitGroup
+	wake  func()
+}
+
+var sleepers = sync.Pool{New: func() any {
+	s := new(sleeper)
+	s.wake = s.woken.Done
+	return s
+}}
+
 func (s *Signal) wait() {
-	var woken sync.WaitGroup
-	woken.Add(1)
-	if s.enlist(woken.Done) {
-		woken.Wait()
+	me := sleepers.Get().(*sleeper)
+	defer sleepers.Put(me)
+	me.woken.Add(1)
+	if !s.enlist(me.wake) {
+		me.wake()
 	}
+	me.woken.Wait()
 }
 
 // fail needs mu.
