@@ -8,31 +8,41 @@ import (
 )
 
 // SHA256 is sha256.Sum256.
-func SHA256(data []byte) [32]byte { return sha256.Sum256(data) }
+func SHA256(data []byte) (out [32]byte) {
+	sum(&out, data, false)
+	return out
+}
 
 // Double is SHA-256 applied twice.
-func Double(data []byte) [32]byte {
-	sum := SHA256(data)
-	return SHA256(sum[:])
+func Double(data []byte) (out [32]byte) {
+	sum(&out, data, true)
+	return out
+}
+
+func librarySum(out *[32]byte, data []byte, twice bool) {
+	*out = sha256.Sum256(data)
+	if twice {
+		*out = sha256.Sum256(out[:])
+	}
 }
 
 // Hash160 is the RIPEMD-160 of data's SHA-256.
 func Hash160(data []byte) [20]byte { return RIPEMD160(SHA256(data)) }
 
+// onStack is how much HMAC hashes without allocating: enough for an onion.
+const onStack = 1536
+
 // HMAC returns the HMAC-SHA256 of the parts, joined. It panics if the key is longer than 64 bytes.
 func HMAC(key []byte, parts ...[]byte) [32]byte {
-	var outer [sha256.BlockSize + sha256.Size]byte
-	block := outer[:sha256.BlockSize]
-	copy(block[:len(key):len(block)], key)
-	subtle.XORBytes(block, block, innerPad[:])
-	inner := sha256.New()
-	inner.Write(block)
+	text := make([]byte, sha256.BlockSize, onStack)
+	copy(text[:len(key):len(text)], key)
+	subtle.XORBytes(text, text, innerPad[:])
 	for _, part := range parts {
-		inner.Write(part)
+		text = append(text, part...)
 	}
-	inner.Sum(block)
+	inner, block := SHA256(text), text[:sha256.BlockSize]
 	subtle.XORBytes(block, block, innerToOuterPad[:])
-	return SHA256(outer[:])
+	return SHA256(append(block, inner[:]...))
 }
 
 var innerPad, innerToOuterPad = pad(0x36), pad(0x36 ^ 0x5c)

@@ -21,6 +21,9 @@ func agree(t *testing.T, data []byte) {
 	once := sha256.Sum256(data)
 	require.Equal(t, once, SHA256(data), "%d bytes", len(data))
 	require.Equal(t, sha256.Sum256(once[:]), Double(data), "%d bytes", len(data))
+	var portable [32]byte
+	librarySum(&portable, data, true)
+	require.Equal(t, Double(data), portable)
 	require.Equal(t, libraryRIPEMD(once), Hash160(data), "%d bytes", len(data))
 	key, cut := data[:len(data)%65], len(data)/3
 	mac := hmac.New(sha256.New, key)

@@ -66,13 +66,17 @@ func prefetch() {
 }
 
 func main() {
-	part := flag.String("part", "", "what to write: ifma, avx2 or common")
+	part := flag.String("part", "", "what to write: ifma, avx2, common or digest")
 	flag.Parse()
-	if *part == "common" {
+	switch *part {
+	case "common":
 		compress()
 		prefetch()
 		hasSHA()
-	} else {
+	case "digest":
+		digest()
+		hasSHA()
+	default:
 		cpu = map[string]processor{"ifma": ifmaProcessor, "avx2": avx2Processor}[*part]
 		must(cpu.target != nil, "no such part")
 		kernels()
