@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/commit"
@@ -28,13 +29,40 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 	case c.Closing.TxID != (chainhash.Hash{}): // it has forgotten a close that we have both signed
 		c.freeze()
 	default:
-		if c.dormant {
-			// Its numbers say only that it has not counted a later revocation of ours, which may still
-			// have been sent. It can publish its own commitment, so ours need not take the risk.
-			c.unsure, c.Closing.LeftToPeer = true, true
-		}
+		c.leaveToPeer()
 		c.Disconnect()
 		c.failIfFunded(reason)
+	}
+}
+
+// leaveToPeer keeps a commitment from a disk that may be old unpublished. The peer's numbers say only
+// that it has not counted a later revocation of ours, which may still have been sent.
+func (c *Channel) leaveToPeer() {
+	if c.dormant {
+		c.unsure, c.Closing.LeftToPeer = true, true
+	}
+}
+
+// lookForOwnClose guards against a disk from just before a force-close of ours. The peer's numbers agree
+// with such a disk, and the next payment would revoke the commitment that is waiting to be mined.
+func (c *Channel) lookForOwnClose() {
+	if !c.dormant || c.Stage >= onChain {
+		return
+	}
+	var fundings []wire.OutPoint
+	for _, f := range c.lineage()[len(c.Retired):] {
+		fundings = append(fundings, f.OutPoint)
+	}
+	c.raise(&Peek{Outputs: fundings})
+}
+
+// stopIfClosing takes the transactions in the mempool that spend a funding.
+func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
+	for _, tx := range txs {
+		if _, isCommitment := commit.ObscuredNumber(tx); isCommitment {
+			c.leaveToPeer()
+			c.fail("a commitment of this channel has been published")
+		}
 	}
 }
 

@@ -122,6 +122,10 @@ func (r *resolver) peek() (wake time.Time) {
 
 // Overheard answers Peek.
 func (c *Channel) Overheard(txs []*wire.MsgTx) {
+	if c.resolver == nil {
+		c.stopIfClosing(txs)
+		return
+	}
 	c.resolver.peeking, c.resolver.nextPeek = false, c.env.Now.Add(peekEvery)
 	for _, tx := range txs {
 		c.resolver.closer.Overhear(tx)

@@ -106,6 +106,7 @@ func Load(env *Env) []*Channel {
 	for _, c := range channels {
 		c.unsure, c.dormant = env.Alone, env.Alone
 		c.forgetSession()
+		c.lookForOwnClose()
 	}
 	return channels
 }

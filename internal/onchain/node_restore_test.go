@@ -381,3 +381,16 @@ func TestWhatIsKeptForAPeerIsBounded(t *testing.T) {
 	w.Mine(2020)
 	require.Empty(t, returned(x), "and none once it is forgotten")
 }
+
+func TestAnOldDiskDoesNotRevokeItsOwnUnminedClose(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	old := w.payee.Backup()
+	w.closeUnheard(w.payee)
+	w.payee.Restore(old)
+	w.Run()
+	w.Heal()
+	require.NotNil(t, w.payer.Pay(w.payee, stake.Msat()).Failure())
+	require.Empty(t, rig.Sent[*lnwire.RevokeAndAck](w.payee.Out))
+	w.balance(gains{})
+}
