@@ -181,11 +181,16 @@ func (e *end) checkOwed() {
 			}
 			return false
 		}
-		if !e.over(f) {
+		if !e.over(f) && !e.mayForget(f) {
 			e.fail("%v holds no commitment on %v, which can still be the channel's funding", e, f.at)
 		}
 		return true
 	})
+}
+
+// mayForget is BOLT 2's leave for the side that did not open: the funding has stayed unmined for 2,016 blocks.
+func (e *end) mayForget(f *funding) bool {
+	return e.side == 1 && f == e.first && e.depth(f.at.Hash) == 0 && e.chain.Tip().Height > e.since+2016
 }
 
 func hasOutput(tx *wire.MsgTx, index uint32, want wire.TxOut) bool {
