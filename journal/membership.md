@@ -51,7 +51,7 @@ memory and gave no result, because finished seeds were never freed. With that me
 | Stamps are ignored | 120 | `TestADiskFromBeforeEveryMoveFindsItsGroup` |
 | A newer crew ends the poll | 40 | `TestARemovedMachineAndAnOldDiskMakeNoMajority` |
 | Added machines are not waited for | 13 | The same |
-| The crew is not stored | 32 | `TestAFollowersSeatMovesWithoutABreak` |
+| The crew is not stored | 32 | `TestAFollowersReplicaMovesWithoutABreak` |
 | No joint step | 7, five by a refusal from Raft | `TestASplitAtAnyStepOfAMoveLeavesOneHistory` |
 | A change counts before it commits | 7 | |
 | Two changes at once | 1 | `TestOnlyOneChangeIsUnderWay` |
@@ -73,7 +73,7 @@ machines and 155 on 24.
 
 **A later sweep failed in 1 seed of 1,000.** A machine gave up its seat, erased its copy and was asked back, all in one term. An acknowledgement from
 its first time in the group then arrived 3 s late, and the leader promoted it with nothing on its disk. No record was lost, but one wiped disk later the group waited
-for the operator. A learner's packets now count only if they bear the current crew (`TestAcknowledgementsFromAnEarlierSeatPromoteNobody`).
+for the operator. A learner's packets now count only if they bear the current crew (`TestAcknowledgementsFromAnEarlierReplicaPromoteNobody`).
 
 ## Telling peers
 

@@ -61,12 +61,12 @@ func machineView(m *node.Machine) *pb.Machine {
 func groupView(g *replica.GroupStatus) *pb.Group {
 	view := &pb.Group{
 		Name: "control", Role: fmt.Sprint(g.Role), Term: g.Term, AppliedIndex: g.Applied, Waiting: text(g.Reason),
-		Machines: machineNumbers(slices.Compact(g.Crew.Members())), Behind: machineNumbers(g.Behind),
+		Machines: machineNumbers(slices.Compact(g.Membership.Members())), Behind: machineNumbers(g.Behind),
 	}
 	if g.ID.Index != group.Control {
 		view.Name = fmt.Sprintf("shard %d", g.ID.Index-group.Shard(0))
 	}
-	if machine := g.Crew.Sidelined(); machine >= 0 {
+	if machine := g.Membership.Sidelined(); machine >= 0 {
 		view.Sidelined = new(int32(machine))
 	}
 	if g.Leader >= 0 {

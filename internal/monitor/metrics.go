@@ -87,7 +87,7 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 		roles[g.Role]++
 		leaderless += count(g.Leader < 0)
 		blocked += count(g.Blocked)
-		sidelining += count(g.Crew.Sidelined() != core.Nobody)
+		sidelining += count(g.Membership.Sidelined() != core.Nobody)
 	}
 	for role, n := range roles {
 		gauge("spliced_groups", "Groups, by this machine's role in them.", prometheus.Labels{"role": string(role)}, n)

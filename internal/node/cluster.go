@@ -73,7 +73,7 @@ func (n *Node) Cluster() Cluster {
 	c.Groups = slices.DeleteFunc(host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.cfg.Tenant })
 	c.Unsettled = host.Unsettled(c.Groups)
 	for i, member := range n.members() {
-		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Seats(c.Groups, i), Unfit: host.Unfit(i)}
+		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Held(c.Groups, i), Unfit: host.Unfit(i)}
 		for _, g := range c.Groups {
 			if g.Leader == i {
 				m.Leads++

@@ -49,7 +49,7 @@ type Config struct {
 	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
 	// that machine needs a copy of the group's state. The default is 16 MiB.
 	RetainBytes int
-	// ReplaceAfter is how long a machine may be unreachable before its seats go to others, if there
+	// ReplaceAfter is how long a machine may be unreachable before its replicas go to others, if there
 	// are any to take them. The default is 10 minutes.
 	ReplaceAfter time.Duration
 	Log          *slog.Logger

@@ -144,7 +144,7 @@ func TestOneMachineStaysDownWhileTheOthersRestart(t *testing.T) {
 	c.stop(2)
 	c.ports.Store("c", addr) // The others are refused there.
 	eventually(t, "it is sidelined", func() bool {
-		return !slices.ContainsFunc(slices.Concat(c.settled(0), c.settled(1)), func(s replica.GroupStatus) bool { return s.Crew.Sidelined() != 2 })
+		return !slices.ContainsFunc(slices.Concat(c.settled(0), c.settled(1)), func(s replica.GroupStatus) bool { return s.Membership.Sidelined() != 2 })
 	})
 	c.fill(0, 50, 100)
 	c.stop(1)

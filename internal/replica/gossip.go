@@ -123,7 +123,8 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	}
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
-	if h.gossip.heard[from] = (hearsay{theirs, time.Now()}); !h.gossip.roster.knows(theirs.Roster) {
+	h.gossip.heard[from] = (hearsay{theirs, time.Now()})
+	if !h.gossip.roster.knows(theirs.Roster) {
 		h.gossip.news.Ring()
 	}
 }
@@ -182,7 +183,7 @@ func (h *Host) broadcast(packets [][]byte) {
 func (h *Host) relist(members []Member, groups []GroupStatus) {
 	addrs := make([]string, len(members))
 	for machine, m := range members {
-		if m.Needed(Seats(groups, machine)) || time.Since(h.heard(machine).at) < drainedPatience {
+		if m.Needed(Held(groups, machine)) || time.Since(h.heard(machine).at) < drainedPatience {
 			addrs[machine] = m.Mesh
 		}
 	}

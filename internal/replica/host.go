@@ -97,7 +97,8 @@ func (h *Host) open() (err error) {
 	}
 	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, vfs.Default)}
 	cfg.FS = h.disk
-	if h.dir, err = cfg.claim(false); err != nil {
+	h.dir, err = cfg.claim(false)
+	if err != nil {
 		return err
 	}
 	if err := h.dir.Verify(); err != nil {
@@ -133,7 +134,8 @@ func (h *Host) open() (err error) {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
 	if cfg.Listener == nil {
-		if cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self]); err != nil {
+		cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self])
+		if err != nil {
 			return fmt.Errorf("listening for the other machines: %w", err)
 		}
 	}
@@ -165,7 +167,8 @@ func (h *Host) worker(id GroupID) *worker {
 
 func (h *Host) stop(err error) {
 	h.once.Do(func() {
-		if h.err = err; err != nil {
+		h.err = err
+		if err != nil {
 			h.cfg.Log.Error("this machine is stopping", "error", err)
 		}
 		close(h.stopping)

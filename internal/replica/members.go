@@ -13,12 +13,12 @@ import (
 type Member struct {
 	// Mesh is where the other machines reach it. Peer is where its peers do, if it was added later.
 	Mesh, Peer string
-	// Drained says that it is to hold nothing. Its seats may still be on their way.
+	// Drained says that it is to hold nothing. Its replicas may still be on their way.
 	Drained bool
 }
 
 // Needed is true of a drained machine too, for as long as a group cannot do without it.
-func (m Member) Needed(seats int) bool { return !m.Drained || seats > 0 }
+func (m Member) Needed(replicas int) bool { return !m.Drained || replicas > 0 }
 
 // Members lists the machines by number.
 func (h *Host) Members() []Member { return h.members(h.roster()) }
@@ -32,21 +32,22 @@ func (h *Host) members(r roster) []Member {
 	}
 	all := make([]Member, count)
 	for machine := range all {
-		if all[machine] = Member(r[machine]); machine < len(h.cfg.Machines) {
+		all[machine] = Member(r[machine])
+		if machine < len(h.cfg.Machines) {
 			all[machine].Mesh = h.cfg.Machines[machine]
 		}
 	}
 	return all
 }
 
-// Seats counts the groups that a machine holds, or is copying.
-func Seats(groups []GroupStatus, machine int) (seats int) {
+// Held counts the groups that a machine holds, or is copying.
+func Held(groups []GroupStatus, machine int) (replicas int) {
 	for _, g := range groups {
-		if g.Crew.Has(machine) {
-			seats++
+		if g.Membership.Has(machine) {
+			replicas++
 		}
 	}
-	return seats
+	return replicas
 }
 
 func errAlone() error {
@@ -61,7 +62,7 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 	}
 	all, groups := h.Members(), h.Status()
 	for machine, m := range all {
-		if m.Mesh == mesh && m.Needed(Seats(groups, machine)) {
+		if m.Mesh == mesh && m.Needed(Held(groups, machine)) {
 			return machine, nil
 		}
 	}
@@ -79,7 +80,7 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 	return machine, h.spread(ctx, given)
 }
 
-// DrainMember has all of a machine's seats moved to others, for good. The machine may be dead.
+// DrainMember has all of a machine's replicas moved to others, for good. The machine may be dead.
 func (h *Host) DrainMember(ctx context.Context, machine int) error {
 	if !h.cfg.clustered() {
 		return errAlone()

@@ -88,7 +88,7 @@ func TestAMachineThatStaysAwayIsReplaced(t *testing.T) {
 	c.fill(0, 0, 20)
 	c.allSettled()
 	c.stop(0)
-	eventually(t, "its seats have moved", func() bool { return replica.Seats(c.hosts[1].Status(), 0) == 0 })
+	eventually(t, "its replicas have moved", func() bool { return replica.Held(c.hosts[1].Status(), 0) == 0 })
 	c.stop(1)
 	c.fill(2, 20, 40)
 
@@ -269,7 +269,7 @@ func TestTwentyFourMachines(t *testing.T) {
 	}
 	require.LessOrEqual(t, slices.Max(c.even(23)), 2)
 	for m := range c.hosts {
-		require.Equal(t, 3, replica.Seats(c.hosts[23].Status(), m))
+		require.Equal(t, 3, replica.Held(c.hosts[23].Status(), m))
 	}
 	c.check(23, 2)
 }

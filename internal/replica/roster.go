@@ -25,7 +25,7 @@ func (l listing) merge(other listing) listing {
 }
 
 // roster has the listings by machine. It only grows, and merges to the same in any order, so the
-// machines just pass theirs round. It says where seats should go. Who holds one is decided by each
+// machines just pass theirs round. It says where replicas should go. Who holds one is decided by each
 // group's own log, so a stale roster loses nothing. A roster is never changed in place.
 type roster map[int]listing
 

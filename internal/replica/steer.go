@@ -21,7 +21,8 @@ func (h *Host) steer() {
 	seen := &attendance{self: h.cfg.Self, replaceAfter: h.cfg.ReplaceAfter, since: map[int]presence{}}
 	for due := false; h.spreadRoster() == nil; {
 		members, groups := h.Members(), h.Status()
-		if h.relist(members, groups); due {
+		h.relist(members, groups)
+		if due {
 			h.weigh(members, groups, seen)
 		}
 		select {
@@ -57,8 +58,8 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 	}
 	for machine, m := range members {
 		standings[machine] = balance.Ready
-		if seats := Seats(groups, machine); m.Drained && seats > 0 {
-			return fmt.Sprintf("machine %d is draining, and still holds %d groups", machine, seats)
+		if replicas := Held(groups, machine); m.Drained && replicas > 0 {
+			return fmt.Sprintf("machine %d is draining, and still holds %d groups", machine, replicas)
 		} else if m.Drained {
 			standings[machine] = balance.Leaving
 		} else if !h.Linked(machine) {
@@ -71,7 +72,7 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Reason != "" }):
 		return "some groups are waiting"
 	case !h.cfg.clustered():
-	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Crew.Moving() }):
+	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Membership.Moving() }):
 		return "some groups are moving"
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
 		return "some replicas are behind"

@@ -8,8 +8,8 @@ import (
 
 const (
 	watchEvery = 200 * time.Millisecond
-	// A worker that has been in one turn for longestExcuse counts as hung, and loses its leads.
-	longestExcuse = 10 * time.Second
+	// A worker that has been in one turn for longestTurn counts as hung, and loses its leads.
+	longestTurn = 10 * time.Second
 )
 
 // watch looks after what a worker cannot: the disk, the other machines' processes, and itself.
@@ -24,7 +24,7 @@ func (h *Host) watch() {
 			return
 		}
 		h.measureDisk()
-		h.excuse()
+		h.keepAlive()
 		for _, w := range h.workers {
 			was := stuck[w]
 			stuck[w] = w.stuck()
@@ -41,12 +41,12 @@ func (h *Host) watch() {
 	}
 }
 
-// excuse speaks for the workers that are in a long turn. An election would not help their groups: a new
+// keepAlive speaks for the workers that are in a long turn. An election would not help their groups: a new
 // leader begins with a long turn of its own, to load its shard, and would be voted out in the same way.
-func (h *Host) excuse() {
+func (h *Host) keepAlive() {
 	for _, w := range h.workers {
-		if took := w.busyFor(); took >= watchEvery && took < longestExcuse && !w.stuck() {
-			h.broadcast(w.excuses())
+		if took := w.busyFor(); took >= watchEvery && took < longestTurn && !w.stuck() {
+			h.broadcast(w.keepalives())
 		}
 	}
 }
@@ -61,10 +61,10 @@ func (w *worker) busyFor() time.Duration {
 	return 0
 }
 
-func (w *worker) excuses() (packets [][]byte) {
+func (w *worker) keepalives() (packets [][]byte) {
 	w.leaders.Range(func(key, _ any) bool {
 		if id := key.(GroupID); w.worker(id) == w {
-			packets = append(packets, core.Excuse(id))
+			packets = append(packets, core.Keepalive(id))
 		}
 		return true
 	})

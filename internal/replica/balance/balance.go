@@ -1,4 +1,4 @@
-// Package balance decides which seats and leaders should move, from what any machine can see.
+// Package balance decides which replicas and leaders should move, from what any machine can see.
 //
 // It keeps nothing between rounds, and its wishes are only advice to each group's leader. So any
 // machine can run it, and two that do at once cost time at worst.
@@ -16,17 +16,17 @@ type Standing uint8
 
 // The standings.
 const (
-	// Absent is a machine that is down or only just back. It keeps its seats, and gains nothing.
+	// Absent is a machine that is down or only just back. It keeps its replicas, and gains nothing.
 	Absent Standing = iota
 	// Ready is one that takes its share.
 	Ready
-	// Leaving is one that is drained, or has been down for long. Its seats go to others.
+	// Leaving is one that is drained, or has been down for long. Its replicas go to others.
 	Leaving
-	// Unfit is one that takes its share of the seats, and no leads. It gives up those that it has by itself.
+	// Unfit is one that takes its share of the replicas, and no leads. It gives up those that it has by itself.
 	Unfit
 )
 
-// Present reports whether a machine takes seats.
+// Present reports whether a machine takes replicas.
 func (s Standing) Present() bool { return s == Ready || s == Unfit }
 
 const (
@@ -47,10 +47,10 @@ func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
 type machine struct {
 	Standing
 	Crowd
-	// seats counts moves under way as done.
-	seats, arrivals int
-	leads, load     int
-	shards          int // among its leads
+	// replicas counts moves under way as done.
+	replicas, arrivals int
+	leads, load        int
+	shards             int // among its leads
 }
 
 type planner struct {
@@ -70,7 +70,7 @@ func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wi
 		p.machines[i].Standing = standing
 	}
 	for _, g := range groups {
-		if max(slices.Max(g.Crew.Members()), g.Leader) >= len(standings) {
+		if max(slices.Max(g.Membership.Members()), g.Leader) >= len(standings) {
 			return nil // This machine's list is out of date.
 		}
 		p.count(g)
@@ -79,7 +79,7 @@ func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wi
 	for _, g := range slices.Clone(p.groups) {
 		p.evacuate(g)
 	}
-	for p.levelSeats() {
+	for p.levelReplicas() {
 	}
 	for from := range p.machines {
 		p.shedLead(from)
@@ -88,11 +88,11 @@ func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wi
 }
 
 func (p *planner) count(g core.Status) {
-	for _, seat := range g.Crew.Goal() {
-		p.machines[seat].seats++
+	for _, voter := range g.Membership.Goal() {
+		p.machines[voter].replicas++
 	}
-	if g.Crew.Moving() {
-		p.machines[g.Crew.In].arrivals++
+	if g.Membership.Moving() {
+		p.machines[g.Membership.In].arrivals++
 	}
 	if g.Leader == core.Nobody {
 		return
@@ -102,10 +102,10 @@ func (p *planner) count(g core.Status) {
 	if !pinned(g) {
 		p.machines[g.Leader].shards++
 	}
-	if !g.Crew.Moving() {
+	if !g.Membership.Moving() {
 		p.groups = append(p.groups, g)
-	} else if !g.Crew.Joint && !p.machines[g.Crew.In].Present() {
-		p.wish(g, core.CancelMove, g.Crew.Out, g.Crew.In)
+	} else if !g.Membership.Joint && !p.machines[g.Membership.In].Present() {
+		p.wish(g, core.CancelMove, g.Membership.Out, g.Membership.In)
 	}
 }
 
@@ -125,42 +125,42 @@ func (p *planner) countPeers(crowds []Crowd) {
 func (p *planner) hasRoom(m machine) bool { return !Crowd{m.Open + p.perShard, m.Most}.Full() }
 
 func (p *planner) wish(g core.Status, kind core.WishKind, from, to int) {
-	p.wishes = append(p.wishes, core.Wish{Group: g.ID, Epoch: g.Crew.Epoch, Kind: kind, From: from, To: to})
+	p.wishes = append(p.wishes, core.Wish{Group: g.ID, Epoch: g.Membership.Epoch, Kind: kind, From: from, To: to})
 	p.groups = slices.DeleteFunc(p.groups, func(other core.Status) bool { return other.ID == g.ID })
 }
 
-func (p *planner) moveSeat(g core.Status, from, to int) {
-	p.wish(g, core.MoveSeat, from, to)
-	p.machines[from].seats--
-	p.machines[to].seats++
+func (p *planner) moveReplica(g core.Status, from, to int) {
+	p.wish(g, core.MoveReplica, from, to)
+	p.machines[from].replicas--
+	p.machines[to].replicas++
 	p.machines[to].arrivals++
 }
 
-// emptiest returns the ready machine with the fewest seats outside a group, if it can copy now.
+// emptiest returns the ready machine with the fewest replicas outside a group, if it can copy now.
 func (p *planner) emptiest(g core.Status) (to int, ok bool) {
 	to = core.Nobody
 	for i, m := range p.machines {
-		if m.Present() && !g.Crew.Has(i) && (to == core.Nobody || m.seats < p.machines[to].seats) {
+		if m.Present() && !g.Membership.Has(i) && (to == core.Nobody || m.replicas < p.machines[to].replicas) {
 			to = i
 		}
 	}
 	return to, to != core.Nobody && p.machines[to].arrivals < maxArrivals
 }
 
-// evacuate moves a dead seat before a live one, which the group still needs for its majority.
+// evacuate moves a dead replica before a live one, which the group still needs for its majority.
 func (p *planner) evacuate(g core.Status) {
-	for _, from := range slices.Concat(g.Behind, g.Crew.Seats[:]) {
-		if g.Crew.Has(from) && p.machines[from].Standing == Leaving {
+	for _, from := range slices.Concat(g.Behind, g.Membership.Voters[:]) {
+		if g.Membership.Has(from) && p.machines[from].Standing == Leaving {
 			if to, ok := p.emptiest(g); ok {
-				p.moveSeat(g, from, to)
+				p.moveReplica(g, from, to)
 			}
 			return
 		}
 	}
 }
 
-// levelSeats makes the move that closes the widest gap, and reports whether there was one.
-func (p *planner) levelSeats() bool {
+// levelReplicas makes the move that closes the widest gap, and reports whether there was one.
+func (p *planner) levelReplicas() bool {
 	var best core.Status
 	var bestFrom, bestTo, bestScore int
 	for _, g := range p.groups {
@@ -168,11 +168,11 @@ func (p *planner) levelSeats() bool {
 		if !ok || len(g.Behind) > 0 {
 			continue
 		}
-		for _, from := range g.Crew.Seats {
-			gap := p.machines[from].seats - p.machines[to].seats
+		for _, from := range g.Membership.Voters {
+			gap := p.machines[from].replicas - p.machines[to].replicas
 			score := 2 * gap
 			if from != g.Leader {
-				score++ // A follower's seat moves without a break in service.
+				score++ // A follower's replica moves without a break in service.
 			} else if pinned(g) {
 				continue
 			}
@@ -182,7 +182,7 @@ func (p *planner) levelSeats() bool {
 		}
 	}
 	if bestScore > 0 {
-		p.moveSeat(best, bestFrom, bestTo)
+		p.moveReplica(best, bestFrom, bestTo)
 	}
 	return bestScore > 0
 }
@@ -199,7 +199,7 @@ func (p *planner) shedLead(from int) {
 		if g.Leader != from || pinned(g) {
 			continue
 		}
-		for _, to := range g.Crew.Seats {
+		for _, to := range g.Membership.Voters {
 			if p.machines[to].Standing != Ready || slices.Contains(g.Behind, to) || !p.hasRoom(p.machines[to]) {
 				continue
 			}

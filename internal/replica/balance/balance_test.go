@@ -39,8 +39,8 @@ func newCluster(t *testing.T, machines, groups int) *cluster {
 	c := &cluster{t: t, standings: slices.Repeat([]balance.Standing{balance.Ready}, machines)}
 	for g := range groups {
 		id := core.GroupID{Index: group.Index(g)}
-		crew := core.FirstCrew(id, machines)
-		c.groups = append(c.groups, core.Status{ID: id, Crew: crew, Leader: crew.Seats[0]})
+		membership := core.FirstMembership(id, machines)
+		c.groups = append(c.groups, core.Status{ID: id, Membership: membership, Leader: membership.Voters[0]})
 	}
 	return c
 }
@@ -56,9 +56,9 @@ func (c *cluster) settle() {
 		for _, w := range wishes {
 			g := &c.groups[w.Group.Index]
 			require.Equal(c.t, balance.Ready, c.standings[w.To])
-			require.Equal(c.t, w.Kind == core.MoveLead, g.Crew.Has(w.To))
-			if w.Kind == core.MoveSeat {
-				g.Crew.Seats[slices.Index(g.Crew.Seats[:], w.From)] = w.To
+			require.Equal(c.t, w.Kind == core.MoveLead, g.Membership.Has(w.To))
+			if w.Kind == core.MoveReplica {
+				g.Membership.Voters[slices.Index(g.Membership.Voters[:], w.From)] = w.To
 			}
 			if g.Leader == w.From {
 				g.Leader = w.To
@@ -92,9 +92,9 @@ func oneIf(yes bool) int {
 	return 0
 }
 
-func seats(g core.Status, machine int) int { return oneIf(g.Crew.Has(machine)) }
-func leads(g core.Status, machine int) int { return oneIf(g.Leader == machine) }
-func load(g core.Status, machine int) int  { return leads(g, machine) * g.Load }
+func replicas(g core.Status, machine int) int { return oneIf(g.Membership.Has(machine)) }
+func leads(g core.Status, machine int) int    { return oneIf(g.Leader == machine) }
+func load(g core.Status, machine int) int     { return leads(g, machine) * g.Load }
 
 func TestANewClusterIsLeftAlone(t *testing.T) {
 	for _, machines := range []int{3, 4, 6, 12, 24} {
@@ -108,9 +108,9 @@ func TestGrowingTo24AndBackMovesLittleAndStaysEven(t *testing.T) {
 	c := newCluster(t, 3, groups)
 	check := func(machines int) {
 		c.settle()
-		require.LessOrEqual(t, c.spread(seats), 1, "%d machines", machines)
+		require.LessOrEqual(t, c.spread(replicas), 1, "%d machines", machines)
 		require.LessOrEqual(t, c.spread(leads), 2, "%d machines", machines)
-		require.LessOrEqual(t, c.granted[core.MoveSeat], 3*groups/machines+3, "%d machines", machines)
+		require.LessOrEqual(t, c.granted[core.MoveReplica], 3*groups/machines+3, "%d machines", machines)
 	}
 	for len(c.standings) < 24 {
 		c.standings = append(c.standings, balance.Ready)
@@ -129,7 +129,7 @@ func TestAMachineThatReturnsGetsItsLeadsBack(t *testing.T) {
 	}
 	c.standings[0] = balance.Absent
 	c.settle()
-	require.Zero(t, c.granted[core.MoveSeat])
+	require.Zero(t, c.granted[core.MoveReplica])
 	c.standings[0] = balance.Ready
 	c.settle()
 	require.Equal(t, 1, c.spread(leads))
@@ -216,6 +216,6 @@ func TestNoiseInTheLoadMovesNothing(t *testing.T) {
 func TestAMoveToADeadMachineIsCalledOff(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.standings = append(c.standings, balance.Absent)
-	c.groups[0].Crew.In, c.groups[0].Crew.Out = 3, 2
+	c.groups[0].Membership.In, c.groups[0].Membership.Out = 3, 2
 	require.Equal(t, []core.Wish{{Kind: core.CancelMove, From: 2, To: 3}}, balance.Plan(c.standings, c.groups))
 }

@@ -5,76 +5,77 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A machine acts on the newest committed Crew that it has heard of, whether from its log or from the
+// A machine acts on the newest committed membership that it has heard of, whether from its log or from the
 // stamp on another's packet. So whoever holds a change knows that the one before it is committed, a
 // machine with an old disk is corrected by the first answer that it gets, and one that has lost its
-// seat is not listened to.
+// replica is not listened to.
 
-func (s *seat) member() bool { return s.crew.Has(s.core.Self) }
+func (s *raftGroup) member() bool { return s.membership.Has(s.core.Self) }
 
-// note takes a Crew that is known to be committed. The seat acts on it at the next adopt.
-func (s *seat) note(crew Crew, err error) error {
-	if err == nil && crew.Epoch > s.newest.Epoch {
-		s.newest = crew
+// note takes a membership that is known to be committed. The replica acts on it at the next adopt.
+func (s *raftGroup) note(membership Membership, err error) error {
+	if err == nil && membership.Epoch > s.newest.Epoch {
+		s.newest = membership
 	}
 	return err
 }
 
-func crewIn(e *raftpb.Entry) (Crew, error) {
+func membershipIn(e *raftpb.Entry) (Membership, error) {
 	step := new(raftpb.ConfChangeV2)
 	if err := proto.Unmarshal(e.Data, step); err != nil {
-		return Crew{}, err
+		return Membership{}, err
 	}
-	return decodeCrew(step.Context)
+	return decodeMembership(step.Context)
 }
 
-// restore takes the Crew from a stored Change, before the seat does anything.
-func (s *seat) restore(encoded []byte) (err error) {
+// restore takes the membership from a stored Change, before the replica does anything.
+func (s *raftGroup) restore(encoded []byte) (err error) {
 	if encoded != nil {
-		err = s.note(decodeCrew(encoded))
+		err = s.note(decodeMembership(encoded))
 	}
-	s.crew, s.storedEpoch = s.newest, s.newest.Epoch
+	s.membership, s.storedEpoch = s.newest, s.newest.Epoch
 	return err
 }
 
-// adopt acts on the newest Crew. Raft must have nothing ready.
-func (s *seat) adopt() {
-	old, wasMember := s.crew, s.member()
+// adopt acts on the newest membership. Raft must have nothing ready.
+func (s *raftGroup) adopt() {
+	old, wasMember := s.membership, s.member()
 	if s.newest.Epoch == old.Epoch {
 		return
 	}
-	s.crew, s.proposed = s.newest, s.proposedCrew()
-	s.waived = s.waived && s.crew.Sidelined() != Nobody
-	s.storeCrew()
-	switch step := old.stepTo(s.crew); {
+	s.membership, s.proposed = s.newest, s.proposedMembership()
+	s.waived = s.waived && s.membership.Sidelined() != Nobody
+	s.storeMembership()
+	switch step := old.stepTo(s.membership); {
 	case !s.member():
 		if wasMember {
-			s.core.Log.Info("gave up a seat", "group", s.id)
+			s.core.Log.Info("gave up a replica", "group", s.id)
 			s.vacate()
 		}
 	case !wasMember || s.polling != nil:
 		s.poll()
-	case s.node == nil: // It has met the restart rule, and joins with this Crew.
+	case s.node == nil: // It has met the restart rule, and joins with this membership.
 	case step == nil:
 		s.leave()
 		s.whenFlushed(s.still(func() { s.join(false) }))
 	default:
 		s.node.ApplyConfChange(step)
-		if s.stir(); s.reign != nil {
+		s.stir()
+		if s.leadership != nil {
 			s.announce()
 		}
 	}
 }
 
-// storeCrew logs a new Crew, so that every later vote and acknowledgement waits for it.
-func (s *seat) storeCrew() {
-	if s.storedEpoch != s.crew.Epoch && !s.replacing {
+// storeMembership logs a new membership, so that every later vote and acknowledgement waits for it.
+func (s *raftGroup) storeMembership() {
+	if s.storedEpoch != s.membership.Epoch && !s.replacing {
 		s.append(s.log.lastIndex(), nil, s.applied)
 	}
 }
 
-// erase frees the state of a group that has moved away. The term and the Crew stay.
-func (s *seat) erase() {
+// erase frees the state of a group that has moved away. The term and the membership stay.
+func (s *raftGroup) erase() {
 	if s.erasing || s.replacing || s.log.lastIndex() == 0 {
 		return
 	}

@@ -64,14 +64,15 @@ func (r *replica) renumber(call *Call) {
 func (c *Core) Cancel(call *Call) { delete(c.group(call.Group).calls, call.id) }
 
 func (r *replica) dispatch(call *Call) {
-	if call.waited = 0; r.leader == Nobody {
+	call.waited = 0
+	if r.leader == Nobody {
 		return
 	}
 	if call.term != r.leaderTerm {
 		r.renumber(call)
 	}
 	if id := call.id; r.leader == r.core.Self {
-		r.reign.serve(call.Request, func(answer any) { r.answered(id, answer) })
+		r.leadership.serve(call.Request, func(answer any) { r.answered(id, answer) })
 	} else {
 		r.send(r.leader, callPacket, &exchange{Life: r.core.life, Term: call.term, ID: id, Body: codec.Pack(call.Request)})
 	}
@@ -81,7 +82,8 @@ func (r *replica) dispatch(call *Call) {
 func (r *replica) repeatCalls(patience int) {
 	var late []*Call
 	for _, call := range r.calls {
-		if call.waited++; call.waited > patience {
+		call.waited++
+		if call.waited > patience {
 			late = append(late, call)
 		}
 	}
@@ -98,7 +100,7 @@ func (r *replica) answered(id uint64, answer any) {
 	}
 }
 
-func (g *reign) serve(request any, respond func(answer any)) {
+func (g *leadership) serve(request any, respond func(answer any)) {
 	if len(g.inbox) >= maxInbox {
 		respond(errBusy())
 		return
@@ -109,7 +111,7 @@ func (g *reign) serve(request any, respond func(answer any)) {
 	}})
 }
 
-func (g *reign) serveRemote(machine int, e *exchange, request any) {
+func (g *leadership) serveRemote(machine int, e *exchange, request any) {
 	c := g.callers[e.Life]
 	if c == nil {
 		if g.callers == nil {

@@ -11,7 +11,7 @@ import (
 	"harborlane.example/spliced/internal/replica/core"
 )
 
-// upheaval is a storm in which seats and leaders move at random, with no regard for what is wise.
+// upheaval is a storm in which replicas and leaders move at random, with no regard for what is wise.
 type upheaval struct {
 	storm
 	raging        bool
@@ -25,10 +25,10 @@ func (u *upheaval) wish() {
 		return
 	}
 	s := m.life.core.Status()[u.rand.IntN(len(u.groups))]
-	w := core.Wish{Group: s.ID, Epoch: s.Crew.Epoch, From: s.Crew.Seats[u.rand.IntN(3)], To: u.anyMachine().number}
-	w.Kind = []core.WishKind{core.MoveSeat, core.MoveSeat, core.MoveSeat, core.MoveSeat, core.MoveLead, core.CancelMove}[u.rand.IntN(6)]
+	w := core.Wish{Group: s.ID, Epoch: s.Membership.Epoch, From: s.Membership.Voters[u.rand.IntN(3)], To: u.anyMachine().number}
+	w.Kind = []core.WishKind{core.MoveReplica, core.MoveReplica, core.MoveReplica, core.MoveReplica, core.MoveLead, core.CancelMove}[u.rand.IntN(6)]
 	if len(s.Behind) > 0 && u.rand.IntN(2) == 0 {
-		w.From = s.Behind[0] // It may come back later, thinking that it has a seat.
+		w.From = s.Behind[0] // It may come back later, thinking that it has a replica.
 	}
 	m.life.Resume(core.Do(func(c *core.Core) { c.Steer(w) }))
 }
@@ -46,9 +46,9 @@ func (u *upheaval) forget(m *machine) {
 	}
 }
 
-// ambush strikes a Crew in the few milliseconds that each step of a move takes.
-func (u *upheaval) ambush(crew core.Crew) {
-	members := slices.Clone(crew.Members())
+// ambush strikes a membership in the few milliseconds that each step of a move takes.
+func (u *upheaval) ambush(membership core.Membership) {
+	members := slices.Clone(membership.Members())
 	u.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	m, other, lasts := u.machines[members[0]], u.machines[members[1]], u.upTo(4*time.Second)
 	u.after(u.upTo([]time.Duration{0, 10 * time.Millisecond, 200 * time.Millisecond}[u.rand.IntN(3)]), func() {
@@ -76,18 +76,18 @@ func (u *upheaval) ambush(crew core.Crew) {
 	})
 }
 
-// haunt rolls a machine back, and leaves it with the Crew that it had then.
+// haunt rolls a machine back, and leaves it with the membership that it had then.
 func (u *upheaval) haunt(m *machine) {
 	if m.life == nil {
 		return
 	}
-	crew := m.life.core.Status()[u.rand.IntN(len(u.groups))].Crew
-	old, ghost, lasts := m.copyDisk(), crew.Seats[u.rand.IntN(3)], 2*time.Second+u.upTo(5*time.Second)
+	membership := m.life.core.Status()[u.rand.IntN(len(u.groups))].Membership
+	old, ghost, lasts := m.copyDisk(), membership.Voters[u.rand.IntN(3)], 2*time.Second+u.upTo(5*time.Second)
 	u.split([]int{ghost}, lasts)
 	u.after(lasts, func() {
 		if u.raging {
 			u.spoil(m, old, "rollbacks")
-			u.split(append(crew.Members()[:u.rand.IntN(4)], m.number, ghost), 4*time.Second)
+			u.split(append(membership.Members()[:u.rand.IntN(4)], m.number, ghost), 4*time.Second)
 		}
 	})
 }
@@ -109,13 +109,13 @@ func changeableWeather(t *testing.T, seed uint64) *world {
 	return upheave(newWorld(t, seed, 3+int(seed%4/3), 2), (*upheaval).strike, (*upheaval).ambush, true)
 }
 
-func upheave(w *world, strike func(*upheaval), ambush func(*upheaval, core.Crew), grows bool) *world {
+func upheave(w *world, strike func(*upheaval), ambush func(*upheaval, core.Membership), grows bool) *world {
 	const length = 30 * time.Second
 	t := w.t
 	w.retain = []int{0, 8 << 10, 1 << 20}[w.rand.IntN(3)]
 	require.True(t, w.run(10*time.Second, w.whole))
 	u := &upheaval{storm: storm{world: w}, raging: true, backups: map[*machine][]*vfs.MemFS{}}
-	w.onCrew = func(crew core.Crew) { ambush(u, crew) }
+	w.onMembership = func(membership core.Membership) { ambush(u, membership) }
 	if grows {
 		for range 1 + w.rand.IntN(3) {
 			w.after(w.upTo(5*time.Second), func() { w.add() })
@@ -143,7 +143,7 @@ func (w *world) tidy() bool {
 			continue
 		}
 		for _, s := range m.life.core.Status() {
-			if s.Crew != w.groups[s.ID.Index].crew || s.Crew.Moving() || s.Reason != "" || len(s.Behind) > 0 || s.Role == core.Elsewhere && s.Last > 0 {
+			if s.Membership != w.groups[s.ID.Index].membership || s.Membership.Moving() || s.Reason != "" || len(s.Behind) > 0 || s.Role == core.Elsewhere && s.Last > 0 {
 				return false
 			}
 		}
@@ -151,12 +151,12 @@ func (w *world) tidy() bool {
 	return true
 }
 
-func TestNothingReleasedIsLostWhileSeatsMove(t *testing.T) { sweep(t, changeableWeather) }
+func TestNothingReleasedIsLostWhileReplicasMove(t *testing.T) { sweep(t, changeableWeather) }
 
 func TestSeedWithMovesReplaysExactly(t *testing.T) {
 	t.Parallel()
 	first, second := changeableWeather(t, 1), changeableWeather(t, 1)
 	require.Equal(t, first.digest, second.digest)
 	require.Equal(t, first.seen, second.seen)
-	require.Positive(t, first.seen["moved a seat"])
+	require.Positive(t, first.seen["moved a replica"])
 }

@@ -106,9 +106,9 @@ type Core struct {
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
 	nextTick time.Time
-	changed  []*replica // since the last checkpoint
-	stirred  []*seat    // Raft may have work for these
-	opening  []*reign   // their gates have effects to let out
+	changed  []*replica    // since the last checkpoint
+	stirred  []*raftGroup  // Raft may have work for these
+	opening  []*leadership // their gates have effects to let out
 	runnable runQueue
 	stalled  []*replica // would be runnable, but for maxUnflushed
 	cost     cost
@@ -161,9 +161,9 @@ func (c *Core) Add(id GroupID, start group.Start) {
 		r.lead()
 		return
 	}
-	r.seat.retiring, r.seat.written = false, 0
-	if r.seat.member() {
-		r.seat.poll()
+	r.raft.retiring, r.raft.written = false, 0
+	if r.raft.member() {
+		r.raft.poll()
 	}
 }
 
@@ -174,8 +174,8 @@ func (c *Core) Remove(id GroupID) {
 		return
 	}
 	r.start = nil
-	if r.seat != nil {
-		r.seat.vacate()
+	if r.raft != nil {
+		r.raft.vacate()
 	}
 	r.depose()
 	r.follow(Nobody, 0)

@@ -47,7 +47,7 @@ func TestSlowDisksCauseNoElection(t *testing.T) {
 	}
 	w.load(20*time.Second, 100)
 	w.run(21*time.Second, nil)
-	require.Equal(t, 3, w.seen["reigns"])
+	require.Equal(t, 3, w.seen["leaderships"])
 	require.Greater(t, w.seen["answers"], 1000)
 }
 
@@ -71,11 +71,11 @@ func TestReturnDeposesNoLeader(t *testing.T) {
 		m.crash()
 		w.run(8*time.Second, nil)
 		m.disk = map[string]*vfs.MemFS{"intact": m.disk, "old": old, "empty": vfs.NewCrashableMem()}[disk]
-		reigns := w.seen["reigns"]
+		leaderships := w.seen["leaderships"]
 		m.start()
 		require.True(t, w.run(3*time.Second, w.whole), "a machine with an %s disk catches up under load", disk)
 		w.run(10*time.Second, nil)
-		require.Equal(t, reigns, w.seen["reigns"], disk)
+		require.Equal(t, leaderships, w.seen["leaderships"], disk)
 		require.True(t, w.level(), disk)
 	}
 }

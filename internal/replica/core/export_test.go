@@ -9,25 +9,25 @@ import (
 )
 
 func PackRaft(id GroupID, m *raftpb.Message) []byte {
-	return new(raftMessage).appendPacket(nil, id, FirstCrew(id, 3), m)
+	return new(raftMessage).appendPacket(nil, id, FirstMembership(id, 3), m)
 }
 
 // UnpackRaft returns nil for any other kind of packet.
 func UnpackRaft(packet []byte) *raftpb.Message {
-	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+crewBytes {
+	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+membershipBytes {
 		return nil
 	}
-	m, _ := unpackRaft(packet[packetHead : len(packet)-crewBytes])
+	m, _ := unpackRaft(packet[packetHead : len(packet)-membershipBytes])
 	return m
 }
 
-// ChangesCrew reports whether a packet has a well-formed stamp of a later Crew than the first.
-func ChangesCrew(packet []byte) bool {
-	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+crewBytes {
+// ChangesMembership reports whether a packet has a well-formed stamp of a later membership than the first.
+func ChangesMembership(packet []byte) bool {
+	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+membershipBytes {
 		return false
 	}
-	crew, err := decodeCrew(packet[len(packet)-crewBytes:])
-	return err == nil && crew.Epoch > 0
+	membership, err := decodeMembership(packet[len(packet)-membershipBytes:])
+	return err == nil && membership.Epoch > 0
 }
 
 func IsCall(packet []byte) bool { return packetKind(packet[0]) == callPacket }
@@ -35,7 +35,7 @@ func IsCall(packet []byte) bool { return packetKind(packet[0]) == callPacket }
 // SamplePackets returns a packet of each kind for the first group. The Raft one is cut short.
 func SamplePackets(body []byte) [][]byte {
 	var id GroupID
-	stamp := FirstCrew(id, 3).appendTo
+	stamp := FirstMembership(id, 3).appendTo
 	return [][]byte{
 		stamp(append(appendHead(nil, raftPacket, id), 0x08)),
 		slices.Concat(appendHead(nil, messagePacket, id), []byte{0, 0}, body),
@@ -51,7 +51,7 @@ func SamplePackets(body []byte) [][]byte {
 	}
 }
 
-// ForcedVoteRequest is what an heir sends, which no lease holds up. Its stamp is the first Crew.
+// ForcedVoteRequest is what an heir sends, which no lease holds up. Its stamp is the first membership.
 func ForcedVoteRequest(s Status, from, to int) []byte {
 	return PackRaft(s.ID, &raftpb.Message{
 		Type: raftpb.MsgVote.Enum(), From: new(raftID(from)), To: new(raftID(to)), Term: new(s.Term + 1),
@@ -65,7 +65,7 @@ func BeforeTheSideline(packet []byte) []byte {
 	if kind != pollPacket && kind != reportPacket {
 		return packet
 	}
-	end := len(packet) - crewBytes
+	end := len(packet) - membershipBytes
 	fields := *codec.Stored[map[string]any](packet[packetHead:end])
 	for _, name := range []string{"KnowsSideline", "DoubtsSideline", "Heard", "Condition"} {
 		delete(fields, name)

@@ -40,13 +40,13 @@ func (s *storm) spoil(m *machine, disk *vfs.MemFS, kind string) {
 		s.seen[kind]++
 		s.epochs = nil
 		for _, tr := range s.groups {
-			s.epochs = append(s.epochs, tr.crew.Epoch)
+			s.epochs = append(s.epochs, tr.membership.Epoch)
 		}
 	}
 }
 
 func (s *storm) uncorrected(status core.Status) bool {
-	return outsideRaft(status) || status.Crew.Epoch < s.epochs[status.ID.Index]
+	return outsideRaft(status) || status.Membership.Epoch < s.epochs[status.ID.Index]
 }
 
 func outsideRaft(s core.Status) bool { return s.Role == core.Waiting || s.Role == core.Copying }

@@ -52,7 +52,8 @@ func (c *Core) SetUnfit(unfit bool) { c.fitness.unfit = unfit }
 func (c *Core) SetDiskWait(wait time.Duration) { c.fitness.diskWait = wait }
 
 func (f *fitness) tick() {
-	if f.ticks++; f.ticks%diskMemoryTicks == 0 {
+	f.ticks++
+	if f.ticks%diskMemoryTicks == 0 {
 		f.longestWaits = [2]time.Duration{f.longestWaits[1]}
 	}
 	f.longestWaits[1] = max(f.longestWaits[1], f.diskWait)
@@ -111,18 +112,18 @@ func (c condition) compare(other condition) int {
 }
 
 // confess reports to the other members without being asked, if this machine is ailing or sidelined.
-func (s *seat) confess() {
+func (s *raftGroup) confess() {
 	if s.ticks%noticeTicks != 0 || !s.member() || s.core.fitness.condition() == (condition{}) && !s.sidelines(s.core.Self) {
 		return
 	}
-	for _, machine := range s.crew.Members() {
+	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self {
 			s.tell(machine, reportPacket, s.report(0))
 		}
 	}
 }
 
-func (s *seat) conditionOf(machine int) condition {
+func (s *raftGroup) conditionOf(machine int) condition {
 	if r := s.lastReport(machine, conditionTicks); r != nil {
 		return r.Condition
 	}
@@ -130,6 +131,6 @@ func (s *seat) conditionOf(machine int) condition {
 }
 
 // relieves reports whether a member should take this leader's place because it is better off.
-func (s *seat) relieves(machine int) bool {
+func (s *raftGroup) relieves(machine int) bool {
 	return s.canInherit(machine) && s.core.fitness.yieldsTo(s.conditionOf(machine))
 }

@@ -45,7 +45,7 @@ func TestNothingMovesWhenAllAreUnfit(t *testing.T) {
 		}
 		w.run(10*time.Second, nil)
 	}
-	require.Equal(t, 3, w.seen["reigns"])
+	require.Equal(t, 3, w.seen["leaderships"])
 }
 
 func TestBriefUnfitnessMovesNothing(t *testing.T) {
@@ -54,7 +54,7 @@ func TestBriefUnfitnessMovesNothing(t *testing.T) {
 		w.machines[0].setUnfit(i%2 == 0)
 		w.run(time.Second, nil)
 	}
-	require.Equal(t, 3, w.seen["reigns"])
+	require.Equal(t, 3, w.seen["leaderships"])
 }
 
 func TestAnUnfitMachineIsElectedOnlyIfNoFitOneCanBe(t *testing.T) {
@@ -67,7 +67,7 @@ func TestAnUnfitMachineIsElectedOnlyIfNoFitOneCanBe(t *testing.T) {
 		if seed%4 != 0 {
 			require.Equal(t, 1, w.machines[2].leads(), "seed %d", seed)
 		}
-		require.Equal(t, 2, w.seen["reigns"], "seed %d", seed)
+		require.Equal(t, 2, w.seen["leaderships"], "seed %d", seed)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestSlowDisksMoveNoLead(t *testing.T) {
 			w.load(30*time.Second, 10)
 			w.run(30*time.Second, nil)
 			require.Zero(t, w.seen["handing over"], "%v, seed %d", flushes, seed)
-			require.Equal(t, 3, w.seen["reigns"], "%v, seed %d", flushes, seed)
+			require.Equal(t, 3, w.seen["leaderships"], "%v, seed %d", flushes, seed)
 		}
 	}
 }

@@ -17,8 +17,8 @@ func FuzzPacketBody(f *testing.F) {
 		f.Add(packet)
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		if _, ok := core.PacketGroup(packet); ok && (core.UnpackRaft(packet) != nil || core.ChangesCrew(packet)) {
-			t.Skip("A well-formed message of Raft or Crew is believed, since machines do not lie")
+		if _, ok := core.PacketGroup(packet); ok && (core.UnpackRaft(packet) != nil || core.ChangesMembership(packet)) {
+			t.Skip("A well-formed message of Raft or Membership is believed, since machines do not lie")
 		}
 		w := running(t, 1, 1)
 		for _, m := range w.machines[:2] {

@@ -3,7 +3,7 @@ package core
 // gate is the one place where anything that an App sends, answers or defers is let out.
 //
 // A Step's effects are held with the index of the last entry proposed so far, its own included.
-// They leave in order once that entry is committed. The gate belongs to one reign and is dropped
+// They leave in order once that entry is committed. The gate belongs to one leadership and is dropped
 // with it, so an index here can only be reached by the very entry that this leader proposed.
 type gate struct {
 	held []heldStep

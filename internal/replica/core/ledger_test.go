@@ -23,22 +23,22 @@ func init() { codec.Register(60000, &head{}, &write{}, &read{}) }
 // truth is all that a group has ever let through its gate, on any machine.
 type truth struct {
 	*world
-	id      core.GroupID
-	history map[uint64]uint64
-	longest uint64
-	leaders map[uint64]int       // by term
-	crews   map[uint32]core.Crew // by epoch
-	crew    core.Crew            // the newest
+	id          core.GroupID
+	history     map[uint64]uint64
+	longest     uint64
+	leaders     map[uint64]int             // by term
+	memberships map[uint32]core.Membership // by epoch
+	membership  core.Membership            // the newest
 }
 
-func (tr *truth) sawCrew(crew core.Crew) {
-	known, ok := tr.crews[crew.Epoch]
-	if ok && known != crew {
-		tr.t.Fatalf("group %v has two crews for one epoch: %+v and %+v", tr.id, known, crew)
+func (tr *truth) sawMembership(membership core.Membership) {
+	known, ok := tr.memberships[membership.Epoch]
+	if ok && known != membership {
+		tr.t.Fatalf("group %v has two memberships for one epoch: %+v and %+v", tr.id, known, membership)
 	}
-	if !ok && crew.Epoch >= tr.crew.Epoch {
-		if tr.crews[crew.Epoch], tr.crew = crew, crew; tr.onCrew != nil {
-			tr.onCrew(crew)
+	if !ok && membership.Epoch >= tr.membership.Epoch {
+		if tr.memberships[membership.Epoch], tr.membership = membership, membership; tr.onMembership != nil {
+			tr.onMembership(membership)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (tr *truth) start(env group.Env) group.App {
 	if h := l.head(); contents != h.Contents {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
-	tr.seen["reigns"]++
+	tr.seen["leaderships"]++
 	return l
 }
 

@@ -20,26 +20,26 @@ func (p position) compare(q position) int {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
-// entry is one Step's writes, or else a change of Crew, as it is stored and copied.
+// entry is one Step's writes, or else a change of membership, as it is stored and copied.
 type entry struct {
-	_    struct{} `cbor:",toarray"`
-	Term uint64
-	Data []byte
-	Crew []byte
+	_          struct{} `cbor:",toarray"`
+	Term       uint64
+	Data       []byte
+	Membership []byte
 }
 
-func changesCrew(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 }
+func changesMembership(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 }
 
 func (e *entry) walk(w *codec.Walker) {
 	codec.Number(w, &e.Term)
-	codec.Bytes(w, &e.Crew)
+	codec.Bytes(w, &e.Membership)
 	codec.Bytes(w, &e.Data)
 }
 
 func appendPlain(out []entry, entries []*raftpb.Entry) []entry {
 	for _, e := range entries {
-		if changesCrew(e) {
-			out = append(out, entry{Term: e.GetTerm(), Crew: e.Data})
+		if changesMembership(e) {
+			out = append(out, entry{Term: e.GetTerm(), Membership: e.Data})
 		} else {
 			out = append(out, entry{Term: e.GetTerm(), Data: e.Data})
 		}
@@ -56,8 +56,8 @@ func numbered(after uint64, entries []entry) []*raftpb.Entry {
 			term, index uint64
 		}{term: e.Term, index: after + 1 + uint64(i)}
 		n.Term, n.Index, n.Data = &n.term, &n.index, e.Data
-		if e.Crew != nil {
-			n.Type, n.Data = raftpb.EntryConfChangeV2.Enum(), e.Crew
+		if e.Membership != nil {
+			n.Type, n.Data = raftpb.EntryConfChangeV2.Enum(), e.Membership
 		}
 		out[i] = &n.Entry
 	}
@@ -121,7 +121,8 @@ func (l *memoryLog) trim(index uint64, keep int) {
 func leading(entries []*raftpb.Entry, size uint64) int {
 	total := uint64(0)
 	for i, e := range entries {
-		if total += uint64(len(e.Data)) + 16; total > size && i > 0 {
+		total += uint64(len(e.Data)) + 16
+		if total > size && i > 0 {
 			return i
 		}
 	}

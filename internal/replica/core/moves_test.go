@@ -15,15 +15,15 @@ import (
 
 // steer makes a wish for the first group through the machine that is to gain by it.
 func (w *world) steer(kind core.WishKind, from, to int) {
-	wish := core.Wish{Group: w.groups[0].id, Epoch: w.groups[0].crew.Epoch, Kind: kind, From: from, To: to}
+	wish := core.Wish{Group: w.groups[0].id, Epoch: w.groups[0].membership.Epoch, Kind: kind, From: from, To: to}
 	w.machines[to].life.Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
 }
 
 func (w *world) move(from, to int) {
 	w.t.Helper()
 	w.run(time.Second, nil)
-	w.steer(core.MoveSeat, from, to)
-	require.True(w.t, w.run(10*time.Second, func() bool { return !w.groups[0].crew.Has(from) }), "the seat moves")
+	w.steer(core.MoveReplica, from, to)
+	require.True(w.t, w.run(10*time.Second, func() bool { return !w.groups[0].membership.Has(from) }), "the replica moves")
 	w.run(time.Second, nil)
 }
 
@@ -40,14 +40,14 @@ func (m *machine) restartOn(disk *vfs.MemFS) {
 	m.start()
 }
 
-func TestAFollowersSeatMovesWithoutABreak(t *testing.T) {
+func TestAFollowersReplicaMovesWithoutABreak(t *testing.T) {
 	w := running(t, 1, 1)
 	w.add()
 	w.load(6*time.Second, 1500)
 	w.move(2, 3)
 	require.True(t, w.run(10*time.Second, w.tidy))
-	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].crew.Seats)
-	require.Equal(t, 1, w.seen["reigns"])
+	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].membership.Voters)
+	require.Equal(t, 1, w.seen["leaderships"])
 
 	w.machines[2].restartOn(w.machines[2].copyDisk())
 	require.Equal(t, core.Elsewhere, w.machines[2].status().Role)
@@ -64,14 +64,14 @@ func TestAnyOneMachineCanDieAtAnyStepOfAMove(t *testing.T) {
 						w.add()
 						w.load(3*time.Second, 100)
 						w.run(time.Second, nil)
-						w.steer(core.MoveSeat, out, 3)
-						require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].crew.Epoch > step }))
+						w.steer(core.MoveReplica, out, 3)
+						require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].membership.Epoch > step }))
 						w.run(delay, nil)
 						w.machines[victim].crash()
 						w.put((victim + 1) % 4)
 						w.run(5*time.Second, nil)
 						w.put((victim + 2) % 4)
-						require.True(t, victim == 3 || !w.groups[0].crew.Has(out), "the move ends")
+						require.True(t, victim == 3 || !w.groups[0].membership.Has(out), "the move ends")
 					})
 				}
 			}
@@ -88,13 +88,13 @@ func TestASplitAtAnyStepOfAMoveLeavesOneHistory(t *testing.T) {
 					w := running(t, 1, 1)
 					w.add()
 					w.run(time.Second, nil)
-					reached := func(epoch uint32) func() bool { return func() bool { return w.groups[0].crew.Epoch >= epoch } }
-					w.steer(core.MoveSeat, 2, 3)
+					reached := func(epoch uint32) func() bool { return func() bool { return w.groups[0].membership.Epoch >= epoch } }
+					w.steer(core.MoveReplica, 2, 3)
 					require.True(t, w.run(time.Second, reached(step)))
 					w.run(10*time.Millisecond, nil)
 					w.isolate(laggard)
 					w.intercept = func(from, to int, _ []byte) bool { // The news of the commit does not get out.
-						return from == 0 && to != partner && w.machines[0].status().Crew.Epoch > step
+						return from == 0 && to != partner && w.machines[0].status().Membership.Epoch > step
 					}
 					require.True(t, w.run(time.Second, reached(step+1)))
 					w.intercept = nil
@@ -115,20 +115,20 @@ func TestOnlyOneChangeIsUnderWay(t *testing.T) {
 	w.add()
 	w.add()
 	for to := 3; to <= 4; to++ {
-		w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveSeat, From: to - 2, To: to})
+		w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveReplica, From: to - 2, To: to})
 	}
-	require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].crew.Epoch == 3 }))
-	require.Equal(t, [3]int{0, 3, 2}, w.groups[0].crew.Seats)
-	require.Equal(t, 1, w.seen["moving a seat"])
+	require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].membership.Epoch == 3 }))
+	require.Equal(t, [3]int{0, 3, 2}, w.groups[0].membership.Voters)
+	require.Equal(t, 1, w.seen["moving a replica"])
 }
 
 // learning returns a group whose move from machine 2 has begun, with the newcomer out of reach.
 func learning(t *testing.T) *world {
 	w := running(t, 1, 1)
 	w.isolate(w.add().number)
-	w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveSeat, From: 2, To: 3})
+	w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveReplica, From: 2, To: 3})
 	w.run(time.Second, nil)
-	require.True(t, w.groups[0].crew.Moving())
+	require.True(t, w.groups[0].membership.Moving())
 	return w
 }
 
@@ -217,15 +217,15 @@ func TestARemovedMachineIsNotListenedTo(t *testing.T) {
 	w := running(t, 1, 1)
 	w.move(2, w.add().number)
 	s := w.machines[0].status()
-	for _, to := range s.Crew.Seats {
+	for _, to := range s.Membership.Voters {
 		w.deliver(2, to, core.ForcedVoteRequest(s, 2, to))
 	}
 	w.run(time.Second, nil)
 	require.Equal(t, s.Term, w.machines[0].status().Term)
 }
 
-// Machine 2 gives up its seat, erases its copy, and is asked back while it is out of reach.
-func TestAcknowledgementsFromAnEarlierSeatPromoteNobody(t *testing.T) {
+// Machine 2 gives up its replica, erases its copy, and is asked back while it is out of reach.
+func TestAcknowledgementsFromAnEarlierReplicaPromoteNobody(t *testing.T) {
 	w := running(t, 1, 1)
 	w.add()
 	var late []func()
@@ -236,29 +236,29 @@ func TestAcknowledgementsFromAnEarlierSeatPromoteNobody(t *testing.T) {
 		return false
 	}
 	w.run(time.Second, nil)
-	w.steer(core.MoveSeat, 2, 3)
-	require.True(t, w.run(2*time.Second, func() bool { return !w.groups[0].crew.Has(2) }))
+	w.steer(core.MoveReplica, 2, 3)
+	require.True(t, w.run(2*time.Second, func() bool { return !w.groups[0].membership.Has(2) }))
 	w.isolate(2)
 	w.intercept = nil
-	w.machines[0].life.core.Steer(core.Wish{Epoch: 3, Kind: core.MoveSeat, From: 1, To: 2})
-	require.True(t, w.run(time.Second, func() bool { return w.groups[0].crew.Moving() }))
+	w.machines[0].life.core.Steer(core.Wish{Epoch: 3, Kind: core.MoveReplica, From: 1, To: 2})
+	require.True(t, w.run(time.Second, func() bool { return w.groups[0].membership.Moving() }))
 	for _, deliver := range late {
 		deliver()
 	}
 	w.run(time.Second, nil)
-	require.EqualValues(t, 4, w.groups[0].crew.Epoch, "it is still learning")
+	require.EqualValues(t, 4, w.groups[0].membership.Epoch, "it is still learning")
 }
 
-// The newcomer has a vote, and with the leader and the old seat has committed records. It then loses
+// The newcomer has a vote, and with the leader and the old voter has committed records. It then loses
 // its disk, and hears only from a machine that knows nothing of this.
 func TestANewcomerThatHasVotedWaitsForAll(t *testing.T) {
 	w := running(t, 1, 1)
 	newcomer := w.add()
 	w.run(time.Second, nil)
-	w.steer(core.MoveSeat, 2, 3)
-	require.True(t, w.run(time.Second, func() bool { return w.machines[1].status().Crew.Moving() }))
+	w.steer(core.MoveReplica, 2, 3)
+	require.True(t, w.run(time.Second, func() bool { return w.machines[1].status().Membership.Moving() }))
 	w.isolate(1)
-	require.True(t, w.run(time.Second, func() bool { return !w.groups[0].crew.Moving() }))
+	require.True(t, w.run(time.Second, func() bool { return !w.groups[0].membership.Moving() }))
 	w.put(0)
 
 	clear(w.cut)
@@ -314,7 +314,7 @@ func TestALeaderWhoseHeirDiesCarriesOn(t *testing.T) {
 	require.True(t, w.run(time.Second, func() bool { return w.seen["handing over"] > 0 }))
 	w.machines[1].crash()
 	require.True(t, w.run(1200*time.Millisecond, w.call(w.machines[2], w.groups[0], &write{1})))
-	require.Equal(t, 1, w.seen["reigns"])
+	require.Equal(t, 1, w.seen["leaderships"])
 }
 
 func TestTwoBusyGroupsOnOneMachineAreParted(t *testing.T) {

@@ -26,36 +26,37 @@ const (
 )
 
 // measure runs on followers too, so that a new leader has the figures at once.
-func (s *seat) measure() {
+func (s *raftGroup) measure() {
 	if s.ticks%horizonTicks == 0 {
 		s.horizon = [2]uint64{s.horizon[1], s.applied}
 	}
 	s.load += (s.written*int(time.Second/tickEvery) - s.load) / loadTicks
 	s.written = 0
-	if s.reign != nil && s.applied < s.log.lastIndex() {
-		s.reign.stalled++
+	if s.leadership != nil && s.applied < s.log.lastIndex() {
+		s.leadership.stalled++
 	}
 }
 
 // stalled reports whether this replica leads, and its members answer but store nothing.
-func (s *seat) stalled() bool { return s.reign != nil && s.reign.stalled > stalledTicks }
+func (s *raftGroup) stalled() bool { return s.leadership != nil && s.leadership.stalled > stalledTicks }
 
-func (s *seat) raiseFloor(floor uint64) {
+func (s *raftGroup) raiseFloor(floor uint64) {
 	s.floor = max(s.floor, floor)
 	s.log.trim(floor, 0)
 }
 
-func (s *seat) announce() {
+func (s *raftGroup) announce() {
 	s.news = notice{Term: s.term, Floor: s.applied, Load: s.load}
 	s.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { s.news.Floor = min(s.news.Floor, p.Match) })
 	s.raiseFloor(s.news.Floor)
 	machines := s.core.known
-	for _, machine := range s.crew.Members() {
-		if machines = max(machines, machine+1); !s.inStep(machine) {
+	for _, machine := range s.membership.Members() {
+		machines = max(machines, machine+1)
+		if !s.inStep(machine) {
 			s.news.Behind = append(s.news.Behind, machine)
 		}
 	}
-	packet := s.crew.appendTo(pack(noticePacket, s.id, &s.news))
+	packet := s.membership.appendTo(pack(noticePacket, s.id, &s.news))
 	for machine := range machines {
 		if machine != s.core.Self {
 			s.core.outbox.add(machine, packet)
@@ -63,8 +64,9 @@ func (s *seat) announce() {
 	}
 }
 
-func (s *seat) onNotice(from int, n *notice) error {
-	if s.advance(); s.node != nil {
+func (s *raftGroup) onNotice(from int, n *notice) error {
+	s.advance()
+	if s.node != nil {
 		s.raiseFloor(min(n.Floor, s.applied))
 	} else if n.Term >= s.leaderTerm {
 		s.silence = 0
@@ -73,7 +75,8 @@ func (s *seat) onNotice(from int, n *notice) error {
 	if from != s.leader {
 		return nil
 	}
-	if s.news = *n; !s.member() && len(n.Behind) == 0 {
+	s.news = *n
+	if !s.member() && len(n.Behind) == 0 {
 		s.erase()
 	}
 	return nil

@@ -10,24 +10,24 @@ import (
 )
 
 // A packet is its kind, its group, and a body, which is CBOR unless every payment sends it.
-// Those between seats end with the sender's Crew.
+// Those between replicas end with the sender's membership.
 type packetKind byte
 
 const packetHead = 7
 
 const (
-	raftPacket    packetKind = iota + 1 // raftMessage
-	messagePacket                       // see appendLetter
-	callPacket                          // exchange
-	answerPacket                        // exchange
-	noticePacket                        // notice
-	behindPacket                        // behind
-	pollPacket                          // question
-	reportPacket                        // report
-	fetchPacket                         // fetch
-	piecePacket                         // piece
-	wishPacket                          // Wish
-	excusePacket                        // nothing
+	raftPacket      packetKind = iota + 1 // raftMessage
+	messagePacket                         // see appendLetter
+	callPacket                            // exchange
+	answerPacket                          // exchange
+	noticePacket                          // notice
+	behindPacket                          // behind
+	pollPacket                            // question
+	reportPacket                          // report
+	fetchPacket                           // fetch
+	piecePacket                           // piece
+	wishPacket                            // Wish
+	keepalivePacket                       // nothing
 )
 
 // exchange is a call, or its answer. An answer has no Life or Term, and without a Body it says that
@@ -45,7 +45,7 @@ func appendHead(data []byte, kind packetKind, id GroupID) []byte {
 
 func pack(kind packetKind, id GroupID, body any) []byte {
 	encoded := codec.Marshal(body)
-	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+crewBytes), kind, id), encoded...)
+	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+membershipBytes), kind, id), encoded...)
 }
 
 // appendLetter appends the packet of a message between groups: its sender u16, and the message.
@@ -68,8 +68,8 @@ func (r *replica) send(machine int, kind packetKind, body any) {
 	r.core.outbox.add(machine, pack(kind, r.id, body))
 }
 
-func (s *seat) tell(machine int, kind packetKind, body any) {
-	s.core.outbox.add(machine, s.crew.appendTo(pack(kind, s.id, body)))
+func (s *raftGroup) tell(machine int, kind packetKind, body any) {
+	s.core.outbox.add(machine, s.membership.appendTo(pack(kind, s.id, body)))
 }
 
 // Receive takes a packet from another machine. It may keep the packet, which must never change.
@@ -100,47 +100,47 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		return handle(from, body, r.onCall)
 	case answerPacket:
 		return handle(from, body, r.onAnswer)
-	case excusePacket:
-		if r.seat != nil {
-			r.seat.noteHeard(from)
-			r.seat.onExcuse(from)
+	case keepalivePacket:
+		if r.raft != nil {
+			r.raft.noteHeard(from)
+			r.raft.onKeepalive(from)
 		}
 		return nil
 	}
-	end := len(body) - crewBytes
-	if r.seat == nil || end < 0 {
+	end := len(body) - membershipBytes
+	if r.raft == nil || end < 0 {
 		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
 	}
-	r.seat.noteHeard(from)
-	if err := r.seat.hear(body[end:]); err != nil {
+	r.raft.noteHeard(from)
+	if err := r.raft.hear(body[end:]); err != nil {
 		return err
 	}
-	if crew := r.seat.crew; kind == raftPacket && crew.learning() && from == crew.In && stampEpoch(body[end:]) < crew.Epoch {
+	if membership := r.raft.membership; kind == raftPacket && membership.learning() && from == membership.In && stampEpoch(body[end:]) < membership.Epoch {
 		return nil // It may be from an earlier time in the group, and acknowledge what has since been erased.
 	}
-	return r.seat.receive(from, kind, body[:end])
+	return r.raft.receive(from, kind, body[:end])
 }
 
 func stampEpoch(stamp []byte) uint32 { return binary.BigEndian.Uint32(stamp) }
 
 // hear takes the stamp on a packet.
-func (s *seat) hear(stamp []byte) error {
-	if stampEpoch(stamp) <= s.crew.Epoch {
+func (s *raftGroup) hear(stamp []byte) error {
+	if stampEpoch(stamp) <= s.membership.Epoch {
 		return nil
 	}
 	s.advance()
-	err := s.note(decodeCrew(stamp))
+	err := s.note(decodeMembership(stamp))
 	s.adopt()
 	return err
 }
 
-func (s *seat) receive(from int, kind packetKind, body []byte) error {
+func (s *raftGroup) receive(from int, kind packetKind, body []byte) error {
 	switch {
-	case kind == pollPacket: // The answer's stamp corrects a machine that asks the wrong Crew.
+	case kind == pollPacket: // The answer's stamp corrects a machine that asks the wrong membership.
 		return handle(from, body, s.onQuestion)
 	case kind == wishPacket:
 		return handle(from, body, s.onWish)
-	case !s.crew.Has(from):
+	case !s.membership.Has(from):
 		return nil
 	case kind == noticePacket:
 		return handle(from, body, s.onNotice)
@@ -170,7 +170,7 @@ func (r *replica) onLetter(letter []byte) error {
 		return errors.New("the letter has no sender")
 	}
 	body, err := codec.Unpack(letter[2:])
-	if err == nil && r.reign != nil {
+	if err == nil && r.leadership != nil {
 		r.deliver(&group.Message{From: group.Index(binary.BigEndian.Uint16(letter)), Body: body})
 	}
 	return err
@@ -178,8 +178,8 @@ func (r *replica) onLetter(letter []byte) error {
 
 func (r *replica) onCall(from int, e *exchange) error {
 	request, err := codec.Unpack(e.Body)
-	if err == nil && r.reign != nil && r.reign.term == e.Term {
-		r.reign.serveRemote(from, e, request)
+	if err == nil && r.leadership != nil && r.leadership.term == e.Term {
+		r.leadership.serveRemote(from, e, request)
 	}
 	return err
 }

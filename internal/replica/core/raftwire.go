@@ -29,19 +29,19 @@ func (m *raftMessage) Walk(w *codec.Walker) {
 }
 
 // appendPacket fills in f, which is only a place to work, and appends the packet that carries m.
-func (f *raftMessage) appendPacket(data []byte, id GroupID, crew Crew, m *raftpb.Message) []byte {
+func (f *raftMessage) appendPacket(data []byte, id GroupID, membership Membership, m *raftpb.Message) []byte {
 	*f = raftMessage{
 		Type: m.GetType(), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(), Context: m.Context,
 		Entries: appendPlain(f.Entries[:0], m.Entries),
 	}
-	data = crew.appendTo(codec.Append(appendHead(data, raftPacket, id), f))
+	data = membership.appendTo(codec.Append(appendHead(data, raftPacket, id), f))
 	clear(f.Entries)
 	return data
 }
 
-func (s *seat) post(o *outbox, m *raftpb.Message) {
-	o.to(machineOf(m.GetTo())).add(func(data []byte) []byte { return s.core.raftMessage.appendPacket(data, s.id, s.crew, m) })
+func (s *raftGroup) post(o *outbox, m *raftpb.Message) {
+	o.to(machineOf(m.GetTo())).add(func(data []byte) []byte { return s.core.raftMessage.appendPacket(data, s.id, s.membership, m) })
 }
 
 // unpackRaft leaves the entries' data in body, which must never change.

@@ -28,9 +28,9 @@ type replica struct {
 	wrote    func() // counts one of them off
 	changed  bool   // listed in Core.changed
 
-	seat   *seat  // nil on a single machine
-	reign  *reign // nil unless this replica leads
-	queued bool   // listed in Core.runnable or stalled
+	raft       *raftGroup  // nil on a single machine
+	leadership *leadership // nil unless this replica leads
+	queued     bool        // listed in Core.runnable or stalled
 	// soloFlushed is the last durable entry of a group that has one replica.
 	soloFlushed uint64
 
@@ -55,8 +55,8 @@ type Change struct {
 	// Entries replace all that follow After.
 	After   position
 	Entries []entry
-	// Crew is set in a mark, and when it is new.
-	Crew []byte
+	// Membership is set in a mark, and when it is new.
+	Membership []byte
 }
 
 // Walk implements codec.Flat.
@@ -66,7 +66,7 @@ func (c *Change) Walk(w *codec.Walker) {
 	for _, field := range [...]*uint64{&c.Sequence, &c.Term, &c.Commit, &c.Floor, &c.After.Term, &c.After.Index} {
 		codec.Number(w, field)
 	}
-	codec.Bytes(w, &c.Crew)
+	codec.Bytes(w, &c.Membership)
 	codec.List(w, &c.Entries, (*entry).walk)
 }
 
@@ -89,24 +89,25 @@ func (c *Core) group(id GroupID) *replica {
 	c.groups[id] = r
 	if !c.alone() {
 		c.ticking = append(c.ticking, r)
-		crew := FirstCrew(id, c.Machines)
-		r.seat = &seat{replica: r, crew: crew, newest: crew, sources: map[int]*source{}}
+		membership := FirstMembership(id, c.Machines)
+		r.raft = &raftGroup{replica: r, membership: membership, newest: membership, sources: map[int]*source{}}
 	}
 	var mark []byte
-	if r.data, mark = c.DB.Group(id.number()); mark != nil {
+	r.data, mark = c.DB.Group(id.number())
+	if mark != nil {
 		m := codec.Stored[Change](mark)
 		r.sequence, r.term, r.floor = m.Sequence, m.Term, m.Floor
 		r.reset(m.After, m.Entries)
-		r.restoreCrew(m)
+		r.restoreMembership(m)
 	}
 	return r
 }
 
-func (r *replica) restoreCrew(change *Change) {
-	if r.seat == nil {
+func (r *replica) restoreMembership(change *Change) {
+	if r.raft == nil {
 		return
 	}
-	if err := r.seat.restore(change.Crew); err != nil {
+	if err := r.raft.restore(change.Membership); err != nil {
 		r.core.fail(r.id, err)
 	}
 }
@@ -134,7 +135,7 @@ func (c *Core) Replay(change *Change) error {
 	r.log.replace(after, numbered(after, change.Entries))
 	r.applyTo(change.Commit)
 	r.soloFlushed = r.applied
-	r.restoreCrew(change)
+	r.restoreMembership(change)
 	return c.Err()
 }
 
@@ -150,11 +151,11 @@ func (r *replica) markChanged() {
 	}
 }
 
-func (r *replica) appendChange(data []byte, after position, entries []*raftpb.Entry, commit uint64, crew []byte) []byte {
+func (r *replica) appendChange(data []byte, after position, entries []*raftpb.Entry, commit uint64, membership []byte) []byte {
 	change := &r.core.change
 	*change = Change{
 		Node: r.id.Node, Index: r.id.Index, Sequence: r.sequence,
-		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: appendPlain(change.Entries[:0], entries), Crew: crew,
+		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: appendPlain(change.Entries[:0], entries), Membership: membership,
 	}
 	data = codec.Append(data, change)
 	clear(change.Entries)
@@ -162,22 +163,22 @@ func (r *replica) appendChange(data []byte, after position, entries []*raftpb.En
 }
 
 func (r *replica) mark() []byte {
-	var crew []byte
-	if r.seat != nil {
-		crew = r.seat.crew.appendTo(nil)
+	var membership []byte
+	if r.raft != nil {
+		membership = r.raft.membership.appendTo(nil)
 	}
-	return r.appendChange(nil, r.log.at(r.applied), r.log.after(r.applied), r.applied, crew)
+	return r.appendChange(nil, r.log.at(r.applied), r.log.after(r.applied), r.applied, membership)
 }
 
 // append puts entries after an index, in memory at once and on disk with the term at the next flush.
 func (r *replica) append(after uint64, entries []*raftpb.Entry, commit uint64) {
 	c := r.core
 	r.touch()
-	var crew []byte
-	if s := r.seat; s != nil && s.storedEpoch != s.crew.Epoch {
-		crew, s.storedEpoch = s.crew.appendTo(nil), s.crew.Epoch
+	var membership []byte
+	if s := r.raft; s != nil && s.storedEpoch != s.membership.Epoch {
+		membership, s.storedEpoch = s.membership.appendTo(nil), s.membership.Epoch
 	}
-	size := c.records.add(func(data []byte) []byte { return r.appendChange(data, r.log.at(after), entries, commit, crew) })
+	size := c.records.add(func(data []byte) []byte { return r.appendChange(data, r.log.at(after), entries, commit, membership) })
 	r.log.replace(after, entries)
 	r.writing++
 	c.unflushed += size
@@ -205,21 +206,22 @@ func (r *replica) applyTo(index uint64) {
 		}
 		r.applied++
 		r.markChanged()
-		if r.reign != nil {
-			r.reign.applied(e)
+		if r.leadership != nil {
+			r.leadership.applied(e)
 		}
 	}
 	keep := 0
-	if r.seat != nil {
-		keep = r.seat.retention()
+	if r.raft != nil {
+		keep = r.raft.retention()
 	}
 	r.log.trim(r.applied, keep)
 }
 
 func (r *replica) apply(e *raftpb.Entry) error {
-	if r.seat != nil {
-		if r.seat.written += len(e.Data); changesCrew(e) {
-			return r.seat.note(crewIn(e))
+	if r.raft != nil {
+		r.raft.written += len(e.Data)
+		if changesMembership(e) {
+			return r.raft.note(membershipIn(e))
 		}
 	}
 	return r.data.Apply(e.Data)
@@ -238,8 +240,8 @@ func (r *replica) committed() uint64 {
 // A single replica needs no Raft. Nobody can overrule it, so it applies the entry at once, and only
 // the gate waits for the flush.
 func (r *replica) propose(data []byte) {
-	if r.seat != nil {
-		r.seat.propose(data)
+	if r.raft != nil {
+		r.raft.propose(data)
 		return
 	}
 	index := r.applied + 1
@@ -247,8 +249,8 @@ func (r *replica) propose(data []byte) {
 	r.applyTo(index)
 	r.whenFlushed(func() {
 		r.soloFlushed = index
-		if r.reign != nil {
-			r.reign.release()
+		if r.leadership != nil {
+			r.leadership.release()
 		}
 	})
 }
@@ -272,7 +274,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.silence++
-	r.seat.tick()
+	r.raft.tick()
 	if r.leader != r.core.Self {
 		r.repeatCalls(callPatience)
 	}

@@ -9,8 +9,8 @@ import (
 
 // The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
 // whether its own has. But whatever it once acknowledged or voted for, it did to another member of
-// the Crew, who still knows. So it stays out of Raft until all have reported, takes the best log and
-// the highest term, and counts that term's vote as spent. If a report shows a newer Crew, it asks
+// the membership, who still knows. So it stays out of Raft until all have reported, takes the best log and
+// the highest term, and counts that term's vote as spent. If a report shows a newer membership, it asks
 // that one instead. It need not wait for a member that is sidelined.
 //
 // A newcomer cannot wait for all, since it may be there to replace a dead machine. It need only be
@@ -45,10 +45,10 @@ type report struct {
 	Floor  uint64
 	Joined bool
 	Led    bool
-	// Settled says that the sender leads, and that no change of Crew is under way in its log.
+	// Settled says that the sender leads, and that no change of membership is under way in its log.
 	Settled   bool
 	Condition condition
-	// Heard has the seats that the sender has heard lately.
+	// Heard has the replicas that the sender has heard lately.
 	Heard []int
 	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
 	DoubtsSideline, KnowsSideline bool
@@ -61,21 +61,21 @@ type polling struct {
 	ticks      int
 }
 
-func (s *seat) poll() {
+func (s *raftGroup) poll() {
 	s.leave()
 	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64(), reports: map[int]*report{}}
 	s.ask()
 }
 
-func (s *seat) ask() {
-	for _, machine := range s.crew.Members() {
+func (s *raftGroup) ask() {
+	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self {
 			s.tell(machine, pollPacket, &question{Nonce: s.polling.nonce, KnowsSideline: true})
 		}
 	}
 }
 
-func (s *seat) report(nonce uint64) *report {
+func (s *raftGroup) report(nonce uint64) *report {
 	s.advance()
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
@@ -84,13 +84,13 @@ func (s *seat) report(nonce uint64) *report {
 	}
 }
 
-func (s *seat) onQuestion(from int, q *question) error {
+func (s *raftGroup) onQuestion(from int, q *question) error {
 	s.contact(from).predatesSideline = !q.KnowsSideline
 	s.tell(from, reportPacket, s.report(q.Nonce))
 	return nil
 }
 
-func (s *seat) onReport(from int, r *report) error {
+func (s *raftGroup) onReport(from int, r *report) error {
 	c := s.contact(from)
 	c.report, c.reported, c.predatesSideline = r, s.ticks, !r.KnowsSideline
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
@@ -101,10 +101,10 @@ func (s *seat) onReport(from int, r *report) error {
 }
 
 // obstacle says why the rule cannot be met yet, if it cannot.
-func (s *seat) obstacle() string {
+func (s *raftGroup) obstacle() string {
 	p := s.polling
 	p.reports[s.core.Self] = s.report(p.nonce)
-	if !s.crew.votes(s.core.Self) {
+	if !s.membership.votes(s.core.Self) {
 		return s.newcomersObstacle()
 	}
 	var floor uint64
@@ -112,14 +112,14 @@ func (s *seat) obstacle() string {
 		floor = max(floor, r.Floor)
 	}
 	var silent, bad []int
-	excused := s.excused()
-	for _, machine := range s.crew.Members() {
-		if machine == excused {
+	dispensable := s.dispensable()
+	for _, machine := range s.membership.Members() {
+		if machine == dispensable {
 			continue
 		}
 		if r := p.reports[machine]; r == nil {
 			silent = append(silent, machine)
-		} else if s.crew.votes(machine) && (r.Blank || !r.Joined && r.Last.Index < floor) {
+		} else if s.membership.votes(machine) && (r.Blank || !r.Joined && r.Last.Index < floor) {
 			bad = append(bad, machine)
 		}
 	}
@@ -132,33 +132,34 @@ func (s *seat) obstacle() string {
 	return ""
 }
 
-func (s *seat) newcomersObstacle() string {
+func (s *raftGroup) newcomersObstacle() string {
 	var heard int
 	var highest, led uint64
-	for _, machine := range s.crew.Seats {
+	for _, machine := range s.membership.Voters {
 		if r := s.polling.reports[machine]; r != nil {
-			if heard, highest = heard+1, max(highest, r.Term); r.Settled {
+			heard, highest = heard+1, max(highest, r.Term)
+			if r.Settled {
 				led = max(led, r.Term)
 			}
 		}
 	}
 	if heard <= Replicas/2 || led == 0 || led < highest {
-		return fmt.Sprintf("this machine is new to the group, and waits for its leader and one more of machines %v", s.crew.Seats)
+		return fmt.Sprintf("this machine is new to the group, and waits for its leader and one more of machines %v", s.membership.Voters)
 	}
 	return ""
 }
 
-func (s *seat) decide() {
+func (s *raftGroup) decide() {
 	p := s.polling
 	if s.replacing || s.obstacle() != "" && (!p.overridden || p.ticks < overrideTicks) {
 		return
 	}
-	if excused := s.excused(); excused != Nobody && p.reports[excused] == nil {
-		s.core.Log.Info("going on without a sidelined machine", "group", s.id, "machine", excused)
+	if dispensable := s.dispensable(); dispensable != Nobody && p.reports[dispensable] == nil {
+		s.core.Log.Info("going on without a sidelined machine", "group", s.id, "machine", dispensable)
 	}
 	// A term above zero is what marks a disk as no longer blank.
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
-	for _, machine := range s.crew.Members() {
+	for _, machine := range s.membership.Members() {
 		if r := p.reports[machine]; r != nil {
 			term, led = max(term, r.Term), led || r.Led
 			if r.Last.compare(best) > 0 {
@@ -182,22 +183,24 @@ func (s *seat) decide() {
 }
 
 // eager spreads the leaders when a cluster starts, and leaves a running group alone.
-func (s *seat) eager(led bool) bool {
-	return !led && s.crew.Seats[0] == s.core.Self && !s.core.fitness.ailing()
+func (s *raftGroup) eager(led bool) bool {
+	return !led && s.membership.Voters[0] == s.core.Self && !s.core.fitness.ailing()
 }
 
-func (s *seat) tickOutside() {
+func (s *raftGroup) tickOutside() {
 	if s.silence > 2*electionTicks {
 		s.follow(Nobody, 0)
 	}
 	if !s.member() {
 		return
 	}
-	if s.waited++; s.waited%complainTicks == 0 {
+	s.waited++
+	if s.waited%complainTicks == 0 {
 		s.core.Log.Warn("a group is waiting", "group", s.id, "reason", s.waiting())
 	}
 	if p := s.polling; p != nil {
-		if p.ticks++; p.ticks%pollTicks == 0 {
+		p.ticks++
+		if p.ticks%pollTicks == 0 {
 			s.ask()
 		}
 		s.decide()
@@ -211,7 +214,7 @@ var errDiverged = errors.New("this machine has applied records that the others w
 
 // contradicts reports whether a leader has a later term's entry in the place of one that is applied
 // here. Raft takes that to be impossible, and would acknowledge it.
-func (s *seat) contradicts(m *raftpb.Message) bool {
+func (s *raftGroup) contradicts(m *raftpb.Message) bool {
 	if m.GetIndex() > s.applied {
 		return false
 	}
@@ -226,10 +229,10 @@ func (s *seat) contradicts(m *raftpb.Message) bool {
 // reports whether the group was waiting. If this disk is old, confirmed records can be lost.
 func (c *Core) Override(id GroupID) bool {
 	r := c.groups[id]
-	if r == nil || r.seat == nil || !r.seat.crew.votes(c.Self) {
+	if r == nil || r.raft == nil || !r.raft.membership.votes(c.Self) {
 		return false
 	}
-	s := r.seat
+	s := r.raft
 	s.advance()
 	needsSidelined := s.node != nil && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
 	if s.polling == nil && !needsSidelined {

@@ -24,7 +24,7 @@ const (
 
 // Submit queues an event for a group's App if it leads here, and drops it otherwise.
 func (c *Core) Submit(id GroupID, event any) {
-	if r := c.groups[id]; r != nil && r.reign != nil {
+	if r := c.groups[id]; r != nil && r.leadership != nil {
 		r.deliver(event)
 	} else {
 		Drop(event)
@@ -32,7 +32,7 @@ func (c *Core) Submit(id GroupID, event any) {
 }
 
 func (r *replica) deliver(event any) {
-	g := r.reign
+	g := r.leadership
 	if len(g.inbox) >= maxInbox {
 		// Any other event ends something that the App began or accepted, which bounds their number.
 		switch event.(type) {
@@ -46,7 +46,7 @@ func (r *replica) deliver(event any) {
 }
 
 func (r *replica) wantsStep() bool {
-	g := r.reign
+	g := r.leadership
 	return g != nil && g.ready && (g.due || len(g.inbox) > 0) && g.backlogBytes < maxBacklogBytes &&
 		g.proposed-r.committed() < maxBacklogSteps && len(g.gate.held) < maxBacklogSteps
 }
@@ -84,25 +84,26 @@ func (c *Core) stepApps() {
 	}
 	c.pace.took(c.now, events)
 	if !c.alone() {
-		c.pace.economize(done, slices.ContainsFunc(turn, func(g *reign) bool { return g.hurried }))
+		c.pace.economize(done, slices.ContainsFunc(turn, func(g *leadership) bool { return g.hurried }))
 	}
-	if !c.runnable.empty() || slices.ContainsFunc(turn, func(g *reign) bool { return g.behind }) {
+	if !c.runnable.empty() || slices.ContainsFunc(turn, func(g *leadership) bool { return g.behind }) {
 		c.pace.rest = 0 // The turn was full.
 	}
 }
 
 // nextTurn takes Apps from the queue until the turn is full.
-func (c *Core) nextTurn() (turn []*reign, events int) {
+func (c *Core) nextTurn() (turn []*leadership, events int) {
 	perThread := maxTurnEvents
 	if !c.alone() {
 		perThread = min(c.cost.within(turnTime), perThread)
 	}
 	for load := 0; !c.runnable.empty() && load < c.Threads*perThread; {
 		r := c.runnable.next()
-		if r.queued = false; !r.wantsStep() {
+		r.queued = false
+		if !r.wantsStep() {
 			continue
 		}
-		g := r.reign
+		g := r.leadership
 		turn = append(turn, g)
 		taken := min(len(g.inbox), maxTurnEvents)
 		c.runnable.charge(g.hurried, max(1, taken))
@@ -122,7 +123,7 @@ type runQueue struct {
 func (q *runQueue) empty() bool { return len(q.hurried)+len(q.others) == 0 }
 
 func (q *runQueue) add(r *replica) {
-	if r.reign.hurried {
+	if r.leadership.hurried {
 		q.hurried = append(q.hurried, r)
 	} else {
 		q.others = append(q.others, r)
@@ -151,15 +152,16 @@ func (q *runQueue) charge(hurried bool, events int) {
 }
 
 // loads reports whether the next Step begins by loading a replicated group, which is slow.
-func (g *reign) loads() bool { return g.app == nil && g.replica.seat != nil }
+func (g *leadership) loads() bool { return g.app == nil && g.replica.raft != nil }
 
-func (g *reign) step() {
+func (g *leadership) step() {
 	if r := g.replica; g.app == nil {
 		g.app = r.start(g)
 		r.core.Outside.SetLeader(r.id, r.core.Self)
 	}
 	events := g.inbox
-	if g.inbox = nil; len(events) > maxTurnEvents {
+	g.inbox = nil
+	if len(events) > maxTurnEvents {
 		events, g.inbox = events[:maxTurnEvents:maxTurnEvents], events[maxTurnEvents:]
 	}
 	g.due = false
@@ -170,16 +172,17 @@ func (g *reign) step() {
 }
 
 // alarms is a heap of the Apps that want to be woken.
-type alarms []*reign
+type alarms []*leadership
 
-func (a *alarms) set(g *reign, wake time.Time) {
+func (a *alarms) set(g *leadership, wake time.Time) {
 	if wake.Equal(g.wake) {
 		return
 	}
 	if !g.wake.IsZero() {
 		heap.Remove(a, g.alarm)
 	}
-	if g.wake = wake; !wake.IsZero() {
+	g.wake = wake
+	if !wake.IsZero() {
 		heap.Push(a, g)
 	}
 }
@@ -193,7 +196,7 @@ func (a alarms) Swap(i, j int) {
 }
 
 func (a *alarms) Push(x any) {
-	g := x.(*reign)
+	g := x.(*leadership)
 	g.alarm, *a = len(*a), append(*a, g)
 }
 

@@ -9,13 +9,13 @@ import (
 func TestAHurriedGroupPassesACrowdButStarvesNobody(t *testing.T) {
 	var q runQueue
 	for range 1000 {
-		q.add(&replica{reign: &reign{}})
+		q.add(&replica{leadership: &leadership{}})
 	}
-	q.add(&replica{reign: &reign{hurried: true}})
+	q.add(&replica{leadership: &leadership{hurried: true}})
 	var hurried []int
 	for turn := range 33 {
 		r := q.next()
-		if !r.reign.hurried {
+		if !r.leadership.hurried {
 			q.charge(false, 1)
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // A turn has one flush and one packet for each machine, however many groups and threads take part. Its two
-// long parts, the Steps and their effects, touch nothing but their own reign. So they are dealt into
+// long parts, the Steps and their effects, touch nothing but their own leadership. So they are dealt into
 // shares for other threads, if there is enough to do. See journal/quiet-hub.md.
 const (
 	// A share of Steps takes about shareTime or more. A shorter one would leave the vector lanes empty.
@@ -48,30 +48,30 @@ func (c *cost) within(d time.Duration) int {
 }
 
 type share struct {
-	reigns []*reign
-	weight int
+	leaderships []*leadership
+	weight      int
 }
 
-// deal divides reigns into even shares that weigh about least or more, and puts the heaviest first.
-func (c *Core) deal(reigns []*reign, least int, weigh func(*reign) int) []share {
+// deal divides leaderships into even shares that weigh about least or more, and puts the heaviest first.
+func (c *Core) deal(leaderships []*leadership, least int, weigh func(*leadership) int) []share {
 	total := 0
-	for _, g := range reigns {
+	for _, g := range leaderships {
 		total += weigh(g)
 	}
-	n := min(total/least, len(reigns), sharesPerThread*c.Threads)
+	n := min(total/least, len(leaderships), sharesPerThread*c.Threads)
 	if n < 2 || c.Threads == 1 {
-		return []share{{reigns, total}}
+		return []share{{leaderships, total}}
 	}
-	slices.SortStableFunc(reigns, func(a, b *reign) int { return cmp.Compare(weigh(b), weigh(a)) })
+	slices.SortStableFunc(leaderships, func(a, b *leadership) int { return cmp.Compare(weigh(b), weigh(a)) })
 	shares := make([]share, n)
-	for _, g := range reigns {
+	for _, g := range leaderships {
 		lightest := &shares[0]
 		for i := range shares {
 			if shares[i].weight < lightest.weight {
 				lightest = &shares[i]
 			}
 		}
-		lightest.reigns, lightest.weight = append(lightest.reigns, g), lightest.weight+weigh(g)
+		lightest.leaderships, lightest.weight = append(lightest.leaderships, g), lightest.weight+weigh(g)
 	}
 	slices.SortStableFunc(shares, func(a, b share) int { return cmp.Compare(b.weight, a.weight) })
 	return shares
@@ -89,8 +89,8 @@ func (c *Core) each(shares []share, run func(i int, s share)) (took time.Duratio
 }
 
 // stepAll gives each App a Step, and returns the time that they took on all threads.
-func (c *Core) stepAll(turn []*reign) time.Duration {
-	shares := c.deal(turn, c.cost.within(shareTime), (*reign).work)
+func (c *Core) stepAll(turn []*leadership) time.Duration {
+	shares := c.deal(turn, c.cost.within(shareTime), (*leadership).work)
 	for len(c.batches) < len(shares) {
 		c.batches = append(c.batches, curve.NewBatchFrom(c.newRand()))
 	}
@@ -105,14 +105,14 @@ func (c *Core) stepAll(turn []*reign) time.Duration {
 
 // stepShare runs Steps side by side on one curve batch.
 func (c *Core) stepShare(s share, batch *curve.Batch) {
-	left, tasks := len(s.reigns), len(s.reigns)
+	left, tasks := len(s.leaderships), len(s.leaderships)
 	if c.Yield != nil && s.weight >= c.cost.within(shareTime/2) {
 		tasks++
 	}
 	batch.Each(tasks, func(i int) {
-		if i < len(s.reigns) {
-			s.reigns[i].curve.Join(batch)
-			s.reigns[i].step()
+		if i < len(s.leaderships) {
+			s.leaderships[i].curve.Join(batch)
+			s.leaderships[i].step()
 			left--
 			return
 		}
@@ -125,7 +125,7 @@ func (c *Core) stepShare(s share, batch *curve.Batch) {
 }
 
 // work guesses what the next Step has to do, in events.
-func (g *reign) work() int {
+func (g *leadership) work() int {
 	switch events := min(len(g.inbox), maxTurnEvents); {
 	case g.loads():
 		return maxTurnEvents // Several in a row could cost an election.
@@ -141,8 +141,8 @@ func (c *Core) openGates() {
 	if len(c.opening) == 0 {
 		return
 	}
-	c.each(c.deal(c.opening, shareEffects, func(g *reign) int { return g.gate.passed() }), func(_ int, s share) {
-		for _, g := range s.reigns {
+	c.each(c.deal(c.opening, shareEffects, func(g *leadership) int { return g.gate.passed() }), func(_ int, s share) {
+		for _, g := range s.leaderships {
 			g.gate.open()
 		}
 	})

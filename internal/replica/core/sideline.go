@@ -7,7 +7,7 @@ import (
 )
 
 // The sideline. The restart rule waits for every member, since a record may be on only the absent disk and
-// the doubtful one. So when a member falls silent, the others commit a Crew that sidelines it. Raft keeps
+// the doubtful one. So when a member falls silent, the others commit a membership that sidelines it. Raft keeps
 // its three voters, but whoever has that change in its log takes no vote or acknowledgement from the
 // sidelined machine, and that one does not campaign. The change, every record after it, and the change
 // that ends it are therefore flushed by both others before they count. Either can vouch for the other,
@@ -33,41 +33,41 @@ const (
 // that machine is sidelined.
 func (c *Core) SetStopped(machine int, stopped bool) { c.stopped[machine] = stopped }
 
-// proposedCrew returns the last Crew in the log, committed or not.
-func (s *seat) proposedCrew() Crew {
+// proposedMembership returns the last membership in the log, committed or not.
+func (s *raftGroup) proposedMembership() Membership {
 	for _, e := range slices.Backward(s.log.after(s.applied)) {
-		if !changesCrew(e) {
+		if !changesMembership(e) {
 			continue
 		}
-		if crew, err := crewIn(e); err == nil && crew.Epoch > s.newest.Epoch {
-			return crew
+		if membership, err := membershipIn(e); err == nil && membership.Epoch > s.newest.Epoch {
+			return membership
 		}
 	}
 	return s.newest
 }
 
 // sidelines reports whether a machine has no say here.
-func (s *seat) sidelines(machine int) bool {
-	return !s.waived && (s.crew.Sidelined() == machine || s.proposed.Sidelined() == machine)
+func (s *raftGroup) sidelines(machine int) bool {
+	return !s.waived && (s.membership.Sidelined() == machine || s.proposed.Sidelined() == machine)
 }
 
-func (s *seat) waive() {
-	s.waived = s.crew.Sidelined() != Nobody || s.proposedCrew().Sidelined() != Nobody
+func (s *raftGroup) waive() {
+	s.waived = s.membership.Sidelined() != Nobody || s.proposedMembership().Sidelined() != Nobody
 }
 
 // doubtsSideline reports whether, for all that this replica knows, the sidelined machine has a say again.
-func (s *seat) doubtsSideline() bool {
-	sidelined := s.crew.Sidelined()
+func (s *raftGroup) doubtsSideline() bool {
+	sidelined := s.membership.Sidelined()
 	if sidelined == Nobody {
 		return false
 	}
-	next := s.proposedCrew()
+	next := s.proposedMembership()
 	return s.waived || next.Has(sidelined) && next.Sidelined() != sidelined
 }
 
-// excused returns the member whose report the restart rule can do without, or Nobody.
-func (s *seat) excused() int {
-	sidelined, vouched := s.crew.Sidelined(), false
+// dispensable returns the member whose report the restart rule can do without, or Nobody.
+func (s *raftGroup) dispensable() int {
+	sidelined, vouched := s.membership.Sidelined(), false
 	for machine, r := range s.polling.reports {
 		if machine == sidelined {
 			continue
@@ -75,7 +75,7 @@ func (s *seat) excused() int {
 		if r.DoubtsSideline {
 			return Nobody
 		}
-		vouched = vouched || r.Joined && slices.Contains(s.crew.Seats[:], machine)
+		vouched = vouched || r.Joined && slices.Contains(s.membership.Voters[:], machine)
 	}
 	if sidelined == s.core.Self || !vouched && s.polling.reports[sidelined] == nil && s.polling.ticks < sidelineGraceTicks {
 		return Nobody
@@ -83,29 +83,29 @@ func (s *seat) excused() int {
 	return sidelined
 }
 
-func (s *seat) noteHeard(machine int) { s.contact(machine).missedFrom = s.ticks + missTicks }
+func (s *raftGroup) noteHeard(machine int) { s.contact(machine).missedFrom = s.ticks + missTicks }
 
-func (s *seat) silentTicks(machine int) int {
+func (s *raftGroup) silentTicks(machine int) int {
 	return s.ticks + missTicks - s.contact(machine).missedFrom
 }
 
-// heard lists the other seats that this replica has heard lately.
-func (s *seat) heard() []int {
-	return slices.DeleteFunc(slices.Clone(s.crew.Seats[:]), func(m int) bool { return s.silentTicks(m) >= missTicks })
+// heard lists the other replicas that this replica has heard lately.
+func (s *raftGroup) heard() []int {
+	return slices.DeleteFunc(slices.Clone(s.membership.Voters[:]), func(m int) bool { return s.silentTicks(m) >= missTicks })
 }
 
 // mindSideline is a settled leader's watch over the sideline, at each tick.
-func (s *seat) mindSideline() {
-	if sidelined := s.crew.Sidelined(); sidelined != Nobody {
+func (s *raftGroup) mindSideline() {
+	if sidelined := s.membership.Sidelined(); sidelined != Nobody {
 		s.considerRecall(sidelined)
 		return
 	}
-	for _, machine := range s.crew.Seats {
+	for _, machine := range s.membership.Voters {
 		patience := SidelineAfter
 		if s.core.stopped[machine] {
 			patience = sidelineStoppedAfter
 		}
-		silence := time.Duration(min(s.silentTicks(machine), s.ticks-s.reign.since)) * tickEvery
+		silence := time.Duration(min(s.silentTicks(machine), s.ticks-s.leadership.since)) * tickEvery
 		if machine != s.core.Self && silence >= patience && !s.contact(machine).predatesSideline {
 			s.considerSideline(machine)
 			return
@@ -114,7 +114,7 @@ func (s *seat) mindSideline() {
 }
 
 // considerSideline sidelines a silent machine, if the third misses it too and the two can do without it.
-func (s *seat) considerSideline(absent int) {
+func (s *raftGroup) considerSideline(absent int) {
 	partner := s.partner(absent)
 	r := s.enquire(partner)
 	if r == nil || !r.KnowsSideline || slices.Contains(r.Heard, absent) {
@@ -124,29 +124,29 @@ func (s *seat) considerSideline(absent int) {
 		return
 	}
 	s.core.Log.Warn("sidelined a silent machine", "group", s.id, "machine", absent)
-	s.change(s.crew.sidelining(absent))
+	s.change(s.membership.sidelining(absent))
 }
 
 // considerRecall ends the sideline once either of the two hears the machine. It need not have caught up:
 // Raft elects nobody who is behind, and one that has restarted stays out until it has met the rule.
-func (s *seat) considerRecall(sidelined int) {
+func (s *raftGroup) considerRecall(sidelined int) {
 	partner := s.partner(sidelined)
 	r := s.enquire(partner)
 	heard := s.silentTicks(sidelined) < absentTicks || r != nil && slices.Contains(r.Heard, sidelined)
 	// A recall that the partner never gets would make its restart wait.
 	if s.waived || heard && s.ticks < s.contact(partner).heardUntil {
 		s.core.Log.Info("recalled a machine", "group", s.id, "machine", sidelined)
-		s.change(s.crew.recalled())
+		s.change(s.membership.recalled())
 	}
 }
 
-// partner returns the seat that is neither this one nor another.
-func (s *seat) partner(other int) int {
-	return s.crew.Seats[slices.IndexFunc(s.crew.Seats[:], func(m int) bool { return m != other && m != s.core.Self })]
+// partner returns the replica that is neither this one nor another.
+func (s *raftGroup) partner(other int) int {
+	return s.membership.Voters[slices.IndexFunc(s.membership.Voters[:], func(m int) bool { return m != other && m != s.core.Self })]
 }
 
 // enquire keeps asking a member for its report, and returns the last one while that is fresh.
-func (s *seat) enquire(machine int) *report {
+func (s *raftGroup) enquire(machine int) *report {
 	if s.ticks%noticeTicks == 0 {
 		s.tell(machine, pollPacket, &question{KnowsSideline: true})
 	}
@@ -154,26 +154,26 @@ func (s *seat) enquire(machine int) *report {
 }
 
 // withoutSay returns the machine that has no say here, or Nobody.
-func (s *seat) withoutSay() int {
-	if i := slices.IndexFunc(s.crew.Seats[:], s.sidelines); i >= 0 {
-		return s.crew.Seats[i]
+func (s *raftGroup) withoutSay() int {
+	if i := slices.IndexFunc(s.membership.Voters[:], s.sidelines); i >= 0 {
+		return s.membership.Voters[i]
 	}
 	return Nobody
 }
 
 // stranded says why a group has no leader, if the sideline may be the cause.
-func (s *seat) stranded() string {
+func (s *raftGroup) stranded() string {
 	sidelined := s.withoutSay()
 	if sidelined == Nobody || s.leader != Nobody {
 		return ""
 	}
-	others := slices.DeleteFunc(slices.Clone(s.crew.Seats[:]), func(m int) bool { return m == sidelined })
+	others := slices.DeleteFunc(slices.Clone(s.membership.Voters[:]), func(m int) bool { return m == sidelined })
 	return fmt.Sprintf("no leader: machine %d was sidelined, so both of machines %v must be running and reach each other", sidelined, others)
 }
 
-// lacksPartner reports whether a seat that is not sidelined has long been silent.
-func (s *seat) lacksPartner() bool {
-	return slices.ContainsFunc(s.crew.Seats[:], func(m int) bool {
+// lacksPartner reports whether a replica that is not sidelined has long been silent.
+func (s *raftGroup) lacksPartner() bool {
+	return slices.ContainsFunc(s.membership.Voters[:], func(m int) bool {
 		return m != s.core.Self && !s.sidelines(m) && s.silentTicks(m) > sidelineGraceTicks
 	})
 }

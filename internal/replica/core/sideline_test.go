@@ -14,7 +14,7 @@ import (
 )
 
 func (w *world) sidelined(machine int) func() bool {
-	return func() bool { return w.groups[0].crew.Sidelined() == machine }
+	return func() bool { return w.groups[0].membership.Sidelined() == machine }
 }
 
 // sideline waits until the first group has sidelined a machine that has fallen silent.
@@ -107,11 +107,11 @@ func TestAnOldSidelineExcusesNobody(t *testing.T) {
 		w.isolate(2)
 		w.sideline(2)
 		disks := map[string]*vfs.MemFS{"old": w.machines[1].copyDisk(), "empty": vfs.NewCrashableMem()}
-		w.intercept = func(_, to int, _ []byte) bool { return to == 0 && w.machines[1].status().Crew.Sidelined() != 2 }
+		w.intercept = func(_, to int, _ []byte) bool { return to == 0 && w.machines[1].status().Membership.Sidelined() != 2 }
 		clear(w.cut)
 		require.True(t, w.run(time.Second, w.sidelined(core.Nobody)))
 		w.put(1)
-		require.Equal(t, 2, w.machines[0].status().Crew.Sidelined())
+		require.Equal(t, 2, w.machines[0].status().Membership.Sidelined())
 
 		w.isolate(2)
 		w.run(100*time.Millisecond, nil)
@@ -136,9 +136,9 @@ func TestASidelineIsCommittedOnlyByTheOtherTwo(t *testing.T) {
 	require.True(t, w.run(2*core.SidelineAfter, func() bool { return w.seen["sidelined a silent machine"] > 0 }))
 	clear(w.cut)
 	require.False(t, w.reads(0, 5*time.Second))
-	require.Zero(t, w.groups[0].crew.Epoch)
+	require.Zero(t, w.groups[0].membership.Epoch)
 	w.intercept = nil
-	require.True(t, w.run(3*time.Second, func() bool { return w.groups[0].crew.Epoch == 2 }))
+	require.True(t, w.run(3*time.Second, func() bool { return w.groups[0].membership.Epoch == 2 }))
 	w.put(2)
 }
 
@@ -207,11 +207,11 @@ func TestASidelinedMachineIsReplacedWhileTheOthersRestart(t *testing.T) {
 	w.sideline(2)
 	w.add()
 	w.run(time.Second, nil)
-	w.steer(core.MoveSeat, 2, 3)
-	require.True(t, w.run(time.Second, func() bool { return w.groups[0].crew.Moving() }))
+	w.steer(core.MoveReplica, 2, 3)
+	require.True(t, w.run(time.Second, func() bool { return w.groups[0].membership.Moving() }))
 	w.machines[1].restartEmpty()
 	require.True(t, w.run(10*time.Second, w.tidy))
-	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].crew.Seats)
+	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].membership.Voters)
 	require.True(t, w.sidelined(core.Nobody)())
 	w.machines[0].crash()
 	w.put(3)
@@ -282,19 +282,19 @@ func (u *upheaval) exile() {
 
 // betray waits for a sideline to begin or end. One machine then misses what follows, a second forgets it,
 // and the two are left alone together.
-func (u *upheaval) betray(crew core.Crew) {
-	if crew.Sidelined() != core.Nobody {
-		u.lastSidelined = crew.Sidelined()
+func (u *upheaval) betray(membership core.Membership) {
+	if membership.Sidelined() != core.Nobody {
+		u.lastSidelined = membership.Sidelined()
 	}
 	if u.rand.IntN(2) == 0 {
-		u.ambush(crew)
+		u.ambush(membership)
 		return
 	}
 	order := u.rand.Perm(core.Replicas)
-	if last := slices.Index(crew.Seats[:], u.lastSidelined); last >= 0 && u.rand.IntN(4) > 0 {
+	if last := slices.Index(membership.Voters[:], u.lastSidelined); last >= 0 && u.rand.IntN(4) > 0 {
 		order[slices.Index(order, last)], order[2] = order[2], last
 	}
-	unaware, forgetful, witness := crew.Seats[order[0]], u.machines[crew.Seats[order[1]]], crew.Seats[order[2]]
+	unaware, forgetful, witness := membership.Voters[order[0]], u.machines[membership.Voters[order[1]]], membership.Voters[order[2]]
 	lasts := 200*time.Millisecond + u.upTo(3*time.Second)
 	u.backUp(forgetful)
 	if !u.raging {

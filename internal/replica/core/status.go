@@ -27,8 +27,8 @@ type Status struct {
 	// Leader is a machine, or Nobody.
 	Leader              int
 	Term, Applied, Last uint64
-	// Crew is the zero value on a single machine, which is machine 0 in every seat.
-	Crew Crew
+	// Membership is the zero value on a single machine, which is machine 0 three times.
+	Membership Membership
 	// Behind has the members that do not keep up, and Load the bytes of records a second, by the
 	// leader's last word.
 	Behind []int
@@ -58,16 +58,17 @@ func (r *replica) status() Status {
 	if r.leader == Nobody {
 		status.Reason = "no leader: two of the group's three machines must be running and reach each other"
 	}
-	s := r.seat
+	s := r.raft
 	if s != nil {
-		if status.Crew = s.crew; s.news.Term == r.leaderTerm {
+		status.Membership = s.membership
+		if s.news.Term == r.leaderTerm {
 			status.Behind, status.Load = s.news.Behind, s.news.Load
 		} else {
-			status.Behind = s.crew.Members()
+			status.Behind = s.membership.Members()
 		}
 	}
 	switch {
-	case r.reign != nil:
+	case r.leadership != nil:
 		status.Role = Leader
 		if s != nil && s.stalled() {
 			status.Reason, status.Blocked = "nothing is committed: two machines that are not sidelined must have disks that answer", true
@@ -87,8 +88,8 @@ func (r *replica) status() Status {
 	return status
 }
 
-// waiting says why a seat is not in Raft.
-func (s *seat) waiting() string {
+// waiting says why a replica is not in Raft.
+func (s *raftGroup) waiting() string {
 	switch {
 	case s.polling != nil:
 		return s.obstacle()

@@ -12,15 +12,15 @@ type WishKind uint8
 
 // The kinds.
 const (
-	// MoveSeat gives the seat of From to To. Once it has begun, any leader carries it on.
-	MoveSeat WishKind = iota + 1
+	// MoveReplica moves the replica on From to To. Once it has begun, any leader carries it on.
+	MoveReplica WishKind = iota + 1
 	// CancelMove calls a move off, unless the newcomer already votes.
 	CancelMove
 	// MoveLead has the leader hand over to To.
 	MoveLead
 )
 
-// Wish is advice to a group's leader, who follows it if it is safe and the Crew is still at Epoch.
+// Wish is advice to a group's leader, who follows it if it is safe and the membership is still at Epoch.
 // No wish can lose a record, however wrong, late or repeated.
 type Wish struct {
 	Group    GroupID
@@ -32,72 +32,75 @@ type Wish struct {
 // Steer passes a wish to the group's leader. It may be lost.
 func (c *Core) Steer(w Wish) {
 	r := c.groups[w.Group]
-	if r == nil || r.seat == nil || r.leader == Nobody {
+	if r == nil || r.raft == nil || r.leader == Nobody {
 		return
 	}
 	if r.leader == c.Self {
-		r.seat.grant(&w)
+		r.raft.grant(&w)
 	} else {
-		r.seat.tell(r.leader, wishPacket, &w)
+		r.raft.tell(r.leader, wishPacket, &w)
 	}
 }
 
-func (s *seat) onWish(_ int, w *Wish) error {
+func (s *raftGroup) onWish(_ int, w *Wish) error {
 	s.grant(w)
 	return nil
 }
 
-func (s *seat) grant(w *Wish) {
-	if s.advance(); !s.settled() || w.Epoch != s.crew.Epoch {
+func (s *raftGroup) grant(w *Wish) {
+	s.advance()
+	if !s.settled() || w.Epoch != s.membership.Epoch {
 		return
 	}
 	switch {
-	case w.Kind == MoveSeat && s.crew.canMove(w.From, w.To):
-		s.core.Log.Info("moving a seat", "group", s.id, "from", w.From, "to", w.To)
-		s.change(s.crew.begun(w.From, w.To))
-	case w.Kind == CancelMove && s.crew.learning():
-		s.core.Log.Info("cancelling a move", "group", s.id, "to", s.crew.In)
-		s.change(s.crew.cancelled())
+	case w.Kind == MoveReplica && s.membership.canMove(w.From, w.To):
+		s.core.Log.Info("moving a replica", "group", s.id, "from", w.From, "to", w.To)
+		s.change(s.membership.begun(w.From, w.To))
+	case w.Kind == CancelMove && s.membership.learning():
+		s.core.Log.Info("cancelling a move", "group", s.id, "to", s.membership.In)
+		s.change(s.membership.cancelled())
 	case w.Kind == MoveLead && s.canInherit(w.To) && !s.conditionOf(w.To).Unfit:
 		s.handOver(w.To)
 	}
 }
 
-// settled reports whether this replica leads, knows every change of Crew that can have been
+// settled reports whether this replica leads, knows every change of membership that can have been
 // committed, and is not handing over.
-func (s *seat) settled() bool { return s.reign != nil && s.reign.ready && s.reign.change <= s.applied }
+func (s *raftGroup) settled() bool {
+	return s.leadership != nil && s.leadership.ready && s.leadership.change <= s.applied
+}
 
-func (s *seat) change(next Crew) {
-	step := s.crew.stepTo(next)
+func (s *raftGroup) change(next Membership) {
+	step := s.membership.stepTo(next)
 	step.Context = next.appendTo(nil)
-	s.reign.proposed++
-	s.reign.change = s.reign.proposed
+	s.leadership.proposed++
+	s.leadership.change = s.leadership.proposed
 	s.check(s.node.ProposeConfChange(step))
 }
 
 // steer is the leader's part in a move, at each tick.
-func (s *seat) steer() {
-	switch g, goal := s.reign, s.crew.Goal(); {
+func (s *raftGroup) steer() {
+	switch g, goal := s.leadership, s.membership.Goal(); {
 	case g != nil && g.handover != nil:
 		s.watchHandover()
 	case !s.settled():
-	case s.retiring || s.crew.Out == s.core.Self:
+	case s.retiring || s.membership.Out == s.core.Self:
 		s.handOver(s.bestHeir(s.canInherit))
 	case s.core.fitness.ailing() && slices.ContainsFunc(goal[:], s.relieves):
 		s.handOver(s.bestHeir(s.relieves))
-	case s.crew.Joint:
-		s.core.Log.Info("moved a seat", "group", s.id, "from", s.crew.Out, "to", s.crew.In)
-		s.change(s.crew.finished())
-	case s.crew.Moving() && s.inStep(s.crew.In):
-		s.change(s.crew.promoted())
+	case s.membership.Joint:
+		s.core.Log.Info("moved a replica", "group", s.id, "from", s.membership.Out, "to", s.membership.In)
+		s.change(s.membership.finished())
+	case s.membership.Moving() && s.inStep(s.membership.In):
+		s.change(s.membership.promoted())
 	}
-	if s.settled() && !s.crew.Joint {
+	if s.settled() && !s.membership.Joint {
 		s.mindSideline()
 	}
 }
 
 // matched is the last entry that a member has flushed, as far as this leader knows.
-func (s *seat) matched(machine int) (index uint64) {
+func (s *raftGroup) matched(machine int) (index uint64) {
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == raftID(machine) {
 			index = p.Match
@@ -107,17 +110,17 @@ func (s *seat) matched(machine int) (index uint64) {
 }
 
 // inStep reports whether a member answers this leader, and is less than about a second behind.
-func (s *seat) inStep(machine int) bool {
+func (s *raftGroup) inStep(machine int) bool {
 	return machine == s.core.Self || s.ticks < s.contact(machine).heardUntil && s.matched(machine) >= max(s.horizon[0], 1)
 }
 
-func (s *seat) canInherit(machine int) bool {
-	return machine != s.core.Self && s.crew.votes(machine) && s.inStep(machine)
+func (s *raftGroup) canInherit(machine int) bool {
+	return machine != s.core.Self && s.membership.votes(machine) && s.inStep(machine)
 }
 
 // bestHeir draws among the fittest machines that stay, so that no one of them inherits every group.
-func (s *seat) bestHeir(suits func(machine int) bool) int {
-	goal, best := s.crew.Goal(), Nobody
+func (s *raftGroup) bestHeir(suits func(machine int) bool) int {
+	goal, best := s.membership.Goal(), Nobody
 	first := int(s.core.rand.Uint64() % Replicas)
 	for i := range goal {
 		machine := goal[(first+i)%Replicas]
@@ -136,25 +139,25 @@ type handover struct {
 	offered bool
 }
 
-func (s *seat) handOver(heir int) {
+func (s *raftGroup) handOver(heir int) {
 	if heir == Nobody {
 		return
 	}
 	s.core.Log.Info("handing over", "group", s.id, "to", heir)
-	s.reign.ready, s.reign.handover = false, &handover{heir: heir, until: s.ticks + electionTicks}
+	s.leadership.ready, s.leadership.handover = false, &handover{heir: heir, until: s.ticks + electionTicks}
 	s.offerLead()
 }
 
-func (s *seat) offerLead() {
-	if g := s.reign; g.handover != nil && !g.handover.offered && g.proposed == s.applied {
+func (s *raftGroup) offerLead() {
+	if g := s.leadership; g.handover != nil && !g.handover.offered && g.proposed == s.applied {
 		g.handover.offered, s.abdicated = true, true
 		s.node.TransferLeader(raftID(g.handover.heir))
 		s.stir()
 	}
 }
 
-func (s *seat) watchHandover() {
-	if g := s.reign; s.ticks >= g.handover.until && s.node.BasicStatus().LeadTransferee == raft.None {
+func (s *raftGroup) watchHandover() {
+	if g := s.leadership; s.ticks >= g.handover.until && s.node.BasicStatus().LeadTransferee == raft.None {
 		g.ready, g.handover = true, nil
 		s.schedule()
 	}
@@ -164,14 +167,15 @@ func (s *seat) watchHandover() {
 // again. It reports whether there is nothing more to wait for.
 func (c *Core) Retire(id GroupID) (done bool) {
 	r := c.groups[id]
-	if r == nil || r.seat == nil || r.seat.node == nil {
+	if r == nil || r.raft == nil || r.raft.node == nil {
 		return true
 	}
-	s := r.seat
+	s := r.raft
 	if !s.retiring {
 		s.retiring, s.abdicated = true, false
 	}
-	if s.advance(); s.reign == nil {
+	s.advance()
+	if s.leadership == nil {
 		return !s.abdicated || s.leader != Nobody // The heir may still need this machine's vote.
 	}
 	s.steer()

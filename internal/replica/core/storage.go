@@ -9,16 +9,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// quiet silences Raft, except for its panics. The seat reports changes of role in its own words.
+// quiet silences Raft, except for its panics. The replica reports changes of role in its own words.
 var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// storage shows a seat's log to Raft.
-type storage struct{ s *seat }
+// storage shows a replica's log to Raft.
+type storage struct{ s *raftGroup }
 
 // InitialState spends this term's vote on the replica itself, since it may have been cast before.
 func (st storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	s := st.s
-	return &raftpb.HardState{Term: new(s.term), Vote: new(raftID(s.core.Self)), Commit: new(s.applied)}, s.crew.confState(), nil
+	return &raftpb.HardState{Term: new(s.term), Vote: new(raftID(s.core.Self)), Commit: new(s.applied)}, s.membership.confState(), nil
 }
 
 func (st storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -44,8 +44,8 @@ func (st storage) FirstIndex() (uint64, error) { return st.s.log.base.Index + 1,
 
 func (st storage) LastIndex() (uint64, error) { return st.s.log.lastIndex(), nil }
 
-// Snapshot holds no data, and is never sent: see seat.transmit.
+// Snapshot holds no data, and is never sent: see raftGroup.transmit.
 func (st storage) Snapshot() (*raftpb.Snapshot, error) {
 	at := st.s.log.at(st.s.applied)
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: st.s.crew.confState(), Index: &at.Index, Term: &at.Term}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: st.s.membership.confState(), Index: &at.Index, Term: &at.Term}}, nil
 }

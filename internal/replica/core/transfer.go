@@ -73,30 +73,31 @@ type copying struct {
 
 // retention is how much applied log to keep. A copy is of use only if the log still reaches back to
 // its end when it has arrived.
-func (s *seat) retention() int {
+func (s *raftGroup) retention() int {
 	if len(s.sources) > 0 {
 		return 4 * s.core.RetainBytes
 	}
 	return s.core.RetainBytes
 }
 
-func (s *seat) closeSource(machine int) {
+func (s *raftGroup) closeSource(machine int) {
 	if src := s.sources[machine]; src != nil && src.snapshot != nil {
 		src.snapshot.Close()
 	}
 	delete(s.sources, machine)
 }
 
-func (s *seat) expireSources() {
+func (s *raftGroup) expireSources() {
 	for machine, src := range s.sources {
-		if src.idle++; src.idle > transferTicks {
+		src.idle++
+		if src.idle > transferTicks {
 			s.closeSource(machine)
 		}
 	}
 }
 
 // common finds an entry that this log shares with the asker's, at or above what that has applied.
-func (s *seat) common(f *fetch) (index uint64, ok bool) {
+func (s *raftGroup) common(f *fetch) (index uint64, ok bool) {
 	// An entry of the asker's last term, at or below its last index, came from the same leader.
 	for i := min(f.Last.Index, s.log.lastIndex()); i > f.Applied && s.log.covers(i); i-- {
 		if s.log.at(i).Term == f.Last.Term {
@@ -106,7 +107,7 @@ func (s *seat) common(f *fetch) (index uint64, ok bool) {
 	return f.Applied, s.log.covers(f.Applied)
 }
 
-func (s *seat) openSource(f *fetch) *source {
+func (s *raftGroup) openSource(f *fetch) *source {
 	s.advance()
 	src := &source{piece: piece{Nonce: f.Nonce, Origin: s.core.rand.Uint64(), Number: -1, Commit: s.applied}}
 	after, ok := s.common(f)
@@ -117,7 +118,7 @@ func (s *seat) openSource(f *fetch) *source {
 	return src
 }
 
-func (s *seat) onFetch(from int, f *fetch) error {
+func (s *raftGroup) onFetch(from int, f *fetch) error {
 	src := s.sources[from]
 	if src == nil || src.piece.Nonce != f.Nonce {
 		if f.Piece != 0 {
@@ -146,8 +147,9 @@ func (s *seat) onFetch(from int, f *fetch) error {
 	return nil
 }
 
-func (s *seat) onBehind(from int, b *behind) error {
-	if s.advance(); s.node == nil || b.Term < s.term {
+func (s *raftGroup) onBehind(from int, b *behind) error {
+	s.advance()
+	if s.node == nil || b.Term < s.term {
 		return nil
 	}
 	if s.applied < b.Base.Index && (!s.log.covers(b.Base.Index) || s.log.at(b.Base.Index) != b.Base) {
@@ -156,7 +158,7 @@ func (s *seat) onBehind(from int, b *behind) error {
 	return nil
 }
 
-func (s *seat) copyFrom(machine int, atLeast position) {
+func (s *raftGroup) copyFrom(machine int, atLeast position) {
 	s.leave()
 	s.copying = &copying{
 		from: machine, atLeast: atLeast,
@@ -165,19 +167,20 @@ func (s *seat) copyFrom(machine int, atLeast position) {
 	s.tell(machine, fetchPacket, &s.copying.fetch)
 }
 
-func (s *seat) tickCopy() {
+func (s *raftGroup) tickCopy() {
 	c := s.copying
 	if c.storing {
 		return
 	}
-	if c.idle++; c.idle > transferTicks {
+	c.idle++
+	if c.idle > transferTicks {
 		s.abandonCopy()
 	} else if c.idle%refetchTicks == 0 {
 		s.tell(c.from, fetchPacket, &c.fetch)
 	}
 }
 
-func (s *seat) abandonCopy() {
+func (s *raftGroup) abandonCopy() {
 	if s.trusted {
 		s.join(false)
 	} else {
@@ -185,7 +188,7 @@ func (s *seat) abandonCopy() {
 	}
 }
 
-func (s *seat) onPiece(_ int, p *piece) error {
+func (s *raftGroup) onPiece(_ int, p *piece) error {
 	c := s.copying
 	if c == nil || c.storing || p.Nonce != c.fetch.Nonce || p.Number != c.fetch.Piece {
 		return nil
@@ -199,7 +202,8 @@ func (s *seat) onPiece(_ int, p *piece) error {
 	c.idle, c.entries, c.bytes = 0, append(c.entries, p.Entries...), c.bytes+len(p.State)
 	c.fetch.Piece++
 	proceed := func() {
-		if c.storing = false; p.Final {
+		c.storing = false
+		if p.Final {
 			s.install(p)
 		} else {
 			s.tell(c.from, fetchPacket, &c.fetch)
@@ -219,7 +223,7 @@ func (s *seat) onPiece(_ int, p *piece) error {
 
 // install takes the copy in place of the replica's own log, if it is ahead of that. A log that is
 // ahead, by Raft's order, holds every committed entry that the other does.
-func (s *seat) install(final *piece) {
+func (s *raftGroup) install(final *piece) {
 	c, after := s.copying, final.After
 	last := after
 	if n := len(c.entries); n > 0 {
@@ -248,12 +252,12 @@ func (s *seat) install(final *piece) {
 }
 
 // replaceState switches to a state that has been written in full, and calls then once that is durable.
-func (s *seat) replaceState(state *store.Replacement, applied position, entries []entry, then func()) {
+func (s *raftGroup) replaceState(state *store.Replacement, applied position, entries []entry, then func()) {
 	s.reset(applied, entries)
 	s.replacing = true
 	s.core.background(s.data.Adopt(state, s.mark()), func() {
 		s.replacing = false
-		s.storeCrew()
+		s.storeMembership()
 		then()
 	})
 }

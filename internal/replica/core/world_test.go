@@ -35,8 +35,8 @@ type world struct {
 	intercept func(from, to int, packet []byte) bool
 	// onFailure, if set, expects a Core to stop.
 	onFailure func(machine int, err error)
-	// onCrew, if set, is told of each Crew when it is first seen.
-	onCrew func(core.Crew)
+	// onMembership, if set, is told of each membership when it is first seen.
+	onMembership func(core.Membership)
 	// seen counts what the run has reached, and digest sums up all that it did.
 	seen   map[string]int
 	digest uint64
@@ -54,7 +54,7 @@ func newWorld(t testing.TB, seed uint64, machines, groups int) *world {
 	}
 	for g := range groups {
 		id := core.GroupID{Index: group.Index(g)}
-		w.groups = append(w.groups, &truth{world: w, id: id, history: map[uint64]uint64{}, leaders: map[uint64]int{}, crews: map[uint32]core.Crew{}})
+		w.groups = append(w.groups, &truth{world: w, id: id, history: map[uint64]uint64{}, leaders: map[uint64]int{}, memberships: map[uint32]core.Membership{}})
 	}
 	for number := range machines {
 		w.machines = append(w.machines, &machine{world: w, number: number, disk: vfs.NewCrashableMem(), flush: 4 * time.Millisecond})
@@ -145,7 +145,7 @@ func (w *world) isolate(machine int) {
 
 func (w *world) observe(machine int, all []core.Status) {
 	for _, s := range all {
-		w.groups[s.ID.Index].sawCrew(s.Crew)
+		w.groups[s.ID.Index].sawMembership(s.Membership)
 		if s.Role != core.Leader {
 			continue
 		}

@@ -27,9 +27,9 @@ func raftID(machine int) uint64 { return uint64(machine + 1) }
 
 func machineOf(id uint64) int { return int(id) - 1 }
 
-// seat is a replica's part in its Raft group. At most one of node, polling and copying is set, and
-// none on a machine that is not in the Crew.
-type seat struct {
+// raftGroup is a replica's part in its Raft group. At most one of node, polling and copying is set, and
+// none on a machine that is not in the membership.
+type raftGroup struct {
 	*replica
 	node    *raft.RawNode
 	polling *polling
@@ -39,16 +39,16 @@ type seat struct {
 	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
 	replacing bool
 	erasing   bool
-	// turn changes whenever the seat leaves what it was doing, and voids the callbacks from before.
+	// turn changes whenever the replica leaves what it was doing, and voids the callbacks from before.
 	turn    int
 	ticks   int
 	waited  int // ticks outside Raft
 	stirred bool
 
-	crew, newest Crew
-	storedEpoch  uint32 // of the Crew that is in the log
-	// proposed is proposedCrew, for as long as the seat is in Raft.
-	proposed Crew
+	membership, newest Membership
+	storedEpoch        uint32 // of the membership that is in the log
+	// proposed is proposedMembership, for as long as the replica is in Raft.
+	proposed Membership
 	// waived says that the operator has given the sidelined machine its say again.
 	waived bool
 
@@ -75,11 +75,11 @@ type contact struct {
 	// missedFrom is missTicks after its last packet of any kind, and reported the tick of its last report.
 	missedFrom, reported int
 	report               *report
-	// predatesSideline says that it runs a release which could not read a Crew that has one.
+	// predatesSideline says that it runs a release which could not read a membership that has one.
 	predatesSideline bool
 }
 
-func (s *seat) contact(machine int) *contact {
+func (s *raftGroup) contact(machine int) *contact {
 	for len(s.contacts) <= machine {
 		s.contacts = append(s.contacts, contact{})
 	}
@@ -87,7 +87,7 @@ func (s *seat) contact(machine int) *contact {
 }
 
 // lastReport returns a machine's, unless that is older than some ticks.
-func (s *seat) lastReport(machine, ticks int) *report {
+func (s *raftGroup) lastReport(machine, ticks int) *report {
 	if c := s.contact(machine); s.ticks-c.reported < ticks {
 		return c.report
 	}
@@ -95,7 +95,7 @@ func (s *seat) lastReport(machine, ticks int) *report {
 }
 
 // join enters Raft, once the log and the term are durable. An eager replica campaigns at once.
-func (s *seat) join(eager bool) {
+func (s *raftGroup) join(eager bool) {
 	s.leave()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        raftID(s.core.Self),
@@ -118,7 +118,7 @@ func (s *seat) join(eager bool) {
 		return
 	}
 	s.node, s.trusted, s.soft, s.waited = node, true, raft.SoftState{}, 0
-	s.proposed = s.proposedCrew()
+	s.proposed = s.proposedMembership()
 	s.rewind(electionTicks)
 	if eager && s.mayLead() {
 		s.campaign()
@@ -126,22 +126,22 @@ func (s *seat) join(eager bool) {
 }
 
 // leave stops taking part in Raft, polling or copying.
-func (s *seat) leave() {
+func (s *raftGroup) leave() {
 	s.turn++
 	s.node, s.polling, s.copying = nil, nil, nil
 	s.depose()
 	s.follow(Nobody, 0)
 }
 
-func (s *seat) vacate() {
+func (s *raftGroup) vacate() {
 	s.leave()
 	for machine := range s.sources {
 		s.closeSource(machine)
 	}
 }
 
-// still wraps a callback, so that it runs only if the seat has not moved on.
-func (s *seat) still(then func()) func() {
+// still wraps a callback, so that it runs only if the replica has not moved on.
+func (s *raftGroup) still(then func()) func() {
 	turn := s.turn
 	return func() {
 		if s.turn == turn {
@@ -151,28 +151,30 @@ func (s *seat) still(then func()) func() {
 }
 
 // rewind restarts the election timer.
-func (s *seat) rewind(ticks int) {
+func (s *raftGroup) rewind(ticks int) {
 	s.silence, s.timeout = 0, ticks+int(s.core.rand.Uint64()%jitterTicks)
 }
 
-func (s *seat) hearLeader() { s.silence, s.timeout = 0, max(s.timeout, electionTicks) }
+func (s *raftGroup) hearLeader() { s.silence, s.timeout = 0, max(s.timeout, electionTicks) }
 
-func (s *seat) mayLead() bool { return s.crew.votes(s.core.Self) && !s.sidelines(s.core.Self) }
+func (s *raftGroup) mayLead() bool {
+	return s.membership.votes(s.core.Self) && !s.sidelines(s.core.Self)
+}
 
-func (s *seat) campaign() {
+func (s *raftGroup) campaign() {
 	s.check(s.node.Campaign())
 	s.rewind(preVoteTicks)
 }
 
 // check takes the result of a call into Raft that cannot fail unless this code is wrong.
-func (s *seat) check(err error) {
+func (s *raftGroup) check(err error) {
 	if err != nil {
 		s.core.fail(s.id, err)
 	}
 	s.stir()
 }
 
-func (s *seat) stir() {
+func (s *raftGroup) stir() {
 	if !s.stirred {
 		s.stirred = true
 		s.core.stirred = append(s.core.stirred, s)
@@ -181,7 +183,7 @@ func (s *seat) stir() {
 
 // tick never passes time to a follower's Raft, whose election jitter no seed controls. The timer
 // here stands in for it.
-func (s *seat) tick() {
+func (s *raftGroup) tick() {
 	s.ticks++
 	s.measure()
 	s.expireSources()
@@ -207,9 +209,9 @@ func (s *seat) tick() {
 }
 
 // propose relies on Raft to copy data.
-func (s *seat) propose(data []byte) { s.check(s.node.Propose(data)) }
+func (s *raftGroup) propose(data []byte) { s.check(s.node.Propose(data)) }
 
-func (s *seat) onRaft(from int, body []byte) error {
+func (s *raftGroup) onRaft(from int, body []byte) error {
 	if s.node == nil {
 		return nil
 	}
@@ -254,7 +256,7 @@ func (s *seat) onRaft(from int, body []byte) error {
 }
 
 // advance carries out all that Raft has ready.
-func (s *seat) advance() {
+func (s *raftGroup) advance() {
 	for s.node != nil && s.core.err == nil && s.node.HasReady() {
 		ready := s.node.Ready()
 		before := s.term
@@ -276,15 +278,16 @@ func (s *seat) advance() {
 				s.transmit(m)
 			}
 		}
-		if s.adopt(); s.reign != nil {
-			s.reign.release()
+		s.adopt()
+		if s.leadership != nil {
+			s.leadership.release()
 			s.offerLead()
 		}
 	}
 	s.stirred = false
 }
 
-func (s *seat) changeRole(soft *raft.SoftState) {
+func (s *raftGroup) changeRole(soft *raft.SoftState) {
 	if soft != nil {
 		s.soft = *soft
 	}
@@ -292,13 +295,13 @@ func (s *seat) changeRole(soft *raft.SoftState) {
 		s.rewind(electionTicks)
 	}
 	leading := s.soft.RaftState == raft.StateLeader
-	if s.reign != nil && (!leading || s.reign.term != s.term) {
+	if s.leadership != nil && (!leading || s.leadership.term != s.term) {
 		s.core.Log.Info("no longer leading", "group", s.id, "term", s.term)
 		s.depose()
 	}
 	if !leading {
 		s.follow(machineOf(s.soft.Lead), s.term)
-	} else if s.reign == nil {
+	} else if s.leadership == nil {
 		s.core.Log.Info("leading", "group", s.id, "term", s.term)
 		s.lead()
 		s.announce()
@@ -309,11 +312,11 @@ func (s *seat) changeRole(soft *raft.SoftState) {
 //
 // Raft itself is told at once that the entries are in storage. That lets a leader apply what both
 // followers have flushed while its own disk is still busy.
-func (s *seat) store(m *raftpb.Message, newTerm bool) {
+func (s *raftGroup) store(m *raftpb.Message, newTerm bool) {
 	if len(m.Entries) > 0 {
 		s.append(m.Entries[0].GetIndex()-1, m.Entries, s.applied)
-		if s.proposed.Epoch > s.crew.Epoch || slices.ContainsFunc(m.Entries, changesCrew) {
-			s.proposed = s.proposedCrew()
+		if s.proposed.Epoch > s.membership.Epoch || slices.ContainsFunc(m.Entries, changesMembership) {
+			s.proposed = s.proposedMembership()
 		}
 	} else if newTerm {
 		s.append(s.log.lastIndex(), nil, s.applied)
@@ -333,7 +336,7 @@ func (s *seat) store(m *raftpb.Message, newTerm bool) {
 	}
 }
 
-func (s *seat) transmit(m *raftpb.Message) {
+func (s *raftGroup) transmit(m *raftpb.Message) {
 	to := machineOf(m.GetTo())
 	switch m.GetType() {
 	case raftpb.MsgSnap:

@@ -11,9 +11,9 @@ import (
 	"harborlane.example/spliced/internal/store"
 )
 
-// reign is one App's life: all that a replica holds because it leads, and loses when it stops.
+// leadership is one App's life: all that a replica holds because it leads, and loses when it stops.
 // It is the App's group.Env.
-type reign struct {
+type leadership struct {
 	*store.Draft
 	replica *replica
 	term    uint64
@@ -23,7 +23,7 @@ type reign struct {
 	// Steps, except during a handover.
 	begun, ready bool
 	handover     *handover
-	change       uint64 // the last entry that changes the Crew
+	change       uint64 // the last entry that changes the membership
 	app          group.App
 	rand         *rand.ChaCha8
 	curve        curve.Batch // joined to that of its share, in each turn
@@ -45,21 +45,21 @@ type reign struct {
 	backlogBytes int
 	gate         gate
 	opening      bool   // listed in Core.opening
-	outbox       outbox // for its effects, which run beside those of other reigns
+	outbox       outbox // for its effects, which run beside those of other leaderships
 }
 
 func (r *replica) lead() {
-	r.reign = &reign{Draft: store.NewDraft(r.data), replica: r, term: r.term, rand: r.core.newRand()}
+	r.leadership = &leadership{Draft: store.NewDraft(r.data), replica: r, term: r.term, rand: r.core.newRand()}
 	if r.core.alone() {
-		r.reign.begin()
+		r.leadership.begin()
 	} else {
-		r.reign.since = r.seat.ticks
+		r.leadership.since = r.raft.ticks
 	}
 	r.follow(r.core.Self, r.term)
 }
 
 func (r *replica) depose() {
-	g := r.reign
+	g := r.leadership
 	if g == nil {
 		return
 	}
@@ -67,7 +67,7 @@ func (r *replica) depose() {
 		g.gate.open()
 		r.core.outbox.take(&g.outbox)
 	}
-	r.reign = nil
+	r.leadership = nil
 	r.follow(Nobody, 0)
 	r.core.alarms.set(g, time.Time{})
 	if g.app != nil {
@@ -86,27 +86,27 @@ func Drop(event any) {
 	}
 }
 
-func (g *reign) begin() {
+func (g *leadership) begin() {
 	g.begun, g.ready, g.due, g.proposed = true, true, true, g.replica.applied
 	g.replica.schedule()
 }
 
 // applied is told of each entry as the replica applies it.
-func (g *reign) applied(e *raftpb.Entry) {
+func (g *leadership) applied(e *raftpb.Entry) {
 	g.stalled = 0
 	switch {
 	case !g.begun:
 		if e.GetTerm() == g.term {
 			g.begin()
 		}
-	case !changesCrew(e):
+	case !changesMembership(e):
 		g.Retire()
 		g.backlogBytes -= len(e.Data)
 	}
 }
 
 // finishStep proposes what the Step wrote, and puts its effects behind that.
-func (g *reign) finishStep() {
+func (g *leadership) finishStep() {
 	r := g.replica
 	// A single replica cannot have been deposed, so a fence would prove nothing.
 	if g.Written() || g.fenced && !r.core.alone() {
@@ -121,8 +121,8 @@ func (g *reign) finishStep() {
 	g.release()
 }
 
-// release has what is committed let out before this Run ends, or the reign does.
-func (g *reign) release() {
+// release has what is committed let out before this Run ends, or the leadership does.
+func (g *leadership) release() {
 	c := g.replica.core
 	if c.Err() != nil {
 		return
@@ -134,14 +134,14 @@ func (g *reign) release() {
 	g.replica.schedule()
 }
 
-func (g *reign) Self() group.Index   { return g.replica.id.Index }
-func (g *reign) Now() time.Time      { return g.replica.core.now }
-func (g *reign) Rand() *rand.ChaCha8 { return g.rand }
-func (g *reign) Curve() *curve.Batch { return &g.curve }
-func (g *reign) After(effect func()) { g.effects = append(g.effects, effect) }
-func (g *reign) Fence()              { g.fenced = true }
+func (g *leadership) Self() group.Index   { return g.replica.id.Index }
+func (g *leadership) Now() time.Time      { return g.replica.core.now }
+func (g *leadership) Rand() *rand.ChaCha8 { return g.rand }
+func (g *leadership) Curve() *curve.Batch { return &g.curve }
+func (g *leadership) After(effect func()) { g.effects = append(g.effects, effect) }
+func (g *leadership) Fence()              { g.fenced = true }
 
-func (g *reign) Send(to group.Index, message any) {
+func (g *leadership) Send(to group.Index, message any) {
 	g.After(func() {
 		c, id := g.replica.core, GroupID{g.replica.id.Node, to}
 		if machine, ok := c.Outside.Leader(id); ok && machine != c.Self {
@@ -152,16 +152,16 @@ func (g *reign) Send(to group.Index, message any) {
 	})
 }
 
-func (g *reign) Post(event any) { g.replica.core.Outside.Resume(&posted{g, event}) }
+func (g *leadership) Post(event any) { g.replica.core.Outside.Resume(&posted{g, event}) }
 
 // posted is an event for one App and no later one.
 type posted struct {
-	reign *reign
-	event any
+	leadership *leadership
+	event      any
 }
 
 func (p *posted) Enter(*Core) {
-	if r := p.reign.replica; r.reign == p.reign {
+	if r := p.leadership.replica; r.leadership == p.leadership {
 		r.deliver(p.event)
 	} else {
 		p.Dropped()

@@ -1,0 +1,183 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// Replicas is how many machines hold a group.
+	Replicas = 3
+	// MaxMachines bounds the machines' numbers.
+	MaxMachines = 1024
+)
+
+// Membership is the machines that hold a group. A replica moves in three committed entries: the newcomer
+// learns, then the old and the new voters decide jointly, then the new ones alone.
+type Membership struct {
+	// Epoch counts the committed changes, so it names one membership for all time.
+	Epoch  uint32
+	Voters [Replicas]int
+	// In is to replace Out. Both are Nobody unless a move is under way.
+	In, Out int
+	// Joint says that In has caught up, and votes.
+	Joint bool
+	// sideline is one more than the place of the voter that is sidelined, or zero.
+	sideline uint8
+}
+
+// Rank is a founding machine's place in line for a group. The first three hold it when the cluster
+// is new, and the first leads it.
+func Rank(id GroupID, machine, machines int) int {
+	first := int((uint64(id.Node) + uint64(id.Index)) % uint64(machines))
+	return (machine - first + machines) % machines
+}
+
+// FirstMembership is the one that a group has in a new cluster.
+func FirstMembership(id GroupID, machines int) Membership {
+	c := Membership{In: Nobody, Out: Nobody}
+	for i := range c.Voters {
+		c.Voters[i] = (machines - Rank(id, 0, machines) + i) % machines
+	}
+	return c
+}
+
+// Moving reports whether a replica is on its way to another machine.
+func (c Membership) Moving() bool { return c.In != Nobody }
+
+// Has reports whether a machine holds the group, or is learning it.
+func (c Membership) Has(machine int) bool {
+	return machine == c.In || slices.Contains(c.Voters[:], machine)
+}
+
+func (c Membership) votes(machine int) bool { return c.Has(machine) && (c.Joint || machine != c.In) }
+
+// Sidelined returns the machine that has no say because it fell silent, or Nobody.
+func (c Membership) Sidelined() int {
+	if c.sideline == 0 {
+		return Nobody
+	}
+	return c.Voters[c.sideline-1]
+}
+
+// Members returns the voters, and then the newcomer.
+func (c Membership) Members() []int {
+	if c.Moving() {
+		return append(c.Voters[:], c.In)
+	}
+	return c.Voters[:]
+}
+
+// Goal returns the voters as they will be once the move is done.
+func (c Membership) Goal() [Replicas]int {
+	if c.Moving() {
+		c.Voters[slices.Index(c.Voters[:], c.Out)] = c.In
+	}
+	return c.Voters
+}
+
+func (c Membership) canMove(out, in int) bool {
+	return !c.Moving() && 0 <= in && in < MaxMachines && !c.Has(in) && slices.Contains(c.Voters[:], out)
+}
+
+func (c Membership) learning() bool { return c.Moving() && !c.Joint }
+
+func (c Membership) begun(out, in int) Membership {
+	return Membership{c.Epoch + 1, c.Voters, in, out, false, c.sideline}
+}
+func (c Membership) cancelled() Membership {
+	return Membership{c.Epoch + 1, c.Voters, Nobody, Nobody, false, c.sideline}
+}
+func (c Membership) promoted() Membership {
+	return Membership{c.Epoch + 1, c.Voters, c.In, c.Out, true, c.sideline}
+}
+func (c Membership) recalled() Membership { return c.sidelining(Nobody) }
+
+func (c Membership) finished() Membership {
+	if c.Sidelined() == c.Out {
+		c.sideline = 0
+	}
+	return Membership{c.Epoch + 1, c.Goal(), Nobody, Nobody, false, c.sideline}
+}
+
+func (c Membership) sidelining(machine int) Membership {
+	return Membership{c.Epoch + 1, c.Voters, c.In, c.Out, c.Joint, uint8(1 + slices.Index(c.Voters[:], machine))}
+}
+
+// stepTo says in Raft's terms how next follows from c. It returns nil if that is not one step.
+func (c Membership) stepTo(next Membership) *raftpb.ConfChangeV2 {
+	step := new(raftpb.ConfChangeV2)
+	do := func(kind raftpb.ConfChangeType, machine int) {
+		step.Changes = append(step.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(raftID(machine))})
+	}
+	switch {
+	case c.canMove(next.Out, next.In) && next == c.begun(next.Out, next.In):
+		do(raftpb.ConfChangeAddLearnerNode, next.In)
+	case c.learning() && next == c.cancelled():
+		do(raftpb.ConfChangeRemoveNode, c.In)
+	case c.learning() && next == c.promoted():
+		step.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		do(raftpb.ConfChangeAddNode, c.In)
+		do(raftpb.ConfChangeRemoveNode, c.Out)
+	case c.Joint && next == c.finished():
+	case !c.Joint && next.sideline != c.sideline && next == c.sidelining(next.Sidelined()):
+		do(raftpb.ConfChangeUpdateNode, c.Voters[0]) // Raft's voters stay as they are.
+	default:
+		return nil
+	}
+	return step
+}
+
+func (c Membership) confState() *raftpb.ConfState {
+	ids := func(replicas [Replicas]int) (all []uint64) {
+		for _, machine := range replicas {
+			all = append(all, raftID(machine))
+		}
+		return all
+	}
+	state := raftpb.EnsureConfState(nil)
+	state.Voters = ids(c.Voters)
+	if c.Joint {
+		state.Voters, state.VotersOutgoing = ids(c.Goal()), state.Voters
+	} else if c.Moving() {
+		state.Learners = []uint64{raftID(c.In)}
+	}
+	return state
+}
+
+const membershipBytes = 4 + 2*(Replicas+2) + 1
+
+func (c Membership) appendTo(data []byte) []byte {
+	data = binary.BigEndian.AppendUint32(data, c.Epoch)
+	for _, machine := range [...]int{c.Voters[0], c.Voters[1], c.Voters[2], c.In, c.Out} {
+		data = binary.BigEndian.AppendUint16(data, uint16(machine))
+	}
+	flags := c.sideline << 1
+	if c.Joint {
+		flags |= 1
+	}
+	return append(data, flags)
+}
+
+var errBadMembership = errors.New("malformed list of a group's machines")
+
+func decodeMembership(data []byte) (Membership, error) {
+	if len(data) != membershipBytes {
+		return Membership{}, errBadMembership
+	}
+	at := func(i int) int { return int(int16(binary.BigEndian.Uint16(data[4+2*i:]))) }
+	flags := data[membershipBytes-1]
+	c := Membership{binary.BigEndian.Uint32(data), [Replicas]int{at(0), at(1), at(2)}, at(3), at(4), flags&1 != 0, flags >> 1}
+	for i, machine := range c.Voters {
+		if machine < 0 || machine >= MaxMachines || slices.Index(c.Voters[:], machine) != i {
+			return c, errBadMembership
+		}
+	}
+	if c.sideline > Replicas || c.Moving() && !c.cancelled().canMove(c.Out, c.In) || !c.Moving() && (c.Out != Nobody || c.Joint) {
+		return c, errBadMembership
+	}
+	return c, nil
+}
