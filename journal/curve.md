@@ -69,7 +69,7 @@ records that first.
 
 ## What it measures
 
-`go test -bench . ./internal/curve ./internal/commit`, on a shared AMD EPYC with gcc 12.2, while
+`go test -bench . ./internal/curve ./internal/bolt3`, on a shared AMD EPYC with gcc 12.2, while
 other builds ran. A first single run was up to 1.9 times slower than these and sometimes put a batch
 behind a lone call, so each figure is the best of 25 short runs. Points are compressed in and out;
 parsing one takes a square root.

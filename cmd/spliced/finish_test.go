@@ -12,9 +12,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/store"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -213,7 +213,7 @@ func (w *midway) punish(victim *clitest.Machine, p *phone, revoked *wire.MsgTx) 
 	w.mineUntilClosed(p, victim)
 	require.Contains(w, victim.Channel(p.channelID).CloseReason, "revoked")
 	for i, out := range revoked.TxOut {
-		if out.Value != int64(commit.AnchorAmount) {
+		if out.Value != int64(bolt3.AnchorAmount) {
 			require.NotEmpty(w, w.Sim.Spenders(wire.OutPoint{Hash: revoked.TxHash(), Index: uint32(i)}), out.Value)
 		}
 	}
@@ -244,7 +244,7 @@ func (w *midway) mined(after int32) (txs []*wire.MsgTx) {
 
 func (w *midway) anchorsLeft(tx *wire.MsgTx) (sat int64) {
 	for i, out := range tx.TxOut {
-		if out.Value == int64(commit.AnchorAmount) && len(w.Sim.Spenders(wire.OutPoint{Hash: tx.TxHash(), Index: uint32(i)})) == 0 {
+		if out.Value == int64(bolt3.AnchorAmount) && len(w.Sim.Spenders(wire.OutPoint{Hash: tx.TxHash(), Index: uint32(i)})) == 0 {
 			sat += out.Value
 		}
 	}

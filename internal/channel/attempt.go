@@ -8,7 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -92,7 +92,7 @@ func (p *part) receiveAttemptSigned(m *lnwire.AttemptSigned) error {
 		p.abortAttempt(err.Error())
 		return nil
 	}
-	if err := c.commits.AcceptFirst(&k.Funding, commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
+	if err := c.commits.AcceptFirst(&k.Funding, bolt3.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
 		return fmt.Errorf("attempt %d: %w", k.attempt, err)
 	}
 	p.finishAttempt()

@@ -7,9 +7,9 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/quiesce"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
@@ -105,7 +105,7 @@ type Channel struct {
 	pause   quiesce.Quiescer
 
 	env     *Env
-	keys    commit.Secrets
+	keys    bolt3.Secrets
 	session *session
 	// firstFunding is where Funding points until a lock, so that a payment finds it in the cache.
 	firstFunding funding
@@ -126,7 +126,7 @@ type Channel struct {
 }
 
 // secrets derives the channel's keys on first use, so that loading many channels costs little.
-func (c *Channel) secrets() *commit.Secrets {
+func (c *Channel) secrets() *bolt3.Secrets {
 	if c.keys.Seed == [32]byte{} {
 		c.keys = c.env.Ring.Channel(c.Peer, c.Salt, c.PaymentKey)
 	}

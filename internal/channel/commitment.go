@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -25,7 +25,7 @@ type batch struct {
 type host Channel
 
 func (h *host) Curve() *curve.Batch                  { return h.env.Curve }
-func (h *host) Secrets() *commit.Secrets             { return (*Channel)(h).secrets() }
+func (h *host) Secrets() *bolt3.Secrets              { return (*Channel)(h).secrets() }
 func (h *host) FundingKey(index uint64) curve.Scalar { return h.env.Ring.Funding(h.Salt, index) }
 
 func (h *host) Committed(x *commitments.HTLC, overDust bool) { (*Channel)(h).passOn(x, overDust) }
@@ -52,7 +52,7 @@ func (c *Channel) sendSigned(list []commitments.Signatures) {
 	}
 }
 
-func (c *Channel) signedMessage(funding chainhash.Hash, sigs commit.Sigs) *lnwire.CommitmentSigned {
+func (c *Channel) signedMessage(funding chainhash.Hash, sigs bolt3.Sigs) *lnwire.CommitmentSigned {
 	s := &c.env.slabs
 	return s.signatures.new(lnwire.CommitmentSigned{On: c.on(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: s.txids.new(funding)})
 }
@@ -68,7 +68,7 @@ func (c *Channel) receiveStartBatch(m *lnwire.StartBatch) error {
 }
 
 func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
-	got := commitments.Signatures{TxID: c.Funding.OutPoint.Hash, Sigs: commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}}
+	got := commitments.Signatures{TxID: c.Funding.OutPoint.Hash, Sigs: bolt3.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}}
 	if m.FundingTxID != nil {
 		got.TxID = *m.FundingTxID
 	}

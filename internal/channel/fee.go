@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -50,7 +50,7 @@ func (e *Env) maxCommitRateOf(peer *lnwire.Init) ln.FeeRate {
 
 // selfPaidCap is the highest rate that a channel of that size pays for an end with no reserve.
 func selfPaidCap(capacity ln.Sat) ln.FeeRate {
-	return min(ln.FeeRate(int64(capacity)*selfPaidPercent*10/int64(commit.CommitmentWeight)), maxSelfPaidRate)
+	return min(ln.FeeRate(int64(capacity)*selfPaidPercent*10/int64(bolt3.CommitmentWeight)), maxSelfPaidRate)
 }
 
 // selfPaidRate is the fee rate that an opener aims for if either end has no reserve. peer is its peer's estimate.

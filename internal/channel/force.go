@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -59,7 +59,7 @@ func (c *Channel) lookForOwnClose() {
 // stopIfClosing takes the transactions in the mempool that spend a funding.
 func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 	for _, tx := range txs {
-		if _, isCommitment := commit.ObscuredNumber(tx); isCommitment {
+		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
 			c.leaveToPeer()
 			c.fail("a commitment of this channel has been published")
 		}
@@ -148,7 +148,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 func (r *resolver) estimate(id chainhash.Hash) (ln.Weight, ln.Sat) {
 	c := r.c
 	tx := c.env.Txs.Tx(id)
-	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(commit.FundingInputWeight-commit.InputWeight)
+	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
 	switch s := c.splice.(type) {
 	case *standardSplice:
 		return weight, s.find(id).Tx.FeeRate.Fee(weight)

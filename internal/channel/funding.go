@@ -3,8 +3,8 @@ package channel
 import (
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -33,12 +33,12 @@ type retired struct {
 }
 
 func (f *funding) output() wire.TxOut {
-	return wire.TxOut{Value: int64(f.Capacity), PkScript: commit.FundingOutput(f.LocalKey, f.RemoteKey)}
+	return wire.TxOut{Value: int64(f.Capacity), PkScript: bolt3.FundingOutput(f.LocalKey, f.RemoteKey)}
 }
 
 // spendHash is what both sides sign to spend f in a splice or a close.
-func (f *funding) spendHash(h *commit.Hasher, input int) [32]byte {
-	return h.SigHash(input, commit.FundingScript(f.LocalKey, f.RemoteKey), f.Capacity)
+func (f *funding) spendHash(h *bolt3.Hasher, input int) [32]byte {
+	return h.SigHash(input, bolt3.FundingScript(f.LocalKey, f.RemoteKey), f.Capacity)
 }
 
 func (c *Channel) fundingKey(f *funding) curve.Scalar { return c.commits.FundingKey(&f.Funding) }

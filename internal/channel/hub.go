@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -286,17 +286,17 @@ func (s *hubSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return fmt.Errorf("%d witnesses for %d inputs", len(m.Witnesses), len(s.Member.Coins))
 	}
 	for i, coin := range s.Member.Coins {
-		hash := c.env.Txs.Hasher(m.TxID).SigHash(at.Coins[i], commit.KeyScriptCode(coin.Key), coin.Amount)
+		hash := c.env.Txs.Hasher(m.TxID).SigHash(at.Coins[i], bolt3.KeyScriptCode(coin.Key), coin.Amount)
 		sig, ok := keySignature(m.Witnesses[i])
 		if !ok || !c.verify(coin.Key, hash, sig) {
 			return fmt.Errorf("witness %d does not spend its coin with SIGHASH_ALL", i)
 		}
-		m.Witnesses[i] = commit.KeyWitness(coin.Key, sig)
+		m.Witnesses[i] = bolt3.KeyWitness(coin.Key, sig)
 	}
 	ours := s.signInputs(m.TxID, at.Input, at.Coins[len(s.Member.Coins):], s.Own.Coins)
 	k.Phase = memberSigned
 	if s.Step == letters.Ask && s.Draft == m.TxID {
-		shared := commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
+		shared := bolt3.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
 		s.report(&letters.Report{Witnesses: slices.Concat([]wire.TxWitness{shared}, m.Witnesses, ours.Witnesses)})
 	}
 	return nil

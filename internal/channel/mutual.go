@@ -8,7 +8,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -65,7 +65,7 @@ func (n *mutualClose) ready() bool {
 
 func (n *mutualClose) weight() ln.Weight {
 	scripts := &n.c.Closing
-	return commit.TxBaseWeight + commit.FundingInputWeight + commit.OutputWeight(scripts.LocalScript) + commit.OutputWeight(scripts.RemoteScript)
+	return bolt3.TxBaseWeight + bolt3.FundingInputWeight + bolt3.OutputWeight(scripts.LocalScript) + bolt3.OutputWeight(scripts.RemoteScript)
 }
 
 // leastFee is a little under the minimum rate, for peers that count shorter signatures. It
@@ -105,11 +105,11 @@ func (n *mutualClose) tx(fee, dust ln.Sat, withoutPeer bool) *wire.MsgTx {
 	if theirs >= dust && !withoutPeer {
 		outputs = append(outputs, wire.NewTxOut(int64(theirs), c.Closing.RemoteScript))
 	}
-	return commit.ClosingTx(c.Funding.OutPoint, outputs...)
+	return bolt3.ClosingTx(c.Funding.OutPoint, outputs...)
 }
 
 func (n *mutualClose) hash(tx *wire.MsgTx) [32]byte {
-	return n.c.Funding.spendHash(commit.NewHasher(tx), 0)
+	return n.c.Funding.spendHash(bolt3.NewHasher(tx), 0)
 }
 
 func (n *mutualClose) sign(tx *wire.MsgTx) curve.Signature {
@@ -174,7 +174,7 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 	if !n.offered(m.Fee) {
 		c.send(&lnwire.ClosingSigned{On: c.on(), Fee: m.Fee, Signature: sig, FeeRange: limits})
 	}
-	tx.TxIn[0].Witness = commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, sig, m.Signature)
+	tx.TxIn[0].Witness = bolt3.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, sig, m.Signature)
 	n.phase, n.alarm = feeAgreed, ""
 	// The peer can sign another on each connection, so the wallet keeps only the last.
 	if last := c.Closing.TxID; last != (chainhash.Hash{}) && last != tx.TxHash() {

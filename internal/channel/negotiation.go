@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -15,7 +15,7 @@ import (
 )
 
 // initiatorWeight is what the side that starts a standard splice pays for besides its own share.
-const initiatorWeight = commit.TxBaseWeight + splice.ChannelWeight
+const initiatorWeight = bolt3.TxBaseWeight + splice.ChannelWeight
 
 // negotiation is the making of one standard candidate, from splice_init or tx_init_rbf until we sign.
 type negotiation struct {

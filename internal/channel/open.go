@@ -8,9 +8,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -53,7 +53,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	*c.Funding = c.newFunding()
 	c.Funding.Capacity = capacity
 	c.Local = commitments.Side{
-		Party:       commit.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
+		Party:       bolt3.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
 		MaxInFlight: math.MaxUint64, MaxHTLCs: maxHTLCs, MinHTLC: 1,
 	}
 	c.Remote.Delay, c.Remote.Reserve = cmp.Or(env.Delay, ServerDelay), max(min(capacity/100, maxReserve), maxDustLimit)
@@ -105,7 +105,7 @@ func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 		}
 	}
 	r := &c.Remote
-	r.Basepoints = commit.Basepoints{Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint}
+	r.Basepoints = bolt3.Basepoints{Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint}
 	r.DustLimit, r.MaxInFlight, r.MaxHTLCs, r.MinHTLC = t.DustLimit, t.MaxInFlight, t.MaxAcceptedHTLCs, t.HTLCMinimum
 	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
 	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
@@ -117,7 +117,7 @@ func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 // checkFunds is BOLT 2's check that the opener can pay for the first commitment, and that one side
 // starts above its reserve.
 func checkFunds(capacity ln.Sat, push ln.Msat, rate ln.FeeRate) error {
-	left := capacity.Msat() - push - commit.Cost(rate, 0).Msat()
+	left := capacity.Msat() - push - bolt3.Cost(rate, 0).Msat()
 	switch {
 	case capacity < MinCapacity:
 		return fmt.Errorf("a channel must hold at least %d sat", MinCapacity)
@@ -263,7 +263,7 @@ func (o *opening) receiveFundingCreated(m *lnwire.FundingCreated) error {
 // begin takes the signature on our first commitment. From then on the channel is stored.
 func (o *opening) begin(sig curve.Signature) error {
 	c := o.c
-	if err := c.commits.AcceptFirst(&c.Funding.Funding, commit.Sigs{Commit: sig}); err != nil {
+	if err := c.commits.AcceptFirst(&c.Funding.Funding, bolt3.Sigs{Commit: sig}); err != nil {
 		return err
 	}
 	c.Stage = confirming

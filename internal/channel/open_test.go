@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -143,7 +143,7 @@ func TestHazard41WrongFundingOutput(t *testing.T) {
 			w.Run()
 			accept := rig.Last[*lnwire.AcceptChannel](x.From(b))
 
-			out := wire.NewTxOut(int64(open.Funding), commit.FundingOutput(open.FundingKey, accept.FundingKey))
+			out := wire.NewTxOut(int64(open.Funding), bolt3.FundingOutput(open.FundingKey, accept.FundingKey))
 			spoil(out)
 			at, _ := w.Chain.Fund(out)
 			x.From(a).Inject(ours.created(open, accept, at[0]))
@@ -166,16 +166,16 @@ func newOpener(open *lnwire.OpenChannel) opener {
 }
 
 func (o opener) created(open *lnwire.OpenChannel, accept *lnwire.AcceptChannel, at wire.OutPoint) *lnwire.FundingCreated {
-	party := func(k lnwire.ChannelKeys, dust ln.Sat, delay uint16) *commit.Party {
-		return &commit.Party{DustLimit: dust, Delay: delay, Basepoints: commit.Basepoints{
+	party := func(k lnwire.ChannelKeys, dust ln.Sat, delay uint16) *bolt3.Party {
+		return &bolt3.Party{DustLimit: dust, Delay: delay, Basepoints: bolt3.Basepoints{
 			Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint,
 		}}
 	}
 	b := curve.NewBatch()
-	sigs := commit.NewTemplate(b, commit.Spec{
+	sigs := bolt3.NewTemplate(b, bolt3.Spec{
 		Owner: party(accept.ChannelKeys, accept.DustLimit, open.ToSelfDelay), Other: party(open.ChannelKeys, open.DustLimit, accept.ToSelfDelay),
 		Point: accept.FirstPoint, FeeRate: open.FeeRate,
-	}).Sign(b, []commit.Funding{{
+	}).Sign(b, []bolt3.Funding{{
 		OutPoint: at, Capacity: open.Funding, OwnerKey: accept.FundingKey, OtherKey: open.FundingKey, ToOther: open.Funding.Msat(),
 	}}, []curve.Scalar{curve.Scalar(o)}, curve.Scalar(o))
 	return &lnwire.FundingCreated{On: open.On, TxID: at.Hash, Index: uint16(at.Index), Signature: sigs[0].Commit}

@@ -3,8 +3,8 @@ package channel
 import (
 	"errors"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -30,12 +30,12 @@ func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 	if told.theirs != 0 {
 		modest := max(minClaimRate, 3*c.peerEstimate()/2, c.commits.Rate())
 		own := min(claimMargin*c.env.market(), 5*max(c.peerEstimate(), maxCommitRate)) // within its maxPeerRate
-		fees.Success = claimFee(&c.Remote.Party, amount, max(own.Fee(commit.SuccessWeight), modestFee(modest, commit.SuccessWeight, amount)))
+		fees.Success = claimFee(&c.Remote.Party, amount, max(own.Fee(bolt3.SuccessWeight), modestFee(modest, bolt3.SuccessWeight, amount)))
 	}
 	// A timeout of our own has no deadline, so it can wait until our balance is out of the channel and pay from that.
 	if told.ours != 0 && c.session.conn.Init.Has(lnwire.PrepaidClaims) && (amount >= largeSum || spendable-amount < largeSum) {
 		rate := max(claimMargin*c.env.market(), minClaimRate)
-		fees.Timeout = claimFee(&c.Local.Party, amount, min(rate.Fee(commit.TimeoutWeight), maxTimeoutFee(amount)))
+		fees.Timeout = claimFee(&c.Local.Party, amount, min(rate.Fee(bolt3.TimeoutWeight), maxTimeoutFee(amount)))
 	}
 	return fees
 }
@@ -46,18 +46,18 @@ func modestFee(rate ln.FeeRate, weight ln.Weight, amount ln.Msat) ln.Sat {
 
 // maxTimeoutFee bounds what the offerer can burn of the receiver's money by publishing a revoked commitment.
 func maxTimeoutFee(amount ln.Msat) ln.Sat {
-	return max(minClaimRate.Fee(commit.TimeoutWeight), amount.Sat()/timeoutShare)
+	return max(minClaimRate.Fee(bolt3.TimeoutWeight), amount.Sat()/timeoutShare)
 }
 
 // maxClaimFee leaves an HTLC's owner at least half of it, in an output that relays.
-func maxClaimFee(owner *commit.Party, amount ln.Msat) ln.Sat {
+func maxClaimFee(owner *bolt3.Party, amount ln.Msat) ln.Sat {
 	return max(0, min(amount.Sat()/2, amount.Sat()-owner.DustLimit))
 }
 
 // claimFee returns as much of a fee as an HTLC can pay, or zero if that would not relay.
-func claimFee(owner *commit.Party, amount ln.Msat, fee ln.Sat) uint32 {
+func claimFee(owner *bolt3.Party, amount ln.Msat, fee ln.Sat) uint32 {
 	fee = min(fee, maxClaimFee(owner, amount))
-	if fee < ln.MinFeeRate.Fee(commit.SuccessWeight) {
+	if fee < ln.MinFeeRate.Fee(bolt3.SuccessWeight) {
 		return 0
 	}
 	return uint32(fee)
@@ -79,9 +79,9 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 	}
 	market, fee := c.env.market(), h.FeeOn(true)
 	switch {
-	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, commit.SuccessWeight, h.Amount))):
+	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))):
 		return true
-	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(commit.SuccessWeight):
+	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(bolt3.SuccessWeight):
 		return true
 	case !c.Opener && c.commits.HeldRate() < min(market, 2*selfPaidCap(c.leastCapacity())/3):
 		return true
@@ -99,7 +99,7 @@ func (c *Channel) leastCapacity() ln.Sat {
 
 // underpaid reports whether a coin could claim an incoming HTLC at the market's rate, and its own fee cannot.
 func (c *Channel) underpaid(h *commitments.HTLC) bool {
-	needed := c.env.market().Fee(commit.SuccessWeight)
+	needed := c.env.market().Fee(bolt3.SuccessWeight)
 	return h.Incoming && h.FeeOn(true) < needed && needed <= maxClaimFee(&c.Local.Party, h.Amount)
 }
 

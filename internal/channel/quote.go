@@ -6,7 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -26,7 +26,7 @@ func DefaultFeeLimit(amount ln.Sat) ln.Sat {
 func Plan(p *op.PriceSplice, coins []wallet.Coin) (splice.Share, *wallet.Need) {
 	script := p.Script
 	if len(script) == 0 {
-		script = commit.KeyOutput(curve.Point{}) // as large as the one that the wallet will give
+		script = bolt3.KeyOutput(curve.Point{}) // as large as the one that the wallet will give
 	}
 	share, short := splice.Plan(p.Amount, script, coins, p.Quote.FeeRate, p.Common)
 	if short == 0 {
@@ -89,7 +89,7 @@ func (c *Channel) price(r *op.RequestSplice) *op.PriceSplice {
 func leastFee(p op.PriceSplice) ln.Sat {
 	share, need := Plan(&p, nil)
 	if need != nil {
-		return need.Amount - p.Amount + p.Quote.FeeRate.Fee(commit.KeyInputWeight)
+		return need.Amount - p.Amount + p.Quote.FeeRate.Fee(bolt3.KeyInputWeight)
 	}
 	return share.Fee
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -30,7 +30,7 @@ func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
 
 // MayBe reports whether a stand-in's commitment fits the channel of a backup, which began with first.
-func (c *Channel) MayBe(k *onchain.Backup, first commit.Obscured) bool {
+func (c *Channel) MayBe(k *onchain.Backup, first bolt3.Obscured) bool {
 	return c.Recovers() && c.resolver.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.resolver.frozen.Found.Number.Follows(first)
 }
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -86,7 +86,7 @@ var errWrongSecret = errors.New("channel_reestablish has the wrong per-commitmen
 // checkNumbers compares histories. After an error the two sides can never agree again.
 func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	var secret curve.Scalar
-	if n := m.NextRevocation; n > 0 && n <= commit.MaxNumber {
+	if n := m.NextRevocation; n > 0 && n <= bolt3.MaxNumber {
 		secret = c.commits.Secret(n - 1)
 	}
 	least := c.commits.AckedNumber() + 1
@@ -94,7 +94,7 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 		least-- // how early drafts of splicing asked for the splice's commitment_signed
 	}
 	switch {
-	case m.YourLastSecret != secret || m.NextRevocation > commit.MaxNumber:
+	case m.YourLastSecret != secret || m.NextRevocation > bolt3.MaxNumber:
 		return errWrongSecret
 	case m.NextRevocation > c.commits.LocalNumber():
 		return errBehind

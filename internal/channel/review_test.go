@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -56,12 +56,12 @@ func closingOffers(w *rig.World, alice *rig.End) func(fee ln.Sat) lnwire.Message
 	w.Run()
 	alice.Out.Take()
 	alice.Out.Release()
-	script := commit.FundingScript(curve.Public(key(alice)), curve.Public(key(alice.Far)))
+	script := bolt3.FundingScript(curve.Public(key(alice)), curve.Public(key(alice.Far)))
 	return func(fee ln.Sat) lnwire.Message {
-		tx := commit.ClosingTx(alice.View().Funding,
+		tx := bolt3.ClosingTx(alice.View().Funding,
 			wire.NewTxOut(int64(rig.Half-fee), rig.Last[*lnwire.Shutdown](alice.Out).Script),
 			wire.NewTxOut(int64(rig.Half), rig.Last[*lnwire.Shutdown](alice.Far.Out).Script))
-		return &lnwire.ClosingSigned{On: alice.On, Fee: fee, Signature: curve.Sign(key(alice), commit.NewHasher(tx).SigHash(0, script, rig.Capacity))}
+		return &lnwire.ClosingSigned{On: alice.On, Fee: fee, Signature: curve.Sign(key(alice), bolt3.NewHasher(tx).SigHash(0, script, rig.Capacity))}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -152,7 +152,7 @@ func (s *standardSplice) receiveCommitment(k *standardCandidate, m *lnwire.Commi
 		s.abortUnsigned(k, overtaken)
 		return
 	}
-	if err := s.c.commits.AcceptFirst(&k.Funding, commit.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
+	if err := s.c.commits.AcceptFirst(&k.Funding, bolt3.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
 		s.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
 		return
 	}
@@ -205,7 +205,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		s.sendTxSignatures(k)
 	}
 	ours := k.Signatures
-	tx.TxIn[k.sharedInput()].Witness = commit.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
+	tx.TxIn[k.sharedInput()].Witness = bolt3.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, *ours.SharedSignature, *m.SharedSignature)
 	for n, i := range k.ourInputs() {
 		tx.TxIn[i].Witness = ours.Witnesses[n]
 	}

@@ -6,9 +6,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
 )
 
@@ -25,7 +25,7 @@ type TxWatcher struct {
 type watched struct {
 	id     chainhash.Hash
 	tx     *wire.MsgTx
-	hasher *commit.Hasher
+	hasher *bolt3.Hasher
 	fate   chain.Fate
 }
 
@@ -71,10 +71,10 @@ func (t *TxWatcher) Watch(tx *wire.MsgTx) chainhash.Hash {
 func (t *TxWatcher) Tx(id chainhash.Hash) *wire.MsgTx { return t.txs[id].tx }
 
 // Hasher returns the signature hasher of a watched transaction.
-func (t *TxWatcher) Hasher(id chainhash.Hash) *commit.Hasher {
+func (t *TxWatcher) Hasher(id chainhash.Hash) *bolt3.Hasher {
 	w := t.txs[id]
 	if w.hasher == nil {
-		w.hasher = commit.NewHasher(w.tx)
+		w.hasher = bolt3.NewHasher(w.tx)
 	}
 	return w.hasher
 }

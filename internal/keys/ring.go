@@ -9,7 +9,7 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -75,8 +75,8 @@ func (r *Ring) Payment(peer ln.NodeID, key PaymentKey) curve.Scalar {
 
 // Channel returns the secrets of one channel. The salt must be random, and never a count: a node with an
 // old disk or none would count to the same number again, and use secrets that it has revealed.
-func (r *Ring) Channel(peer ln.NodeID, salt [32]byte, key PaymentKey) commit.Secrets {
-	return commit.Secrets{
+func (r *Ring) Channel(peer ln.NodeID, salt [32]byte, key PaymentKey) bolt3.Secrets {
+	return bolt3.Secrets{
 		Payment:    r.Payment(peer, key),
 		Revocation: r.Secret("channel/revocation", peer[:], salt[:]),
 		Delayed:    r.Secret("channel/delayed", peer[:], salt[:]),

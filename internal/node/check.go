@@ -9,7 +9,7 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -101,7 +101,7 @@ func checkOutput(script []byte, amount ln.Sat) error {
 	switch txscript.GetScriptClass(script) {
 	case txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy,
 		txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy:
-		return checkAmount("amount_sat", amount, commit.DustLimit(script))
+		return checkAmount("amount_sat", amount, bolt3.DustLimit(script))
 	}
 	return op.BadField("address", "is not a standard address")
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/keys"
@@ -51,7 +51,7 @@ func scripted(seed byte, shards int, script func(group.Index, any) any) (*Node, 
 func TestAMissingKeyIsMadeUpAndAGivenOneIsBound(t *testing.T) {
 	n, g := scripted(1, 8, nil)
 	withdraw := func(key string, amount ln.Sat) {
-		request := &op.Withdraw{Key: key, Script: commit.KeyOutput(other.NodeID()), Amount: amount, FeeRate: ln.SatPerVByte(1)}
+		request := &op.Withdraw{Key: key, Script: bolt3.KeyOutput(other.NodeID()), Amount: amount, FeeRate: ln.SatPerVByte(1)}
 		before := *request
 		_, err := n.Withdraw(t.Context(), request)
 		require.NoError(t, err)

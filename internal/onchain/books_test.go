@@ -9,7 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -197,8 +197,8 @@ func (w *town) burnt() (total ln.Sat) {
 			r, _ := w.Chain.Lookup(tx.ID)
 			total += r.Fee
 			for i, out := range tx.TxOut {
-				if ln.Sat(out.Value) == commit.AnchorAmount && w.Chain.Output(wire.OutPoint{Hash: tx.ID, Index: uint32(i)}).Unspent {
-					total += commit.AnchorAmount
+				if ln.Sat(out.Value) == bolt3.AnchorAmount && w.Chain.Output(wire.OutPoint{Hash: tx.ID, Index: uint32(i)}).Unspent {
+					total += bolt3.AnchorAmount
 				}
 			}
 		}

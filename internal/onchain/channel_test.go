@@ -6,8 +6,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/wallet"
@@ -52,7 +52,7 @@ func (w *world) newFunding(capacity ln.Sat) (*funding, *wire.TxOut) {
 		f.keys[n.side] = curve.Public(n.ring.Funding(salt, uint64(len(w.fundings))))
 	}
 	w.fundings = append(w.fundings, f)
-	return f, wire.NewTxOut(int64(capacity), commit.FundingOutput(f.keys[0], f.keys[1]))
+	return f, wire.NewTxOut(int64(capacity), bolt3.FundingOutput(f.keys[0], f.keys[1]))
 }
 
 func (w *world) open() {
@@ -68,8 +68,8 @@ func (w *world) open() {
 // signTogether signs input 0, which spends the first funding.
 func (w *world) signTogether(tx *wire.MsgTx) *wire.MsgTx {
 	f := w.fundings[0]
-	hash := commit.NewHasher(tx).SigHash(0, commit.FundingScript(f.keys[0], f.keys[1]), f.capacity)
-	tx.TxIn[0].Witness = commit.FundingWitness(f.keys[0], f.keys[1],
+	hash := bolt3.NewHasher(tx).SigHash(0, bolt3.FundingScript(f.keys[0], f.keys[1]), f.capacity)
+	tx.TxIn[0].Witness = bolt3.FundingWitness(f.keys[0], f.keys[1],
 		curve.Sign(w.alice.ring.Funding(salt, 0), hash), curve.Sign(w.bob.ring.Funding(salt, 0), hash))
 	return tx
 }
@@ -85,7 +85,7 @@ func (w *world) splice(alice, bob, fee ln.Sat, padding int) *funding {
 		f.tx.AddTxOut(wire.NewTxOut(1000, w.funder.sweep))
 	}
 	f.tx.AddTxOut(out)
-	w.signTogether(f.tx).TxIn[1].Witness = wallet.Sign(w.curve, w.funder.ring, commit.NewHasher(f.tx), 1, coin)
+	w.signTogether(f.tx).TxIn[1].Witness = wallet.Sign(w.curve, w.funder.ring, bolt3.NewHasher(f.tx), 1, coin)
 	f.at = wire.OutPoint{Hash: f.tx.TxHash(), Index: uint32(len(f.tx.TxOut) - 1)}
 	return f
 }
@@ -126,20 +126,20 @@ func (p *payment) fulfil() {
 }
 
 func (n *node) point(number int) curve.Point {
-	return curve.Public(commit.CommitmentSecret(n.secrets.Seed, uint64(number)))
+	return curve.Public(bolt3.CommitmentSecret(n.secrets.Seed, uint64(number)))
 }
 
 // signed returns the peer's signatures for the node's commitment, and the finished transaction.
-func (n *node) signed(number int, f *funding) (*commit.Sigs, *wire.MsgTx) {
+func (n *node) signed(number int, f *funding) (*bolt3.Sigs, *wire.MsgTx) {
 	peer, s, key := n.peer(), n.states[number], uint64(slices.Index(n.fundings, f))
-	spec := commit.Spec{Owner: &n.party, Other: &peer.party, OwnerOpened: n == n.alice, Number: uint64(number), Point: n.point(number), FeeRate: n.feeRate}
+	spec := bolt3.Spec{Owner: &n.party, Other: &peer.party, OwnerOpened: n == n.alice, Number: uint64(number), Point: n.point(number), FeeRate: n.feeRate}
 	for _, p := range s.htlcs {
-		spec.HTLCs = append(spec.HTLCs, commit.HTLC{Offered: p.from == n, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry})
+		spec.HTLCs = append(spec.HTLCs, bolt3.HTLC{Offered: p.from == n, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry})
 	}
-	on := commit.Funding{OutPoint: f.at, Capacity: f.capacity, OwnerKey: f.keys[n.side], OtherKey: f.keys[peer.side],
+	on := bolt3.Funding{OutPoint: f.at, Capacity: f.capacity, OwnerKey: f.keys[n.side], OtherKey: f.keys[peer.side],
 		ToOwner: (s.of[n.side] + f.delta[n.side]).Msat(), ToOther: (s.of[peer.side] + f.delta[peer.side]).Msat()}
-	template := commit.NewTemplate(n.curve, spec)
-	sigs := template.Sign(n.curve, []commit.Funding{on}, []curve.Scalar{peer.ring.Funding(salt, key)}, peer.secrets.HTLC)
+	template := bolt3.NewTemplate(n.curve, spec)
+	sigs := template.Sign(n.curve, []bolt3.Funding{on}, []curve.Scalar{peer.ring.Funding(salt, key)}, peer.secrets.HTLC)
 	tx, _ := template.Signed(n.curve, on, n.ring.Funding(salt, key), sigs[0].Commit)
 	return &sigs[0], tx
 }
@@ -179,7 +179,7 @@ func (n *node) at(ours int, theirs ...int) *Snapshot {
 		s.HTLCs = append(s.HTLCs, h)
 	}
 	for number := range uint64(theirs[0]) {
-		_, err := s.Revocations.Add(number, commit.CommitmentSecret(peer.secrets.Seed, number))
+		_, err := s.Revocations.Add(number, bolt3.CommitmentSecret(peer.secrets.Seed, number))
 		require.NoError(n.t, err)
 	}
 	for key, f := range n.fundings {
@@ -201,8 +201,8 @@ func weightOf(tx *wire.MsgTx) ln.Weight {
 }
 
 // cost is what alice pays for a commitment with that many HTLC outputs.
-func (w *world) cost(htlcs int) ln.Sat { return commit.Cost(w.feeRate, htlcs) }
+func (w *world) cost(htlcs int) ln.Sat { return bolt3.Cost(w.feeRate, htlcs) }
 
 func closingTx(w *world) *wire.MsgTx {
-	return commit.ClosingTx(w.fundings[0].at, wire.NewTxOut(int64(aliceStart-1000), w.alice.sweep), wire.NewTxOut(int64(bobStart), w.bob.sweep))
+	return bolt3.ClosingTx(w.fundings[0].at, wire.NewTxOut(int64(aliceStart-1000), w.alice.sweep), wire.NewTxOut(int64(bobStart), w.bob.sweep))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -65,7 +65,7 @@ func (t *turn) sweep(s spend) {
 	if !t.firstOffer(q.id) {
 		return
 	}
-	next := t.nextBid(q, q.weight, s.Amount-commit.DustLimit(t.snap.Sweep))
+	next := t.nextBid(q, q.weight, s.Amount-bolt3.DustLimit(t.snap.Sweep))
 	if next.Fee == 0 {
 		return
 	}
@@ -76,8 +76,8 @@ func (t *turn) sweep(s spend) {
 		TxOut:    []*wire.TxOut{wire.NewTxOut(int64(s.Amount-next.Fee), t.snap.Sweep)},
 		LockTime: s.lockTime,
 	}
-	sig := t.sign(s.secret, commit.NewHasher(tx), 0, s.script(), s.Amount)
-	tx.TxIn[0].Witness = append(wire.TxWitness{commit.WitnessSignature(sig, txscript.SigHashAll)}, s.witness...)
+	sig := t.sign(s.secret, bolt3.NewHasher(tx), 0, s.script(), s.Amount)
+	tx.TxIn[0].Witness = append(wire.TxWitness{bolt3.WitnessSignature(sig, txscript.SigHashAll)}, s.witness...)
 	t.broadcast(tx)
 }
 
@@ -99,7 +99,7 @@ func (t *turn) purseFor(s spend) purse {
 func (t *turn) claimHTLCs(p purse, spends []spend) {
 	closed := &t.state.Close
 	q := quote{id: claimID{Output: wire.OutPoint{Hash: closed.TxID}, Purse: p}}
-	q.weight = commit.TxBaseWeight + longCountsWeight + commit.OutputWeight(t.snap.Sweep)
+	q.weight = bolt3.TxBaseWeight + longCountsWeight + bolt3.OutputWeight(t.snap.Sweep)
 	tx := &wire.MsgTx{Version: txVersion, LockTime: spends[0].lockTime}
 	for _, s := range spends {
 		alone := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
@@ -125,11 +125,11 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 }
 
 // signHTLCs completes the first inputs of tx, which are those of spends.
-func (t *turn) signHTLCs(tx *wire.MsgTx, h *commit.Hasher, spends ...spend) {
+func (t *turn) signHTLCs(tx *wire.MsgTx, h *bolt3.Hasher, spends ...spend) {
 	theirs := t.snap.Fundings[t.state.Close.Funding].Sigs.HTLCs
 	for i, s := range spends {
 		ours := t.sign(s.secret, h, i, s.script(), s.Amount)
-		tx.TxIn[i].Witness = commit.HTLCWitness(s.script(), theirs[s.Sig], ours, s.witness[0])
+		tx.TxIn[i].Witness = bolt3.HTLCWitness(s.script(), theirs[s.Sig], ours, s.witness[0])
 	}
 }
 

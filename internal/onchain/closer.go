@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -43,7 +43,7 @@ type Config struct {
 type Closer struct {
 	cfg      Config
 	snap     *Snapshot
-	secrets  commit.Secrets
+	secrets  bolt3.Secrets
 	toRemote []byte // the witness script of our balance in the peer's commitments
 	state    state
 	saved    []byte
@@ -63,7 +63,7 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	if len(snapshot.Fundings) == 0 {
 		payment = curve.Public(c.secrets.Payment)
 	}
-	c.toRemote = commit.RemoteScript(payment)
+	c.toRemote = bolt3.RemoteScript(payment)
 	if saved != nil {
 		c.state = *codec.Stored[state](saved)
 		return c
@@ -149,7 +149,7 @@ func (c *Closer) Act(view View) Result {
 func (t *turn) broadcast(tx *wire.MsgTx) { t.result.Broadcast = append(t.result.Broadcast, tx) }
 
 // sign returns our signature over all of a transaction, for one input.
-func (c *Closer) sign(secret curve.Scalar, h *commit.Hasher, input int, script []byte, amount ln.Sat) curve.Signature {
+func (c *Closer) sign(secret curve.Scalar, h *bolt3.Hasher, input int, script []byte, amount ln.Sat) curve.Signature {
 	var sig curve.Signature
 	c.cfg.Curve.Sign(secret, h.SigHash(input, script, amount), &sig)
 	c.cfg.Curve.Wait()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -23,7 +23,7 @@ func (t *turn) claimWithoutCoins(purses []purse, batches map[purse][]spend) {
 		for _, s := range batches[p] {
 			if sig := d.htlcs[s.Sig].PrepaidSig; sig != 0 {
 				t.claimPrepaid(s, sig)
-				sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+commit.TxBaseWeight+s.weight()
+				sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+bolt3.TxBaseWeight+s.weight()
 			} else if !s.Terms.Offered {
 				unpaid = append(unpaid, s)
 			}
@@ -42,8 +42,8 @@ func (t *turn) claimPrepaid(s spend, sig int) {
 	}
 	closed := &t.state.Close
 	tx := closed.Keys.PrepaidTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
-	ours := t.sign(s.secret, commit.NewHasher(tx), 0, s.script(), s.Amount)
-	tx.TxIn[0].Witness = commit.PrepaidWitness(s.script(), t.snap.Fundings[closed.Funding].Sigs.HTLCs[sig], ours, s.witness[0])
+	ours := t.sign(s.secret, bolt3.NewHasher(tx), 0, s.script(), s.Amount)
+	tx.TxIn[0].Witness = bolt3.PrepaidWitness(s.script(), t.snap.Fundings[closed.Funding].Sigs.HTLCs[sig], ours, s.witness[0])
 	t.broadcast(tx)
 }
 
@@ -56,11 +56,11 @@ func (t *turn) claimWithAnchor(d *draft, s spend) {
 	}
 	tx := t.state.Close.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
 	tx.AddTxIn(&wire.TxIn{PreviousOutPoint: anchor, Sequence: replaceable})
-	h := commit.NewHasher(tx)
+	h := bolt3.NewHasher(tx)
 	t.signHTLCs(tx, h, s)
 	tx.TxIn[1].Witness = t.anchorWitness(d, h, 1)
 	t.broadcast(tx)
-	t.outbidLater(t.purseFor(s), commit.AnchorAmount, commit.TxBaseWeight+s.weight()+inputWeight(1, d.anchor))
+	t.outbidLater(t.purseFor(s), bolt3.AnchorAmount, bolt3.TxBaseWeight+s.weight()+inputWeight(1, d.anchor))
 }
 
 // outbidLater notes what a purse's transaction has to replace, if a coin comes after all.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -86,11 +86,11 @@ func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.
 
 // fund adds wallet coins and change to tx, whose own inputs exceed its outputs by surplus, and signs
 // the coins. It returns nil if there is nothing to publish now.
-func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *commit.Hasher {
+func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 	if t.offered[q.id] {
 		return nil
 	}
-	if b := t.raise(q, q.weight+commit.KeyInputWeight); b.Rate == q.parentRate() && b.Fee == 0 && q.arrears == 0 {
+	if b := t.raise(q, q.weight+bolt3.KeyInputWeight); b.Rate == q.parentRate() && b.Fee == 0 && q.arrears == 0 {
 		t.state.Bids[q.id] = b // the parent's own fee is the bid
 		return nil
 	}
@@ -99,7 +99,7 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *commit.Hasher {
 	if len(coins) == 0 || total < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
-	next := t.nextBid(q, q.weightWith(len(coins)), total-commit.DustLimit(t.snap.Sweep))
+	next := t.nextBid(q, q.weightWith(len(coins)), total-bolt3.DustLimit(t.snap.Sweep))
 	if next.Fee == 0 {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *commit.Hasher {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: replaceable})
 	}
 	tx.AddTxOut(wire.NewTxOut(int64(total-next.Fee), t.snap.Sweep))
-	h := commit.NewHasher(tx)
+	h := bolt3.NewHasher(tx)
 	for i, coin := range coins {
 		tx.TxIn[first+i].Witness = wallet.Sign(t.cfg.Curve, t.cfg.Ring, h, first+i, coin)
 	}
@@ -119,7 +119,7 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *commit.Hasher {
 }
 
 func (q *quote) weightWith(coins int) ln.Weight {
-	return q.weight + ln.Weight(coins)*commit.KeyInputWeight
+	return q.weight + ln.Weight(coins)*bolt3.KeyInputWeight
 }
 
 // gather returns the purse's coins, after topping it up from the free ones, and their total with surplus.
@@ -132,7 +132,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 	}
 	for {
 		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
-		lacks := max(next.Fee, q.prepaid) + commit.DustLimit(t.snap.Sweep) - total
+		lacks := max(next.Fee, q.prepaid) + bolt3.DustLimit(t.snap.Sweep) - total
 		if next.Fee == 0 || lacks <= 0 {
 			return coins, total, true
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -22,7 +22,7 @@ type draftID struct {
 type draft struct {
 	tx         *wire.MsgTx
 	id         chainhash.Hash
-	htlcs      []commit.HTLCOutput // with indexes into Snapshot.HTLCs
+	htlcs      []bolt3.HTLCOutput // with indexes into Snapshot.HTLCs
 	fundingKey curve.Scalar
 	anchor     []byte // the witness script of our anchor
 	fee        ln.Sat
@@ -39,8 +39,8 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 	ourKey, toUs, toThem := curve.Public(d.fundingKey), of.ToUs+f.OurDelta, of.ToThem+f.TheirDelta
 
 	ours := of == &s.Ours
-	spec := commit.Spec{Owner: &s.Them, Other: &s.Us, OwnerOpened: s.WeOpened == ours, Number: of.Number, Point: of.Point, FeeRate: of.FeeRate}
-	on := commit.Funding{OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.TheirKey, OtherKey: ourKey, ToOwner: toThem, ToOther: toUs}
+	spec := bolt3.Spec{Owner: &s.Them, Other: &s.Us, OwnerOpened: s.WeOpened == ours, Number: of.Number, Point: of.Point, FeeRate: of.FeeRate}
+	on := bolt3.Funding{OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.TheirKey, OtherKey: ourKey, ToOwner: toThem, ToOther: toUs}
 	if ours {
 		spec.Owner, spec.Other, spec.Point = &s.Us, &s.Them, c.ourPoint(of.Number)
 		on.OwnerKey, on.OtherKey, on.ToOwner, on.ToOther = ourKey, f.TheirKey, toUs, toThem
@@ -48,7 +48,7 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 	for _, i := range of.HTLCs {
 		spec.HTLCs = append(spec.HTLCs, s.HTLCs[i].terms(ours))
 	}
-	template := commit.NewTemplate(b, spec)
+	template := bolt3.NewTemplate(b, spec)
 	d.tx, d.htlcs = template.Unsigned(on)
 	for i := range d.htlcs {
 		d.htlcs[i].HTLC = of.HTLCs[d.htlcs[i].HTLC]
@@ -57,25 +57,25 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 		d.tx, _ = template.Signed(b, on, d.fundingKey, f.Sigs.Commit)
 	}
 
-	d.id, d.anchor = d.tx.TxHash(), commit.AnchorScript(ourKey)
-	d.fee, d.weight = f.Capacity, commit.TxBaseWeight+commit.FundingInputWeight
+	d.id, d.anchor = d.tx.TxHash(), bolt3.AnchorScript(ourKey)
+	d.fee, d.weight = f.Capacity, bolt3.TxBaseWeight+bolt3.FundingInputWeight
 	for _, out := range d.tx.TxOut {
-		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+commit.OutputWeight(out.PkScript)
+		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+bolt3.OutputWeight(out.PkScript)
 	}
 	d.balance = toUs.Sat()
 	if s.WeOpened {
-		d.balance = max(0, d.balance-commit.Cost(of.FeeRate, len(d.htlcs)))
+		d.balance = max(0, d.balance-bolt3.Cost(of.FeeRate, len(d.htlcs)))
 	}
 	c.drafts[draftID{funding, of}] = d
 	return d
 }
 
 func (c *Closer) ourPoint(number uint64) curve.Point {
-	return curve.Public(commit.CommitmentSecret(c.secrets.Seed, number))
+	return curve.Public(bolt3.CommitmentSecret(c.secrets.Seed, number))
 }
 
 // paying returns the index of tx's first output to a witness script, or -1.
 func paying(tx *wire.MsgTx, witnessScript []byte) int {
-	script := commit.ScriptOutput(witnessScript)
+	script := bolt3.ScriptOutput(witnessScript)
 	return slices.IndexFunc(tx.TxOut, func(out *wire.TxOut) bool { return bytes.Equal(out.PkScript, script) })
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -166,7 +166,7 @@ func TestWithNoCoinTheAnchorPaysForTheLargestClaim(t *testing.T) {
 	w.settle()
 	w.bob.expectPaid(large)
 	w.bob.expectFailed(small)
-	w.alice.expectGain(aliceStart + 300_000 + commit.AnchorAmount - w.cost(2))
+	w.alice.expectGain(aliceStart + 300_000 + bolt3.AnchorAmount - w.cost(2))
 }
 
 func TestALateCoinReplacesTheAnchorsClaim(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 )
 
@@ -26,9 +26,9 @@ func (c *Closer) lostSplice() bool { return c.state.Close.Kind == Lost && len(c.
 // findTheirs looks in a block for the peer's commitment on such a funding. Other channels may have
 // our payment key, but not the hint that both keys make.
 func (c *Closer) findTheirs(b *chain.Block) {
-	for _, at := range b.Paying(commit.ScriptOutput(c.toRemote)) {
+	for _, at := range b.Paying(bolt3.ScriptOutput(c.toRemote)) {
 		tx := b.Tx(at.Hash)
-		if number, ok := commit.ObscuredNumber(tx.MsgTx); ok && number.Hint() == commit.First(&c.snap.Us, &c.snap.Them, c.snap.WeOpened).Hint() {
+		if number, ok := bolt3.ObscuredNumber(tx.MsgTx); ok && number.Hint() == bolt3.First(&c.snap.Us, &c.snap.Them, c.snap.WeOpened).Hint() {
 			c.watch(tx, int(at.Index), b.Height, roleToRemote)
 		}
 	}
@@ -39,22 +39,22 @@ func (c *Closer) findTheirs(b *chain.Block) {
 func (c *Closer) findForgotten(b *chain.Block) {
 	s, found := c.snap, &c.state.Forgotten
 	for _, tx := range b.Txs {
-		number, isCommitment := commit.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
+		number, isCommitment := bolt3.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
 		if !isCommitment {
 			continue
 		}
 		point := c.ourPoint(number)
-		keys := commit.DeriveKeys(c.cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)
+		keys := bolt3.DeriveKeys(c.cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)
 		script := keys.DelayedScript(s.Us.Delay)
 		// A commitment with no balance of ours may still have HTLCs.
-		ours := paying(tx.MsgTx, script) >= 0 || paying(tx.MsgTx, commit.RemoteScript(s.Them.Payment)) >= 0
+		ours := paying(tx.MsgTx, script) >= 0 || paying(tx.MsgTx, bolt3.RemoteScript(s.Them.Payment)) >= 0
 		if ours && !slices.ContainsFunc(*found, func(f forgotten) bool { return f.Point == point }) {
 			*found = append(*found, forgotten{At: b.Height, Point: point, Script: script})
 		}
 	}
 	for i := range *found {
 		f := &(*found)[i]
-		for _, at := range b.Paying(commit.ScriptOutput(f.Script)) {
+		for _, at := range b.Paying(bolt3.ScriptOutput(f.Script)) {
 			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, roleOurDelayed)
 			if !slices.Contains(f.Outputs, at) {
 				f.Outputs = append(f.Outputs, at)

@@ -1,8 +1,8 @@
 package onchain
 
 import (
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -23,19 +23,19 @@ type Backup struct {
 	Revocation, Payment curve.Point
 }
 
-func (k *Backup) snapshot(cfg Config, peer ln.NodeID) (*Snapshot, commit.Secrets) {
+func (k *Backup) snapshot(cfg Config, peer ln.NodeID) (*Snapshot, bolt3.Secrets) {
 	secrets := cfg.Ring.Channel(peer, k.Salt, k.PaymentKey)
 	return &Snapshot{
 		Peer: peer, Salt: k.Salt, PaymentKey: k.PaymentKey, WeOpened: k.WeOpened, Behind: true,
-		Us:   commit.Party{Basepoints: secrets.Basepoints(cfg.Curve), Delay: k.Delay},
-		Them: commit.Party{Basepoints: commit.Basepoints{Revocation: k.Revocation, Payment: k.Payment}},
+		Us:   bolt3.Party{Basepoints: secrets.Basepoints(cfg.Curve), Delay: k.Delay},
+		Them: bolt3.Party{Basepoints: bolt3.Basepoints{Revocation: k.Revocation, Payment: k.Payment}},
 	}, secrets
 }
 
-// First returns commit.First of the channel.
-func (k *Backup) First(cfg Config, peer ln.NodeID) commit.Obscured {
+// First returns bolt3.First of the channel.
+func (k *Backup) First(cfg Config, peer ln.NodeID) bolt3.Obscured {
 	s, _ := k.snapshot(cfg, peer)
-	return commit.First(&s.Us, &s.Them, s.WeOpened)
+	return bolt3.First(&s.Us, &s.Them, s.WeOpened)
 }
 
 // Found is a commitment that pays us, of a channel that we have no record of.
@@ -44,7 +44,7 @@ type Found struct {
 	// Ours says that we published it. Only then does it have a Point and Keys.
 	Ours  bool
 	Point curve.Point
-	Keys  commit.Keys
+	Keys  bolt3.Keys
 	// HTLCs counts the outputs that surely are HTLCs, but for those of ours that were spent. We can claim none of them.
 	HTLCs int
 }
@@ -53,13 +53,13 @@ type Found struct {
 // has a delayed output left. Otherwise it returns nil.
 func FindOurs(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) *Snapshot {
 	s, secrets := k.snapshot(cfg, peer)
-	point := curve.Public(commit.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened)))
-	f := &Found{Commitment: *c, Ours: true, Point: point, Keys: commit.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)}
+	point := curve.Public(bolt3.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened)))
+	f := &Found{Commitment: *c, Ours: true, Point: point, Keys: bolt3.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)}
 	ours := stray.ScriptOf(f.Keys.DelayedScript(k.Delay))
 	if !c.Owes(ours) {
 		return nil
 	}
-	theirs := stray.ScriptOf(commit.RemoteScript(k.Payment))
+	theirs := stray.ScriptOf(bolt3.RemoteScript(k.Payment))
 	f.HTLCs = count(c, func(o stray.Output) bool { return o.SpentAt == 0 && o.Script != ours && o.Script != theirs })
 	s.Found = f
 	return s
@@ -75,7 +75,7 @@ func FindTheirs(peer ln.NodeID, key keys.PaymentKey, c *stray.Commitment) *Snaps
 
 // Payout returns the script to which a peer's commitments pay our balance.
 func Payout(ring *keys.Ring, peer ln.NodeID, key keys.PaymentKey) stray.Script {
-	return stray.ScriptOf(commit.RemoteScript(curve.Public(ring.Payment(peer, key))))
+	return stray.ScriptOf(bolt3.RemoteScript(curve.Public(ring.Payment(peer, key))))
 }
 
 // count looks at the commitment's own outputs.
@@ -127,7 +127,7 @@ func (c *Closer) followFound(b *chain.Block) {
 		c.state.Close = c.foundClose(b.Height)
 	}
 	script, as := c.foundScript()
-	for _, at := range b.Paying(commit.ScriptOutput(script)) {
+	for _, at := range b.Paying(bolt3.ScriptOutput(script)) {
 		if f.Ours || at.Hash == f.TxID {
 			c.watch(b.Tx(at.Hash), int(at.Index), b.Height, as)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -20,7 +20,7 @@ func (w *town) ownCoin(n *rig.Node, at wire.OutPoint) (wallet.Coin, bool) {
 	out := w.tx(at.Hash).TxOut[at.Index]
 	for i := range uint32(80) {
 		path := wallet.Path{Change: i%2 == 1, Index: i / 2}
-		if key := curve.Public(n.Ring.Wallet(path.Change, path.Index)); slices.Equal(commit.KeyOutput(key), out.PkScript) {
+		if key := curve.Public(n.Ring.Wallet(path.Change, path.Index)); slices.Equal(bolt3.KeyOutput(key), out.PkScript) {
 			return wallet.Coin{OutPoint: at, Amount: ln.Sat(out.Value), Path: path, Key: key}, true
 		}
 	}
@@ -37,9 +37,9 @@ func (w *town) spendInto(n *rig.Node, at wire.OutPoint, outputs int, fee ln.Sat)
 	require.True(w.t, ok)
 	tx := &wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{{PreviousOutPoint: at}}}
 	for range outputs {
-		tx.AddTxOut(wire.NewTxOut(int64(coin.Amount-fee)/int64(outputs), commit.KeyOutput(coin.Key)))
+		tx.AddTxOut(wire.NewTxOut(int64(coin.Amount-fee)/int64(outputs), bolt3.KeyOutput(coin.Key)))
 	}
-	tx.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), n.Ring, commit.NewHasher(tx), 0, coin)
+	tx.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), n.Ring, bolt3.NewHasher(tx), 0, coin)
 	return tx
 }
 

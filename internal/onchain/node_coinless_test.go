@@ -9,7 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -107,7 +107,7 @@ func TestPrepaidClaimsSurviveSplicesAndRestarts(t *testing.T) {
 			if mode == op.SpliceNow {
 				w.payee.Far.Request(spliced, mode)
 			} else {
-				rig.Ask[op.Splice](w.payee.Node, &op.RequestSplice{Key: w.Key(), Channel: w.payee.Alias, Amount: -10_000, Script: commit.KeyOutput(w.hub.ID), Mode: mode})
+				rig.Ask[op.Splice](w.payee.Node, &op.RequestSplice{Key: w.Key(), Channel: w.payee.Alias, Amount: -10_000, Script: bolt3.KeyOutput(w.hub.ID), Mode: mode})
 				w.settle()
 			}
 			w.Run()

@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -98,7 +98,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	default:
 		return
 	}
-	if input < len(tx.TxOut) && bytes.Equal(tx.TxOut[input].PkScript, commit.ScriptOutput(c.state.Close.Keys.DelayedScript(delay))) {
+	if input < len(tx.TxOut) && bytes.Equal(tx.TxOut[input].PkScript, bolt3.ScriptOutput(c.state.Close.Keys.DelayedScript(delay))) {
 		c.watch(tx, input, height, next)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -167,7 +167,7 @@ func (t *turn) awaitsWord() bool {
 // abandonAt is the height from which an unspent output no longer keeps the close open.
 func (t *turn) abandonAt(o *output, p *path) int32 {
 	switch {
-	case p != nil && t.worth(o.Amount, p.weightAlone(t.snap.Sweep)) && budget(o.Amount) >= commit.DustLimit(t.snap.Sweep):
+	case p != nil && t.worth(o.Amount, p.weightAlone(t.snap.Sweep)) && budget(o.Amount) >= bolt3.DustLimit(t.snap.Sweep):
 		return noDeadline
 	case p != nil:
 		return p.from(o) + patience

@@ -1,7 +1,7 @@
 package onchain
 
 import (
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -20,13 +20,13 @@ type path struct {
 // path returns how to spend an output, now or later, or nil if it is not ours to spend.
 func (c *Closer) path(o *output) *path {
 	s, closed := c.snap, &c.state.Close
-	p := &path{sequence: commit.HTLCSequence, deadline: noDeadline}
+	p := &path{sequence: bolt3.HTLCSequence, deadline: noDeadline}
 	switch o.Role {
 	case roleToRemote:
 		p.secret, p.witness = c.secrets.Payment, [][]byte{c.toRemote}
 	case roleOurDelayed:
 		point, script := c.delayed(o)
-		p.secret, p.witness = commit.DeriveSecret(c.secrets.Delayed, s.Us.Delayed, point), [][]byte{nil, script}
+		p.secret, p.witness = bolt3.DeriveSecret(c.secrets.Delayed, s.Us.Delayed, point), [][]byte{nil, script}
 		p.sequence = uint32(s.Us.Delay)
 	case roleTheirDelayed:
 		p.secret = c.revocationSecret()
@@ -61,14 +61,14 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	default: // the money is the peer's, however long it sleeps or waits for a coin
 		return nil
 	}
-	p.secret = commit.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
+	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
 	p.presigned, p.deadline = closed.Kind == Ours, h.deadline()
 	return p
 }
 
 func (c *Closer) revocationSecret() curve.Scalar {
 	revealed, _ := c.snap.Revocations.Secret(c.state.Close.Number)
-	return commit.RevocationSecret(c.secrets.Revocation, c.snap.Us.Revocation, revealed, c.state.Close.Point)
+	return bolt3.RevocationSecret(c.secrets.Revocation, c.snap.Us.Revocation, revealed, c.state.Close.Point)
 }
 
 func (p *path) script() []byte { return p.witness[len(p.witness)-1] }
@@ -81,16 +81,16 @@ func (p *path) from(o *output) int32 {
 // weight is what the spend adds to a transaction.
 func (p *path) weight() ln.Weight {
 	if p.presigned {
-		return inputWeight(2, p.witness...) + 1 + commit.FundingOutputWeight // 1 for CHECKMULTISIG's spare item
+		return inputWeight(2, p.witness...) + 1 + bolt3.FundingOutputWeight // 1 for CHECKMULTISIG's spare item
 	}
 	return inputWeight(1, p.witness...)
 }
 
 // weightAlone is the weight of a transaction that claims nothing else.
 func (p *path) weightAlone(sweep []byte) ln.Weight {
-	weight := commit.TxBaseWeight + p.weight() + commit.OutputWeight(sweep)
+	weight := bolt3.TxBaseWeight + p.weight() + bolt3.OutputWeight(sweep)
 	if p.presigned {
-		weight += commit.KeyInputWeight
+		weight += bolt3.KeyInputWeight
 	}
 	return weight
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -62,7 +62,7 @@ func (t *turn) bump(funding int, d *draft, ours bool) {
 	}
 	q := quote{
 		id:           claimID{Output: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Purse: purse{Use: forAnchor}},
-		weight:       commit.TxBaseWeight + inputWeight(1, d.anchor) + commit.OutputWeight(t.snap.Sweep),
+		weight:       bolt3.TxBaseWeight + inputWeight(1, d.anchor) + bolt3.OutputWeight(t.snap.Sweep),
 		parentWeight: d.weight,
 		parentFee:    d.fee,
 	}
@@ -84,15 +84,15 @@ func (t *turn) bump(funding int, d *draft, ours bool) {
 	q.add(d.balance, noDeadline, t.Height)
 
 	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}
-	if h := t.fund(tx, q, commit.AnchorAmount); h != nil {
+	if h := t.fund(tx, q, bolt3.AnchorAmount); h != nil {
 		tx.TxIn[0].Witness = t.anchorWitness(d, h, 0)
 		t.broadcast(tx)
 	}
 }
 
-func (t *turn) anchorWitness(d *draft, h *commit.Hasher, input int) wire.TxWitness {
-	sig := t.sign(d.fundingKey, h, input, d.anchor, commit.AnchorAmount)
-	return wire.TxWitness{commit.WitnessSignature(sig, txscript.SigHashAll), d.anchor}
+func (t *turn) anchorWitness(d *draft, h *bolt3.Hasher, input int) wire.TxWitness {
+	sig := t.sign(d.fundingKey, h, input, d.anchor, bolt3.AnchorAmount)
+	return wire.TxWitness{bolt3.WitnessSignature(sig, txscript.SigHashAll), d.anchor}
 }
 
 const (
@@ -102,5 +102,5 @@ const (
 
 // inputWeight is the weight of an input whose witness holds some signatures and the given items.
 func inputWeight(signatures int, items ...[]byte) ln.Weight {
-	return commit.InputWeight + ln.Weight(signatures)*commit.SignatureWeight + ln.Weight(wire.TxWitness(items).SerializeSize())
+	return bolt3.InputWeight + ln.Weight(signatures)*bolt3.SignatureWeight + ln.Weight(wire.TxWitness(items).SerializeSize())
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -19,7 +19,7 @@ import (
 func (c *Closer) recognise(funding int, tx *chain.Tx, height int32) {
 	s, closed := c.snap, &c.state.Close
 	*closed = closing{TxID: tx.ID, Height: height, Funding: funding}
-	number, isCommitment := commit.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
+	number, isCommitment := bolt3.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
 	switch {
 	case isCommitment:
 		closed.Number = number
@@ -54,7 +54,7 @@ func (r *reading) commitment() Kind {
 		}
 		return Ours
 	}
-	if paysUsLater || paying(r.tx.MsgTx, commit.RemoteScript(s.Them.Payment)) >= 0 {
+	if paysUsLater || paying(r.tx.MsgTx, bolt3.RemoteScript(s.Them.Payment)) >= 0 {
 		r.takeRest() // ours, but from a state that this disk never had
 		return Unknown
 	}
@@ -83,9 +83,9 @@ func (r *reading) commitment() Kind {
 	return Unknown
 }
 
-func (r *reading) derive(owner, other *commit.Party, point curve.Point) {
+func (r *reading) derive(owner, other *bolt3.Party, point curve.Point) {
 	r.state.Close.Point = point
-	r.state.Close.Keys = commit.DeriveKeys(r.cfg.Curve, &owner.Basepoints, &other.Basepoints, point)
+	r.state.Close.Keys = bolt3.DeriveKeys(r.cfg.Curve, &owner.Basepoints, &other.Basepoints, point)
 }
 
 func (r *reading) take(index int, as role) *output {
@@ -101,20 +101,20 @@ func (r *reading) takeScript(witnessScript []byte, as role) (found bool) {
 	return index >= 0
 }
 
-func (r *reading) takeHTLC(index int, terms commit.HTLC) *output {
+func (r *reading) takeHTLC(index int, terms bolt3.HTLC) *output {
 	o := r.take(index, roleHTLC)
 	o.Terms = &terms
 	return o
 }
 
 // htlcFinder returns a function that lists the outputs, not yet taken, with an HTLC's script.
-func (r *reading) htlcFinder() func(commit.HTLC) []int {
+func (r *reading) htlcFinder() func(bolt3.HTLC) []int {
 	byScript := map[string][]int{}
 	for i, out := range r.tx.TxOut {
 		byScript[string(out.PkScript)] = append(byScript[string(out.PkScript)], i)
 	}
-	return func(h commit.HTLC) []int {
-		found := byScript[string(commit.ScriptOutput(r.state.Close.Keys.HTLCScript(h)))]
+	return func(h bolt3.HTLC) []int {
+		found := byScript[string(bolt3.ScriptOutput(r.state.Close.Keys.HTLCScript(h)))]
 		return slices.DeleteFunc(slices.Clone(found), func(i int) bool { return r.taken[i] })
 	}
 }
@@ -141,7 +141,7 @@ func (r *reading) takePast() {
 	}
 	find := r.htlcFinder()
 	for h := range r.cfg.Past(r.state.Close.Number) {
-		terms := commit.HTLC{Offered: !h.Offered, Hash: h.Hash, Expiry: h.Expiry}
+		terms := bolt3.HTLC{Offered: !h.Offered, Hash: h.Hash, Expiry: h.Expiry}
 		for _, index := range find(terms) {
 			r.takeHTLC(index, terms)
 		}
@@ -154,7 +154,7 @@ func (r *reading) takePast() {
 // rest lists the outputs that are neither taken nor anchors.
 func (r *reading) rest() (indexes []int) {
 	for i, out := range r.tx.TxOut {
-		if !r.taken[i] && ln.Sat(out.Value) > commit.AnchorAmount {
+		if !r.taken[i] && ln.Sat(out.Value) > bolt3.AnchorAmount {
 			indexes = append(indexes, i)
 		}
 	}

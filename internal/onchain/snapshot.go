@@ -3,7 +3,7 @@ package onchain
 import (
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -21,7 +21,7 @@ type Snapshot struct {
 	// Found is nil in a recovery of format 4, which finishes with the outputs that it has.
 	Found *Found `cbor:",omitzero"`
 
-	Us, Them commit.Party
+	Us, Them bolt3.Party
 	WeOpened bool
 	// Fundings are all that may yet be spent by a commitment: the current one, every candidate that
 	// we signed an input for, and those replaced in the last 100 blocks. Oldest first.
@@ -31,7 +31,7 @@ type Snapshot struct {
 	// Ours is our latest commitment. Theirs are the peer's unrevoked ones: one or two.
 	Ours        Commitment
 	Theirs      []Commitment
-	Revocations commit.Revocations
+	Revocations bolt3.Revocations
 
 	// Behind says that our state may be old, so that publishing Ours could forfeit everything.
 	Behind bool
@@ -52,7 +52,7 @@ type Funding struct {
 	// The deltas are added to each Commitment's balances on this funding.
 	OurDelta, TheirDelta ln.Msat
 	// Sigs are the peer's, for Snapshot.Ours on this funding. Without them it is only watched.
-	Sigs *commit.Sigs
+	Sigs *bolt3.Sigs
 	// ConfirmedAt is 0 if the transaction was not in a block when the snapshot was taken.
 	ConfirmedAt int32
 	// Weight and Fee describe an unconfirmed transaction, so that our anchor can pay for it too.
@@ -101,8 +101,8 @@ type PastHTLC struct {
 }
 
 // terms returns the HTLC as it appears in our commitment or in theirs.
-func (h *HTLC) terms(ours bool) commit.HTLC {
-	terms := commit.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
+func (h *HTLC) terms(ours bool) bolt3.HTLC {
+	terms := bolt3.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
 	if ours {
 		terms.Fee = h.Fee
 	}

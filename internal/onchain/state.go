@@ -6,7 +6,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -79,7 +79,7 @@ type closing struct {
 	// These describe a commitment. Of an Unknown one, Point and Keys are as if it were ours.
 	Number uint64
 	Point  curve.Point
-	Keys   commit.Keys
+	Keys   bolt3.Keys
 }
 
 type progress struct {
@@ -112,11 +112,11 @@ type output struct {
 	Amount      ln.Sat
 	Role        role
 	At, SpentAt int32
-	Swept       ln.Sat       // what its spend paid to our wallet
-	TimedOut    bool         // its spend showed no preimage
-	Terms       *commit.HTLC // for roleHTLC
-	HTLC        int          // index in the snapshot
-	Sig         int          // on our commitment, the index of the peer's HTLC signature
+	Swept       ln.Sat      // what its spend paid to our wallet
+	TimedOut    bool        // its spend showed no preimage
+	Terms       *bolt3.HTLC // for roleHTLC
+	HTLC        int         // index in the snapshot
+	Sig         int         // on our commitment, the index of the peer's HTLC signature
 }
 
 // undo forgets the blocks from height up.

@@ -11,9 +11,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/simchain"
@@ -47,8 +47,8 @@ type node struct {
 	*world
 	side    int
 	ring    *keys.Ring
-	secrets commit.Secrets
-	party   commit.Party
+	secrets bolt3.Secrets
+	party   bolt3.Party
 	sweep   []byte
 
 	free, lent []wallet.Coin
@@ -78,7 +78,7 @@ func newWorld(t *testing.T) *world {
 	w.alice, w.bob, w.funder = w.newNode(0), w.newNode(1), w.newNode(2)
 	for _, n := range w.nodes() {
 		n.secrets = n.ring.Channel(n.peer().ring.NodeID(), salt, keys.ByPeer)
-		n.party = commit.Party{Basepoints: n.secrets.Basepoints(w.curve), DustLimit: 354 + ln.Sat(n.side)*192, Delay: 20 + uint16(n.side)*5}
+		n.party = bolt3.Party{Basepoints: n.secrets.Basepoints(w.curve), DustLimit: 354 + ln.Sat(n.side)*192, Delay: 20 + uint16(n.side)*5}
 		n.receive(coinAmount, coinAmount, coinAmount, coinAmount)
 	}
 	w.open()
@@ -87,7 +87,7 @@ func newWorld(t *testing.T) *world {
 
 func (w *world) newNode(side int) *node {
 	ring := keys.NewRing(keys.Seed{byte(side)})
-	return &node{world: w, side: side, ring: ring, sweep: commit.KeyOutput(curve.Public(ring.Wallet(true, 0))), outcomes: map[uint64]Outcome{}}
+	return &node{world: w, side: side, ring: ring, sweep: bolt3.KeyOutput(curve.Public(ring.Wallet(true, 0))), outcomes: map[uint64]Outcome{}}
 }
 
 func (w *world) nodes() []*node { return []*node{w.alice, w.bob} }
@@ -98,7 +98,7 @@ func (n *node) peer() *node     { return n.nodes()[1-n.side] }
 func (n *node) receive(amounts ...ln.Sat) {
 	key := curve.Public(n.ring.Wallet(false, 0))
 	for _, amount := range amounts {
-		at, err := n.chain.Fund(wire.NewTxOut(int64(amount), commit.KeyOutput(key)))
+		at, err := n.chain.Fund(wire.NewTxOut(int64(amount), bolt3.KeyOutput(key)))
 		require.NoError(n.t, err)
 		coin := wallet.Coin{OutPoint: at[0], Amount: amount, Key: key}
 		n.free, n.owned = append(n.free, coin), append(n.owned, coin)
@@ -198,7 +198,7 @@ func (n *node) grant() {
 	for _, need := range n.needs {
 		take, lacks := 0, need.Amount
 		for ; lacks > 0 && take < min(len(n.free), need.MaxCoins); take++ {
-			lacks -= n.free[take].Amount - need.FeeRate.Fee(commit.KeyInputWeight)
+			lacks -= n.free[take].Amount - need.FeeRate.Fee(bolt3.KeyInputWeight)
 		}
 		if lacks > 0 {
 			take = 0
@@ -287,7 +287,7 @@ func (n *node) gained() ln.Sat {
 	}
 	for _, r := range n.mined() {
 		if n.isAnchorSpend(r.Tx) {
-			total -= commit.AnchorAmount
+			total -= bolt3.AnchorAmount
 		}
 	}
 	return total
@@ -295,7 +295,7 @@ func (n *node) gained() ln.Sat {
 
 func (n *node) isAnchorSpend(tx *wire.MsgTx) bool {
 	return slices.ContainsFunc(n.fundings, func(f *funding) bool {
-		return bytes.Equal(tx.TxIn[0].Witness[1], commit.AnchorScript(f.keys[n.side]))
+		return bytes.Equal(tx.TxIn[0].Witness[1], bolt3.AnchorScript(f.keys[n.side]))
 	})
 }
 

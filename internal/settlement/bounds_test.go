@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -19,7 +19,7 @@ func TestAMemberHasAtMostTwoOutputs(t *testing.T) {
 		rig.Edit(p.Out, func(m *lnwire.RollAnswer) {
 			for len(m.Outputs) < outputs {
 				more := wire.TxOut{Value: 10_000, PkScript: m.Outputs[0].PkScript}
-				m.Outputs[0].Value -= more.Value + int64(market.Fee(commit.OutputWeight(more.PkScript))) + 1
+				m.Outputs[0].Value -= more.Value + int64(market.Fee(bolt3.OutputWeight(more.PkScript))) + 1
 				m.Outputs = append(m.Outputs, more)
 			}
 		})

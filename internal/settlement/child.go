@@ -6,7 +6,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -102,5 +102,5 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 }
 
 func (s *settlement) childWeight(coins int) ln.Weight {
-	return commit.TxBaseWeight + ln.Weight(coins)*commit.KeyInputWeight + commit.OutputWeight(s.Change)
+	return bolt3.TxBaseWeight + ln.Weight(coins)*bolt3.KeyInputWeight + bolt3.OutputWeight(s.Change)
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -98,7 +98,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	tx := spend(s.Coins)
 	// A member refuses a txid that it still holds, so each round gets its own.
 	tx.TxIn[0].Sequence -= s.Rounds
-	weight := commit.TxBaseWeight + 16 + ln.Weight(len(s.Coins))*commit.KeyInputWeight
+	weight := bolt3.TxBaseWeight + 16 + ln.Weight(len(s.Coins))*bolt3.KeyInputWeight
 	var paid ln.Sat
 	for _, m := range members {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: m.Part.Spends, Sequence: splice.Sequence})
@@ -116,7 +116,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	for range s.Anchors {
 		tx.AddTxOut(wire.NewTxOut(int64(s.AnchorCoin), s.Change))
 	}
-	weight += ln.Weight(s.Anchors+pieces) * commit.OutputWeight(s.Change)
+	weight += ln.Weight(s.Anchors+pieces) * bolt3.OutputWeight(s.Change)
 	rate := cmp.Or(s.RoundRate, s.FeeRate)
 	fee := max(rate.Fee(weight), paid)
 	for _, old := range s.Released {
@@ -158,7 +158,7 @@ func spend(coins []wallet.Coin) *wire.MsgTx {
 
 // signCoins signs the first inputs of tx, which spend the hub's coins.
 func (c *Coordinator) signCoins(tx *wire.MsgTx, coins []wallet.Coin) {
-	hasher := commit.NewHasher(tx)
+	hasher := bolt3.NewHasher(tx)
 	for i, coin := range coins {
 		tx.TxIn[i].Witness = wallet.Sign(c.Env.Curve(), c.Ring, hasher, i, coin)
 	}

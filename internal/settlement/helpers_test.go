@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -131,7 +131,7 @@ func (h *harbor) waiting(phones ...*rig.End) {
 		h.Must(s.Status == op.SpliceQueued && p.View().Capacity == rig.Capacity, p.Name+"'s request is queued", s)
 		kept := ln.Sat(0)
 		if s.Amount < 0 {
-			kept = -s.Amount + 4*market.Fee(splice.ChannelWeight+commit.OutputWeight(commit.KeyOutput(curve.Point{})))
+			kept = -s.Amount + 4*market.Fee(splice.ChannelWeight+bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{})))
 		}
 		h.Must(p.Wallet().Reserved == 0 && p.View().Spendable > p.View().Local-kept.Msat()-21_000_000, p.Name+" has reserved nothing", p.View(), p.Wallet())
 	}
@@ -170,7 +170,7 @@ func (h *harbor) spendElsewhere(p *rig.End, coin wallet.Coin) {
 		coin.Path.Index++
 	}
 	tx := chaintest.Spend([]wire.OutPoint{coin.OutPoint}, int64(coin.Amount-1000))
-	tx.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), p.Ring, commit.NewHasher(tx), 0, coin)
+	tx.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), p.Ring, bolt3.NewHasher(tx), 0, coin)
 	h.Must(h.Chain.Force(tx) == nil, "the double spend is valid")
 }
 

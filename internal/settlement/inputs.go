@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -85,7 +85,7 @@ func takeInputs(p *splice.Part, unspent map[wire.OutPoint]chain.Output) (fault s
 		switch {
 		case !ok:
 			return "one of its coins is spent, unconfirmed or offered twice"
-		case out.Amount != coin.Amount || !bytes.Equal(out.Script, commit.KeyOutput(coin.Key)):
+		case out.Amount != coin.Amount || !bytes.Equal(out.Script, bolt3.KeyOutput(coin.Key)):
 			return "one of its coins is not what it claimed"
 		case out.Confirmations < chain.FinalDepth || out.Coinbase && out.Confirmations < chain.CoinbaseMaturity:
 			return "one of its coins is not deep enough"

@@ -5,9 +5,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -32,7 +32,7 @@ func (s *settlement) takeBack() {
 }
 
 func (r *refund) weight() ln.Weight {
-	return commit.TxBaseWeight + ln.Weight(len(r.Coins))*commit.KeyInputWeight + commit.OutputWeight(r.Change)
+	return bolt3.TxBaseWeight + ln.Weight(len(r.Coins))*bolt3.KeyInputWeight + bolt3.OutputWeight(r.Change)
 }
 
 // budget is all that the coins can pay.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
@@ -36,7 +36,7 @@ func TestAMemberCannotPinASettlement(t *testing.T) {
 				coin.Path.Index++
 			}
 			pin := chaintest.Spend([]wire.OutPoint{coin.OutPoint}, int64(coin.Amount-50_000))
-			pin.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), p.Ring, commit.NewHasher(pin), 0, coin)
+			pin.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), p.Ring, bolt3.NewHasher(pin), 0, coin)
 			h.Chain.Hold(coin.OutPoint)
 			h.Must(h.Chain.Submit(pin) == nil, "the mempool takes the member's spend")
 			h.Heal()

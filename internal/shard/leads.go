@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -31,7 +31,7 @@ type lead struct {
 
 type lostChannel struct {
 	Backup onchain.Backup
-	First  commit.Obscured
+	First  bolt3.Obscured
 	peer   ln.NodeID
 }
 
@@ -40,7 +40,7 @@ type leads struct {
 	store    group.Store
 	byPeer   map[ln.NodeID]*lead
 	byPayout map[stray.Script]*lead
-	byHint   map[commit.Hint][]*lostChannel
+	byHint   map[bolt3.Hint][]*lostChannel
 	// hearsay is oldest first, and holds at most room.
 	hearsay []*lead
 	room    int
@@ -50,7 +50,7 @@ type leads struct {
 func leadKey(id ln.NodeID) []byte { return append([]byte{leadPrefix}, id[:]...) }
 
 func loadLeads(store group.Store, room int) *leads {
-	l := &leads{store: store, room: room, byPeer: map[ln.NodeID]*lead{}, byPayout: map[stray.Script]*lead{}, byHint: map[commit.Hint][]*lostChannel{}}
+	l := &leads{store: store, room: room, byPeer: map[ln.NodeID]*lead{}, byPayout: map[stray.Script]*lead{}, byHint: map[bolt3.Hint][]*lostChannel{}}
 	all := group.All[lead](store, []byte{leadPrefix})
 	slices.SortFunc(all, func(a, b *lead) int { return cmp.Compare(a.Serial, b.Serial) })
 	for _, d := range all {

@@ -11,9 +11,9 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -96,7 +96,7 @@ var (
 	funding    = wire.OutPoint{Hash: [32]byte{1}, Index: 3}
 	newFunding = wire.TxOut{Value: 1_000_000, PkScript: chaintest.Lock([]byte{2})}
 	shared     = &lnwire.TxAddInput{PrevIndex: funding.Index, SharedTxID: &funding.Hash}
-	address    = commit.KeyOutput(curve.Point{2})
+	address    = bolt3.KeyOutput(curve.Point{2})
 )
 
 func acceptor() *splice.Builder {
@@ -235,9 +235,9 @@ func TestAShareAddsUp(t *testing.T) {
 				t.Fatalf("%d sat: still short by %d", amount, short)
 			}
 		}
-		left, weight := wallet.Sum(s.Coins)-s.Delta, common+ln.Weight(len(s.Coins))*commit.KeyInputWeight
+		left, weight := wallet.Sum(s.Coins)-s.Delta, common+ln.Weight(len(s.Coins))*bolt3.KeyInputWeight
 		for _, out := range s.Outputs {
-			left, weight = left-ln.Sat(out.Value), weight+commit.OutputWeight(out.PkScript)
+			left, weight = left-ln.Sat(out.Value), weight+bolt3.OutputWeight(out.PkScript)
 		}
 		if owed := ln.FeeRate(rate).Fee(weight); left != s.Fee || s.Fee < owed || s.Fee > owed+2*splice.MinOutput {
 			t.Fatalf("%d sat: %+v leaves %d for a fee of %d", amount, s, left, owed)
@@ -247,7 +247,7 @@ func TestAShareAddsUp(t *testing.T) {
 
 func TestThePeersWitnessesMustSignEverything(t *testing.T) {
 	key, _ := btcec.PrivKeyFromBytes([]byte{7})
-	keyScript := commit.KeyOutput(curve.Point(key.PubKey().SerializeCompressed()))
+	keyScript := bolt3.KeyOutput(curve.Point(key.PubKey().SerializeCompressed()))
 	taproot, _ := txscript.PayToTaprootScript(txscript.ComputeTaprootKeyNoScript(key.PubKey()))
 	for _, script := range [][]byte{keyScript, taproot} {
 		for _, kind := range []txscript.SigHashType{txscript.SigHashAll, txscript.SigHashNone, txscript.SigHashAll | txscript.SigHashAnyOneCanPay} {
@@ -275,7 +275,7 @@ func TestThePeersWitnessesMustSignEverything(t *testing.T) {
 
 // A peer with two channels could have both sign one transaction, in which one output serves as the splice-out of each.
 func TestWeAddNoOutputBesideWhatMayBeAnotherChannel(t *testing.T) {
-	other := commit.FundingOutput(curve.Point{2}, curve.Point{3})
+	other := bolt3.FundingOutput(curve.Point{2}, curve.Point{3})
 	for _, paysOut := range []bool{false, true} {
 		b := acceptor()
 		if paysOut {
@@ -313,7 +313,7 @@ func TestThePeersWitnessesMustRelay(t *testing.T) {
 		for range c.padding {
 			script = append(append(append(script, 74), make([]byte, 74)...), txscript.OP_DROP)
 		}
-		lock := commit.ScriptOutput(script)
+		lock := bolt3.ScriptOutput(script)
 		witness = append(witness, script)
 		if c.taproot {
 			key, _ := btcec.PrivKeyFromBytes([]byte{7})

@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -42,7 +42,7 @@ func leastWeight(in Input) ln.Weight {
 	const bare, keyWitness, taprootWitness = 164, 107, 66
 	switch {
 	case in.Shared:
-		return commit.FundingInputWeight - 4
+		return bolt3.FundingInputWeight - 4
 	case txscript.IsPayToWitnessPubKeyHash(in.Spends.PkScript):
 		return bare + keyWitness
 	}
@@ -57,9 +57,9 @@ func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
 	tx := b.Tx(t.LockTime)
 	r := &Result{Inputs: b.inputs, FeeRate: t.FeeRate}
 
-	weight, peerWeight, peerFee := commit.TxBaseWeight, ln.Weight(0), -t.PeerDelta
+	weight, peerWeight, peerFee := bolt3.TxBaseWeight, ln.Weight(0), -t.PeerDelta
 	if !b.initiator {
-		peerWeight = commit.TxBaseWeight
+		peerWeight = bolt3.TxBaseWeight
 	}
 	var ourInputs, theirInputs ln.Sat
 	shared, fundings := 0, 0
@@ -82,9 +82,9 @@ func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
 	for i, out := range b.outputs {
 		amount := ln.Sat(out.Out.Value)
 		r.Fee -= amount
-		weight += commit.OutputWeight(out.Out.PkScript)
+		weight += bolt3.OutputWeight(out.Out.PkScript)
 		if !out.Ours {
-			peerWeight += commit.OutputWeight(out.Out.PkScript)
+			peerWeight += bolt3.OutputWeight(out.Out.PkScript)
 		}
 		if bytes.Equal(out.Out.PkScript, t.Funding.PkScript) {
 			if out.Out.Value != t.Funding.Value || out.Ours != b.initiator {

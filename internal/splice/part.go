@@ -10,7 +10,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -55,9 +55,9 @@ func (p *Part) Weight() ln.Weight {
 
 // ShareWeight is what a side's own coins and outputs weigh.
 func ShareWeight(s Share) ln.Weight {
-	weight := ln.Weight(len(s.Coins)) * commit.KeyInputWeight
+	weight := ln.Weight(len(s.Coins)) * bolt3.KeyInputWeight
 	for _, out := range s.Outputs {
-		weight += commit.OutputWeight(out.PkScript)
+		weight += bolt3.OutputWeight(out.PkScript)
 	}
 	return weight
 }
@@ -112,7 +112,7 @@ func CheckShare(s Share, rate ln.FeeRate, common ln.Weight) (ln.Sat, error) {
 	// Change that is too small for an output goes to the fee. Any more would fall to the hub, if it had
 	// to outbid the transaction without this member.
 	quoted := rate.Fee(common + ShareWeight(s))
-	if fee < quoted || fee > quoted+rate.Fee(commit.FundingOutputWeight)+MinOutput {
+	if fee < quoted || fee > quoted+rate.Fee(bolt3.FundingOutputWeight)+MinOutput {
 		return 0, fmt.Errorf("it pays %d sat of a quoted %d", fee, quoted)
 	}
 	return fee, nil

@@ -6,7 +6,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -17,7 +17,7 @@ const (
 	// MaxWeight is the heaviest transaction that relays.
 	MaxWeight ln.Weight = 400_000
 	// ChannelWeight is what moving a channel to a new funding output weighs.
-	ChannelWeight = commit.FundingInputWeight + commit.FundingOutputWeight
+	ChannelWeight = bolt3.FundingInputWeight + bolt3.FundingOutputWeight
 	// MinOutput is the least that we put in an output. Some peers abort on one below the channel's
 	// dust limit, which is at most this.
 	MinOutput ln.Sat = 1100
@@ -41,16 +41,16 @@ func Plan(amount ln.Sat, script []byte, coins []wallet.Coin, rate ln.FeeRate, co
 		return Share{Delta: -fee, Fee: fee}, 0
 	}
 	if amount < 0 {
-		fee := rate.Fee(common + commit.OutputWeight(script))
+		fee := rate.Fee(common + bolt3.OutputWeight(script))
 		return Share{Delta: amount - fee, Fee: fee, Outputs: []wire.TxOut{{Value: int64(-amount), PkScript: script}}}, 0
 	}
-	weight := common + ln.Weight(len(coins))*commit.KeyInputWeight
+	weight := common + ln.Weight(len(coins))*bolt3.KeyInputWeight
 	spare := wallet.Sum(coins) - amount
 	if fee := rate.Fee(weight); spare < fee {
 		return Share{}, fee - spare
 	}
 	s = Share{Delta: amount, Coins: coins, Fee: spare}
-	if fee := rate.Fee(weight + commit.OutputWeight(script)); spare-fee >= MinOutput {
+	if fee := rate.Fee(weight + bolt3.OutputWeight(script)); spare-fee >= MinOutput {
 		s.Fee, s.Outputs = fee, []wire.TxOut{{Value: int64(spare - fee), PkScript: script}}
 	}
 	return s, 0
@@ -62,7 +62,7 @@ func Relays(out wire.TxOut) bool {
 	switch txscript.GetScriptClass(out.PkScript) {
 	case txscript.PubKeyHashTy, txscript.ScriptHashTy, txscript.WitnessV0PubKeyHashTy,
 		txscript.WitnessV0ScriptHashTy, txscript.WitnessV1TaprootTy:
-		return ln.Sat(out.Value) >= commit.DustLimit(out.PkScript)
+		return ln.Sat(out.Value) >= bolt3.DustLimit(out.PkScript)
 	}
 	return false
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -28,7 +28,7 @@ const (
 type Script [32]byte
 
 // ScriptOf returns the Script of the outputs that pay to a witness script.
-func ScriptOf(witnessScript []byte) Script { return Script(commit.ScriptOutput(witnessScript)[2:]) }
+func ScriptOf(witnessScript []byte) Script { return Script(bolt3.ScriptOutput(witnessScript)[2:]) }
 
 // Commitment is a confirmed transaction that is shaped like one.
 type Commitment struct {
@@ -36,7 +36,7 @@ type Commitment struct {
 	TxID    chainhash.Hash
 	Funding wire.OutPoint
 	Height  int32
-	Number  commit.Obscured
+	Number  bolt3.Obscured
 	// Outputs are its own but for the anchors, and then those of its HTLC transactions.
 	Outputs []Output
 }
@@ -65,7 +65,7 @@ type Index struct {
 	height   int32
 	byOutput map[wire.OutPoint]*Commitment
 	byScript map[Script][]*Commitment
-	byHint   map[commit.Hint][]*Commitment
+	byHint   map[bolt3.Hint][]*Commitment
 	// news holds those that have gained outputs since News, and spent those that have none left, oldest first.
 	news  map[*Commitment]bool
 	spent []*Commitment
@@ -75,7 +75,7 @@ type Index struct {
 func Open(store group.Store, height int32) *Index {
 	x := &Index{
 		store: store, height: height, byOutput: map[wire.OutPoint]*Commitment{}, byScript: map[Script][]*Commitment{},
-		byHint: map[commit.Hint][]*Commitment{}, news: map[*Commitment]bool{},
+		byHint: map[bolt3.Hint][]*Commitment{}, news: map[*Commitment]bool{},
 	}
 	for _, c := range group.All[Commitment](store, []byte{prefix}) {
 		x.link(c)
@@ -152,7 +152,7 @@ func (x *Index) Connect(b *chain.Block, known func(chainhash.Hash) bool) (change
 
 // read returns nil unless the transaction looks like a commitment that pays someone.
 func read(tx *chain.Tx, height int32) *Commitment {
-	number, ok := commit.ObscuredNumber(tx.MsgTx)
+	number, ok := bolt3.ObscuredNumber(tx.MsgTx)
 	if !ok {
 		return nil
 	}
@@ -168,7 +168,7 @@ func read(tx *chain.Tx, height int32) *Commitment {
 
 func appendOutput(outputs []Output, tx *chain.Tx, index int, height int32) []Output {
 	out := tx.TxOut[index]
-	if !txscript.IsPayToWitnessScriptHash(out.PkScript) || ln.Sat(out.Value) <= commit.AnchorAmount {
+	if !txscript.IsPayToWitnessScriptHash(out.PkScript) || ln.Sat(out.Value) <= bolt3.AnchorAmount {
 		return outputs
 	}
 	at := wire.OutPoint{Hash: tx.ID, Index: uint32(index)}
@@ -252,7 +252,7 @@ func (x *Index) News() (news []*Commitment) {
 func (x *Index) Paying(script Script) []*Commitment { return inOrder(slices.Clone(x.byScript[script])) }
 
 // Revisit makes news of the commitments that may be of a channel with that hint.
-func (x *Index) Revisit(hint commit.Hint) {
+func (x *Index) Revisit(hint bolt3.Hint) {
 	for _, c := range x.byHint[hint] {
 		x.news[c] = true
 	}

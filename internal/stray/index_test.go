@@ -11,8 +11,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/group"
 )
 
@@ -39,7 +39,7 @@ func randomBlock(random *rand.Rand, height int32, open unspent, closes int) *cha
 	pay := func(in *wire.TxIn, lockTime uint32, outputs int) *wire.MsgTx {
 		tx := &wire.MsgTx{TxIn: []*wire.TxIn{in}, LockTime: lockTime}
 		for range outputs {
-			tx.AddTxOut(wire.NewTxOut(1000+random.Int64N(1e9), commit.ScriptOutput([]byte{byte(random.IntN(5))})))
+			tx.AddTxOut(wire.NewTxOut(1000+random.Int64N(1e9), bolt3.ScriptOutput([]byte{byte(random.IntN(5))})))
 		}
 		b.Transactions = append(b.Transactions, tx)
 		return tx

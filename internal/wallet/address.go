@@ -3,7 +3,7 @@ package wallet
 import (
 	"bytes"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 )
 
@@ -65,7 +65,7 @@ func (w *Wallet) lookAhead() []*address {
 		w.env.Curve().Wait()
 	}
 	for _, a := range added {
-		a.script = commit.KeyOutput(a.key)
+		a.script = bolt3.KeyOutput(a.key)
 		w.scripts[string(a.script)] = a
 	}
 	return added

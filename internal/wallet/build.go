@@ -6,8 +6,8 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -21,7 +21,7 @@ const (
 )
 
 // anyKeyScript has the size and kind of a change script.
-var anyKeyScript = commit.KeyOutput(curve.Point{})
+var anyKeyScript = bolt3.KeyOutput(curve.Point{})
 
 // Build reserves coins for owner and returns an unsigned transaction that pays the outputs, in their
 // order. Any coins for the anchor reserve follow. Change comes last, or goes to the fee if it would be
@@ -35,23 +35,23 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	// Miners gain nothing by remining the tip if waiting transactions cannot go in it.
 	tx.LockTime = uint32(w.state.Height)
 	var paid ln.Sat
-	weight := commit.TxBaseWeight
+	weight := bolt3.TxBaseWeight
 	for _, out := range outputs {
 		amount := ln.Sat(out.Value)
-		if dust := commit.DustLimit(out.PkScript); amount < dust || amount > ln.MaxMoney-paid {
+		if dust := bolt3.DustLimit(out.PkScript); amount < dust || amount > ln.MaxMoney-paid {
 			return nil, nil, 0, op.BadField("amount_sat", "must be from the dust limit of %d sat to 21 million bitcoin, not %d", dust, amount)
 		}
-		paid, weight = paid+amount, weight+commit.OutputWeight(out.PkScript)
+		paid, weight = paid+amount, weight+bolt3.OutputWeight(out.PkScript)
 		tx.AddTxOut(wire.NewTxOut(out.Value, bytes.Clone(out.PkScript)))
 	}
-	changeWeight, dust := commit.OutputWeight(anyKeyScript), commit.DustLimit(anyKeyScript)
+	changeWeight, dust := bolt3.OutputWeight(anyKeyScript), bolt3.DustLimit(anyKeyScript)
 	anchors := 0
 	if w.AnchorReserve > 0 {
 		anchors = w.AnchorsToAdd(w.View().Spendable - paid - rate.Fee(weight))
 		paid, weight = paid+ln.Sat(anchors)*w.AnchorCoin(), weight+ln.Weight(anchors)*changeWeight
 	}
 	weight += 4 * ln.Weight(wire.VarIntSerializeSize(uint64(len(outputs)+anchors+1))-1)
-	room := int((maxStandardWeight - weight - changeWeight) / commit.KeyInputWeight)
+	room := int((maxStandardWeight - weight - changeWeight) / bolt3.KeyInputWeight)
 	if room < 1 {
 		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
 	}
@@ -71,7 +71,7 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	fee = -paid
 	for _, c := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: replaceable})
-		fee, weight = fee+c.Amount, weight+commit.KeyInputWeight
+		fee, weight = fee+c.Amount, weight+bolt3.KeyInputWeight
 	}
 	for range anchors {
 		tx.AddTxOut(wire.NewTxOut(int64(w.AnchorCoin()), w.NewScript(true)))
@@ -85,16 +85,16 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 
 // Sign returns the witness that spends c as the given input of h's transaction. It waits on b, and
 // needs no Wallet, so any of a node's groups can call it.
-func Sign(b *curve.Batch, ring *keys.Ring, h *commit.Hasher, input int, c Coin) wire.TxWitness {
+func Sign(b *curve.Batch, ring *keys.Ring, h *bolt3.Hasher, input int, c Coin) wire.TxWitness {
 	var sig curve.Signature
-	b.Sign(ring.Wallet(c.Path.Change, c.Path.Index), h.SigHash(input, commit.KeyScriptCode(c.Key), c.Amount), &sig)
+	b.Sign(ring.Wallet(c.Path.Change, c.Path.Index), h.SigHash(input, bolt3.KeyScriptCode(c.Key), c.Amount), &sig)
 	b.Wait()
-	return commit.KeyWitness(c.Key, sig)
+	return bolt3.KeyWitness(c.Key, sig)
 }
 
 // SignBuilt fills in the witnesses of a transaction from Build.
 func (w *Wallet) SignBuilt(tx *wire.MsgTx, coins []Coin) {
-	b, h := w.env.Curve(), commit.NewHasher(tx)
+	b, h := w.env.Curve(), bolt3.NewHasher(tx)
 	b.Each(len(coins), func(i int) { tx.TxIn[i].Witness = Sign(b, w.ring, h, i, coins[i]) })
 }
 

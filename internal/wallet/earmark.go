@@ -3,7 +3,7 @@ package wallet
 import (
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -63,7 +63,7 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 			return nil, err
 		}
 	}
-	if spare := total - earmarked; spare < n.Amount+n.FeeRate.Fee(commit.KeyInputWeight*ln.Weight(len(chosen))) && earmarked > 0 {
+	if spare := total - earmarked; spare < n.Amount+n.FeeRate.Fee(bolt3.KeyInputWeight*ln.Weight(len(chosen))) && earmarked > 0 {
 		return nil, op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet has %d sat besides the %d sat kept for queued splices",
 			n.Amount, max(0, spare), earmarked)
 	}

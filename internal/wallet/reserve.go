@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -56,7 +56,7 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 	if n.MaxCoins <= 0 || n.MaxCoins > maxCoins {
 		n.MaxCoins = maxCoins
 	}
-	cost := n.FeeRate.Fee(commit.KeyInputWeight)
+	cost := n.FeeRate.Fee(bolt3.KeyInputWeight)
 	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost || n.WithPrevTx && c.BigParent })
 	chosen, worth := choose(coins, n.Amount, cost, n.MaxCoins)
 	if chosen != nil {

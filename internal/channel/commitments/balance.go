@@ -3,7 +3,7 @@ package commitments
 import (
 	"errors"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -146,13 +146,13 @@ func (s *State) count(r *Room, h *HTLC) {
 // fit narrows r to what one funding allows.
 func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 	// The opener keeps enough to take one more HTLC at twice the rate.
-	buffer := commit.Cost(2*rate, r.outputs+2).Msat()
+	buffer := bolt3.Cost(2*rate, r.outputs+2).Msat()
 	send := r.ours + (stake.LocalDelta - stake.LocalReserve).Msat()
 	receive := r.theirs + (stake.RemoteDelta - stake.RemoteReserve).Msat()
 	if s.terms.Opener {
 		send = min(send-buffer, s.spareForCrossing(stake, r))
 	} else {
-		cost := commit.Cost(rate, r.outputs+1).Msat()
+		cost := bolt3.Cost(rate, r.outputs+1).Msat()
 		dips := r.outputs < dipHTLCs && receive+stake.RemoteReserve.Msat() >= cost
 		shortfall := s.worstShortfall(stake, r)
 		r.PeerCanPay = r.PeerCanPay && (receive >= cost || dips) && (shortfall == 0 || s.terms.SharesFee)
@@ -168,7 +168,7 @@ func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 func (s *State) checkPeerBalance(v View, reserve bool) error {
 	left := v.Theirs
 	if !s.terms.Opener {
-		left -= commit.Cost(v.Rate, v.localOutputs-v.crossed).Msat()
+		left -= bolt3.Cost(v.Rate, v.localOutputs-v.crossed).Msat()
 	}
 	for f := range s.fundings {
 		least := ln.Sat(0)
@@ -188,7 +188,7 @@ func (s *State) CheckStake(stake Stake) error { return s.CheckStakeIn(s.Newest()
 // CheckStakeIn checks a new funding against v: nobody takes more than they have, whoever takes money
 // out keeps their reserve, and the opener can still pay for the commitment.
 func (s *State) CheckStakeIn(v View, stake Stake) error {
-	cost := commit.Cost(v.Rate, max(v.localOutputs, v.remoteOutputs))
+	cost := bolt3.Cost(v.Rate, max(v.localOutputs, v.remoteOutputs))
 	fits := func(balance ln.Msat, delta, reserve ln.Sat, opener bool) bool {
 		if delta >= 0 {
 			return true

@@ -3,7 +3,7 @@ package commitments
 import (
 	"errors"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -21,7 +21,7 @@ func (s *State) spareForCrossing(stake *Stake, r *Room) ln.Msat {
 	local := &s.terms.Local
 	peerCanSpend := s.Folded().Theirs + r.InFlight + (stake.RemoteDelta - stake.RemoteReserve).Msat()
 	theirs := int(min(max(0, peerCanSpend.Sat()/local.DustLimit), ln.Sat(local.MaxHTLCs)))
-	return r.ours + (stake.LocalDelta - commit.Cost(ln.MinFeeRate, r.Offered+1+theirs)).Msat()
+	return r.ours + (stake.LocalDelta - bolt3.Cost(ln.MinFeeRate, r.Offered+1+theirs)).Msat()
 }
 
 // worstShortfall is what an opening peer could lack, on one funding, if we offer one more HTLC while
@@ -31,7 +31,7 @@ func (s *State) worstShortfall(stake *Stake, r *Room) ln.Sat {
 	for _, fee := range s.fees {
 		rate = min(rate, fee.rate)
 	}
-	return max(commit.Shortfall(stake.RemoteReserve+commit.Cost(rate, 0), r.crossed+1), commit.Shortfall(r.theirs.Sat()+stake.RemoteDelta, r.outputs+1))
+	return max(bolt3.Shortfall(stake.RemoteReserve+bolt3.Cost(rate, 0), r.crossed+1), bolt3.Shortfall(r.theirs.Sat()+stake.RemoteDelta, r.outputs+1))
 }
 
 // mayHaveCrossed reports whether the peer may have sent its latest updates before it saw this HTLC of ours.
@@ -45,7 +45,7 @@ func (s *State) checkRelays(v View, fundings []*Funding) error {
 		if s.terms.Opener {
 			opener, other = other, opener
 		}
-		if missing := commit.Shortfall(opener, v.localOutputs); missing > 0 && (!s.terms.SharesFee || missing > other) {
+		if missing := bolt3.Shortfall(opener, v.localOutputs); missing > 0 && (!s.terms.SharesFee || missing > other) {
 			return errors.New("the opener has too little left for a commitment that relays")
 		}
 	}

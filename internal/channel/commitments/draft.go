@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -15,12 +15,12 @@ import (
 type draft struct {
 	// on, keys and sigs follow fundings.
 	fundings []*Funding
-	on       []commit.Funding
+	on       []bolt3.Funding
 	keys     []curve.Scalar
-	sigs     []commit.Sigs
-	htlcs    []commit.HTLC
+	sigs     []bolt3.Sigs
+	htlcs    []bolt3.HTLC
 	secret   curve.Scalar
-	template commit.Template
+	template bolt3.Template
 	// point and valid receive curve results.
 	point curve.Point
 	valid bool
@@ -47,15 +47,15 @@ func (s *State) draft(match func(*Funding) bool) *draft {
 }
 
 // template prepares our commitment or the peer's, and fills in d.on.
-func (s *State) template(d *draft, local bool, at commitment, point curve.Point) *commit.Template {
+func (s *State) template(d *draft, local bool, at commitment, point curve.Point) *bolt3.Template {
 	v := s.view(at.cut)
 	for _, h := range s.htlcs {
 		if h.within(at.cut) {
-			d.htlcs = append(d.htlcs, commit.HTLC{Offered: h.Incoming != local, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Fee: h.FeeOn(local)})
+			d.htlcs = append(d.htlcs, bolt3.HTLC{Offered: h.Incoming != local, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Fee: h.FeeOn(local)})
 		}
 	}
 	for _, f := range d.fundings {
-		o := commit.Funding{
+		o := bolt3.Funding{
 			OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.LocalKey, OtherKey: f.RemoteKey,
 			ToOwner: v.Ours + f.Stake.LocalDelta.Msat(), ToOther: v.Theirs + f.Stake.RemoteDelta.Msat(), Memo: &f.memo,
 		}
@@ -64,7 +64,7 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 		}
 		d.on = append(d.on, o)
 	}
-	spec := commit.Spec{
+	spec := bolt3.Spec{
 		Owner: &s.terms.Remote.Party, Other: &s.terms.Local.Party, OwnerOpened: s.terms.Opener == local,
 		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs, Memo: &s.memo,
 	}
@@ -90,7 +90,7 @@ func (s *State) sign(list []Signatures, match func(*Funding) bool) []Signatures 
 	d := s.draft(match)
 	defer d.release()
 	for _, f := range d.fundings {
-		d.keys, d.sigs = append(d.keys, s.FundingKey(f)), append(d.sigs, commit.Sigs{})
+		d.keys, d.sigs = append(d.keys, s.FundingKey(f)), append(d.sigs, bolt3.Sigs{})
 	}
 	t := s.template(d, false, s.latest, s.latestPoint())
 	t.SignInto(d.sigs, s.host.Curve(), d.on, d.keys, s.host.Secrets().HTLC)

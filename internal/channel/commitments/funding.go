@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -30,7 +30,7 @@ type Funding struct {
 
 	waived bool
 	secret curve.Scalar
-	memo   commit.FundingMemo
+	memo   bolt3.FundingMemo
 }
 
 // FundingKey returns the secret of a funding's LocalKey.
@@ -45,14 +45,14 @@ func (s *State) FundingKey(f *Funding) curve.Scalar {
 func (s *State) AddCandidate(f *Funding) { s.candidates = append(s.candidates, f) }
 
 // SignFirst signs the peer's latest commitment on a funding, as we will each later one.
-func (s *State) SignFirst(f *Funding) commit.Sigs {
+func (s *State) SignFirst(f *Funding) bolt3.Sigs {
 	f.Sent = true
 	return s.sign(nil, func(other *Funding) bool { return other == f })[0].Sigs
 }
 
 // AcceptFirst checks and keeps the peer's signatures on a funding for the commitment that we hold. The
 // peer must then sign each later one on it too.
-func (s *State) AcceptFirst(f *Funding, sigs commit.Sigs) error {
+func (s *State) AcceptFirst(f *Funding, sigs bolt3.Sigs) error {
 	s.derivePoints()
 	d := s.draft(func(other *Funding) bool { return other == f })
 	defer d.release()
@@ -102,7 +102,7 @@ func (s *State) Lock(f *Funding) {
 }
 
 // SigsOn returns the peer's signatures for our commitment on a funding, or nil.
-func (s *State) SigsOn(f *Funding) *commit.Sigs {
+func (s *State) SigsOn(f *Funding) *bolt3.Sigs {
 	if sigs := findSigs(s.sigs, f); sigs != nil {
 		return new(*sigs)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
@@ -32,7 +32,7 @@ type node struct {
 	name  string
 	far   *node
 	terms Terms
-	keys  commit.Secrets
+	keys  bolt3.Secrets
 	batch *curve.Batch
 	// open lists the current funding, then the candidates.
 	open   []*Funding
@@ -49,7 +49,7 @@ type node struct {
 func scalar(words ...any) curve.Scalar { return sha256.Sum256(fmt.Append(nil, words...)) }
 
 func (n *node) Curve() *curve.Batch                  { return n.batch }
-func (n *node) Secrets() *commit.Secrets             { return &n.keys }
+func (n *node) Secrets() *bolt3.Secrets              { return &n.keys }
 func (n *node) FundingKey(index uint64) curve.Scalar { return scalar(n.name, index) }
 func (n *node) Withdrawn(h *HTLC)                    { n.hear(h, "withdrawn") }
 
@@ -98,8 +98,8 @@ func newPair(t testing.TB) (opener, other *node) {
 	t.Helper()
 	for _, name := range []string{"other", "opener"} {
 		n := &node{t: t, name: name, batch: curve.NewBatch(), store: strictStore{records: records{}, t: t}, heard: map[ln.Hash][]string{}, preimages: map[ln.Hash]ln.Preimage{}}
-		n.keys = commit.Secrets{Revocation: scalar(name, "r"), Payment: scalar(name, "p"), Delayed: scalar(name, "d"), HTLC: scalar(name, "h"), Seed: scalar(name)}
-		n.terms.Local = Side{Party: commit.Party{Basepoints: n.keys.Basepoints(n.batch), DustLimit: 354, Delay: 144}, MaxInFlight: 1 << 60, MaxHTLCs: 483}
+		n.keys = bolt3.Secrets{Revocation: scalar(name, "r"), Payment: scalar(name, "p"), Delayed: scalar(name, "d"), HTLC: scalar(name, "h"), Seed: scalar(name)}
+		n.terms.Local = Side{Party: bolt3.Party{Basepoints: n.keys.Basepoints(n.batch), DustLimit: 354, Delay: 144}, MaxInFlight: 1 << 60, MaxHTLCs: 483}
 		other, opener = opener, n
 	}
 	opener.far, other.far, opener.terms.Opener, other.terms.Local.DustLimit = other, opener, true, 546

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 )
 
@@ -115,7 +115,7 @@ func (l *txidsRecord) Walk(w *codec.Walker) {
 // slotRecord is a revocation: the secret of one commitment, and the point of the second after it. Two
 // revocations in a row never share a slot, so the two points that matter are always there.
 type slotRecord struct {
-	commit.Slot
+	bolt3.Slot
 	point curve.Point
 }
 

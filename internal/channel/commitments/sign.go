@@ -7,17 +7,17 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 )
 
 // Signatures are one side's for the other's commitment on the funding that a transaction makes.
 type Signatures struct {
 	TxID chainhash.Hash
-	Sigs commit.Sigs
+	Sigs bolt3.Sigs
 }
 
-func findSigs(list []Signatures, f *Funding) *commit.Sigs {
+func findSigs(list []Signatures, f *Funding) *bolt3.Sigs {
 	for i := range list {
 		if list[i].TxID == f.OutPoint.Hash {
 			return &list[i].Sigs
@@ -120,12 +120,12 @@ func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
 }
 
 // Revocations returns the secrets that the peer has revealed.
-func (s *State) Revocations() *commit.Revocations { return &s.revocations }
+func (s *State) Revocations() *bolt3.Revocations { return &s.revocations }
 
 // secrets derives our per-commitment secrets. Each is needed for three commitments in a row: for its
 // point, to check its commitment, and to revoke that.
 type secrets struct {
-	chain  commit.Generator
+	chain  bolt3.Generator
 	recent [3]struct {
 		end    uint64 // one more than its number
 		secret curve.Scalar

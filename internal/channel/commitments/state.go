@@ -1,7 +1,7 @@
 package commitments
 
 import (
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -9,7 +9,7 @@ import (
 // Side is what one end fixed when the channel opened. The limits apply to HTLCs offered to it.
 type Side struct {
 	_ struct{} `cbor:",toarray"`
-	commit.Party
+	bolt3.Party
 	MaxInFlight uint64
 	MaxHTLCs    uint16
 	MinHTLC     ln.Msat
@@ -37,7 +37,7 @@ func (t *Terms) HasOutput(amount ln.Msat) bool {
 // Host gives a State its keys, and hears what becomes of HTLCs. It may read the State, but not change it.
 type Host interface {
 	Curve() *curve.Batch
-	Secrets() *commit.Secrets
+	Secrets() *bolt3.Secrets
 	FundingKey(index uint64) curve.Scalar
 
 	// Committed says that an incoming HTLC is irrevocable. overDust says that it is dust beyond MaxDustExposure.
@@ -102,8 +102,8 @@ type State struct {
 	// local is derived on first use, so that loading many channels costs little.
 	local, remote points
 	secrets       secrets
-	memo          commit.ChannelMemo
-	revocations   commit.Revocations
+	memo          bolt3.ChannelMemo
+	revocations   bolt3.Revocations
 
 	saved saved
 	// room spares the usual lists an allocation, and each use of them a cache miss.

@@ -14,10 +14,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -308,7 +308,7 @@ func TestBtcdForceClose(t *testing.T) {
 	b.awaitClosed(id, phone, b.hub)
 	require.ElementsMatch(t, []string{"anchor", "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry"}, spends(b.minedSince(0)))
 	hubGot, phoneGot, fees := walletOf(b.hub)-hubHad, walletOf(phone)-phoneHad, b.feesSince(height)
-	require.Equal(t, capacity-int64(commit.AnchorAmount), hubGot+phoneGot+fees, "only the phone's anchor is left")
+	require.Equal(t, capacity-int64(bolt3.AnchorAmount), hubGot+phoneGot+fees, "only the phone's anchor is left")
 	require.Less(t, fees, int64(50_000), "so a lost HTLC cannot pass for fees")
 	require.Less(t, hubGot, int64(capacity/2+50_000))
 	require.Less(t, phoneGot, int64(capacity/2-50_000))
@@ -393,7 +393,7 @@ func punish(b *btcd, market float64) (gain int64) {
 	require.Subset(b, spends(mined), []string{"penalty of to_local", "to_remote"})
 
 	gain = walletOf(b.hub) - had
-	left := capacity - 2*int64(commit.AnchorAmount) - b.Fee(b.Tx(closed.ClosingTxid))
+	left := capacity - 2*int64(bolt3.AnchorAmount) - b.Fee(b.Tx(closed.ClosingTxid))
 	for _, tx := range mined {
 		if kind := spendKind(tx.TxIn[0].Witness); kind == "to_remote" || strings.HasPrefix(kind, "penalty") {
 			require.InEpsilon(b, market, float64(b.Fee(tx))/float64(vsize(tx)), 0.05, kind)

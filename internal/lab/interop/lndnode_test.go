@@ -20,8 +20,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -176,7 +176,7 @@ func (l *lnd) channels() map[string]foreignChannel {
 		funding, err := wire.NewOutPointFromString(ch.Point)
 		require.NoError(l, err)
 		if ch.Initiator {
-			ch.Local += ch.Fee + int64(2*commit.AnchorAmount)
+			ch.Local += ch.Fee + int64(2*bolt3.AnchorAmount)
 		}
 		// It can route once its graph has its own channel_update. The hub's must be there too, except
 		// that lnd drops it when an aliased channel is six blocks deep.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -109,9 +109,9 @@ func (p *peer) doubleSpend(m *member) error {
 	stranger := curve.Public(record.Derive(p.plan.Seed, "stranger", p.number))
 	tx := &wire.MsgTx{
 		Version: 2, TxIn: []*wire.TxIn{wire.NewTxIn(&coin.OutPoint, nil, nil)},
-		TxOut: []*wire.TxOut{wire.NewTxOut(int64(coin.Amount-doubleSpendFee), commit.KeyOutput(stranger))},
+		TxOut: []*wire.TxOut{wire.NewTxOut(int64(coin.Amount-doubleSpendFee), bolt3.KeyOutput(stranger))},
 	}
-	tx.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), ring, commit.NewHasher(tx), 0, coin)
+	tx.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), ring, bolt3.NewHasher(tx), 0, coin)
 	spend := record.DoubleSpend{Channel: m.Channel, Step: m.plan.Bad.Step, At: p.now(), TxID: tx.TxHash()}
 	if err := p.miners.Force(p.ctx, tx); err != nil {
 		// It is too late if the settlement has just been mined.

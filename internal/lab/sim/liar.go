@@ -6,7 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/commit"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -89,7 +89,7 @@ func (n *node) ownScripts() map[string]wallet.Coin {
 		for i := range uint32(20) {
 			path := wallet.Path{Change: i > 0, Index: max(i, 1) - 1}
 			key := curve.Public(n.ring.Wallet(path.Change, path.Index))
-			n.addresses[string(commit.KeyOutput(key))] = wallet.Coin{Path: path, Key: key}
+			n.addresses[string(bolt3.KeyOutput(key))] = wallet.Coin{Path: path, Key: key}
 		}
 	}
 	return n.addresses
@@ -98,7 +98,7 @@ func (n *node) ownScripts() map[string]wallet.Coin {
 func (n *node) spendToSelf(coin wallet.Coin, script []byte) {
 	const fee = 1000
 	tx := &wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{{PreviousOutPoint: coin.OutPoint}}, TxOut: []*wire.TxOut{{Value: int64(coin.Amount - fee), PkScript: script}}}
-	tx.TxIn[0].Witness = wallet.Sign(n.curve, n.ring, commit.NewHasher(tx), 0, coin)
+	tx.TxIn[0].Witness = wallet.Sign(n.curve, n.ring, bolt3.NewHasher(tx), 0, coin)
 	if n.publishers[tx.TxHash()] == nil && n.chain.Force(tx) == nil {
 		n.describe(n, "DOUBLE-SPENDS with", tx)
 		n.count("double spends")

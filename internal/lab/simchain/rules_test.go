@@ -9,9 +9,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/commit"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -86,16 +86,16 @@ func TestRefusesWhatBitcoinRefuses(t *testing.T) {
 // signedSpend spends coins of secret's, signing as if each were worth amount.
 func signedSpend(coins []wire.OutPoint, secret curve.Scalar, amount ln.Sat) *wire.MsgTx {
 	tx, key := spend(coins, int64(len(coins))*(worth-1000)), curve.Public(secret)
-	h := commit.NewHasher(tx)
+	h := bolt3.NewHasher(tx)
 	for i, in := range tx.TxIn {
-		in.Witness = commit.KeyWitness(key, curve.Sign(secret, h.SigHash(i, commit.KeyScriptCode(key), amount)))
+		in.Witness = bolt3.KeyWitness(key, curve.Sign(secret, h.SigHash(i, bolt3.KeyScriptCode(key), amount)))
 	}
 	return tx
 }
 
 func TestChecksEverySignature(t *testing.T) {
 	c, secret := New(epoch), curve.Scalar{31: 7}
-	coins := fund(t, c, 20, commit.KeyOutput(curve.Public(secret)))
+	coins := fund(t, c, 20, bolt3.KeyOutput(curve.Public(secret)))
 	good, bad := signedSpend(coins, secret, worth), signedSpend(coins, secret, worth+1)
 	for i := range coins {
 		tx := good.Copy()
@@ -107,7 +107,7 @@ func TestChecksEverySignature(t *testing.T) {
 
 func BenchmarkCheck600Signatures(b *testing.B) {
 	c, secret := New(epoch), curve.Scalar{31: 7}
-	tx := signedSpend(fund(b, c, 600, commit.KeyOutput(curve.Public(secret))), secret, worth)
+	tx := signedSpend(fund(b, c, 600, bolt3.KeyOutput(curve.Public(secret))), secret, worth)
 	for b.Loop() {
 		_, _, err := c.check(tx, asRelay)
 		require.NoError(b, err)

@@ -1,10 +1,10 @@
-// Package commit builds, signs and checks the transactions of BOLT 3, for channels with
+// Package bolt3 builds, signs and checks the transactions of BOLT 3, for channels with
 // option_anchors.
 //
 // The owner of a commitment is the side that can publish it. While a splice is open, one commitment
 // exists once for each funding output, and the copies differ only in that output and the two
 // balances. So a [Template] holds all that they share, and is applied to each [Funding].
-package commit
+package bolt3
 
 import (
 	"harborlane.example/spliced/internal/curve"

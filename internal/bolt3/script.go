@@ -1,4 +1,4 @@
-package commit
+package bolt3
 
 import (
 	"github.com/btcsuite/btcd/txscript/v2"

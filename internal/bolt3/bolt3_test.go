@@ -1,4 +1,4 @@
-package commit
+package bolt3
 
 import (
 	"fmt"
