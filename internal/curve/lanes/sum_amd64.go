@@ -102,7 +102,8 @@ func (m *Machine) Run(sums []Sum) {
 func (m *Machine) plan(s *Sum) {
 	terms := s.Terms[:s.Count]
 	for t := range terms {
-		if s.OK = terms[t].valid; !s.OK {
+		s.OK = terms[t].valid
+		if !s.OK {
 			return
 		}
 	}

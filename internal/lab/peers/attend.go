@@ -200,7 +200,10 @@ func (p *peer) move(at *presence) outlook {
 		}
 		if !p.atRest(o.asleep) {
 			o.until = min(o.until, p.clock().Now()+recheck)
-		} else if o = p.look(at.wasWoken); !o.wanted() {
+			break
+		}
+		o = p.look(at.wasWoken)
+		if !o.wanted() {
 			leave(record.Sleep{Suspended: o.suspends})
 		}
 	case o.called || o.woken || o.splicing && (!at.away.Suspended || o.opened >= o.stopped):

@@ -179,9 +179,10 @@ func (p *peer) invoiceChanged(e *op.Invoice) {
 			return
 		}
 		held = e.Status == op.InvoiceHeld && !in.answered
+		ended = e.Status == op.InvoicePaid || e.Status == op.InvoiceCancelled
 		if held {
 			in.answered, in.calls = true, in.calls+1
-		} else if ended = e.Status == op.InvoicePaid || e.Status == op.InvoiceCancelled; ended {
+		} else if ended {
 			in.ended = true
 			p.retire(e.Hash, in)
 		}

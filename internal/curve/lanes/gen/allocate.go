@@ -33,7 +33,8 @@ func (v *value) address() operand.Op {
 		v.home = pool.Offset(pooled)
 		for end := pooled + cpu.bytes(); pooled < end; {
 			build.DATA(pooled, operand.U64(v.max))
-			if pooled += 8; v.broadcast {
+			pooled += 8
+			if v.broadcast {
 				break
 			}
 		}

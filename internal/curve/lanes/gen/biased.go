@@ -24,7 +24,8 @@ func (a biased) plus(b biased) biased {
 	if a.bare == nil || b.bare != nil && a.negative {
 		a, b = b, a
 	}
-	switch a.bias += b.bias; {
+	a.bias += b.bias
+	switch {
 	case b.bare == nil:
 	case a.negative == b.negative:
 		a.bare = wrapping(opAdd, a.bare, b.bare)

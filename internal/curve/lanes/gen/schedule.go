@@ -23,7 +23,8 @@ func schedule(stores []*value, reach int) (order []*value) {
 		seen := 0
 		for _, v := range waiting {
 			if v.op != opStore {
-				if seen++; seen > reach {
+				seen++
+				if seen > reach {
 					break
 				}
 			}

@@ -162,7 +162,8 @@ func below(a *value, n int) *value {
 func halves(a, b *value) (low, high uint64) {
 	must(a.max <= limbMask && b.max <= limbMask, "a factor can exceed 52 bits")
 	hi, lo := bits.Mul64(a.max, b.max)
-	if high = hi<<(64-limbBits) | lo>>limbBits; high > 0 {
+	high = hi<<(64-limbBits) | lo>>limbBits
+	if high > 0 {
 		return limbMask, high
 	}
 	return lo, 0
