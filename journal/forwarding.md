@@ -34,7 +34,7 @@ What it costs:
 
 - The onion is written once more. The request is a letter of 1,509 bytes, of which 1,366 are the onion,
   and a preimage's letter is 86. Storing a reference and peeling again after a failover would save most of
-  that; it was not tried.
+  that; it came later, in [what a forward costs between shards](letters.md).
 - Letters to one shard wait in one line. Past 8,192 of them, new payments for that shard are refused as
   retryable. Answers are never refused. That bound is reasoned (about 12 MB a pair), not tuned.
 - A letter can wait out an outage, so the height is checked again when it arrives. Otherwise the outgoing
