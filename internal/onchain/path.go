@@ -44,7 +44,8 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	closed := &c.state.Close
 	script := closed.Keys.HTLCScript(*o.Terms)
 	if closed.Kind == Revoked {
-		p.secret, p.witness = c.revocationSecret(), [][]byte{closed.Keys.Revocation[:], script}
+		key := closed.Keys.Revocation // a copy, since a reorg clears the close while a penalty may be waiting to go out
+		p.secret, p.witness = c.revocationSecret(), [][]byte{key[:], script}
 		// The peer can only move it to an output that we also punish. The one hurry is upstream's.
 		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered {
 			p.deadline = c.snap.HTLCs[o.HTLC].deadline()

@@ -158,3 +158,23 @@ func TestBalanceIsFoundAfterAForgottenSplice(t *testing.T) {
 	w.mine(ForgetDepth)
 	require.False(t, w.bob.status.Finished, "another channel with this peer may yet close")
 }
+
+// A transaction waits for its record to be durable, and the Closer takes blocks meanwhile.
+func TestAReorgLeavesAWaitingPenaltyAsItWas(t *testing.T) {
+	w := newWorld(t)
+	cheat(w)
+	w.alice.watch(w.alice.latest())
+	w.alice.censor = func(*wire.MsgTx) bool { return true }
+	w.force(w.bob.commitment(4, w.fundings[0]))
+	w.mine(1)
+	waiting := map[*wire.MsgTx][]byte{}
+	for _, tx := range w.alice.sent {
+		waiting[tx] = chain.EncodeTx(tx)
+	}
+	require.NotEmpty(t, waiting)
+
+	w.alice.closer.Connect(&chain.Block{Cursor: chain.Cursor{Height: w.height()}})
+	for tx, before := range waiting {
+		require.Equal(t, before, chain.EncodeTx(tx))
+	}
+}
