@@ -386,6 +386,14 @@ func TestHazard52OurReserveSuitsEveryPeer(t *testing.T) {
 	w.Must(strings.Contains(refusal.Message, "below its reserve"), "a splice-in that ends below the reserve is refused", refusal)
 	bob.Out.Said()
 
+	// Offline it cannot know what kind of peer it has, so that request is checked when its turn comes.
+	bob.Wire.Cut()
+	bob.Request(5000, op.SpliceNow)
+	w.Heal()
+	w.Advance(rest)
+	rig.Equal(w, "a splice-in that ends below the reserve", bob.Splice().Status, op.SpliceFailed)
+	bob.Out.Said("channel_reestablish channel_ready")
+
 	spliceNow(w, bob, rig.Coin+1_000_000)
 	w.Mine(3)
 	v := alice.View()

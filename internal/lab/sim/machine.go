@@ -97,8 +97,8 @@ type life struct {
 	unflushed []write
 	jobs      []func() error
 
-	// vouched has the commitment that each peer has last told this process is its current one.
-	vouched map[*end]uint64
+	// told has what this process has learnt about each channel's commitments, which its disk may not know.
+	told map[*end]word
 
 	links map[*node]*link
 	keeps map[*node]bool
@@ -128,7 +128,7 @@ func (m *machine) start() {
 	m.say(m, "starts")
 	l := &life{
 		machine: m, wake: -1, startHeight: m.chain.Tip().Height, leaders: map[group.Index]int{}, terms: map[group.Index]uint64{},
-		links: map[*node]*link{}, keeps: map[*node]bool{}, vouched: map[*end]uint64{}, needed: map[ln.ShortID]bool{},
+		links: map[*node]*link{}, keeps: map[*node]bool{}, told: map[*end]word{}, needed: map[ln.ShortID]bool{},
 	}
 	l.core = core.New(core.Config{
 		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Seed: m.secret(),

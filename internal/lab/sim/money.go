@@ -131,7 +131,7 @@ func (w *world) unrecovered() string {
 		if !own {
 			continue
 		}
-		_, owed := hub.contents[number].sheet(f.balances, c.proposal.FeeRate).outputs(hub.other().side, c.proposal.DustLimit)
+		_, owed := c.outputs(hub.contents[number].sheet(f.balances, c.proposal.FeeRate), hub.other().side)
 		for i, out := range tx.TxOut {
 			if ln.Sat(out.Value) == owed && owed > uneconomic && w.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent {
 				return fmt.Sprintf("output %d of %v, which closed %v, holds %d sat", i, id, c, owed)

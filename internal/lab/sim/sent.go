@@ -47,6 +47,9 @@ func (k *link) checkSent(message lnwire.Message) {
 	}
 	k.transcribe(e, message)
 	e.noteCoins(message)
+	if message.Type() == lnwire.TypeRevokeAndAck {
+		k.told[e] = word{revokedSince: true}
+	}
 	if !k.sound() {
 		return
 	}
@@ -97,7 +100,7 @@ func (k *link) noteReceived(message lnwire.Message) {
 		k.talk(e.channel).noteReset()
 	case *lnwire.ChannelReestablish:
 		k.resumeTalk(e, m)
-		k.vouched[e] = m.NextRevocation
+		k.noteWord(e, m.NextRevocation)
 		if m.FundingLocked != nil {
 			e.heard[m.FundingLocked.TxID] = true
 		}
@@ -148,10 +151,12 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 			c.ends[0].checkSigned(id)
 			c.ends[1].checkSigned(id)
 		case spends && e != nil && !l.liar:
-			vouched, asked := l.vouched[e]
+			told, asked := l.told[e]
 			switch number, own := e.numbers[id]; {
 			case !own || number >= e.revoked:
-			case l.amnesiac && e.ordered && asked && vouched == number:
+			case told.revokedSince || told.current > number && l.now-told.at > recovery:
+				l.fail("%v broadcast commitment %d, which it knew to be revoked", e, number)
+			case l.amnesiac && e.ordered && asked && told.current == number:
 				// The revocation was lost both on the way and with the disk, so nobody has it.
 				l.count("old disks that a peer vouched for")
 			case l.amnesiac && e.mayRisk(number):

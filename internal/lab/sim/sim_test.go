@@ -19,7 +19,8 @@ func TestMain(m *testing.M) {
 
 func TestSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(200)
+	// Half are ordinary storms, and three in eight long ones, which have a third of their events.
+	seeds := uint64(280)
 	if testing.Short() || raceEnabled {
 		seeds = 12
 	}

@@ -127,7 +127,7 @@ func (e *end) checkCommitment(c *op.Commitment) {
 		}
 		return
 	}
-	want, own := content.sheet(f.balances, e.proposal.FeeRate).outputs(e.side, e.proposal.DustLimit)
+	want, own := e.outputs(content.sheet(f.balances, e.proposal.FeeRate), e.side)
 	var got []ln.Sat
 	for _, out := range c.Tx.TxOut {
 		got = append(got, ln.Sat(out.Value))

@@ -183,7 +183,8 @@ const (
 )
 
 // outputs returns the amounts in a side's commitment, smallest first, and that of its own balance.
-func (s sheet) outputs(side int, dust ln.Sat) (all []ln.Sat, own ln.Sat) {
+func (c *channel) outputs(s sheet, side int) (all []ln.Sat, own ln.Sat) {
+	dust := c.proposal.DustLimit
 	for _, u := range slices.Concat(s.open[:]...) {
 		if u.amount.Sat() >= dust {
 			all = append(all, u.amount.Sat())
@@ -191,8 +192,11 @@ func (s sheet) outputs(side int, dust ln.Sat) (all []ln.Sat, own ln.Sat) {
 	}
 	htlcs := len(all)
 	cost := ln.Sat(s.rate)*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000 + 2*anchor
-	// What the opener lacks for the least rate that relays comes from the other side.
-	lacks := max(0, 253*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000+2*anchor-s.balances[0].Sat())
+	// What the opener lacks for the least rate that relays comes from the other side, if both ends know that rule.
+	var lacks ln.Sat
+	if !c.ends[0].node.older && !c.ends[1].node.older {
+		lacks = max(0, 253*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000+2*anchor-s.balances[0].Sat())
+	}
 	for i, balance := range [2]ln.Sat{s.balances[0].Sat() - cost, s.balances[1].Sat() - lacks} {
 		if balance >= dust {
 			all = append(all, balance)
