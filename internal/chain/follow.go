@@ -111,6 +111,8 @@ func (c *Client) moveTip(ctx context.Context) error {
 	if err := c.readPace(ctx); err != nil {
 		return err
 	}
+	// A suspension must be known before the blocks that it hid are, even one before the first tick.
+	c.lookout.Beat(time.Now())
 	c.lookout.Answered(asked, Report{
 		Height: c.tip.Height, Stamp: c.dates.stamp, Pace: c.dates.pace,
 		Headers: max(info.Headers, info.Blocks), Initial: info.InitialBlockDownload,

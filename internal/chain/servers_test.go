@@ -78,6 +78,15 @@ func TestTheClientNoticesWhatIsWrongWithItsServer(t *testing.T) {
 	}
 }
 
+// A phone can be put away a moment after its app has started.
+func TestASuspensionRightAfterDialIsNoticed(t *testing.T) {
+	c, err := chain.Dial(t.Context(), chain.Config{URL: newRig(t, 0).url, Poll: time.Hour})
+	require.NoError(t, err)
+	defer c.Close()
+	resumed := time.Now().Add(time.Hour)
+	require.Equal(t, resumed, c.Lookout().Sight(resumed).Awake)
+}
+
 func TestAFallbackTakesOver(t *testing.T) {
 	for name, fault := range map[string]func(tip chain.Cursor) chaintest.Fault{
 		"down":    func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Down: true} },
