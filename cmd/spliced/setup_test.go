@@ -47,6 +47,7 @@ func TestRunRefusesWhatCouldLoseMoney(t *testing.T) {
 		{"seed", seed, strings.Repeat("ab", 32), "wrong seed"},
 		{"data/identity.toml", "regtest", "signet", "wrong network"},
 		{"spliced.toml", "shards = 1", "shards = 2", "wrong shards"},
+		{"spliced.toml", "restore_height = 0", "restore_height = 800000", "wallet.restore_height 800000 is past"},
 		{"spliced.toml", "fee_ppm", "fee_pmm", `unknown key "forwarding.fee_pmm"`},
 		{"spliced.toml", `user = "user"`, `user = "other"`, "chain.url"},
 	} {

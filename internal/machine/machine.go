@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -99,7 +100,7 @@ func (m *Machine) Close() error {
 	return m.Host.Close()
 }
 
-// DialChain connects to the chain server that the settings name, and checks its network.
+// DialChain connects to the chain server that the settings name, and checks them against its chain.
 func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
 	c := cfg.Chain
 	settings := chain.Config{
@@ -119,6 +120,11 @@ func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chai
 	if genesis := source.Genesis(); genesis != *cfg.Params().GenesisHash {
 		source.Close()
 		return nil, fmt.Errorf("wrong network: chain.url %s does not serve %s; its first block is %s", c.URL, cfg.Network, genesis)
+	}
+	// Such a node would read no block until then, and show an empty wallet as the truth.
+	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && source.Lookout().Sight(time.Now()).Blind == "" {
+		source.Close()
+		return nil, fmt.Errorf("wallet.restore_height %d is past the chain's tip, %d: set it from before the node's first coin or channel", from, tip)
 	}
 	return source, nil
 }
