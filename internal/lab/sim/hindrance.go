@@ -87,6 +87,9 @@ func (w *world) surveyBlock(height int32) {
 		if n.asleep() || n.disabled() {
 			n.hindered.idle = append(n.hindered.idle, height)
 		}
+		if l := n.machines[0].life; l != nil && n.asleep() {
+			l.slept++
+		}
 	}
 }
 

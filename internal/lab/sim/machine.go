@@ -93,6 +93,8 @@ type life struct {
 	refused     [3]bool
 	needed      map[ln.ShortID]bool
 	startHeight int32
+	// slept counts the blocks that were found while it was suspended.
+	slept int32
 
 	unflushed []write
 	jobs      []func() error

@@ -126,7 +126,7 @@ func (e *end) mayRisk(number uint64) bool {
 	tip, l := e.chain.Tip().Height, e.node.machines[0].life
 	hub := e.other().stored
 	asked := e.ordered || hub == nil || hub.Channel.Status == op.ChannelForceClosing || hub.Channel.Status == op.ChannelClosed
-	return asked && tip >= l.startHeight+askPatience || e.now-max(e.node.hindered.link, e.hub.hindered.own) < recovery &&
+	return asked && tip >= l.startHeight+l.slept+askPatience || e.now-max(e.node.hindered.link, e.hub.hindered.own) < recovery &&
 		slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
 			return tip < u.expiry && u.expiry-tip <= claimAhead+spliceLead
 		})
