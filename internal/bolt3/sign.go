@@ -67,7 +67,7 @@ func (t *Template) Sign(b *curve.Batch, fundings []Funding, fundingKeys []curve.
 	return sigs
 }
 
-// SignInto is Sign with one element of sigs for each funding. It allocates only their HTLCs.
+// SignInto is Sign with one element of sigs for each funding.
 func (t *Template) SignInto(sigs []Sigs, b *curve.Batch, fundings []Funding, fundingKeys []curve.Scalar, htlcBase curve.Scalar) {
 	clear(sigs)
 	if t.Err() != nil {
@@ -80,7 +80,7 @@ func (t *Template) SignInto(sigs []Sigs, b *curve.Batch, fundings []Funding, fun
 	for i := range fundings {
 		s := &sigs[i]
 		if len(t.htlcs) > 0 {
-			s.HTLCs = make([]curve.Signature, t.htlcSigs)
+			s.HTLCs = t.sigs.Make(t.htlcSigs)
 		}
 		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {
 			if htlc < 0 {

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/slab"
 )
 
 const txVersion = 2
@@ -80,6 +81,7 @@ type Template struct {
 	scripts script // the HTLCs' witness scripts
 	layout  layout
 	valid   []bool
+	sigs    slab.Of[curve.Signature] // those that Sign gives away
 }
 
 type output struct {
@@ -115,7 +117,7 @@ func NewTemplate(b *curve.Batch, s Spec) *Template {
 func (t *Template) Derive(b *curve.Batch, s Spec) {
 	*t = Template{
 		owner: s.Owner, ownerOpened: s.OwnerOpened,
-		htlcs: t.htlcs[:0], scripts: t.scripts[:0], layout: t.layout, valid: t.valid[:0],
+		htlcs: t.htlcs[:0], scripts: t.scripts[:0], layout: t.layout, valid: t.valid[:0], sigs: t.sigs,
 	}
 	untrimmed := 0
 	for i := range s.HTLCs {

@@ -54,7 +54,7 @@ func (c *Channel) sendSigned(list []commitments.Signatures) {
 
 func (c *Channel) signedMessage(funding chainhash.Hash, sigs bolt3.Sigs) *lnwire.CommitmentSigned {
 	s := &c.env.slabs
-	return s.signatures.new(lnwire.CommitmentSigned{On: c.on(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: s.txids.new(funding)})
+	return s.signatures.New(lnwire.CommitmentSigned{On: c.on(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: s.txids.New(funding)})
 }
 
 func (c *Channel) receiveStartBatch(m *lnwire.StartBatch) error {
@@ -110,7 +110,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 
 func (c *Channel) sendRevocation() {
 	secret, next := c.commits.Revocation()
-	c.send(c.env.slabs.revocations.new(lnwire.RevokeAndAck{On: c.on(), Secret: secret, NextPoint: next}))
+	c.send(c.env.slabs.revocations.New(lnwire.RevokeAndAck{On: c.on(), Secret: secret, NextPoint: next}))
 }
 
 // repeatSigned sends our last signatures again, after the updates that they cover.

@@ -51,7 +51,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 }
 
 func (c *Channel) sendAdd(h *commitments.HTLC) {
-	m := c.env.slabs.adds.new(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
+	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
 		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees,
 	}})
 	if len(h.Onion) == lnwire.ShortOnionSize {
@@ -64,7 +64,7 @@ func (c *Channel) sendAdd(h *commitments.HTLC) {
 func (c *Channel) sendRemoval(h *commitments.HTLC) {
 	switch o := h.Outcome(); {
 	case o.Preimage != nil:
-		c.send(c.env.slabs.fulfils.new(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
+		c.send(c.env.slabs.fulfils.New(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
 	case o.Malformed != 0:
 		c.send(&lnwire.UpdateFailMalformedHTLC{On: c.on(), HTLC: h.ID, OnionHash: o.OnionHash, Code: o.Malformed})
 	default:
@@ -134,7 +134,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		h.Preimage = o.Preimage
-		c.raise(c.env.slabs.ended.new(Ended{Origin: h.Origin, Outcome: o}))
+		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o}))
 	}
 	if err := c.mayUpdate(); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 
 // passOn hands an irrevocable incoming HTLC to the switch.
 func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
-	c.raise(c.env.slabs.committed.new(Committed{
+	c.raise(c.env.slabs.committed.New(Committed{
 		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
 		Refuse: overDust || c.session.close.shutdown.has(byUs) || c.uprooted() || c.unenforceable(h),
 	}))

@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/slab"
 )
 
 var (
@@ -26,7 +27,7 @@ type Coder struct {
 	copying bool // the fields that are read must not alias buf
 	err     error
 	records recordState
-	spareID *chainhash.Hash // allocated with the message, for its FundingTxID
+	txids   *slab.Of[chainhash.Hash] // set when it reads a message
 }
 
 // NewReader returns a Coder that fills fields from data. Byte slices that it fills alias data.

@@ -14,6 +14,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/slab"
 )
 
 // MaxSize is the most bytes that the transport carries in one message, its type included.
@@ -57,23 +58,51 @@ func (m *Unknown) Type() Type { return m.Kind }
 
 func (m *Unknown) layout(c *Coder) { c.Rest(&m.Body) }
 
-// A Coder passed through an interface would otherwise cost an allocation per message.
-var coders = sync.Pool{New: func() any { return new(Coder) }}
+// workspace is pooled, since a Coder passed through an interface would otherwise cost an allocation per message.
+type workspace struct {
+	coder Coder
+	// The commonest messages, which nobody keeps beyond the Step that reads them.
+	signatures  slab.Of[CommitmentSigned]
+	revocations slab.Of[RevokeAndAck]
+	pings       slab.Of[Ping]
+	txids       slab.Of[chainhash.Hash]
+}
 
-func run(start Coder, m Message) (out []byte, unknown []Record, err error) {
-	c := coders.Get().(*Coder)
-	*c = start
-	m.layout(c)
-	unknown, err = c.Finish()
-	out, *c = c.buf, Coder{}
-	coders.Put(c)
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func (w *workspace) run(start Coder, m Message) (out []byte, unknown []Record, err error) {
+	w.coder = start
+	m.layout(&w.coder)
+	unknown, err = w.coder.Finish()
+	out, w.coder = w.coder.buf, Coder{}
 	return out, unknown, err
+}
+
+// blank returns an empty message, or nil for a type that we must not ignore and do not know.
+func (w *workspace) blank(t Type) Message {
+	switch t {
+	case TypeCommitmentSigned:
+		return w.signatures.New(CommitmentSigned{})
+	case TypeRevokeAndAck:
+		return w.revocations.New(RevokeAndAck{})
+	case TypePing:
+		return w.pings.New(Ping{})
+	}
+	if kind, known := kinds[t]; known {
+		return kind.make()
+	}
+	if t%2 == 1 || t.Gossip() {
+		return &Unknown{Kind: t}
+	}
+	return nil
 }
 
 // Encode appends m to dst. The transport refuses a result longer than MaxSize.
 func Encode(dst []byte, m Message) []byte {
 	dst = binary.BigEndian.AppendUint16(dst, uint16(m.Type()))
-	dst, _, _ = run(Coder{buf: dst, records: recordState{unknown: m.extension().Extra}}, m)
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	dst, _, _ = w.run(Coder{buf: dst, records: recordState{unknown: m.extension().Extra}}, m)
 	return dst
 }
 
@@ -91,23 +120,13 @@ func Decode(data []byte) (Message, error) {
 	if !ok {
 		return nil, errors.New("message has no type")
 	}
-	var m Message
-	reader := Coder{buf: data[2:], reading: true, copying: true}
-	switch kind, known := kinds[t]; {
-	case t == TypeCommitmentSigned:
-		both := new(struct {
-			CommitmentSigned
-			funding chainhash.Hash
-		})
-		m, reader.spareID = &both.CommitmentSigned, &both.funding
-	case known:
-		m = kind.make()
-	case t%2 == 1 || t.Gossip():
-		m = &Unknown{Kind: t}
-	default:
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	m := w.blank(t)
+	if m == nil {
 		return nil, fmt.Errorf("message type %d is even and unknown", uint16(t))
 	}
-	_, unknown, err := run(reader, m)
+	_, unknown, err := w.run(Coder{buf: data[2:], reading: true, copying: true, txids: &w.txids}, m)
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", t, err)
 	}

@@ -131,7 +131,7 @@ func (m *CommitmentSigned) layout(c *Coder) {
 	signatures(c, &m.HTLCSignatures)
 	if c.Record(1, m.FundingTxID != nil) {
 		if c.reading {
-			m.FundingTxID = c.spareID
+			m.FundingTxID = c.txids.New(chainhash.Hash{})
 		}
 		c.Fixed(m.FundingTxID[:])
 	}

@@ -31,20 +31,26 @@ type PaymentData struct {
 // Encode returns the payload as a TLV stream.
 func (p *Payload) Encode() []byte {
 	c := lnwire.NewWriter(make([]byte, 0, 96))
-	_ = p.layout(c) // only reading fails
+	_ = p.layout(c, nil) // only reading fails
 	return c.Bytes()
 }
 
 // DecodePayload refuses even records that it does not know, those of blinded paths among them.
 func DecodePayload(data []byte) (*Payload, error) {
-	p := new(Payload)
-	if err := p.layout(lnwire.NewReader(data)); err != nil {
+	read := new(struct { // in one allocation
+		Payload
+		channel ln.ShortID
+		reader  lnwire.Coder
+	})
+	read.reader = *lnwire.NewReader(data)
+	if err := read.layout(&read.reader, &read.channel); err != nil {
 		return nil, err
 	}
-	return p, nil
+	return &read.Payload, nil
 }
 
-func (p *Payload) layout(c *lnwire.Coder) error {
+// layout reads Channel into room.
+func (p *Payload) layout(c *lnwire.Coder, room *ln.ShortID) error {
 	if !c.Record(2, true) {
 		c.Fail(errors.New("amt_to_forward is missing"))
 	}
@@ -53,7 +59,10 @@ func (p *Payload) layout(c *lnwire.Coder) error {
 		c.Fail(errors.New("outgoing_cltv_value is missing"))
 	}
 	c.TU32(&p.Expiry)
-	if lnwire.Optional(c, 6, &p.Channel) {
+	if c.Record(6, p.Channel != nil) {
+		if c.Reading() {
+			p.Channel = room
+		}
 		c.ShortID(p.Channel)
 	}
 	if lnwire.Optional(c, 8, &p.Payment) {
