@@ -55,6 +55,16 @@ func (s *session) advertise() {
 	}
 }
 
+// Recall says where a peer's last link was made before this node restarted, when it was given addrs.
+// If Keep comes next with the same ones, it dials there first, which saves a redirect.
+func (m *Manager) Recall(peer ln.NodeID, addrs []string, last string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.kept[peer] == nil && (m.parted == nil || m.parted.peer != peer) {
+		m.parted = &keeper{peer: peer, addrs: addrs, last: last}
+	}
+}
+
 // Learn has a peer that is kept dialled at these addresses before those that Keep was given.
 func (m *Manager) Learn(peer ln.NodeID, addrs []string) {
 	m.mu.Lock()

@@ -47,6 +47,30 @@ func TestLearnedAddressesAreTriedBeforeGivenOnes(t *testing.T) {
 	require.Equal(t, []string{"last", "told", "given"}, k.known())
 }
 
+func TestARestartedPhoneSkipsTheRedirect(t *testing.T) {
+	t.Parallel()
+	front, leader := cluster(t)
+	gone := start(t, hubKey)
+	gone.Close()
+	for _, c := range []struct {
+		given, last string
+		dials       []string
+	}{
+		{front.addr, leader.addr, []string{leader.addr}},
+		{front.addr, gone.addr, []string{gone.addr, front.addr, leader.addr}},
+		{"old.example:1", leader.addr, []string{front.addr, leader.addr}},
+	} {
+		phone := start(t, phoneKey)
+		phone.Recall(id(hubKey), []string{c.given}, c.last)
+		phone.Keep(id(hubKey), []string{front.addr})
+		require.Equal(t, leader.addr, next[Up](phone).Dialled)
+		require.Empty(t, next[Up](leader).Dialled)
+		require.Equal(t, c.dials, phone.takeDials())
+		phone.Close()
+		next[Down](leader)
+	}
+}
+
 func TestBadAddressesEndTheLink(t *testing.T) {
 	t.Parallel()
 	m := start(t, phoneKey)

@@ -29,8 +29,10 @@ type Link interface {
 
 // Up is a link's first event. If the peer has an older link, the shard closes that one.
 type Up struct {
-	Link   Link
-	ticket *ticket
+	Link Link
+	// Dialled is the address at which we reached the peer, if we called it.
+	Dialled string
+	ticket  *ticket
 }
 
 // Handled lets another new link in. It should wait until the answer to this one has been stored.

@@ -83,7 +83,7 @@ func (s *session) start() {
 		return
 	}
 	s.advertise()
-	s.m.cfg.Deliver(s.peer, &Up{Link: s, ticket: ticket})
+	s.m.cfg.Deliver(s.peer, &Up{Link: s, Dialled: s.conn.addr, ticket: ticket})
 	s.read()
 }
 

@@ -12,7 +12,11 @@ const addressesPrefix = 'A'
 
 // whereabouts is where a hub last said its machines were. It outlasts a disconnection, so that a phone
 // finds a hub whose first machines are all gone. Given is what we dialled the hub with at that time.
-type whereabouts struct{ Given, Told []string }
+type whereabouts struct {
+	Given, Told []string
+	// Served is the address of the machine that served us then.
+	Served string `cbor:",omitzero"`
+}
 
 func addressesKey(id ln.NodeID) []byte { return append([]byte{addressesPrefix}, id[:]...) }
 
@@ -25,9 +29,16 @@ func (s *shard) whereabouts(r *remote) *whereabouts {
 
 // learnAddresses listens only to a peer that we dial.
 func (s *shard) learnAddresses(r *remote, told []string) {
-	if w := s.whereabouts(r); len(r.addrs) > 0 && (w == nil || !slices.Equal(w.Told, told)) {
-		s.env.Put(addressesKey(r.id), codec.Marshal(whereabouts{r.addrs, told}))
+	if w := s.whereabouts(r); len(r.addrs) > 0 && (w == nil || !slices.Equal(w.Told, told) || w.Served != r.dialled) {
+		s.env.Put(addressesKey(r.id), codec.Marshal(whereabouts{r.addrs, told, r.dialled}))
 		s.passOnAddresses(r, told)
+	}
+}
+
+// recallMachine comes before the Dialer is told to keep the peer.
+func (s *shard) recallMachine(r *remote) {
+	if w := s.whereabouts(r); w != nil && w.Served != "" && s.Recall != nil {
+		s.env.After(func() { s.Recall(r.id, w.Given, w.Served) })
 	}
 }
 

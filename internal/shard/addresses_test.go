@@ -28,6 +28,7 @@ func TestAHubsAddressesAreKeptUntilTheUserGivesOthers(t *testing.T) {
 	phone.Crash()
 	w.Run()
 	rig.Equal(w, "after a restart", phone.Learned[hub.ID], told)
+	rig.Equal(w, "the machine that served it", phone.Recalled, rig.Machine)
 
 	clear(phone.Learned)
 	rig.Ask[op.Done](phone, &op.Disconnect{Peer: hub.ID})

@@ -38,6 +38,8 @@ type remote struct {
 	conn   *channel.Conn
 	unread []*peer.Received
 	presence
+	// dialled is where we reached it, if the last link was our call.
+	dialled string
 	// parked holds the payments that wait for it.
 	parked []*parked
 	// allowed is what it lets us send, and advised what we let it.
@@ -83,6 +85,7 @@ func (s *shard) loadPeers() {
 
 func (s *shard) dial(c *op.Connect) {
 	s.remote(c.Peer).addrs = c.Addrs
+	s.recallMachine(s.peers[c.Peer])
 	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
 	s.recallAddresses(s.peers[c.Peer])
 }
@@ -125,12 +128,12 @@ func (s *shard) disconnect(id ln.NodeID) {
 	s.hangUp(r)
 }
 
-func (s *shard) up(link peer.Link) {
+func (s *shard) up(link peer.Link, dialled string) {
 	if r := s.peers[link.Peer()]; r != nil {
 		s.hangUp(r)
 	}
 	r := s.remote(link.Peer())
-	r.link, r.conn = link, &channel.Conn{Init: link.Init()}
+	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: link.Init()}
 	r.allowed, r.advised = advice{}, advice{}
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()

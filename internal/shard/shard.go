@@ -43,6 +43,8 @@ type Config struct {
 	Prefer func(ln.NodeID, bool)
 	// Learn, if set, is told where a hub that the Dialer keeps says that it is.
 	Learn func(ln.NodeID, []string)
+	// Recall, if set, is told which of them served us last, when the Dialer had been given those addresses.
+	Recall func(hub ln.NodeID, given []string, served string)
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
 	// KeepsReserve says that the wallet keeps coins for the fees of closes.
@@ -257,7 +259,7 @@ func (s *shard) handle(event any) {
 	case *peer.Received:
 		s.received(e)
 	case *peer.Up:
-		s.up(e.Link)
+		s.up(e.Link, e.Dialled)
 		s.env.After(e.Handled)
 	case *peer.Down:
 		s.down(e.Link)

@@ -80,6 +80,8 @@ type Node struct {
 	Preferred map[ln.NodeID]bool
 	// Learned holds where its shards last said that each hub is.
 	Learned map[ln.NodeID][]string
+	// Recalled is the machine that they last said had served it.
+	Recalled string
 	// Lookups, if set, is given the chain's answer to each look-up, to pass on late or changed.
 	Lookups func(outputs []chain.Output, done func([]chain.Output))
 
@@ -108,6 +110,7 @@ func (w *World) Node(name string, o Options) *Node {
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery,
+		Recall:      func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Deadlines: o.Deadlines,
 	}
@@ -275,7 +278,7 @@ func (n *Node) Channels() (channels []op.Channel) {
 // onDisk asks a copy of a shard that has only its committed records, and sees no chain.
 func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
 	cfg := n.shard
-	cfg.Prefer, cfg.Learn = nil, nil
+	cfg.Prefer, cfg.Learn, cfg.Recall = nil, nil, nil
 	cfg.Observer, cfg.Log, cfg.Chain = nil, nil, &view{Source: n.view.Source, node: &Node{Mute: true}, blindAt: &chain.Cursor{}}
 	return grouptest.New(0).NewNode().Add(g.Env().Self(), func(env group.Env) group.App {
 		for _, key := range g.Keys("") {

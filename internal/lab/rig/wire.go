@@ -126,7 +126,7 @@ func (x *Wire) Connect() {
 	x.Cut()
 	for _, lane := range x.lanes {
 		lane.link = &link{lane: lane, heard: x.world.Now()}
-		lane.from.ShardOf(lane.to.ID[:]).Submit(&peer.Up{Link: lane.link})
+		lane.from.ShardOf(lane.to.ID[:]).Submit(&peer.Up{Link: lane.link, Dialled: Machine})
 	}
 }
 
@@ -366,3 +366,6 @@ func (l *Lane) Said(names ...string) {
 		lnwire.TypePeerStorage, lnwire.TypePeerStorageRetrieval), strings.Join(names, " "))
 	l.wire.Sent = slices.DeleteFunc(l.wire.Sent, func(p *Packet) bool { return p.From == l.from })
 }
+
+// Machine is where every link says that it was dialled.
+const Machine = "machine.example:9735"
