@@ -35,7 +35,7 @@ func (h *host) Withdrawn(x *commitments.HTLC)                { (*Channel)(h).tak
 // signNext signs all waiting updates in one commitment, if it may.
 func (c *Channel) signNext() {
 	if c.commits.CanSign() {
-		c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 1)))
+		c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
 	}
 }
 
@@ -62,7 +62,7 @@ func (c *Channel) receiveStartBatch(m *lnwire.StartBatch) error {
 		return fmt.Errorf("batch of %d messages", m.Size)
 	}
 	if m.Size > 1 && m.MessageType != nil && *m.MessageType == lnwire.TypeCommitmentSigned {
-		c.session.batch = &batch{size: int(m.Size)}
+		c.session.batch = &batch{size: int(m.Size), sigs: make([]commitments.Signatures, 0, m.Size)}
 	}
 	return nil
 }
