@@ -197,6 +197,21 @@ func TestASmallKeysendThatACloseLostIsReversed(t *testing.T) {
 	w.agree(p, false)
 }
 
+func TestASmallPaymentIsReversedHoweverLongItsPayeeWasOff(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	// With no balance to sweep, nothing else keeps the close on record while the payee catches up.
+	w.payee = w.Open(w.hub, rig.Capacity/10, 0, w.payee.Node)[0].Far
+	p, _ := w.hold(300)
+	w.unheard(p)
+	w.payee.Stop()
+	w.forceClose(w.payee.Far)
+	w.Mine(2100)
+	w.payee.Restart()
+	w.Run()
+	w.agree(p, false)
+}
+
 func TestAPayerLearnsWhatBecameOfASmallPayment(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)

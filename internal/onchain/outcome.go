@@ -152,7 +152,7 @@ func (t *turn) status() Status {
 
 // awaitsWord reports whether the two ends may yet have to tell each other what became of an HTLC.
 func (t *turn) awaitsWord() bool {
-	if t.Height >= t.state.Close.Height+wordPatience {
+	if t.reached(t.state.Close.Height + wordPatience) {
 		return false
 	}
 	for i, o := range t.htlcOutputs() {
