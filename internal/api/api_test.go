@@ -246,8 +246,8 @@ func FuzzParseShortID(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if id, ok := parseShortID(text); ok {
-			again, _ := parseShortID(id.String())
+		if id, ok := ln.ParseShortID(text); ok {
+			again, _ := ln.ParseShortID(id.String())
 			require.Equal(t, id, again)
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 
 	"harborlane.example/spliced/internal/ln"
@@ -67,25 +66,8 @@ func (p *parser) hash(value string) (hash ln.Hash) {
 	return hash
 }
 
-// parseShortID reverses ln.ShortID.String.
-func parseShortID(value string) (ln.ShortID, bool) {
-	parts := strings.SplitN(strings.ToLower(strings.TrimSpace(value)), "x", 3)
-	if len(parts) != 3 {
-		return 0, false
-	}
-	var id uint64
-	for i, bits := range []int{24, 24, 16} {
-		part, err := strconv.ParseUint(parts[i], 10, bits)
-		if err != nil {
-			return 0, false
-		}
-		id = id<<bits | part
-	}
-	return ln.ShortID(id), id != 0
-}
-
 func (p *parser) alias(field, value string) ln.ShortID {
-	alias, ok := parseShortID(value)
+	alias, ok := ln.ParseShortID(value)
 	if !ok {
 		p.fail(field, "%q is not an alias such as 16000000x123x4", clip(value))
 	}
@@ -101,7 +83,7 @@ func (p *parser) channel(ctx context.Context, value string) ln.ShortID {
 }
 
 func (p *parser) optionalChannel(ctx context.Context, value string) ln.ShortID {
-	alias, ok := parseShortID(value)
+	alias, ok := ln.ParseShortID(value)
 	if ok || value == "" || p.err != nil {
 		return alias
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -38,6 +40,13 @@ func (c *Channel) Granted(g *letters.Grant) {
 	p.Coins, p.Parents = append(p.Coins, g.Coins...), append(p.Parents, g.Parents...)
 	if g.Script != nil {
 		p.Script = g.Script
+	}
+}
+
+// CoinSpent says that a block has spent a coin of the channel's claims. One that is still to come speaks for itself.
+func (c *Channel) CoinSpent(coin wire.OutPoint, height int32) {
+	if c.resolver != nil && height <= c.env.Height {
+		c.resolver.closer.CoinSpent(coin, height)
 	}
 }
 

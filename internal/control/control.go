@@ -5,7 +5,10 @@ package control
 import (
 	"cmp"
 	"log/slog"
+	"strings"
 	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/blockcursor"
 	"harborlane.example/spliced/internal/chain"
@@ -94,6 +97,9 @@ func (c *control) handle(event any) {
 	switch e := event.(type) {
 	case *chain.Block:
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
+		if inWallet {
+			c.tellSpends(e.Height)
+		}
 		c.blocks.Done(e, inWallet || inSettlements)
 	case *group.Message:
 		c.box.Receive(e, c.letter)
@@ -150,9 +156,24 @@ func (c *control) letter(from group.Index, body any) {
 	}
 }
 
+// claimsOwner is followed by an alias, and owns the coins for that channel's claims.
+const claimsOwner = "close of channel "
+
+// tellSpends is for a shard that read a block before it got a coin which that block spends. A claim
+// that was given up can still be mined, and its coin may have been granted again meanwhile.
+func (c *control) tellSpends(height int32) {
+	c.wallet.SpentReservations(func(owner string, coin wire.OutPoint) {
+		name, forClaims := strings.CutPrefix(owner, claimsOwner)
+		if alias, ok := ln.ParseShortID(name); forClaims && ok {
+			shard, _ := alias.Shard()
+			c.tell(group.Shard(shard), &letters.CoinSpent{Channel: alias, Coin: coin, Height: height})
+		}
+	})
+}
+
 func channelOwner(alias ln.ShortID, claims bool) string {
 	if claims {
-		return "close of channel " + alias.String()
+		return claimsOwner + alias.String()
 	}
 	return "channel " + alias.String()
 }

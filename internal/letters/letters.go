@@ -10,13 +10,14 @@ package letters
 //sumtype:decl
 type ToShard interface{ toShard() }
 
-func (*Propose) toShard()  {}
-func (*Fund) toShard()     {}
-func (*Abandon) toShard()  {}
-func (*Granted) toShard()  {}
-func (*Muster) toShard()   {}
-func (*Forewarn) toShard() {}
-func (*Order) toShard()    {}
+func (*Propose) toShard()   {}
+func (*Fund) toShard()      {}
+func (*Abandon) toShard()   {}
+func (*CoinSpent) toShard() {}
+func (*Granted) toShard()   {}
+func (*Muster) toShard()    {}
+func (*Forewarn) toShard()  {}
+func (*Order) toShard()     {}
 
 // ToControl is a letter from a shard.
 //

@@ -33,6 +33,12 @@ type (
 		Channel ln.ShortID
 		Grant   Grant
 	}
+	// CoinSpent says that a block has spent a coin that was granted for a channel's claims.
+	CoinSpent struct {
+		Channel ln.ShortID
+		Coin    wire.OutPoint
+		Height  int32
+	}
 )
 
 // Letters from a shard to the control group.
@@ -100,5 +106,5 @@ type Grant struct {
 }
 
 func init() {
-	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{})
+	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{}, &CoinSpent{})
 }

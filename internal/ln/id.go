@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -61,6 +63,23 @@ func NewAlias(shard int, random uint64) ShortID {
 func (s ShortID) Shard() (shard int, ok bool) {
 	shard = int(s>>40) - aliasHeight
 	return shard, shard >= 0 && shard < MaxShards
+}
+
+// ParseShortID reads what String writes, in either case and with spaces around it.
+func ParseShortID(value string) (ShortID, bool) {
+	parts := strings.SplitN(strings.ToLower(strings.TrimSpace(value)), "x", 3)
+	if len(parts) != 3 {
+		return 0, false
+	}
+	var id uint64
+	for i, bits := range []int{24, 24, 16} {
+		part, err := strconv.ParseUint(parts[i], 10, bits)
+		if err != nil {
+			return 0, false
+		}
+		id = id<<bits | part
+	}
+	return ShortID(id), id != 0
 }
 
 func (s ShortID) String() string {

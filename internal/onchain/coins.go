@@ -60,6 +60,16 @@ func (c *Closer) Grant(coins []wallet.Coin, height int32) {
 	}
 }
 
+// CoinSpent tells of a spend in a block that may have passed before the coin's Grant came.
+func (c *Closer) CoinSpent(coin wire.OutPoint, height int32) {
+	for i := range c.state.Coins {
+		if held := &c.state.Coins[i]; held.Coin.OutPoint == coin && held.SpentAt == 0 {
+			held.SpentAt = height
+			clear(c.offered)
+		}
+	}
+}
+
 // keepPurses frees the coins of all other purses.
 func (t *turn) keepPurses(keep ...purse) {
 	for i := range t.state.Coins {

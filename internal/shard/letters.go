@@ -38,6 +38,10 @@ func (s *shard) letter(from group.Index, body any) {
 		if e := s.use(m.Channel); e != nil {
 			e.Granted(&m.Grant)
 		}
+	case *letters.CoinSpent:
+		if e := s.use(m.Channel); e != nil {
+			e.CoinSpent(m.Coin, m.Height)
+		}
 	case *letters.Muster:
 		s.muster(m)
 	case *letters.Forewarn:

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
@@ -90,6 +92,13 @@ func choose(free []*coin, amount, cost ln.Sat, limit int) (chosen []*coin, worth
 // Held returns the unspent coins that owner has reserved.
 func (w *Wallet) Held(owner string) []Coin {
 	return plain(w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" && c.unspent() }))
+}
+
+// SpentReservations visits the reserved coins that the last block has spent.
+func (w *Wallet) SpentReservations(visit func(owner string, coin wire.OutPoint)) {
+	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner != "" && c.SpentAt == w.state.Height }) {
+		visit(c.Owner, c.OutPoint)
+	}
 }
 
 // Release ends all of owner's reservations. A coin that a block or a published transaction spends
