@@ -41,3 +41,5 @@ goes out with the next commitment that is signed anyway. Only a channel below ha
 
 **Still wasteful.** A forwarded onion is stored three times: on the incoming channel until it is irrevocable, in the letter to the
 other shard, and on the outgoing channel until it is acknowledged. That is 4.1 kB per payment per replica.
+
+[what-a-channel-stores.md](what-a-channel-stores.md) has what was done about that, and about unsigned updates.

@@ -66,3 +66,23 @@ the same code never finding traffic steady.
 
 We expected an eighth of the CPU, and cannot show any. Few phones pay steadily, and a merchant's next payment comes before it could sign anyway. It stays for
 the 4% of bytes.
+
+## Both ends
+
+The end that gets a preimage now lingers too, so a payment in a stream takes two commitments (850407b). A feature bit alone would not do. The
+two ends time their traffic apart, so one could linger while the other thinks that nobody does: it would call its own money missing, not
+`busy`, and would not know to hurry. So each `commitment_signed` gives or withholds leave, and `hurry` takes it back before `stfu`. A
+settlement needs none, since `attempt_start` pauses both ends.
+
+`rush.toml` cut to 22 s, scale 0.15, `load` 1.5. The counts repeat within 1%. The CPU drifted by more than any of the differences.
+
+| Rule | Commitments a payment | Record bytes | Curve, us |
+| --- | --- | --- | --- |
+| One end | 5.21 | 1,762 | 168, 174 |
+| Both, with the same 5 s and 1.5 s | 4.72 | 1,709 | 147, 143 |
+| Both, for 4 s, from a connection's second payment | 3.86 | 1,629 | 134 |
+
+The last row is the prototype's rule, and has most of its 13%. It was not kept, nor run with suspensions. A phone that is put away within 4 s of
+its second payment would leave an HTLC, and so need waking. The middle row ends a channel's HTLCs at the same moment as before. On `pockets.toml` at scale
+0.03 it had 3,164 wakes against 3,163, and neither closed a channel. The longer wait would be safe between two servers, but a node that is no hub has no way yet
+to say that it is one.
