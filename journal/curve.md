@@ -116,6 +116,8 @@ with any failed key signs nothing.
 
 # The vector back end
 
+[A later entry](curve-avx2.md) adds AVX2, a wide table for public scalars and remembered square roots.
+
 ## The problem
 
 A forwarded payment takes about 50 curve jobs, which cost 1,200 µs in libsecp256k1. The prototype
