@@ -30,6 +30,14 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 }
 
+// awaitsSwitch reports whether an incoming HTLC has yet to get the switch's word. A forward can outlast
+// the close of this channel by far, and only this channel can enter what its preimage brings or loses.
+func (c *Channel) awaitsSwitch() bool {
+	return len(c.Risks) > 0 || slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {
+		return h.Incoming && c.commits.Committed(h) && h.Outcome() == nil
+	})
+}
+
 // lapse takes back what the books and the switch were told of an incoming HTLC that a close has lost.
 func (r *resolver) lapse(h *commitments.HTLC) {
 	if h.Preimage != nil { // or we had failed it before its preimage came

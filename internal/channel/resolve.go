@@ -175,7 +175,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	if s.Final {
 		r.endSplices(s)
 	}
-	if s.Finished {
+	if s.Finished && !c.awaitsSwitch() {
 		c.Stage = closed
 		if c.Recovers() && !c.Listed() {
 			c.Stage = forgotten

@@ -24,29 +24,32 @@ func invoiceOf(to *rig.End, p *rig.Payment) *op.Invoice {
 	return rig.Ask[op.Invoice](to.Node, &op.GetInvoice{Hash: p.Preimage.Hash()})
 }
 
-// oneShard is a node of one shard as a books.Source.
-type oneShard struct {
+// bookkeeper is a node as a books.Source.
+type bookkeeper struct {
 	world *rig.World
 	node  *rig.Node
 }
 
-func (n oneShard) Ask(to group.Index, request any) (any, error) {
+func (n bookkeeper) Ask(to group.Index, request any) (any, error) {
 	call := n.node.Groups[to].Call(request)
 	n.world.Run()
 	return call.Answer, nil
 }
 
-func (n oneShard) AskShards(request any) ([]any, error) {
-	answer, err := n.Ask(group.Shard(0), request)
-	return []any{answer}, err
+func (n bookkeeper) AskShards(request any) (answers []any, err error) {
+	answers = make([]any, len(n.node.Groups)-1)
+	for i := 0; i < len(answers) && err == nil; i++ {
+		answers[i], err = n.Ask(group.Shard(i), request)
+	}
+	return answers, err
 }
 
-// exported adds up a phone's export by kind. It must reconcile.
-func (w *town) exported(phone *rig.End) map[books.Kind]ln.Msat {
+// exported adds up a node's export by kind. It must reconcile.
+func (w *town) exported(e *rig.End) map[books.Kind]ln.Msat {
 	w.t.Helper()
 	sums := map[books.Kind]ln.Msat{}
-	summary, err := books.Export(oneShard{w.World, phone.Node}, func(e *books.Entry) error {
-		sums[e.Kind] += e.Amount
+	summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *books.Entry) error {
+		sums[entry.Kind] += entry.Amount
 		return nil
 	})
 	require.NoError(w.t, err)

@@ -1,0 +1,71 @@
+package onchain_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// claimLate keeps a forward undecided for longer than a node watches a close, and then has the payee claim it.
+func (w *town) claimLate(p *rig.Payment) {
+	w.t.Helper()
+	w.Mine(onchain.ForgetDepth + 10)
+	w.hub.Crash()
+	w.reconnect(w.payee)
+	p.Settle()
+	w.Run()
+	require.Equal(w.t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w.Mine(1)
+}
+
+func TestAForwardThatOutlastsAPenaltyIsInTheBooks(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	cheat := w.payer.Commitments()[0].Tx
+	p, _ := w.hold(stake)
+	w.payer.Stop()
+	w.force(cheat)
+	w.claimLate(p)
+	require.Zero(t, w.exported(w.payee.Far)[books.Loss])
+}
+
+func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
+	t.Parallel()
+	const dust ln.Sat = 300
+	w := newTown(t)
+	p, _ := w.hold(dust)
+	w.payer.Wire.Cut()
+	w.forceClose(w.payer)
+	w.claimLate(p)
+	require.LessOrEqual(t, w.exported(w.payee.Far)[books.Loss], -dust.Msat())
+	w.reconnect(w.payer)
+	w.agree(p, true)
+	sums := w.exported(w.payee.Far)
+	require.Zero(t, sums[books.Loss]+sums[books.Gain])
+}
+
+// Neither output is worth its claim, and the payer is never told of the preimage.
+func TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss(t *testing.T) {
+	t.Parallel()
+	const small ln.Sat = 500
+	w := newTown(t)
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	p, expiry := w.hold(small)
+	w.payer.Wire.Cut()
+	w.halfHeard(p)
+	w.forceClose(w.payee)
+	w.forceClose(w.payer.Far)
+	w.Mine(1)
+	w.reconnect(w.payee)
+	w.Mine(int(expiry-w.height()) + delay)
+	p.Fails(op.Rejected)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	require.Empty(t, w.Chain.Spenders(w.outputOf(w.closedBy(w.payee), small)), "the output stays the payee's")
+	require.LessOrEqual(t, w.exported(w.payee.Far)[books.Loss], -small.Msat())
+}
