@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -94,6 +95,8 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("cost its payer the money")
 	case invoice == op.InvoicePaid && out == returned, invoice != op.InvoicePaid && out == delivered:
 		story("is misreported to its payee")
+	case forwarded && invoice == op.InvoicePaid && out == unclaimed && in == returned && p.writtenOff():
+		w.count("forwards at the hub's cost")
 	case invoice == op.InvoicePaid && out != delivered && status == op.PaymentFailed:
 		story("is paid at one end and failed at the other")
 	case forwarded && in == delivered && out == returned:
@@ -119,6 +122,20 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		p.owe(w.hub, -last.amount, out != returned)
 	}
 	p.followed = true
+}
+
+// writtenOff reports whether the hub has borne a forward that it could not collect: one not worth a claim,
+// on a closed channel, from a payer that cannot be told of the preimage.
+func (p *payment) writtenOff() (lost bool) {
+	if !p.from.forcing || !p.from.node.older || p.order.Amount.Sat() > uneconomic {
+		return false
+	}
+	_, err := books.Export(p.from.hub, func(e *books.Entry) error {
+		lost = lost || e.Kind == books.Loss && e.Reference == p.order.Hash.String()
+		return nil
+	})
+	p.from.must(err)
+	return lost
 }
 
 func (p *payment) owe(n *node, amount ln.Msat, moved bool) {

@@ -231,7 +231,7 @@ func (p *payment) checkReversal(invoice *op.Invoice) {
 		payee.fail("%v was reversed, and its channel was not forced closed", p)
 	case invoice.Reversed != invoice.Received:
 		payee.fail("%v brought %d msat in one part, and %d went back", p, invoice.Received, invoice.Reversed)
-	case !p.payeeWasAway() && invoice.Reversed.Sat() > uneconomic:
+	case !p.payeeWasAway() && invoice.Reversed.Sat() > uneconomic && !p.pricedOut():
 		payee.fail("%v was claimed, and then taken back", p)
 	}
 }
@@ -257,6 +257,25 @@ func (e *end) sheet() sheet {
 func (p *payment) payeeWasAway() bool {
 	payee, expiry := p.to.node, p.to.other().offered[p.order.Hash].expiry
 	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3 || payee.coinless && (payee.older || p.outbid(expiry))
+}
+
+// pricedOut reports whether the claim, on the payee's own commitment, would have cost more than half of the
+// payment in each of its last blocks.
+func (p *payment) pricedOut() bool {
+	const claimWeight ln.Weight = 1000 // an HTLC transaction with a coin for its fee weighs a little more
+	e, expiry := p.to, p.to.other().offered[p.order.Hash].expiry
+	_, tx := e.current()
+	if tx == nil {
+		return false
+	}
+	_, own := e.numbers[tx.TxHash()]
+	for height := expiry - claimAhead; height <= expiry; height++ {
+		if e.market[height].Fee(claimWeight) <= p.order.Amount.Sat()/2 {
+			return false
+		}
+	}
+	_, depth := e.spender(tx.TxIn[0].PreviousOutPoint)
+	return own || e.chain.Tip().Height-int32(depth) >= expiry // the peer's came too late to be of use
 }
 
 // outbid reports whether the market has left behind the fees that were signed for a payee with no coin:
