@@ -134,6 +134,7 @@ func (m *machine) start() {
 	}
 	l.core = core.New(core.Config{
 		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Seed: m.secret(),
+		Threads:     1 + m.number,
 		RetainBytes: pick(m.world, 4<<10, 1<<20), DB: m.db, Outside: l, Log: slog.New(logger{l}),
 	})
 	m.life, m.sidelined, m.hindered.stirred = l, false, m.now

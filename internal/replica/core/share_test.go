@@ -1,0 +1,52 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// waiting returns a cluster's Core whose groups have so many events each, which take so long.
+func waiting(threads int, each time.Duration, events ...int) *Core {
+	c := &Core{Config: Config{Machines: 3, Threads: threads}}
+	for range 100 {
+		c.cost.add(1000*each, 1000)
+	}
+	for _, n := range events {
+		r := &replica{core: c}
+		r.reign = &reign{replica: r, ready: true, inbox: make([]any, n)}
+		r.schedule()
+	}
+	return c
+}
+
+func TestATurnEndsByTheTimeThatItWillTake(t *testing.T) {
+	for name, test := range map[string]struct {
+		core *Core
+		want int
+	}{
+		"cheap events all fit":           {waiting(2, 10*time.Microsecond, 30, 30, 30, 30, 30, 30), 6},
+		"dear ones do not":               {waiting(2, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 2},
+		"each thread takes its part":     {waiting(4, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 4},
+		"a long Step leaves nobody idle": {waiting(2, 300*time.Microsecond, 120, 30, 30, 30, 30, 30), 5},
+	} {
+		turn, _ := test.core.nextTurn()
+		require.Len(t, turn, test.want, name)
+	}
+}
+
+func TestSharesAreEvenAndWorthAThread(t *testing.T) {
+	weights := func(threads, least int) (weights []int) {
+		c := waiting(threads, time.Microsecond, 10, 50, 20, 10, 30, 20, 10)
+		turn, _ := c.nextTurn()
+		for _, s := range c.deal(turn, least, (*reign).work) {
+			weights = append(weights, s.weight)
+		}
+		return weights
+	}
+	require.Equal(t, []int{150}, weights(8, 100))
+	require.Equal(t, []int{150}, weights(1, 10))
+	require.Equal(t, []int{50, 50, 50}, weights(8, 50))
+	require.Equal(t, []int{50, 40, 30, 30}, weights(2, 10))
+}
