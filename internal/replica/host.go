@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -121,7 +120,7 @@ func (h *Host) open() (err error) {
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
-			c.Threads, c.Parallel, c.Yield = cfg.Workers, parallel(cfg.Workers), runtime.Gosched
+			c.Threads, c.Parallel, c.Yield = cfg.Workers, parallel(cfg.Workers), yield
 		}
 		rand.Read(c.Seed[:])
 		w.core = core.New(c)

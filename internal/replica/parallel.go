@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,4 +31,10 @@ func parallel(threads int) func(n int, task func(i int)) time.Duration {
 		left.Wait()
 		return time.Duration(took.Load())
 	}
+}
+
+func yield() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
 }

@@ -84,7 +84,8 @@ type Config struct {
 	Threads  int
 	Parallel func(n int, task func(i int)) time.Duration
 	// Yield, if set, is called now and then during long work, to let other goroutines have the thread.
-	Yield   func()
+	// It returns for how long they did.
+	Yield   func() time.Duration
 	DB      *store.DB
 	Outside Outside
 	Log     *slog.Logger

@@ -117,8 +117,9 @@ func (c *Core) stepShare(s share, batch *curve.Batch) {
 			return
 		}
 		// With Steps on every thread, the log, the sockets and the followers would wait for the turn to end.
-		for left > 0 {
-			c.Yield()
+		// But a crowd of handshakes must not get in ahead of every pass.
+		for yielded := time.Duration(0); left > 0 && yielded < shareTime/2; {
+			yielded += c.Yield()
 			batch.Wait()
 		}
 	})
