@@ -31,7 +31,19 @@ mean anything, and a change is compared with its neighbour in time.
 | 6. Yielding between curve passes | full, median | 877 ms; at 1,500 a second 437 | 464; 416 |
 | 7. Turns of 8 ms at most | full, median | 798 and 1,374 ms | 545 and 760 |
 
-TOGETHER
+Changes 4 to 7 are 61318a9 and e4a7f4b. The next table is cd204cf, which has other work too, against c30e0fd on the same machine.
+
+| | c30e0fd | cd204cf | Target |
+| --- | --- | --- | --- |
+| quiet, CPU | 10.2 and 16.2 ms | 6.0 and 7.0 | 0.2 times. **Missed:** 0.58 and 0.43 |
+| quiet, median | 233 and 239 ms | 325 and 324 | **Worse** |
+| quiet, resident | 394 and 403 MB | 261 and 262 | 600 |
+| 14 s at 3,000 a second on 2,400 channels, then 100: resident at the peak, and a minute later | 1,406 and 760 MB | 958 and 770. After the next checkpoints, at 160 s, 470 | |
+| rush, 48 shards | 1,492 us, median 446 ms | 1,035 and 1,084 us, median 442 and 447 | |
+| rush, 3 shards | 1,032 and 1,059 us, median 390 and 396 | 962 and 1,109 us, median 408 and 436 | 48 cost no more: within the noise |
+| `silent-machine.toml`, p99 over the failed machine | 2.5, 3.0 and 2.9 s | 2.4, 3.0 and 2.7 s | No slower |
+
+*full* passed its p99 once with 84% of the hub's cores busy, and failed once at 80%. **90% was not shown.** A hub with more than two threads a machine was not timed.
 
 ## One turn for the machine
 
@@ -52,18 +64,27 @@ A saturated worker starts each turn as the last one ends, and hears of a commit 
 | **End a turn at 8 ms,** and take the other groups in the next | A group has as few Steps and records as before, and its effects wait for two short turns |
 
 Go does not preempt for 10 ms, and coroutines never reach its scheduler. With Steps on every thread, the followers' work and the log waited for the turn to end, which lengthened the other machines' gates. That is change 6.
-At half load, neither it nor two more threads did anything.
+A share stops yielding once others have had 1.5 ms, or a storm of handshakes would go ahead of its every pass. At half load, neither yielding nor two more threads did anything.
 
 ## Resting under light traffic
 
 This is a trade, and the one place where latency was spent. A payment has seven or eight hops through the hub, and each waits half a rest or more.
 
-FRONTIER
+| Longest rest | quiet, CPU | Bytes written a payment | Median |
+| --- | --- | --- | --- |
+| None | 16.2 to 16.8 ms | 74 to 78 kB | 240 ms |
+| **20 ms** | 7.0 | 20 kB | 324 |
+| 40 ms, by changing the constant | 6.2 | 14 kB | 395 |
+
+Doubling the rest again buys little, so the target of 0.2 cannot be had by resting.
 
 A rate cannot tell 100 independent payments a second from one program that pays as fast as it is answered, and resting would slow that program tenfold. So the rest is a trial: if arrivals halve when it begins,
 it ends, and keeps away for 2 s, doubled each time. At 10 payments a second nothing rests, and `one-at-a-time.toml` has a median of 10.7 ms, against 10.9 with the old workers.
 
 The rest first followed the bytes written. It now follows the Steps' measured time, which holds for every processor and for smaller records.
+
+**It also spends slack.** With `--hub-cores 5` of 8, the clear p99 of `silent-machine.toml` was 698 ms at c30e0fd. With these turns it was 1,056 (a failure), 997 and 901, and the median 50 to 80 ms higher. Most of the late
+payments fall in the last second, when the lab reconnects every phone and the peers' three cores are full. The bound on yielding was added for that. One run with it had 845 ms, which is too few to show a cure.
 
 ## The floor, and what is left
 

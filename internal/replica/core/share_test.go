@@ -15,7 +15,7 @@ func waiting(threads int, each time.Duration, events ...int) *Core {
 	}
 	for _, n := range events {
 		r := &replica{core: c}
-		r.reign = &reign{replica: r, ready: true, inbox: make([]any, n)}
+		r.leadership = &leadership{replica: r, ready: true, inbox: make([]any, n)}
 		r.schedule()
 	}
 	return c
@@ -40,7 +40,7 @@ func TestSharesAreEvenAndWorthAThread(t *testing.T) {
 	weights := func(threads, least int) (weights []int) {
 		c := waiting(threads, time.Microsecond, 10, 50, 20, 10, 30, 20, 10)
 		turn, _ := c.nextTurn()
-		for _, s := range c.deal(turn, least, (*reign).work) {
+		for _, s := range c.deal(turn, least, (*leadership).work) {
 			weights = append(weights, s.weight)
 		}
 		return weights
