@@ -158,13 +158,14 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	if cheat >= 0 {
 		c.count("penalties")
 	}
-	hub := c.endOf(c.hub)
-	// A peer that stays away for longer than an HTLC lasts loses it, whichever commitment holds it.
+	// A payee that stays away for longer than an HTLC lasts can lose it, whichever commitment holds it.
 	for _, owner := range c.ends {
 		if number, own := owner.numbers[id]; own {
-			for _, u := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open[hub.side] {
-				if slices.ContainsFunc(c.payments, func(p *payment) bool { return !p.followed && p.received && p.order.Hash == u.hash && p.payeeWasAway() }) {
-					due[hub.other().node] -= u.amount
+			for side, offered := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open {
+				for _, u := range offered {
+					if p := c.byHash[u.hash]; p != nil && p.to == c.ends[1-side] && p.lostByAbsence() {
+						due[p.to.node] -= u.amount
+					}
 				}
 			}
 		}
@@ -180,4 +181,10 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}
 	}
+}
+
+// lostByAbsence reports whether a payment that the count has given its payee never reached it, with good cause.
+func (p *payment) lostByAbsence() bool {
+	out, _ := p.to.other().fateOf(p.order.Hash)
+	return !p.followed && p.received && out != delivered && p.payeeWasAway()
 }
