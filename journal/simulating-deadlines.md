@@ -97,6 +97,44 @@ fixes had made the faults harder to reach, and the draws had to follow.
 The last narrows an old rule. We considered making the phone wait instead. An honest hub does not have the secret, and a dishonest one can
 claim the same numbers whenever it likes, so waiting would protect nobody.
 
+## One seed in two thousand
+
+With those mended, sweeps of fresh seeds still failed about once in 2,000. We read every such trace. A seed replays only on the commit that
+found it, so each cause was confirmed by putting its fix alone on that commit, or by a small test that fails without it.
+
+| Seed, commit | Fault in the node | Fix | Test |
+| --- | --- | --- | --- |
+| 101021, 3cf491e | A phone force-closed and was restored from a copy made just before. It went on, revoked the commitment in the mempool, and lost its balance | a437060 | `TestAnOldDiskDoesNotRevokeItsOwnUnminedClose` |
+| 140482 and 134561, fcd6e34 | A payee that read over 2,016 blocks at once forgot a close before it reached the tip, where it would have reversed an invoice | 53c2670 | `TestASmallPaymentIsReversedHoweverLongItsPayeeWasOff` |
+| | A block spent a coin before its grant reached the shard. Every timeout was then built on that coin | 4f874d3 | `TestAClaimGetsAnotherCoinIfItsOwnWasSpentOnTheWay` |
+| 7720224, 827b16e | A penalty's witness pointed into state that a reorg clears. With its key zeroed, the script took the timeout's branch | 65c9cf4 | `TestAReorgLeavesAWaitingPenaltyAsItWas` |
+| 712385, 9aff107 | A forward was claimed over 100 blocks after its incoming channel had closed. That channel was gone, so no books took the preimage | 6113841 | `TestAForwardThatOutlastsAPenaltyIsInTheBooks` |
+
+We first blamed the last on the revoked commitment that closed the channel. Any close does it that leaves the HTLC no unspent output, and with dust
+the payer is never told either (`TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks`). The close counted only what the chain owed it. It now
+also waits for the switch's word on each incoming HTLC. Letting the switch enter the loss would have mended the export, but not the payer's answer.
+
+Twice the rule was wrong.
+
+**A claim that costs more than half.** In 141395 (fcd6e34), and in 2000536 and 2000667 (564f948), payments of 3,400 to 3,944 sat were reversed at
+12 sat/vB. The rule allowed that only up to 3,000 sat, which is about the price of spending an output of the peer's commitment. On its own commitment
+a payee needs an HTLC transaction and a coin, over 3,000 sat at that rate, and in the first seed about 2,800 more to get the commitment mined. Spending
+that would leave it little or less than nothing. Raising the limit to 6,000 would have excused cheap markets too. The rule now prices the claim in each of the last 18
+blocks, and excuses it only if it was over half of the payment in all of them.
+
+**A small forward that its payer takes back.** In 710682 (9aff107) both channels had closed with 456 sat in flight. The payee showed its preimage, and the
+hub left it the output for good. The hub's own claim was not worth its fee, and the payer, an older node that cannot be told, took its money back. Each
+record is true of its own channel: the payer has its refund, the payee has the output it would have had anyway, and the hub has entered the loss.
+
+| Option | Why not |
+| --- | --- |
+| The hub takes its word back, and the invoice is reversed | It would then take back an output whose preimage it has passed on, which [one rule](agreeing.md#paid-or-taken-back-never-both) forbids for good reason |
+| It sends the older payer `update_fulfill_htlc` | c30e0fd would say `succeeded`, and take the money all the same |
+| It claims at a loss | A fee for nothing, and too dear in any other market |
+
+The rule already allowed a small forward at the hub's cost if the payee spent the output. It now allows an unspent one too, if the payer is older and
+the hub's export has the loss.
+
 ## Store against memory
 
 `CompareWithStore` holds a channel's records against its memory after each save. A first version decoded the channel and encoded both, and
