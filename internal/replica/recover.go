@@ -37,7 +37,9 @@ func (h *Host) openLog() (err error) {
 	if err != nil {
 		return err
 	}
-	if !h.cfg.clustered() {
+	if h.cfg.clustered() {
+		h.log.Recycle()
+	} else {
 		h.log.GiveReceipts()
 	}
 	return h.dir.Begin()

@@ -67,6 +67,12 @@ func (w *WatchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	return w.watch(w.FS.Open(name, options...))
 }
 
+// OpenReadWrite implements vfs.FS.
+func (w *WatchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	defer w.end(w.begin())
+	return w.watch(w.FS.OpenReadWrite(name, category, options...))
+}
+
 // OpenDir implements vfs.FS.
 func (w *WatchedFS) OpenDir(name string) (vfs.File, error) {
 	defer w.end(w.begin())

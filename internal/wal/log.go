@@ -40,12 +40,18 @@ type Log struct {
 
 	spare  batch
 	file   vfs.File
+	layout layout
 	offset int64
 	failed error
 
 	receipts   vfs.File
 	receipt    [receiptSize]byte
 	everyFlush bool
+
+	// recycleFrom is the first segment that may become the spare, or zero if none may.
+	recycleFrom uint64
+	hasSpare    atomic.Bool
+	staged      []byte
 }
 
 // batch is one frame in the making, and those who wait for it.
@@ -61,7 +67,11 @@ func Open(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) e
 	if err := l.recover(visit); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	if err := l.beginSegment(); err != nil {
+	err := l.removeSpare()
+	if err == nil {
+		err = l.beginSegment()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("writing the log in %s: %w", dir, err)
 	}
 	return l, nil
@@ -105,7 +115,7 @@ func (l *Log) begun(number uint64) (bool, error) {
 }
 
 func (l *Log) openSegment(number uint64) (s *segment, err error) {
-	s = &segment{path: l.path(number), number: number}
+	s = &segment{layout: layout{number: number}, path: l.path(number)}
 	s.file, err = l.fs.Open(s.path)
 	if err != nil {
 		return nil, err
@@ -190,14 +200,15 @@ func (l *Log) recoverLast(s *segment, visit func([]byte) error) (err error) {
 
 func (l *Log) beginSegment() error {
 	number := l.current.Load() + 1
-	f, err := l.fs.Create(l.path(number), vfs.WriteCategoryUnspecified)
+	begin := l.createSegment
+	if l.hasSpare.Load() {
+		begin = l.reuseSpare
+	}
+	f, shape, err := begin(number)
 	if err != nil {
 		return err
 	}
-	if err = writeAndSync(f, encodeHeader(number, l.offset)); err == nil {
-		err = SyncDir(l.fs, l.dir)
-	}
-	if err != nil {
+	if err := SyncDir(l.fs, l.dir); err != nil {
 		return errors.Join(err, f.Close())
 	}
 	receipts, err := l.fs.Create(receiptPath(l.path(number)), vfs.WriteCategoryUnspecified)
@@ -205,9 +216,21 @@ func (l *Log) beginSegment() error {
 		return errors.Join(err, f.Close())
 	}
 	err = l.closeSegment()
-	l.file, l.receipts, l.offset = f, receipts, headerSize
+	l.file, l.layout, l.receipts, l.offset = f, shape, receipts, shape.next(headerSize)
 	l.current.Store(number)
 	return err
+}
+
+func (l *Log) createSegment(number uint64) (vfs.File, layout, error) {
+	shape := layout{number: number}
+	f, err := l.fs.Create(l.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, shape, err
+	}
+	if err := writeAndSync(f, shape.header(l.offset)); err != nil {
+		return nil, shape, errors.Join(err, f.Close())
+	}
+	return f, shape, nil
 }
 
 func (l *Log) closeSegment() error {
@@ -282,10 +305,14 @@ func (l *Log) Flush() error {
 }
 
 func (l *Log) write(frame []byte) error {
-	sealFrame(frame, l.current.Load(), l.offset)
-	l.offset += int64(len(frame))
+	l.layout.seal(frame, l.offset)
+	l.offset = l.layout.next(l.offset + int64(len(frame)))
 	l.logged.Add(int64(len(frame)))
-	if err := writeAndSync(l.file, frame); err != nil || !l.everyFlush {
+	write := writeAndSync
+	if l.layout.recycled {
+		write = l.writeBlocks
+	}
+	if err := write(l.file, frame); err != nil || !l.everyFlush {
 		return err
 	}
 	return l.writeReceipt()
@@ -312,7 +339,7 @@ func (l *Log) DropBefore(number uint64) error {
 			return fmt.Errorf("trimming the log in %s: %w", l.dir, err)
 		}
 		// One at a time, so that a crash cannot leave a gap.
-		if err := errors.Join(l.fs.Remove(l.path(l.oldest)), SyncDir(l.fs, l.dir)); err != nil {
+		if err := l.retire(l.oldest); err != nil {
 			return fmt.Errorf("trimming the log in %s: %w", l.dir, err)
 		}
 	}

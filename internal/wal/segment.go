@@ -17,12 +17,19 @@ import (
 //	frame:  length u32, checksum of the body u32, checksum of both and of their place u32, body
 //	body:   records, each with a uvarint length in front
 //
-// Files are never shortened or rewritten. A torn tail is cut by the next segment's header.
+// Nothing that has been flushed is rewritten while it is needed. A torn tail is cut by the next segment's header.
+//
+// A recycled segment lies over an old one. It has a magic of its own, its header goes on with a salt u64 and
+// a checksum of all before, and the header and each frame begin a block. The salt is random and is in both
+// of a frame's checksums, so nothing that the file held before can pass for a frame, not even bytes that a
+// peer chose.
 const (
-	magic      = "splicelg"
-	version    = 1
-	headerSize = 32
-	frameHead  = 12
+	magic            = "splicelg"
+	recycledMagic    = "splicerc"
+	saltedHeaderSize = headerSize + 12
+	version          = 1
+	headerSize       = 32
+	frameHead        = 12
 )
 
 var (
@@ -35,29 +42,55 @@ var (
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
-func encodeHeader(number uint64, previousLength int64) []byte {
-	b := le.AppendUint32([]byte(magic), version)
-	b = le.AppendUint64(b, number)
-	b = le.AppendUint64(b, uint64(previousLength))
-	return le.AppendUint32(b, checksum(b))
+// layout is how one segment's frames are placed and sealed.
+type layout struct {
+	number   uint64
+	recycled bool
+	salt     uint64
 }
+
+func (l layout) header(previousLength int64) []byte {
+	b := []byte(magic)
+	if l.recycled {
+		b = []byte(recycledMagic)
+	}
+	b = le.AppendUint32(b, version)
+	b = le.AppendUint64(b, l.number)
+	b = le.AppendUint64(b, uint64(previousLength))
+	b = le.AppendUint32(b, checksum(b))
+	if l.recycled {
+		b = le.AppendUint64(b, l.salt)
+		b = le.AppendUint32(b, checksum(b))
+	}
+	return b
+}
+
+// next returns where a frame begins, if what comes before it ends at an offset.
+func (l layout) next(offset int64) int64 {
+	if l.recycled {
+		return wholeBlocks(offset)
+	}
+	return offset
+}
+
+func (l layout) bodySum(body []byte) uint32 { return checksum(body) ^ uint32(l.salt>>32) }
 
 // placeSum ties a frame's head to its place, so that a copy of it inside a record is not a frame.
-func placeSum(head []byte, number uint64, offset int64) uint32 {
-	return checksum(head[:8]) ^ uint32(number*0x9e3779b1) ^ uint32(offset)
+func (l layout) placeSum(head []byte, offset int64) uint32 {
+	return checksum(head[:8]) ^ uint32(l.number*0x9e3779b1) ^ uint32(offset) ^ uint32(l.salt)
 }
 
-func sealFrame(frame []byte, number uint64, offset int64) {
+func (l layout) seal(frame []byte, offset int64) {
 	le.PutUint32(frame, uint32(len(frame)-frameHead))
-	le.PutUint32(frame[4:], checksum(frame[frameHead:]))
-	le.PutUint32(frame[8:], placeSum(frame, number, offset))
+	le.PutUint32(frame[4:], l.bodySum(frame[frameHead:]))
+	le.PutUint32(frame[8:], l.placeSum(frame, offset))
 }
 
 // segment is a file that is being read.
 type segment struct {
+	layout
 	file           vfs.File
 	path           string
-	number         uint64
 	size           int64
 	previousLength int64
 }
@@ -67,11 +100,18 @@ func (s *segment) corrupt(offset int64) error {
 }
 
 func (s *segment) readHeader() error {
-	var b [headerSize]byte
-	if _, err := s.file.ReadAt(b[:], 0); err != nil {
+	var b [saltedHeaderSize]byte
+	if _, err := s.file.ReadAt(b[:min(s.size, saltedHeaderSize)], 0); err != nil {
 		return err
 	}
-	if string(b[:8]) != magic || le.Uint32(b[28:]) != checksum(b[:28]) || le.Uint64(b[12:]) != s.number {
+	s.recycled = string(b[:8]) == recycledMagic
+	if s.recycled {
+		s.salt = le.Uint64(b[headerSize:])
+		if le.Uint32(b[headerSize+8:]) != checksum(b[:headerSize+8]) {
+			return s.corrupt(0)
+		}
+	}
+	if string(b[:8]) != magic && !s.recycled || le.Uint32(b[28:]) != checksum(b[:28]) || le.Uint64(b[12:]) != s.number {
 		return s.corrupt(0)
 	}
 	if v := le.Uint32(b[8:]); v != version {
@@ -84,15 +124,15 @@ func (s *segment) readHeader() error {
 // bodyLength reports whether head, found at offset, begins a frame that ends by limit.
 func (s *segment) bodyLength(head []byte, offset, limit int64) (int64, bool) {
 	n := int64(le.Uint32(head))
-	return n, offset+frameHead+n <= limit && le.Uint32(head[8:]) == placeSum(head, s.number, offset)
+	return n, offset+frameHead+n <= limit && le.Uint32(head[8:]) == s.placeSum(head, offset)
 }
 
 // replay visits the records of every whole frame before limit, and returns where those frames end.
 func (s *segment) replay(limit int64, visit func(record []byte) error) (int64, error) {
-	in := bufio.NewReaderSize(io.NewSectionReader(s.file, headerSize, limit-headerSize), 64<<10)
+	offset := s.next(headerSize)
+	in := bufio.NewReaderSize(io.NewSectionReader(s.file, offset, limit-offset), 64<<10)
 	var head [frameHead]byte
 	var body []byte
-	offset := int64(headerSize)
 	for offset+frameHead <= limit {
 		if _, err := io.ReadFull(in, head[:]); err != nil {
 			return 0, err
@@ -105,7 +145,7 @@ func (s *segment) replay(limit int64, visit func(record []byte) error) (int64, e
 		if _, err := io.ReadFull(in, body); err != nil {
 			return 0, err
 		}
-		if checksum(body) != le.Uint32(head[4:]) {
+		if s.bodySum(body) != le.Uint32(head[4:]) {
 			break
 		}
 		for rest := body; len(rest) > 0; {
@@ -118,23 +158,35 @@ func (s *segment) replay(limit int64, visit func(record []byte) error) (int64, e
 			}
 			rest = rest[k:][size:]
 		}
-		offset += frameHead + n
+		end := offset + frameHead + n
+		offset = s.next(end)
+		if _, err := in.Discard(int(min(offset, limit) - end)); err != nil {
+			return 0, err
+		}
 	}
 	return offset, nil
 }
 
 // checkTorn fails if a whole frame follows the bad one at end: the bad one had then been flushed.
 func (s *segment) checkTorn(end int64) error {
-	if end == s.size {
-		return nil
-	}
-	tail := make([]byte, s.size-end)
-	if _, err := s.file.ReadAt(tail, end); err != nil {
-		return err
-	}
-	for i := 1; i+frameHead <= len(tail); i++ {
-		n, ok := s.bodyLength(tail[i:], end+int64(i), s.size)
-		if ok && checksum(tail[i+frameHead:][:n]) == le.Uint32(tail[i+4:]) {
+	in := bufio.NewReaderSize(io.NewSectionReader(s.file, end, s.size-end), 64<<10)
+	for last, offset := end, s.next(end+1); offset+frameHead <= s.size; last, offset = offset, s.next(offset+1) {
+		if _, err := in.Discard(int(offset - last)); err != nil {
+			return err
+		}
+		head, err := in.Peek(frameHead)
+		if err != nil {
+			return err
+		}
+		n, ok := s.bodyLength(head, offset, s.size)
+		if !ok {
+			continue
+		}
+		frame := make([]byte, frameHead+n)
+		if _, err := s.file.ReadAt(frame, offset); err != nil {
+			return err
+		}
+		if s.bodySum(frame[frameHead:]) == le.Uint32(frame[4:]) {
 			return s.corrupt(end)
 		}
 	}

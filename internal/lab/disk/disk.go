@@ -3,6 +3,9 @@
 // A file keeps the bytes that it had when its last completed flush began. A name is created, moved or
 // removed for good only by a flush of its directory. Files only grow, so a past state is a hard link
 // and a length for each name, and taking one copies nothing.
+//
+// The log's recycled segments are written over an old file, from its start. A power cut leaves such a file
+// its old size, with part of what was not flushed, and rubbish behind that.
 package disk
 
 import (
@@ -18,6 +21,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/wal"
 )
 
 // inode is a file, or a directory if it has no pin.
@@ -25,6 +30,10 @@ type inode struct {
 	// pin is a hard link that outlives the file's name.
 	pin              string
 	written, flushed int64
+	// oldSize is the size that a recycled file had before, and otherwise zero.
+	oldSize int64
+	// shared says that an image may have a link to it, so that it must not be written over.
+	shared bool
 }
 
 // Disk is a vfs.FS for the paths under one directory.
@@ -60,6 +69,7 @@ func Mount(root string) (*Disk, error) {
 		info, err := entry.Info()
 		if err == nil {
 			_, err = d.track(path, info.Size())
+			d.named[path].shared = true
 		}
 		return err
 	})
@@ -133,18 +143,40 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return f, nil
 }
 
-// OpenReadWrite implements vfs.FS, for a file that exists and is only to be read or flushed.
+// OpenReadWrite implements vfs.FS, for a file that exists. Unless it is recycled, it can only be read or flushed.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.named[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
+	if category == wal.Recycled {
+		return d.recycle(name)
+	}
 	f, err := d.FS.OpenReadWrite(name, category, opts...)
 	if err != nil {
 		return nil, err
 	}
 	return &file{File: f, disk: d, inode: d.named[name]}, nil
+}
+
+// recycle needs mu.
+func (d *Disk) recycle(name string) (_ vfs.File, err error) {
+	f := &file{disk: d, inode: d.named[name], fresh: true}
+	oldSize := max(f.inode.oldSize, f.inode.written)
+	if f.inode.shared {
+		f.File, err = d.FS.Create(name, wal.Recycled)
+		if err == nil {
+			f.inode, err = d.track(name, 0)
+		}
+	} else {
+		f.File, err = d.FS.OpenReadWrite(name, wal.Recycled)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.inode.written, f.inode.flushed, f.inode.oldSize = 0, 0, oldSize
+	return f, nil
 }
 
 // ReuseForWrite implements vfs.FS, which allows it to make a new file instead.

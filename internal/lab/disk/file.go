@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-var errOverwrite = errors.New("the lab's disk can only append to a file that it has just created")
+var errOverwrite = errors.New("the lab's disk can only append to a file that it has just created, or recycle a log")
 
 type file struct {
 	vfs.File
 	disk  *Disk
 	inode *inode
-	// fresh says that this handle created the file, and so writes at its end.
+	// fresh says that this handle created or recycled the file, and so writes after what it has written.
 	fresh bool
 }
 
