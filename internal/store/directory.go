@@ -66,7 +66,7 @@ type Directory struct {
 // Claim locks a directory. It gives an empty one the label, and checks any other against it.
 func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 	label.Version = FormatVersion
-	if err := files.MkdirAll(path, 0o700); err != nil {
+	if err := makeDurably(files, path); err != nil {
 		return nil, fmt.Errorf("creating the data directory: %w", err)
 	}
 	lock, err := files.Lock(files.PathJoin(path, lockName))
@@ -78,6 +78,21 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
 	return d, nil
+}
+
+// makeDurably makes a directory and those above it, so that a power cut cannot take one with all that it holds.
+func makeDurably(files vfs.FS, path string) error {
+	parent := files.PathDir(path)
+	if _, err := files.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return files.MkdirAll(path, 0o700)
+	}
+	if err := makeDurably(files, parent); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return wal.SyncDir(files, parent)
 }
 
 func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
