@@ -104,6 +104,8 @@ its own disk. Raft's empty appends, which only announce a commit, are not sent.
 Nothing slows writers down if checkpoints fall behind: the log and the map just grow. One Step's
 record must fit in a mesh message, 128 MiB.
 
+The table, and the refusal to recycle segments, have since been replaced: see [copies.md](copies.md) and [overwriting-the-log.md](overwriting-the-log.md).
+
 ## After the speed round
 
 Several things above no longer hold. Shares are of the hub's CPU, on a busy host.

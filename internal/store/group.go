@@ -48,7 +48,7 @@ type Group struct {
 }
 
 // maxLag is how much a group applies before it indexes any, which bounds the wait of its next read to
-// a few milliseconds. It then indexes a stride at a time.
+// about 20 ms. It then indexes a stride at a time. See journal/copies.md.
 const (
 	maxLag = 8 << 20
 	stride = 256 << 10
