@@ -66,7 +66,13 @@ have segments of 24 MiB, since so short a run would never reach its third.
 
 So about 4% of the hub. The whole runs agree on average, but not one by one. What is left is nearly all inside the two system calls, so the next lever is fewer flushes.
 
-## A fault that the test found
+## Faults that the tests found
 
 `TestAllMachinesLosePowerOnRecycledLogs` hung at first. A new data directory's parent was flushed, but not the folders that had been made above it, and the
 test's disk loses each unflushed name by chance. The machines came back empty, and rightly waited. `Claim` now flushes every folder that it makes.
+
+`TestAHungDiskCostsItsMachineItsLeads` failed, since the log went on using the handle that it had opened as the spare, and the test hangs files by their names.
+An error would have named the wrong file too. The segment is now opened again after its renaming.
+
+`TestNoLossOfFilesIsTakenForNoData` failed once on a busy host, on a log that is not recycled. A segment that was cut short was refused only after pebble had been opened
+for writing, and had deleted a table that a checkpoint had not finished. Segments' lengths are now checked before that.

@@ -122,6 +122,11 @@ func (f *watchedFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+func (f *watchedFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.fs.end(f.fs.begin())
+	return f.File.WriteAt(p, offset)
+}
+
 func (f *watchedFile) Preallocate(offset, length int64) error {
 	defer f.fs.end(f.fs.begin())
 	return f.File.Preallocate(offset, length)

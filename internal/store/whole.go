@@ -31,7 +31,7 @@ func (d *Directory) Verify() error {
 	if d.use.New {
 		return nil
 	}
-	if err := d.verify(); errors.Is(err, fs.ErrPermission) {
+	if err := d.verify(); errors.Is(err, fs.ErrPermission) || errors.Is(err, wal.ErrCorrupt) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
@@ -59,7 +59,7 @@ func (d *Directory) verify() error {
 	case start > last:
 		return fmt.Errorf("%s needs the log from segment %x, and %s ends at %x", d.State, start, d.Log, last)
 	}
-	return nil
+	return wal.CheckLengths(d.files, d.Log, first, last)
 }
 
 type stateFound struct {

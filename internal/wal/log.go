@@ -304,15 +304,16 @@ func (l *Log) Flush() error {
 	return nil
 }
 
-func (l *Log) write(frame []byte) error {
+func (l *Log) write(frame []byte) (err error) {
 	l.layout.seal(frame, l.offset)
+	if l.layout.recycled {
+		err = l.writeBlocks(l.file, frame, l.offset)
+	} else {
+		err = writeAndSync(l.file, frame)
+	}
 	l.offset = l.layout.next(l.offset + int64(len(frame)))
 	l.logged.Add(int64(len(frame)))
-	write := writeAndSync
-	if l.layout.recycled {
-		write = l.writeBlocks
-	}
-	if err := write(l.file, frame); err != nil || !l.everyFlush {
+	if err != nil || !l.everyFlush {
 		return err
 	}
 	return l.writeReceipt()

@@ -71,9 +71,31 @@ func (l *Log) checkReceipts(last uint64, end int64) error {
 	if number > last {
 		return fmt.Errorf("%w: %s is missing or empty", ErrCorrupt, l.path(number))
 	}
-	length, err := receipted(l.fs, l.path(last), last)
+	return l.checkReached(last, end)
+}
+
+// CheckLengths fails if one of the segments that Extent found is shorter than its receipts say. Open finds
+// that too, but only once its caller has opened other things for writing.
+func CheckLengths(files vfs.FS, dir string, first, last uint64) error {
+	l := &Log{fs: files, dir: dir}
+	for number := max(first, 1); number <= last; number++ {
+		info, err := files.Stat(l.path(number))
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.path(number))
+		} else if err != nil {
+			return err
+		}
+		if err := l.checkReached(number, info.Size()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) checkReached(number uint64, end int64) error {
+	length, err := receipted(l.fs, l.path(number), number)
 	if err == nil && end < length {
-		return fmt.Errorf("%w: %s ends at byte %d, and %d had been flushed", ErrCorrupt, l.path(last), end, length)
+		return fmt.Errorf("%w: %s ends at byte %d, and %d had been flushed", ErrCorrupt, l.path(number), end, length)
 	}
 	return err
 }

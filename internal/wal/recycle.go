@@ -22,7 +22,9 @@ const (
 	block       = 4096
 	stagedBytes = 256 << 10
 
-	// Recycled is the category of the one kind of file that is written in place, from its start.
+	// Only files that are opened in these categories are written in place: the spare from its start, and a
+	// recycled segment after its header.
+	Spare    vfs.DiskWriteCategory = "spare-log"
 	Recycled vfs.DiskWriteCategory = "recycled-log"
 )
 
@@ -60,28 +62,40 @@ func (l *Log) reuseSpare(number uint64) (vfs.File, layout, error) {
 	var salt [8]byte
 	rand.Read(salt[:])
 	shape := layout{number: number, recycled: true, salt: le.Uint64(salt[:])}
-	f, err := l.fs.OpenReadWrite(l.sparePath(), Recycled)
+	direct, err := l.headSpare(shape)
 	if err != nil {
 		return nil, shape, err
 	}
+	if err := l.fs.Rename(l.sparePath(), l.path(number)); err != nil {
+		return nil, shape, err
+	}
+	// It is opened again, so that an error names the segment.
+	f, err := l.fs.OpenReadWrite(l.path(number), Recycled)
+	if err == nil {
+		setDirect(f, direct)
+	}
+	return f, shape, err
+}
+
+// headSpare gives the spare its header, and finds out whether the disk takes direct writes.
+func (l *Log) headSpare(shape layout) (direct bool, err error) {
+	f, err := l.fs.OpenReadWrite(l.sparePath(), Spare)
+	if err != nil {
+		return false, err
+	}
 	header := shape.header(l.offset)
 	setDirect(f, true)
-	err = l.writeBlocks(f, header)
-	if errors.Is(err, syscall.EINVAL) { // This disk needs larger blocks.
+	err = l.writeBlocks(f, header, 0)
+	direct = !errors.Is(err, syscall.EINVAL) // It may need larger blocks.
+	if !direct {
 		setDirect(f, false)
-		err = l.writeBlocks(f, header)
+		err = l.writeBlocks(f, header, 0)
 	}
-	if err == nil {
-		err = l.fs.Rename(l.sparePath(), l.path(number))
-	}
-	if err != nil {
-		return nil, shape, errors.Join(err, f.Close())
-	}
-	return f, shape, nil
+	return direct, errors.Join(err, f.Close())
 }
 
 // writeBlocks writes data from aligned memory, with zeros to the end of its last block, and syncs.
-func (l *Log) writeBlocks(f vfs.File, data []byte) error {
+func (l *Log) writeBlocks(f vfs.File, data []byte, offset int64) error {
 	if l.staged == nil {
 		room := make([]byte, stagedBytes+block)
 		l.staged = room[-uintptr(unsafe.Pointer(&room[0]))%block:][:stagedBytes]
@@ -90,10 +104,10 @@ func (l *Log) writeBlocks(f vfs.File, data []byte) error {
 		n := copy(l.staged, data)
 		blocks := l.staged[:wholeBlocks(int64(n))]
 		clear(blocks[n:])
-		if _, err := f.Write(blocks); err != nil {
+		if _, err := f.WriteAt(blocks, offset); err != nil {
 			return err
 		}
-		data = data[n:]
+		data, offset = data[n:], offset+int64(n)
 	}
 	return f.SyncData()
 }

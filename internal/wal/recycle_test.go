@@ -160,7 +160,7 @@ func TestPowerCutAnywhereWhileRecycling(t *testing.T) {
 }
 
 func TestAFailedOverwriteIsFinal(t *testing.T) {
-	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
 		broken := false
 		l := recycled(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if broken && op.Kind == kind {
@@ -180,7 +180,7 @@ func TestAFailedOverwriteIsFinal(t *testing.T) {
 func TestADiskThatRefusesDirectWritesGetsOthers(t *testing.T) {
 	refused := false
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if !refused && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, spareName) {
+		if !refused && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, spareName) {
 			refused = true
 			return syscall.EINVAL
 		}
@@ -216,6 +216,9 @@ func FuzzRecycledSegment(f *testing.F) {
 	require.NoError(f, commit(recycled(f, fs, "/", "old"), "one", "two"))
 	f.Add(contents(f, fs, third))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) <= headerSize {
+			t.Skip("It was never begun, so the folder holds no log. FuzzSegment has those")
+		}
 		fs := alone(t, data)
 		if _, records, err := reopen(fs, 1<<20); err == nil {
 			_, again, err := reopen(fs, 1<<20)

@@ -150,27 +150,27 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	if d.named[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	if category == wal.Recycled {
+	if category == wal.Spare {
 		return d.recycle(name)
 	}
 	f, err := d.FS.OpenReadWrite(name, category, opts...)
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: f, disk: d, inode: d.named[name]}, nil
+	return &file{File: f, disk: d, inode: d.named[name], inPlace: category == wal.Recycled}, nil
 }
 
 // recycle needs mu.
 func (d *Disk) recycle(name string) (_ vfs.File, err error) {
-	f := &file{disk: d, inode: d.named[name], fresh: true}
+	f := &file{disk: d, inode: d.named[name], inPlace: true}
 	oldSize := max(f.inode.oldSize, f.inode.written)
 	if f.inode.shared {
-		f.File, err = d.FS.Create(name, wal.Recycled)
+		f.File, err = d.FS.Create(name, wal.Spare)
 		if err == nil {
 			f.inode, err = d.track(name, 0)
 		}
 	} else {
-		f.File, err = d.FS.OpenReadWrite(name, wal.Recycled)
+		f.File, err = d.FS.OpenReadWrite(name, wal.Spare)
 	}
 	if err != nil {
 		return nil, err

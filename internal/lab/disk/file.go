@@ -15,22 +15,35 @@ type file struct {
 	vfs.File
 	disk  *Disk
 	inode *inode
-	// fresh says that this handle created or recycled the file, and so writes after what it has written.
+	// fresh says that this handle created the file, and so writes at its end.
 	fresh bool
+	// inPlace says that it may write over a recycled file, each time where the last write ended.
+	inPlace bool
 }
 
 func (f *file) Write(p []byte) (int, error) {
 	if !f.fresh {
 		return 0, errOverwrite
 	}
-	n, err := f.File.Write(p)
+	return f.wrote(f.File.Write(p))
+}
+
+func (f *file) wrote(n int, err error) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
 	f.inode.written += int64(n)
 	return n, err
 }
 
-func (f *file) WriteAt([]byte, int64) (int, error) { return 0, errOverwrite }
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	f.disk.mu.Lock()
+	end := f.inode.written
+	f.disk.mu.Unlock()
+	if !f.inPlace || offset != end {
+		return 0, errOverwrite
+	}
+	return f.wrote(f.File.WriteAt(p, offset))
+}
 
 func (f *file) Sync() error     { return f.flush(f.File.Sync) }
 func (f *file) SyncData() error { return f.flush(f.File.SyncData) }
