@@ -57,6 +57,12 @@ The three parts were built together. Each moves a figure of its own:
 | Lazy indexing | Applying, with the leader's reads, as a share of the hub | 3.4 to 1.7% | 3.8 to 1.8% | 9.6 to 3.5% |
 | Both kinds of fewer copies | The allocator's share | 5.2 to 4.0% | 6.8 to 6.2% | 7.0 to 5.6% |
 
+## All bytes written
+
+The whole of `saturate.toml` at `--scale 0.007 --hub-cores 3 --hub-shards 3`, one run each: 5,721 bytes a payment at c30e0fd, and 3,714 with smaller records and all of
+the above. That is 0.65, where the aim was 0.55. The three logs are 3,261 of it, so checkpoints, compaction and whole pages are only 12%, and they were not tuned.
+Both runs missed the p99 limit on that host, with 1,189 and 1,121 ms.
+
 ## What failed, and what is left
 
 - Shared prefixes were guessed to save 250 bytes, and save 60 to 120. A key now takes 5 to 10 bytes with its lengths, so little more is to be had there.

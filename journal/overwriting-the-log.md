@@ -66,6 +66,8 @@ have segments of 24 MiB, since so short a run would never reach its third.
 
 So about 4% of the hub. The whole runs agree on average, but not one by one. What is left is nearly all inside the two system calls, so the next lever is fewer flushes.
 
+`blackouts.toml`, `survivors.toml` and `machines.toml` pass in builds with segments of 192 kB or 1 MiB. As shipped they are too short to recycle one.
+
 ## Faults that the tests found
 
 `TestAllMachinesLosePowerOnRecycledLogs` hung at first. A new data directory's parent was flushed, but not the folders that had been made above it, and the
