@@ -21,7 +21,12 @@ type negotiator struct {
 	abortSent bool
 	// nextEcho stops two nodes from echoing a stray tx_abort for ever. It counts pauses, since each can leave one.
 	nextEcho int
+	// peerLags says that the peer has refused our height as a lock time. That only guards against fee sniping.
+	peerLags bool
 }
+
+// lockedAhead refuses a proposal. It may be only our chain server that is behind.
+const lockedAhead = "the lock time is in the future"
 
 // obstacle says why no standard splice, or replacement, can be negotiated now.
 func (g *negotiator) obstacle(replace bool) error {
@@ -66,6 +71,9 @@ func (g *negotiator) plan() *negotiation {
 		return nil
 	}
 	n := &negotiation{c: c, initiator: true, rate: rate, lockTime: uint32(c.env.Height)}
+	if g.peerLags {
+		n.lockTime = 0
+	}
 	if err == nil {
 		err = n.contribute(r, initiatorWeight)
 	}
@@ -257,7 +265,7 @@ func (g *negotiator) consider(n *negotiation, replace bool) error {
 	case n.rate < ln.MinFeeRate || replace && n.rate < splice.NextFeeRate(as[*standardSplice](c).last().Tx.FeeRate):
 		return errors.New("the fee rate is too low")
 	case int64(n.lockTime) > int64(c.env.Height)+maxLockAhead:
-		return errors.New("the lock time is in the future")
+		return errors.New(lockedAhead)
 	}
 	if r := c.Request.direct(); r != nil {
 		// What we put in an earlier candidate is carried over, or the replacement is refused.
@@ -303,7 +311,9 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 		s.dropUnsigned(k)
 	}
 	c.resume()
-	if reason := "the peer aborted: " + peerText(m.Data); refused && string(m.Data) != outOfTime {
+	lags := string(m.Data) == lockedAhead
+	g.peerLags = g.peerLags || lags
+	if reason := "the peer aborted: " + peerText(m.Data); refused && !lags && string(m.Data) != outOfTime {
 		g.giveUp(reason)
 	} else {
 		c.Request.requeue(reason)

@@ -5,7 +5,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// outOfTime is the one reason for an abort after which trying again makes sense.
+// outOfTime is a reason for an abort after which trying the same again makes sense.
 const outOfTime = "the pause ran out of time"
 
 func (env *Env) clock() quiesce.Clock { return quiesce.Clock{Now: env.Now, Late: env.Late} }

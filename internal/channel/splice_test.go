@@ -130,6 +130,19 @@ func TestHazard24ASpliceSurvivesAMishapAnywhere(t *testing.T) {
 	})
 }
 
+func TestASpliceOutlastsAPeerThatIsBehindTheChain(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	bob.Blind()
+	w.Mine(10)
+	alice.Request(300_000, op.SpliceNow)
+	w.Advance(2 * rest)
+	rig.Equal(w, "status", alice.Splice().Status, op.SplicePending)
+	bob.See()
+	w.Mine(3)
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+	alice.Agree(0)
+}
+
 func TestHazard04WhoeverAddedLessSignsFirst(t *testing.T) {
 	// Bob's coin is worth more than the channel, all of which counts as Alice's.
 	for _, bobJoins := range []bool{false, true} {
