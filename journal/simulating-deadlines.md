@@ -109,12 +109,18 @@ found it, so each cause was confirmed by putting its fix alone on that commit, o
 | | A block spent a coin before its grant reached the shard. Every timeout was then built on that coin | 4f874d3 | `TestAClaimGetsAnotherCoinIfItsOwnWasSpentOnTheWay` |
 | 7720224, 827b16e | A penalty's witness pointed into state that a reorg clears. With its key zeroed, the script took the timeout's branch | 65c9cf4 | `TestAReorgLeavesAWaitingPenaltyAsItWas` |
 | 712385, 9aff107 | A forward was claimed over 100 blocks after its incoming channel had closed. That channel was gone, so no books took the preimage | 6113841 | `TestAForwardThatOutlastsAPenaltyIsInTheBooks` |
+| 2100560, bc07139 | A hub 2 s from catching up refused a splice's lock time as in the future, and the request failed for good | The proposer tries again with none | `TestASpliceOutlastsAPeerThatIsBehindTheChain` |
 
-We first blamed the last on the revoked commitment that closed the channel. Any close does it that leaves the HTLC no unspent output, and with dust
+For the last, the hub could have gone by the best height that it knows, but a stalled server knows none better. Taking any lock time while blind would
+let a peer freeze the channel. The lock time only guards against fee sniping, and settlements have none.
+
+We first blamed 712385 on the revoked commitment that closed the channel. Any close does it that leaves the HTLC no unspent output, and with dust
 the payer is never told either (`TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks`). The close counted only what the chain owed it. It now
 also waits for the switch's word on each incoming HTLC. Letting the switch enter the loss would have mended the export, but not the payer's answer.
 
-Twice the rule was wrong.
+Four times the rule was wrong. In 2200302 (bc07139) the count of coins did not allow that the payee that was away can be the hub. In 2100710 a payer
+with an old disk repeated its order, and the rule dated the hub's forward from that, 6 s after the hub had taken it. It now goes by the order for which
+the payer last sent an HTLC. The other two needed a decision.
 
 **A claim that costs more than half.** In 141395 (fcd6e34), and in 2000536 and 2000667 (564f948), payments of 3,400 to 3,944 sat were reversed at
 12 sat/vB. The rule allowed that only up to 3,000 sat, which is about the price of spending an output of the peer's commitment. On its own commitment

@@ -85,13 +85,13 @@ const quietFor = 3 * time.Second
 // repeat, which has to be sent whatever has happened since.
 func (k *link) checkOffer(m *lnwire.UpdateAddHTLC) {
 	p := k.byHash[m.Hash]
-	if p == nil || p.ordered < k.conn.since {
+	if p == nil || p.launched < k.conn.since {
 		return
 	}
-	if k.knownBlind(p.ordered) {
+	if k.knownBlind(p.launched) {
 		k.fail("%v offers an HTLC for %v, and its chain server has been %s since %.3f s", k, p, k.server.ailment, k.server.since.Seconds())
 	}
-	if peer := k.other.node; peer.asleep() && max(peer.pocket.since, k.other.busy, k.upset)+quietFor < p.ordered {
+	if peer := k.other.node; peer.asleep() && max(peer.pocket.since, k.other.busy, k.upset)+quietFor < p.launched {
 		k.fail("%v offers an HTLC for %v, who has been suspended since %.3f s", k, p, peer.pocket.since.Seconds())
 	}
 }

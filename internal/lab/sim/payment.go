@@ -33,6 +33,8 @@ type payment struct {
 	// ordered is when the client last did so, and height the payer's tip then.
 	ordered time.Duration
 	height  int32
+	// launched is when the order was given for which the payer last sent an HTLC.
+	launched time.Duration
 	// released is when the payee last answered an order to settle it.
 	released time.Duration
 	// answer is the last that the client had, and nil while it waits for one.

@@ -82,6 +82,9 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	case *lnwire.UpdateAddHTLC:
 		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
 		e.offered[u.hash] = u
+		if p := e.byHash[u.hash]; p != nil && p.from.node == e.node {
+			p.launched = p.ordered
+		}
 	case *lnwire.UpdateFulfillHTLC:
 		u.id = m.HTLC
 	case *lnwire.UpdateFailHTLC:
