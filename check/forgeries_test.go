@@ -294,6 +294,18 @@ var forgeries = []struct {
 		})
 		editLast(f, func(a *pb.GetBalanceResponse) { a.Channels.LocalMsat-- })
 	}},
+	{"a sound node doubts its balance", judge.Books, func(f *forger) {
+		editLast(f, func(a *pb.GetBalanceResponse) { a.Incomplete = []string{"a channel may be missing"} })
+	}},
+	{"an ended splice keeps its money", judge.CoinsComeBack, func(f *forger) {
+		editLast(f, func(a *pb.GetBalanceResponse) { a.Channels.QueuedOutSat = 20_000 })
+	}},
+	{"the hub keeps an ended request", judge.SplicedOnce, func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.ListSpliceRequestsResponse) bool {
+			a.Requests = []*pb.SpliceRequest{{Status: pb.SpliceStatus_SPLICE_STATUS_QUEUED}}
+			return f.final(c)
+		})
+	}},
 	{"a coin is missing", judge.Books, func(f *forger) {
 		editLast(f, func(a *pb.GetWalletResponse) { a.Coins = a.Coins[min(1, len(a.Coins)):] })
 	}},

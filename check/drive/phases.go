@@ -255,6 +255,7 @@ func (c client) audit() {
 		c.need(c.rig.Hub, &pb.GetSettlementRequest{SettlementId: s.SettlementId})
 	}
 	c.need(c.rig.Hub, &pb.GetClusterRequest{})
+	c.need(c.rig.Hub, &pb.ListSpliceRequestsRequest{})
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) {
 		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}, &pb.ExportBooksRequest{}} {
 			c.need(n, request)

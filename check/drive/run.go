@@ -195,6 +195,9 @@ func blacksOut(round int) bool { return round%3 == 0 }
 
 // harmFreely does a round's faults on one host, where each begins when the last is over.
 func (c client) harmFreely(round int) {
+	if c.config.sidelines(round) {
+		c.sidelineOne()
+	}
 	ctx, stop := context.WithTimeout(c.ctx, c.config.Round)
 	defer stop()
 	c.harm(ctx, func(c client) {

@@ -50,6 +50,15 @@ func (j *judge) checkBooks() {
 			b.GetInFlightMsat()|b.GetPendingInSat()|b.GetPendingOutSat()|b.GetOpeningMsat()|b.GetClosingMsat() != 0 {
 			j.breach(Books, "%s has %d sat in coins and %d msat in channels, but its balance is {%v}", node, wallet, local, balance)
 		}
+		if why := balance.GetIncomplete(); len(why) > 0 {
+			j.breach(Books, "%s has lost no record, but says that its balance is incomplete: %q", node, why)
+		}
+		if b := balance.GetChannels(); b.GetQueuedInSat()|b.GetQueuedOutSat() != 0 {
+			j.breach(CoinsComeBack, "every splice of %s has ended, but its balance is {%v}", node, b)
+		}
+	}
+	for _, request := range final[*pb.ListSpliceRequestsResponse](j, record.Hub).GetRequests() {
+		j.breach(SplicedOnce, "every splice has ended, but the hub still holds {%v}", request)
 	}
 	if why := Disagreement(hub, phones); why != "" {
 		j.breach(Books, "at the end, %s", why)
