@@ -35,6 +35,8 @@ type WalletTx struct {
 type ShardBooks struct {
 	Channels []ChannelBooks
 	Forwards Forwards
+	// Height is the last block that it has read.
+	Height int32
 }
 
 // Forwards adds up the payments that one shard sent on, with success, in one hour.

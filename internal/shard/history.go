@@ -58,7 +58,7 @@ func (s *shard) list(call *group.Call) bool {
 }
 
 func (s *shard) books() *op.ShardBooks {
-	books := &op.ShardBooks{Forwards: s.feed.Forwards()}
+	books := &op.ShardBooks{Forwards: s.feed.Forwards(), Height: s.blocks.Height()}
 	for _, e := range s.channels {
 		if e.Listed() {
 			books.Channels = append(books.Channels, *e.Books())

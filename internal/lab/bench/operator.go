@@ -113,6 +113,15 @@ func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err err
 			return s, err
 		}
 	}
+	if m.Stage == closing {
+		// Over a close's delay, a shard can fall hundreds of blocks behind the wallet.
+		if err := poll(ctx, retryEvery, func() (bool, error) {
+			height, err := ask(ctx, o.node, hub.ShardsHeight, proc.None{})
+			return height >= m.Height, err
+		}); err != nil {
+			return s, err
+		}
+	}
 	switch m.Stage {
 	case started:
 		err = o.introduce(ctx)

@@ -96,6 +96,8 @@ const (
 	Ready proc.Method[proc.None, ln.NodeID] = "ready"
 	// Behind answers with how far the machine has caught up.
 	Behind proc.Method[proc.None, Arrears] = "behind"
+	// ShardsHeight answers with the last block that every shard has read.
+	ShardsHeight proc.Method[proc.None, int32] = "shards' height"
 	// Override is the operator's order to go on without the machines that do not answer.
 	Override proc.Method[proc.None, int] = "override"
 	// Snapshots reads the hub's ends of some channels.
@@ -137,6 +139,7 @@ func Register(s *proc.Server) {
 		n, host := d.Node, d.Host
 		Ready.Handle(s, func(ctx context.Context, _ proc.None) (ln.NodeID, error) { return n.ID(), n.Ready(ctx) })
 		Behind.Handle(s, func(context.Context, proc.None) (Arrears, error) { return behind(host), nil })
+		ShardsHeight.Handle(s, func(ctx context.Context, _ proc.None) (int32, error) { return n.ShardsHeight(ctx) })
 		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"context"
+	"math"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+// ShardsHeight returns the last block that every shard has read. Each group reads the chain at its own pace.
+func (n *Node) ShardsHeight(ctx context.Context) (int32, error) {
+	answers, err := callShards[op.ShardBooks](ctx, n, &op.GetBooks{})
+	if err != nil {
+		return 0, err
+	}
+	height := int32(math.MaxInt32)
+	for _, books := range answers {
+		height = min(height, books.Height)
+	}
+	return height, nil
+}
