@@ -104,14 +104,14 @@ func (r *Reader) Blind() string {
 		return r.sight.Reason
 	case r.sight.Waking:
 		return "the node has been suspended, and has yet to hear from its chain server"
-	case r.behind():
+	case r.Behind():
 		return fmt.Sprintf("the node has read block %d of %d", r.at.Height, r.tip)
 	}
 	return ""
 }
 
-// behind reports whether the blocks that are not read yet could hold something final.
-func (r *Reader) behind() bool { return r.tip-r.at.Height >= chain.FinalDepth }
+// Behind reports whether the blocks that are not read yet could hold something final.
+func (r *Reader) Behind() bool { return r.tip-r.at.Height >= chain.FinalDepth }
 
 // News reports whether a block was found while the group was running and could see. Only such blocks
 // measure the time that a peer has had. It is asked once, before the block is Done.
@@ -160,7 +160,7 @@ func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 // gives them, the group goes on blind: it can still hear preimages, and say what is wrong.
 func (r *Reader) holding() bool {
 	r.caughtUp = r.caughtUp || r.at.Height >= r.tip
-	if !r.behind() {
+	if !r.Behind() {
 		r.lagging = time.Time{}
 	} else if r.lagging.IsZero() || r.lagging.Before(r.sight.Awake) {
 		r.lagging = r.env.Now()
@@ -168,7 +168,7 @@ func (r *Reader) holding() bool {
 	if r.sight.Blind == chain.Silent || r.sight.Blind == chain.Starved {
 		return false
 	}
-	return !r.caughtUp || r.sight.Waking || r.behind() && r.env.Now().Sub(r.lagging) < holdFor
+	return !r.caughtUp || r.sight.Waking || r.Behind() && r.env.Now().Sub(r.lagging) < holdFor
 }
 
 // Retry is when to Step again after Deliver has reported that events wait.

@@ -90,6 +90,9 @@ func (c *control) Step(events []any) (wake time.Time) {
 	return group.Sooner(wake, c.box.Flush())
 }
 
+// Hurried implements group.Hurried. The group reads one block a step, and calls wait while it is behind.
+func (c *control) Hurried() bool { return c.blocks.Behind() }
+
 // Stop implements group.App.
 func (c *control) Stop() { c.blocks.Stop() }
 

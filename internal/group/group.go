@@ -70,8 +70,8 @@ type App interface {
 	Stop()
 }
 
-// Hurried is an App that can have deadlines of a second or so. It is asked after each Step, and while it
-// says yes it goes before the Apps that share its worker.
+// Hurried is an App that can have deadlines of a second or so, or blocks to catch up on. It is asked
+// after each Step, and while it says yes it goes before the Apps that share its worker.
 type Hurried interface {
 	Hurried() bool
 }

@@ -17,5 +17,5 @@ func (s *shard) noteSplicing(e *entry, splicing bool) {
 	}
 }
 
-// Hurried implements group.Hurried.
-func (s *shard) Hurried() bool { return s.splicing > 0 }
+// Hurried implements group.Hurried. A shard reads one block a step, and takes no payment until it has caught up.
+func (s *shard) Hurried() bool { return s.splicing > 0 || s.blocks.Behind() }
