@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -208,15 +209,17 @@ func TestBtcdSpliceAndClose(t *testing.T) {
 func (b *btcd) awaitClosed(id string, ends ...*clitest.Machine) {
 	b.Helper()
 	for _, m := range ends {
-		from := b.Height()
-		b.Until(m.Dir+" has closed the channel", func() bool {
-			// Long after every HTLC's expiry, only a hub's wait of 2,016 blocks is left.
-			b.Mine(25, ends...)
-			if b.Height() > from+800 {
-				b.Mine(300, ends...)
+		// The bound is in blocks, since the time that they take is btcd's.
+		for mined := 0; m.Channel(id).Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED; {
+			require.Less(b, mined, 3000, "%s has not closed the channel", m.Dir)
+			step := 25
+			if mined > 800 { // long after every HTLC's expiry, only a hub's wait of 2,016 blocks is left
+				step = 100
 			}
-			return m.Channel(id).Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSED
-		})
+			b.Mine(step, ends...)
+			mined += step
+			time.Sleep(50 * time.Millisecond) // for its claims to reach the mempool
+		}
 	}
 }
 
