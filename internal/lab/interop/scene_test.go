@@ -63,7 +63,7 @@ func newScene(t *testing.T, start implementation) *scene {
 	s.mine(3)
 	s.connectPhone()
 	s.reconnect()
-	s.phones = book{id: s.hubOpens(s.phone.ID, 4_000_000, 1_000_000), capacity: 4_000_000, local: 1_000_000_000}
+	s.phones = book{id: s.hubOpens(s.phone.ID, 4_000_000, 2_000_000), capacity: 4_000_000, local: 2_000_000_000}
 	return s
 }
 
