@@ -118,15 +118,15 @@ We first blamed 712385 on the revoked commitment that closed the channel. Any cl
 the payer is never told either (`TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks`). The close counted only what the chain owed it. It now
 also waits for the switch's word on each incoming HTLC. Letting the switch enter the loss would have mended the export, but not the payer's answer.
 
-Four times the rule was wrong. In 2200302 (bc07139) the count of coins did not allow that the payee that was away can be the hub. In 2100710 a payer
+Other seeds showed a wrong rule. In 2200302 (bc07139) the count of coins did not allow that the payee that was away can be the hub. In 2100710 a payer
 with an old disk repeated its order, and the rule dated the hub's forward from that, 6 s after the hub had taken it. It now goes by the order for which
-the payer last sent an HTLC. The other two needed a decision.
+the payer last sent an HTLC. The rest needed a decision.
 
 **A claim that costs more than half.** In 141395 (fcd6e34), and in 2000536 and 2000667 (564f948), payments of 3,400 to 3,944 sat were reversed at
 12 sat/vB. The rule allowed that only up to 3,000 sat, which is about the price of spending an output of the peer's commitment. On its own commitment
 a payee needs an HTLC transaction and a coin, over 3,000 sat at that rate, and in the first seed about 2,800 more to get the commitment mined. Spending
 that would leave it little or less than nothing. Raising the limit to 6,000 would have excused cheap markets too. The rule now prices the claim in each of the last 18
-blocks, and excuses it only if it was over half of the payment in all of them.
+blocks, and excuses it only if it was over half of the payment in all of them. The count of coins needed the same (318659, at 0245023).
 
 **A small forward that its payer takes back.** In 710682 (9aff107) both channels had closed with 456 sat in flight. The payee showed its preimage, and the
 hub left it the output for good. The hub's own claim was not worth its fee, and the payer, an older node that cannot be told, took its money back. Each
@@ -140,6 +140,13 @@ record is true of its own channel: the payer has its refund, the payee has the o
 
 The rule already allowed a small forward at the hub's cost if the payee spent the output. It now allows an unspent one too, if the payer is older and
 the hub's export has the loss.
+
+**A forward claimed after the hub gave it up.** In 304010 (0245023) the payee took 448 sat on chain 27 blocks after its expiry. The hub had
+[failed it](agreeing.md#two-limits-that-every-node-has) at 12, and so paid. The payer's own output was not worth taking back, so it stays `unknown`, which
+is true. The hub could pass the late preimage on, but only by remembering forwards that it has ended. The rule now lets that pair stand if the claim was mined so late.
+
+**A funding mined after 2,016 blocks.** In 2202917 (bc07139) an opener vanished with its funding unmined, and got it mined 2,038 blocks later. The hub
+had forgotten the channel, as BOLT 2 says, so the opener's push stayed on chain. The hub had never counted it. The rule now allows that one output.
 
 ## Store against memory
 

@@ -52,10 +52,10 @@ func (e *end) fateOf(hash ln.Hash) (fate, update) {
 		if spender == nil || ln.Sat(out.Value) != u.amount.Sat() {
 			continue
 		}
-		witness := spender.TxIn[slices.IndexFunc(spender.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == at })].Witness
+		in := spender.TxIn[slices.IndexFunc(spender.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == at })]
 		switch p := e.byHash[hash]; {
-		case !bytes.Contains(witness[len(witness)-1], p.scriptHash()):
-		case slices.ContainsFunc(witness, func(item []byte) bool { return bytes.Equal(item, p.preimage[:]) }):
+		case !bytes.Contains(in.Witness[len(in.Witness)-1], p.scriptHash()):
+		case p.shownBy(in):
 			return delivered, u
 		default:
 			return returned, u
@@ -101,7 +101,7 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("is paid at one end and failed at the other")
 	case forwarded && in == delivered && out == returned:
 		story("stayed with the hub")
-	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
+	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid && !p.claimedLate(last) || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
 		story("is paid at one end only, though both have heard from the hub since")
 	case forwarded && out == delivered && in != delivered:
 		// The hub has paid for it. That is its choice for a small one, and its due if it has been away.
@@ -122,6 +122,27 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		p.owe(w.hub, -last.amount, out != returned)
 	}
 	p.followed = true
+}
+
+// claimedLate reports whether the payee took a forward on chain only after the hub may have given it up.
+func (p *payment) claimedLate(u update) bool {
+	const givenUpAfter = 12
+	_, tx := p.to.current()
+	if tx == nil || p.from.channel == p.to.channel {
+		return false
+	}
+	for index := range tx.TxOut {
+		spender, depth := p.to.spender(wire.OutPoint{Hash: tx.TxHash(), Index: uint32(index)})
+		if spender != nil && slices.ContainsFunc(spender.TxIn, p.shownBy) {
+			return depth < chain.Depth(u.expiry+givenUpAfter, p.to.chain.Tip().Height)
+		}
+	}
+	return false
+}
+
+// shownBy reports whether an input's witness holds the preimage.
+func (p *payment) shownBy(in *wire.TxIn) bool {
+	return slices.ContainsFunc(in.Witness, func(item []byte) bool { return bytes.Equal(item, p.preimage[:]) })
 }
 
 // writtenOff reports whether the hub has borne a forward that it could not collect: one not worth a claim,

@@ -177,14 +177,22 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 			due[c.ends[0].node] -= amount.Msat()
 			due[c.ends[1].node] -= amount.Msat()
 		case !left:
+		case f == c.first && amount == c.proposal.Push.Sat() && c.fundedLate():
+			due[c.ends[1].node] -= c.proposal.Push
 		case c.sound() || cheat >= 0:
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}
 	}
 }
 
+// fundedLate reports whether the funding was mined only when the side that did not open had leave to forget it.
+func (c *channel) fundedLate() bool {
+	r, _ := c.chain.Lookup(c.first.at.Hash)
+	return r.Height > c.ends[1].since+2016
+}
+
 // lostByAbsence reports whether a payment that the count has given its payee never reached it, with good cause.
 func (p *payment) lostByAbsence() bool {
 	out, _ := p.to.other().fateOf(p.order.Hash)
-	return !p.followed && p.received && out != delivered && p.payeeWasAway()
+	return !p.followed && p.received && out != delivered && (p.payeeWasAway() || p.pricedOut())
 }
