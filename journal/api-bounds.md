@@ -11,7 +11,7 @@ with no token could fill the memory, and one with a read-only token could lock t
 in MiB. Each figure is one run on a shared host of 32 cores. An HTTP/2 connection carries 250 requests. The two middle columns were
 never committed.
 
-| Crowd | c30e0fd | Quotas and porch | Closing outside the lock | Paced input (today) |
+| Crowd | c30e0fd | Quotas and porch | Closing outside the lock | Paced input |
 | --- | --- | --- | --- | --- |
 | 999 frames of 1 MB, no token | 1,026 | 65 | | 70 |
 | 200 connections of pings, pongs unread | 112 | 147 | 148 | 79 |
@@ -47,8 +47,20 @@ lock, where no yield waits for them. Now input pauses while over 256 requests ar
 | 990 over TLS, MiB | 260 | 268 | 309 |
 | `spliced balance` meanwhile, the slower of the two | 6.7 s | 3.9 s | 5.0 s |
 
-The operator gets through such a crowd, but waits its turn: before its first request, its connection looks like any other. The
-pacing is feedback and not a proof. A strict bound needs a hook before the server starts a handler, which `net/http` lacks.
+The operator gets through such a crowd, but waits its turn: before its first request, its connection looks like any other.
+
+**Wrong guess: that feedback is enough.** On a loaded host the 12-byte requests reached 525 MiB, since one read can start 250 handlers.
+`net/http` has no hook before a handler, and fewer bytes a turn would not do: one TLS record holds all 250. So a *door* above TLS
+counts HEADERS frames. Until a connection has shown a token, two may be on their way to the porch, and a newcomer there counts as on its
+way until those it evicted have gone. The open connections of strangers thus hold the porch and 2,000 requests, whatever the scheduler
+does. The door also bounds malformed requests, which `net/http` answers by itself, so that the porch never saw them.
+
+| GOMAXPROCS, all three at once on a shared host | 2 | 8 | 32 |
+| --- | --- | --- | --- |
+| 999 connections of 12-byte or of malformed requests: worst of 4 runs of each, MiB | 126 | 157 | 178 |
+
+A token opens the door for good, so a crowd with a valid token is still held by its quota and by feedback alone. The server no longer
+sees TLS: it knows HTTP/2 by its preface, and its debug log has no failed handshakes.
 
 Not built: refusing a lesser token's connections past its share. That would break a shop with 900 connections on an idle machine, so
 they stay, and give way under pressure as strangers do.

@@ -125,6 +125,7 @@ func TestNoCrowdAtTheAPIFillsTheMemoryOrLocksOutTheOperator(t *testing.T) {
 			}
 			return sent
 		}},
+		"malformed requests": {"", 999, func(string) []byte { return streams(nil, true, ":method", "GET", ":path", "/", "connection", "close") }},
 		"large bodies": {"read-only", 600, func(token string) []byte {
 			return append(postHead(token, "GetInfo", len(spaces)+1, ""), spaces...)
 		}},

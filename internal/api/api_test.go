@@ -48,7 +48,7 @@ func serve(t *testing.T) (string, *node.Node) {
 
 // listen serves n's API, with a public /healthz, until stop ends.
 func listen(stop context.Context, t *testing.T, n *node.Node, adjust ...func(*http.Server)) (string, *front) {
-	listener, err := Listen("127.0.0.1:0")
+	listener, err := Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	health := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	server := NewServer(stop, n, token, slog.New(slog.DiscardHandler), Route{Pattern: "GET /healthz", Handler: health, Public: true})

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
@@ -103,11 +102,9 @@ func (c *connections) forget(conn net.Conn) {
 }
 
 // sever closes conn without TLS's goodbye, which may block.
-func sever(conn net.Conn) { beneathTLS(conn).Close() }
-
-func beneathTLS(conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn()
+func sever(conn net.Conn) {
+	if d, ok := conn.(*door); ok {
+		conn = d.socket
 	}
-	return conn
+	conn.Close()
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"crypto/tls"
 	"net"
 	"runtime"
 	"sync"
@@ -21,36 +22,31 @@ const (
 	longestClearing = 100 * time.Millisecond
 )
 
-// Listen opens a TCP port for a server from NewServer.
-func Listen(addr string) (net.Listener, error) {
+// Listen opens a TCP port for a server from NewServer. It speaks TLS unless secure is nil.
+func Listen(addr string, secure *tls.Config) (net.Listener, error) {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	return pacedListener{listener.(*net.TCPListener), &intake{parsing: make(chan struct{}, maxParsing)}}, nil
+	return pacedListener{listener.(*net.TCPListener), &intake{parsing: make(chan struct{}, maxParsing)}, secure}, nil
 }
 
 type pacedListener struct {
 	*net.TCPListener
 	intake *intake
+	secure *tls.Config
 }
 
 // intake is what a listener's connections share.
 type intake struct {
-	parsing   chan struct{}
+	parsing chan struct{}
+	// uncharged counts the requests that run and have yet to find a place.
 	uncharged atomic.Int32
 }
 
 func (in *intake) awaitClearing() {
 	for began := time.Now(); in.uncharged.Load() > maxUncharged && time.Since(began) < longestClearing; {
 		time.Sleep(time.Millisecond)
-	}
-}
-
-// countUncharged counts the requests that have yet to find a place, or have lost theirs and yet to end.
-func countUncharged(conn net.Conn, change int32) {
-	if paced, ok := beneathTLS(conn).(*pacedConn); ok {
-		paced.uncharged.Add(change)
 	}
 }
 
@@ -63,7 +59,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
 	c := &pacedConn{TCPConn: conn, intake: l.intake, closed: make(chan struct{})}
 	c.input, c.overdue = bufio.NewReader(readFunc(c.fill)), time.AfterFunc(longestParse, c.endTurn)
-	return c, nil
+	return newDoor(c, l.secure), nil
 }
 
 type readFunc func([]byte) (int, error)

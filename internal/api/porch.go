@@ -25,33 +25,34 @@ type guest struct {
 	conn    net.Conn
 	bytes   int
 	evicted bool
+	gone    chan struct{}
 }
 
+// enter returns once those who gave way have gone, so that they cannot pile up.
 func (p *porch) enter(conn net.Conn, headerBytes int) (leave func()) {
-	g := &guest{conn: conn, bytes: requestOverhead + headerBytes}
-	var evicted []net.Conn
+	g := &guest{conn: conn, bytes: requestOverhead + headerBytes, gone: make(chan struct{})}
+	var evicted []*guest
 	p.mu.Lock()
 	place := p.waiting.PushBack(g)
 	p.bytes += g.bytes
 	for p.bytes > porchBytes {
 		oldest := p.remove(p.waiting.Front())
 		oldest.evicted = true
-		evicted = append(evicted, oldest.conn)
+		evicted = append(evicted, oldest)
 	}
 	p.mu.Unlock()
 	// Closing waits for the connection's reader, and under mu every newcomer would wait with it.
-	for _, conn := range evicted {
-		countUncharged(conn, 1)
-		sever(conn)
+	for _, oldest := range evicted {
+		sever(oldest.conn)
+		<-oldest.gone
 	}
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if g.evicted {
-			countUncharged(conn, -1)
-		} else {
+		if !g.evicted {
 			p.remove(place)
 		}
+		close(g.gone)
 	}
 }
 

@@ -251,7 +251,12 @@ func TestTheOldestOnThePorchGivesWay(t *testing.T) {
 	var p porch
 	oldest, far := net.Pipe()
 	other, _ := net.Pipe()
-	leaves := []func(){p.enter(oldest, 0)}
+	leaveOldest := p.enter(oldest, 0)
+	go func() { // As a request does, it ends with its connection.
+		_, _ = oldest.Read(make([]byte, 1))
+		leaveOldest()
+	}()
+	var leaves []func()
 	for range porchBytes/requestOverhead - 1 {
 		leaves = append(leaves, p.enter(other, 0))
 	}

@@ -59,10 +59,9 @@ func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 	))
-	// gRPC needs HTTP/2, and on loopback there is no TLS to negotiate it.
+	// gRPC needs HTTP/2, which the server knows by its preface, since it sees no TLS.
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	conns := newConnections(descriptors.Ours().API)
 	return &http.Server{

@@ -60,7 +60,7 @@ type front struct {
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := connOf(r.Context())
-	countUncharged(conn, 1)
+	placed := arrive(conn)
 	v := &visit{
 		ResponseWriter: w, control: http.NewResponseController(w), grant: f.tokens.find(r.Header),
 		source: r.Body, compressed: isCompressed(r.Header),
@@ -75,7 +75,7 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else {
 		defer porch.enter(conn, size)()
 	}
-	countUncharged(conn, -1)
+	placed(v.grant != nil)
 	inner := r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 	inner.Body = io.NopCloser(&v.body)
 	f.next.ServeHTTP(v, inner)

@@ -65,12 +65,9 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if err != nil {
 		return nil, err
 	}
-	d.listener, err = api.Listen(s.Config.API.Listen)
+	d.listener, err = api.Listen(s.Config.API.Listen, s.tls)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("api.listen: %w", err), d.Close())
-	}
-	if s.tls != nil {
-		d.listener = tls.NewListener(d.listener, s.tls)
 	}
 	return d, nil
 }
