@@ -19,6 +19,9 @@ of `internal/onchain`.
 
 One rule was too strict. Seed 730703 at 564f948 blinds the hub past the expiry of a payment to it. The invoice is rightly reversed,
 but the count of coins allowed that only for a phone. It now allows it for either end, and only if the chain shows the claim lost.
+A second reading found that this still excused an output that nobody had spent, which the payee can yet claim, and excused a small one
+twice. The HTLC must now have gone back to the payer, or have had no output. The rule does not ask that the invoice be reversed:
+`checkAgreement` does, but only where both ends are sound.
 
 ## Looser, as the new behaviour requires
 
@@ -42,6 +45,7 @@ but the count of coins allowed that only for a phone. It now allows it for eithe
 - The rig and the simulator compare the store with memory. The rig's `Said` skips peer storage, which has its own tests.
 - The audit counts the anchor reserve, and a doctored one fails it.
 - Two tests of the API and of onions, and the "seed only" row of `TestBalanceIsFoundAfterAForgottenSplice`, have successors that assert the same.
+- `TestEveryFieldSurvives` also wipes its input. `FuzzTake` and `TestLayersReadAsOneMap` assert the same of new types, and `FuzzRecord` of the whole snapshot.
 - The rest changed in set-up or in names.
 
 ## Other cases of the faults

@@ -194,5 +194,5 @@ func (c *channel) fundedLate() bool {
 // lostByAbsence reports whether a payment that the count has given its payee never reached it, with good cause.
 func (p *payment) lostByAbsence() bool {
 	out, _ := p.to.other().fateOf(p.order.Hash)
-	return !p.followed && p.received && out != delivered && (p.payeeWasAway() || p.pricedOut())
+	return !p.followed && p.received && (out == returned || out == burnt) && (p.payeeWasAway() || p.pricedOut())
 }
