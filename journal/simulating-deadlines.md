@@ -148,6 +148,10 @@ is true. The hub could pass the late preimage on, but only by remembering forwar
 **A funding mined after 2,016 blocks.** In 2202917 (bc07139) an opener vanished with its funding unmined, and got it mined 2,038 blocks later. The hub
 had forgotten the channel, as BOLT 2 says, so the opener's push stayed on chain. The hub had never counted it. The rule now allows that one output.
 
+**A hub that was down through an expiry.** In 311688 (0245023) a second machine restarted 9 s after the first had died, so the hub waited for 75 blocks, and a
+payer took back two forwards that the hub had paid. The rule on payments allows that. But this payer later lost its disk, which left the judgement to the
+count of coins. That now allows it too, if the hub missed all of the HTLC's last 18 blocks.
+
 ## Store against memory
 
 `CompareWithStore` holds a channel's records against its memory after each save. A first version decoded the channel and encoded both, and

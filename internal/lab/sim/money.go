@@ -163,8 +163,9 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 		if number, own := owner.numbers[id]; own {
 			for side, offered := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open {
 				for _, u := range offered {
-					if p := c.byHash[u.hash]; p != nil && p.to == c.ends[1-side] && p.lostByAbsence() {
-						due[p.to.node] -= u.amount
+					p, to := c.byHash[u.hash], c.ends[1-side]
+					if p != nil && (p.to == to && p.lostByAbsence() || p.from == to.other() && p.lostByHub(u)) {
+						due[to.node] -= u.amount
 					}
 				}
 			}
@@ -183,6 +184,13 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}
 	}
+}
+
+// lostByHub reports whether the hub paid for a forward, and was away for all the time in which to collect it.
+func (p *payment) lostByHub(u update) bool {
+	in, _ := p.from.fateOf(u.hash)
+	return !p.followed && p.received && p.from.channel != p.to.channel && in == returned &&
+		p.from.hub.missed(u.expiry-claimAhead, u.expiry) >= claimAhead
 }
 
 // fundedLate reports whether the funding was mined only when the side that did not open had leave to forget it.
