@@ -218,3 +218,84 @@ In the one that failed, the load was 45 and the hub took 22 s to be ready after 
 claim, so the hub force-closed, as documented. Blocks come every 2 s however slow the host is, so a slow enough host breaks the assumption that a node runs before its HTLCs expire.
 No limit was changed for it. The run also showed `SettleInvoice` succeeding for a held payment of 1,997 sat on a channel that was already being force-closed. The invoice was
 later reversed, probably because it was not worth claiming. That is within the manual, but a refusal would have been better.
+
+## After the channel, the log and the scheduler were rebuilt
+
+The check had not changed since c30e0fd, and no rule of it had to be loosened. It gained one fault and three rules (38cef54). Its disk faults had always
+brought the absent machine back, so the new restart rule never had to decide anything. Now one stays dead or frozen while the others restart four times.
+At the end the hub must hold no request, no money may be queued, and no balance may be `incomplete`. Each of those has a forgery.
+
+### The check's runs
+
+Each ran on one virtual machine of 8 cores, three or four side by side, at a load of up to about 60. *Large* is 24 phones and 150 payments a second.
+A log is overwritten only from its third segment on, which a short run never reaches, so one build had segments of 192 KiB. The machines that we looked at went through over 400.
+
+| Commit | Seeds | Outcome |
+| --- | --- | --- |
+| a1d42f8, with the old check | 833911335, 898160152, 703233243, 860454098, 581358247; large 335846954, 199915188 | Held |
+| 564f948, with 38cef54 | 441500965, 857745307, 897837342, 572899552, 344281196, 654399368; large 997063717 | Held |
+| 0245023, with 38cef54 to 9d4c388 | 478066299, 381119181, 536418416, 206712778 | Held |
+| The same, with small segments | 855419410, 616103486; large 306919514 | Held |
+| 16501c5 | 501523338, 108595968, 485876678, 406433621, 873452873, 159076069; large 246872395 | @H@ |
+
+The longest pause seen was 1.62 s, and the slowest convergence 4.48 s.
+
+### The lab's runs
+
+All had `--force-close 8`, but for `silent-machine`, and the seeds of their files. Those of `../shared` ran at scale 0.1, `gray` with four machines on four cores.
+Balances were exact in every run, the failed ones too.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| a1d42f8 | `blackouts`, `machines`, `survivors`, `reorgs`, `quick`, `pocketed`, `gray`; shared `slow-disk` | `members` and shared `restart-storm`: a force-close did not finish. Shared `gray`: latency |
+| bbbc2ca, with 2d2bf12 and a line that prints heights | `members` four times, `quick`; shared `restart-storm` | |
+| The same, with 9d4c388 | `members`, `quick` | |
+| 0245023, with 38cef54 to 9d4c388; ours two or three side by side | `blackouts`, `machines`, `survivors`, `members`, `reorgs`, `quick`, `pocketed` | `gray` and shared `gray`: latency |
+| The same, with small segments | `blackouts`, `machines`, `survivors`, `pocketed` | `gray`: latency |
+| 16501c5, each alone | @L@ | |
+
+### A force-close that did not finish
+
+The two failures took 28 s over their closes, and the runs that passed 44 s or more. We first suspected a lost sweep. There were two other faults.
+
+**The node read 50 blocks a second.** A group takes one block a step. Sixteen of them catching up look like steady light traffic, so the worker
+[rested 20 ms](quiet-hub.md) between turns, and 2,016 blocks took 44 s, in which the hub takes no payment. A group that is behind is now hurried (9d4c388).
+The same closes took 14 to 26 s. What is left is probably the ordinary rest between busy turns; several blocks a step would remove it, and was not tried.
+
+**The lab waited only for the wallet.** Its machine sometimes escaped that rest, and the lab then spent its last rounds while the shards were still reading.
+We printed the heights: in two of six runs without the node's fix, the slowest shard was near 1,075 when the wallet had reached about 2,240. The lab now waits for the shards too, within the
+same rounds and the same time (2d2bf12). Both of those runs then passed, with every coin counted.
+
+### Still open: a slow machine keeps its leads
+
+`gray` gives a hub 10 s to get away from a machine whose processor or link is slow. Only a hung disk or blindness makes a machine unfit, so nothing moves.
+
+| Run | p99 in ms: clear | Splicing | Paused | Hit by the freeze |
+| --- | --- | --- | --- | --- |
+| Limit | 1,000 | 1,000 | 6,000 | 2,000 |
+| Shared `gray`, a1d42f8 | **1,076** | **3,816** | 11,074, not judged | **2,400** |
+| Shared `gray`, 0245023 | **1,151** | **10,727** | **18,278** | **2,016** |
+| Our `gray`, alone | 980, 982 | | | |
+| Our `gray`, beside other runs on its cores | **1,013, 1,023** | | | |
+
+In our `gray` nearly all the late payments fall in the slow link's last 5 s, so its passes have no slack. In the shared one about a tenth are late throughout the slow link, and up to 40% while a machine with a tenth of one core
+takes part in a settlement. The freeze's miss is separate, and we did not trace it.
+
+The machines' reports could echo a time, and one that is far from all the others, while they are near each other, could say that it is unfit. We did not build that. A machine at
+a distant site would be unfit for good, an overloaded one looks like one with a slow processor, and two machines may lack the connections for a third's peers. Each needs a decision and a
+measurement. It is a [known limit](../docs/guarantees.md#known-limits) meanwhile.
+
+### The new promises that the check cannot see
+
+| Promise | Seen instead by |
+| --- | --- |
+| No HTLC is both collected and taken back; payer and payee agree after a close; a phone with no coin can leave | The simulator |
+| A blind node takes no HTLC, gives up its leads, or falls back; a node hears its peer after a gap | The simulator; for the leads, the lab's `gray` |
+| A hung disk costs its machine its leads | The lab's `gray` and `survivors` |
+| Wakes for HTLCs and settlements; nothing is signed to a suspended phone | The lab's `pocketed`, and the simulator |
+| Crossing payments on a drained channel come to rest | The simulator |
+| An accepted splice keeps its money; the default fee limit | Their own tests |
+| A hub recovers from its seed; a peer's backup finds a node's own close | Their own tests |
+| A directory that lacks a part is refused; an upgrade loses nothing | Their own tests |
+| The quotas of tokens and connections; addresses and binary requests that are refused; fresh nonces | Their own tests |
+| An overwritten log survives a power cut | The lab's `blackouts` with small segments. SIGKILL loses no write, and no run this time was on separate hosts |
