@@ -33,8 +33,8 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	if c.Request != nil && c.Request.Key == r.Key {
 		return c.Splice(), nil
 	}
-	if data := c.env.Store.Get(c.requestKey(r.Key)); data != nil {
-		return codec.Stored[op.Splice](data), nil
+	if done := FinishedSplice(c.env.Store, c.Alias, r.Key); done != nil {
+		return done, nil
 	}
 	_, fee, err := c.admitWithDefault(r)
 	if err != nil {
@@ -126,10 +126,8 @@ func (r *request) noteStatus() {
 // With a key it touches no other request, and repeating it gives the same answer.
 func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if c.Request == nil || key != "" && key != c.Request.Key {
-		if data := c.env.Store.Get(c.requestKey(key)); data != nil {
-			if done := codec.Stored[op.Splice](data); done.Status == op.SpliceCancelled {
-				return done, nil
-			}
+		if done := FinishedSplice(c.env.Store, c.Alias, key); done != nil && done.Status == op.SpliceCancelled {
+			return done, nil
 		}
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", c.Alias)
 	}
@@ -152,7 +150,7 @@ func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	c, v := r.c, r.Splice
 	v.Status, v.Reason = status, reason
-	c.env.Store.Put(c.requestKey(v.Key), codec.Marshal(&v))
+	c.env.Store.Put(requestKey(c.Alias, v.Key), codec.Marshal(&v))
 	if v.Amount > 0 {
 		c.raise(&Earmark{})
 	}

@@ -157,6 +157,14 @@ func FinishedSplices(store group.Store, alias ln.ShortID) []*op.Splice {
 	return list
 }
 
-func (c *Channel) requestKey(key string) []byte {
-	return append(aliasKey(requestPrefix, c.Alias), key...)
+// FinishedSplice returns the ended request that has a key, or nil. It outlives its channel.
+func FinishedSplice(store group.Store, alias ln.ShortID, key string) *op.Splice {
+	if data := store.Get(requestKey(alias, key)); data != nil {
+		return codec.Stored[op.Splice](data)
+	}
+	return nil
+}
+
+func requestKey(alias ln.ShortID, key string) []byte {
+	return append(aliasKey(requestPrefix, alias), key...)
 }

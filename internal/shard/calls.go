@@ -42,6 +42,11 @@ func (s *shard) call(call *group.Call) {
 	case *op.ReadCommitments:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.Commitments(), nil })
 	case *op.RequestSplice:
+		// A repeat is answered even if the channel has closed since: not_found would say that nothing was spliced.
+		if done := channel.FinishedSplice(s.env, r.Channel, r.Key); done != nil {
+			call.Reply(done)
+			return
+		}
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(r) })
 	case *op.QuoteSplice:
 		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) {
