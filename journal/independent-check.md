@@ -227,7 +227,7 @@ At the end the hub must hold no request, no money may be queued, and no balance 
 
 ### The check's runs
 
-Each ran on one virtual machine of 8 cores, three or four side by side, at a load of up to about 60. *Large* is 24 phones and 150 payments a second.
+Each ran on one virtual machine of 8 cores, three or four side by side, mostly at a load of 20 to 60. *Large* is 24 phones and 150 payments a second.
 A log is overwritten only from its third segment on, which a short run never reaches, so one build had segments of 192 KiB. The machines that we looked at went through over 400.
 
 | Commit | Seeds | Outcome |
@@ -236,9 +236,15 @@ A log is overwritten only from its third segment on, which a short run never rea
 | 564f948, with 38cef54 | 441500965, 857745307, 897837342, 572899552, 344281196, 654399368; large 997063717 | Held |
 | 0245023, with 38cef54 to 9d4c388 | 478066299, 381119181, 536418416, 206712778 | Held |
 | The same, with small segments | 855419410, 616103486; large 306919514 | Held |
-| 16501c5 | 501523338, 108595968, 485876678, 406433621, 873452873, 159076069; large 246872395 | @H@ |
+| 16501c5 | 501523338, 108595968, 485876678, 406433621, 873452873, 159076069 | Held |
+| 16501c5 | Large 246872395, at a load of up to 110 | **Failed `keys`: the node's** |
+| With that mended; one round only | 872533886, 980328905, 844037999 | Held |
 
 The longest pause seen was 1.62 s, and the slowest convergence 4.48 s.
+
+**A repeated splice request was `not_found`.** The first call was accepted, and the channel then closed before the repeat was answered. The shard looked for the channel before it looked at
+the key, as it did in c30e0fd. No money moved, since this request had failed with the close. But one that had locked would get the same answer, which says that nothing was spliced. The shard now looks for the
+key first (`TestARepeatedSpliceRequestOutlivesItsChannel`). A repeated `CancelSplice` on a closed channel is still `not_found`. No run of four rounds has been made since.
 
 ### The lab's runs
 
@@ -252,7 +258,7 @@ Balances were exact in every run, the failed ones too.
 | The same, with 9d4c388 | `members`, `quick` | |
 | 0245023, with 38cef54 to 9d4c388; ours two or three side by side | `blackouts`, `machines`, `survivors`, `members`, `reorgs`, `quick`, `pocketed` | `gray` and shared `gray`: latency |
 | The same, with small segments | `blackouts`, `machines`, `survivors`, `pocketed` | `gray`: latency |
-| 16501c5, each alone | @L@ | |
+| 16501c5, each alone; shared `gray` was not run | All eight of ours; shared `slow-disk` and `restart-storm`; `speed/silent-machine` on 5 cores, with a clear p99 of 782 ms | |
 
 ### A force-close that did not finish
 
