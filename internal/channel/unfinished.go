@@ -28,6 +28,9 @@ func (c *Channel) Unfinished() Unfinished {
 		if h.Incoming && h.Preimage != nil {
 			left -= claimAhead + spliceLead
 		}
+		if c.overdue(h) {
+			left = 2 // Only a Hearing keeps the channel open, so each block may be the peer's last chance.
+		}
 		if left > 0 && (least == 0 || left < least) {
 			first, least = h, left
 		}

@@ -169,6 +169,27 @@ func TestAnHTLCRaisesWakesUntilItIsFinished(t *testing.T) {
 	b.Agree(0)
 }
 
+func TestAPhoneIsWokenAtEachBlockWhileItsCloseWaitsForIt(t *testing.T) {
+	w, hub, a, b := idle(t)
+	p := a.Hold(b, some)
+	w.Run()
+	expiry := rig.Last[*lnwire.UpdateAddHTLC](b.Far.Out).Expiry
+	hub.Stop()
+	w.Mine(int(int32(expiry)-w.Chain.Tip().Height) + 4)
+	hub.Restart()
+	a.Wire.Connect()
+	w.Advance(15 * time.Second)
+	before := wakes(hub, b, op.WakeHTLC)
+	w.Mine(1)
+	rig.Equal(w, "the channel", b.Far.View().Status, op.ChannelOpen)
+	rig.Equal(w, "wakes after a block", wakes(hub, b, op.WakeHTLC), before+1)
+
+	b.Wire.Connect()
+	p.Cancel()
+	p.Fails(op.Rejected)
+	b.Agree(0)
+}
+
 func TestASleepingPayerIsWokenAgainForTheOutcome(t *testing.T) {
 	w, hub, a, b := idle(t)
 	p := a.Hold(b, some)
