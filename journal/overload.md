@@ -108,3 +108,21 @@ constant, and only 120 was committed. The run with 2,412 ms had peers' queues of
 of 3 gives a pause of 2,125 ms without it. The runs were on different virtual machines, and swing widely, so only the large differences mean anything.
 
 Still wrong: the share swings between 1 and under 0.01, and an overloaded hub of 48 shards serves well under what it could.
+
+### On the finished code
+
+The same layout, with the 48 shards that the hub ships with. Two sets of machines ran it. In each run every bump went out in time and no balance was wrong.
+
+| Machines | Commit | Workload and `load` | Verdict | Longest pause | Slowest broadcast | Locked |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | 0245023 | `rush.toml` 0.3 | Passes | 325 ms | 1.7 s | 300 |
+| | | 0.4 | Fails its p99 | 764 | 2.5 | 300 |
+| | | 0.6, twice the highest | | 474 | 3.2 | 300 |
+| | | 1.5, five times | | 573 | 4.2 | 300 |
+| | 16501c5 | 3.5 | | 859 | 3.7 | 300 |
+| Second | 0245023 | 0.4 | Fails its p99 | 631 | 2.6 | 300 |
+| | | 0.6 | Passes | 409 | 1.6 | 300 |
+| | | 1.5 | | 612 | 2.9 | 300 |
+| | 16501c5 | `harbor.toml` 6 | 8 payments outlast the drain | 1,444 | 12.4 | All 893 that behaved |
+
+The second set failed 0.4 and then passed 0.6: its speed changed between the runs, and the peers' cost fell by 29% too.

@@ -165,3 +165,6 @@ The other 13 are reached by the full tests, but in the short ones memory and sto
 
 `go test ./internal/lab/sim` took 193 s of CPU at c30e0fd, and 410 s with long storms. Shorter delays and a lazier collector brought that to
 270 s, for the same 200 seeds and twice the simulated time. The host was busy, so these are rough.
+
+Seed 2601925 at d21ba01 closed a channel whose phone could have been woken. A hearing held the close back, but an HTLC that was already overdue no longer counted
+toward the next wake, so the wakes grew further apart. It now raises one at each block.

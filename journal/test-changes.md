@@ -58,3 +58,13 @@ About 25 stories ran on the real programs, with every file of a phone removed, h
 - **A restore height past the tip** gave a node that was ready and read no block. It is now refused, unless the server says that it is behind.
 
 Blocks that a test chain makes all at once while a phone runs still count toward its wait, as do those in a suspension of under a second.
+
+## The last changes of the round of fixes
+
+Each was read by someone who did not write it.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's `fundedLate`, `claimedLate`, `lostByHub`, and `pricedOut` in the count of coins | Looser, each by one case that the manual states: a funding unmined for 2,016 blocks, a forward given up at our own risk, a hub that was down through a deadline, a claim not worth its fee |
+| `lostByAbsence` needs the HTLC returned or without an output | Stricter |
+| `TestTheOldestOnThePorchGivesWay` ends its evicted request with its connection | Set-up only |
