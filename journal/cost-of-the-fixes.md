@@ -45,3 +45,25 @@ The fixes to the API, onions, missing files and splice admission touch no forwar
 The shipped hub has 48 shards, and the lab had always run it with far fewer. On three machines of 8 cores, `harbor.toml` at `load` 1 then took 1,437 us a payment (5ba766e) and
 missed its p99 at 1,130 ms. At 9aff107 it took 1,146 and missed again, at 1,213 ms. Both runs gave the peers only 24 cores. With 56 for the peers, a1d42f8 passed at 808 ms.
 The code and the hardware both changed there, so that run does not say which helped.
+
+## The headline, with the speed work so far
+
+On one host with 12 hub cores, ea45826 passes `harbor.toml` at `load` 1.2 (6,534 a second, 924 us, p99 853 ms) and fails at 1.4 (901 us, 1,355 ms; other programs ran for
+half a minute early in that run). c30e0fd's 7,616 at 1.4 came from another day, 9 shards and a lab without bumps, scrapes or events. **The headline has gone down,** and
+the two were not run alternately at that size.
+
+These were, at 0245023. Each cell lists a machine's three runs, in microseconds of hub CPU a payment.
+
+| | c30e0fd, its lab's shards | As shipped, 48 | 3 shards |
+| --- | --- | --- | --- |
+| `rush.toml` 0.15, `load` 1.2, 3 cores | 1,362, 1,231, 1,211 | 1,374, 1,360, 1,419 | 1,057, 1,137, 1,220 |
+| On another machine | 1,241, 1,187, 1,274 | 1,390, 1,454, 1,381 | 1,115, 1,234, 1,139 |
+| `saturate.toml` 0.003, 3 cores | 495, 418, 439 | 406, 382, 387 | 405, 357, 382 |
+| On another machine | 557, 541, 528 | 465, 471, 407 | 453, 421, 404 |
+| `rush.toml` 0.2, 12 cores, no IFMA | 4,086, 3,691, 3,855 | 1,878, 1,822, 1,516 | |
+
+With 2 cores on each of three machines, `rush.toml` at `load` 0.7 overloaded both: c30e0fd took 709 us with a p99 of 7 s, and 7f506f9 took 779 with 25 s.
+
+So 48 shards still cost a fifth more than 3 in the rush. The counts point at Raft: 481 allocations a payment against 95, because a record then holds about one payment.
+Resting longer does not help while a splice is open, since a hurried group turns thrift off. The next thing to build is one record for all the shards that a turn steps.
+The floor for the primitives is 114 us, on a host where c30e0fd took 519.
