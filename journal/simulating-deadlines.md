@@ -167,7 +167,8 @@ The other 13 are reached by the full tests, but in the short ones memory and sto
 270 s, for the same 200 seeds and twice the simulated time. The host was busy, so these are rough.
 
 Seed 2601925 at d21ba01 closed a channel whose phone could have been woken. A hearing held the close back, but an HTLC that was already overdue no longer counted
-toward the next wake, so the wakes grew further apart. It now raises one at each block.
+toward the next wake, so the wakes grew further apart. It now raises one at each block. The first fix began only once the HTLC was overdue, and seed 506177 at e1fc56f found
+the gap: in the blocks around its expiry nothing asked for the next look.
 
 **Open:** seed 412859 at ea45826. The hub gave up a claim of 1,469 sat whose transaction stayed in the mempool, and handed its coin back. A settlement took that coin, the old
 claim was mined, and the settlement died. Its member's request was still `negotiating` a minute later, with the settlement in `drafting`. Nothing was lost. We did not find out

@@ -28,8 +28,9 @@ func (c *Channel) Unfinished() Unfinished {
 		if h.Incoming && h.Preimage != nil {
 			left -= claimAhead + spliceLead
 		}
-		if c.overdue(h) {
-			left = 2 // Only a Hearing keeps the channel open, so each block may be the peer's last chance.
+		// From its last block until the close, which a Hearing can put off, each block may be the peer's last chance.
+		if left > 0 || c.overdue(h) || !h.Incoming && h.Preimage == nil {
+			left = max(left, 2)
 		}
 		if left > 0 && (least == 0 || left < least) {
 			first, least = h, left

@@ -190,6 +190,19 @@ func TestAPhoneIsWokenAtEachBlockWhileItsCloseWaitsForIt(t *testing.T) {
 	b.Agree(0)
 }
 
+func TestWakesGoOnPastAnHTLCsExpiry(t *testing.T) {
+	w, hub, a, b := idle(t)
+	a.Hold(b, some)
+	w.Run()
+	b.Wire.Cut()
+	w.Advance(2 * time.Second)
+	w.Mine(int(int32(rig.Last[*lnwire.UpdateAddHTLC](b.Far.Out).Expiry)-w.Chain.Tip().Height) - 1)
+	before := wakes(hub, b, op.WakeHTLC)
+	w.Mine(1)
+	rig.Equal(w, "the channel", b.Far.View().Status, op.ChannelOpen)
+	rig.Equal(w, "wakes at the expiry", wakes(hub, b, op.WakeHTLC), before+1)
+}
+
 func TestASleepingPayerIsWokenAgainForTheOutcome(t *testing.T) {
 	w, hub, a, b := idle(t)
 	p := a.Hold(b, some)
