@@ -27,6 +27,7 @@ func (t *turn) claim() {
 		}
 		switch p := t.path(o); {
 		case p == nil || t.Height < p.from(o):
+		case t.Height >= t.abandonAt(o, p): // the close may be forgotten before a claim is mined
 		case !p.presigned:
 			t.sweep(spend{o, p})
 		case t.worth(o.Amount, p.weight()):

@@ -212,6 +212,23 @@ func TestASmallPaymentIsReversedHoweverLongItsPayeeWasOff(t *testing.T) {
 	w.agree(p, false)
 }
 
+func TestAPayeeDoesNotClaimASmallPaymentAsItForgetsIt(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	w.payee = w.Open(w.hub, rig.Capacity/10, 0, w.payee.Node)[0].Far
+	p, _ := w.hold(500)
+	w.unheard(p)
+	w.payee.Stop()
+	w.forceClose(w.payee.Far)
+	w.Mine(2100)
+	w.payee.Broadcast = nil
+	w.payee.Restart()
+	w.Run()
+	w.Mine(6)
+	require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, p).Status)
+	require.Empty(t, w.payee.Broadcast, "a reversed payment is not claimed")
+}
+
 func TestAPayerLearnsWhatBecameOfASmallPayment(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
