@@ -305,3 +305,6 @@ measurement. It is a [known limit](../docs/guarantees.md#known-limits) meanwhile
 | A directory that lacks a part is refused; an upgrade loses nothing | Their own tests |
 | The quotas of tokens and connections; addresses and binary requests that are refused; fresh nonces | Their own tests |
 | An overwritten log survives a power cut | The lab's `blackouts` with small segments. SIGKILL loses no write, and no run this time was on separate hosts |
+
+At e1fc56f, after the fix to repeated splice requests, eight runs of four rounds held every promise: seeds 910001, 910002, 910011, 910012, 910021, 910022, 910031 and 910032,
+two on each host. Two small changes to the node followed (6460b29 and 6a3779b).

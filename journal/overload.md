@@ -120,6 +120,8 @@ The same layout, with the 48 shards that the hub ships with. Two sets of machine
 | | | 0.6, twice the highest | | 474 | 3.2 | 300 |
 | | | 1.5, five times | | 573 | 4.2 | 300 |
 | | 16501c5 | 3.5 | | 859 | 3.7 | 300 |
+| | e1fc56f | 1.2 | | 609 | 3.7 | 300 |
+| | | 3 | | 673 | 4.6 | 300 |
 | Second | 0245023 | 0.4 | Fails its p99 | 631 | 2.6 | 300 |
 | | | 0.6 | Passes | 409 | 1.6 | 300 |
 | | | 1.5 | | 612 | 2.9 | 300 |

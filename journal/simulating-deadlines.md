@@ -170,6 +170,27 @@ Seed 2601925 at d21ba01 closed a channel whose phone could have been woken. A he
 toward the next wake, so the wakes grew further apart. It now raises one at each block. The first fix began only once the HTLC was overdue, and seed 506177 at e1fc56f found
 the gap: in the blocks around its expiry nothing asked for the next look.
 
-**Open:** seed 412859 at ea45826. The hub gave up a claim of 1,469 sat whose transaction stayed in the mempool, and handed its coin back. A settlement took that coin, the old
-claim was mined, and the settlement died. Its member's request was still `negotiating` a minute later, with the settlement in `drafting`. Nothing was lost. We did not find out
-what it waits for. The root is that a coin goes back to the wallet while a broadcast claim still spends it.
+Seed 519927 at e1fc56f had a payee return after 2,016 blocks, reverse a payment of 507 sat, broadcast a claim for it and forget the close. An output that the close
+has given up is no longer claimed (6a3779b). Seed 605140, where such claims held a coin for good, passes with that too.
+
+## Still open
+
+| Commit | Fresh seeds | Failed |
+| --- | --- | --- |
+| 0245023 | 20,000 | 4 |
+| ea45826 | 20,250 | 1 |
+| e1fc56f | 20,000 | 2 |
+| 6460b29 | 20,000 | 4 |
+| 6a3779b | 20,300 | 3 |
+
+These replay at 6a3779b, but for the last. The causes are leads from reading the traces.
+
+| Seed | What happens | Lead |
+| --- | --- | --- |
+| 740892 | **The hub keeps a forward of 16,116 sat.** Its payee returns 3 blocks after expiry and publishes a claim. The hub reads the preimage from the mempool and collects from the payer, and its own timeout, which leaves at the same instant, wins | The timeout was decided before the first look into the mempool was answered. Looking first would close this case, though not the race that any node has with a late payee |
+| 632702 | A payment of 4,949 sat goes from `unknown` to `succeeded`, though its HTLC came back and its invoice is `reversed` | Probably the same race, for the hub's own payment |
+| 619267 | The hub ends 2,308 sat short of the simulator's count. A peer had an old disk | None |
+| 718899 | A claim of 3,047 sat is taken back | Just above the rule's 3,000; it may be the rule |
+| 604832 | The hub forgets a funding that is still unmined at block 2,143 | Probably the rule, which counts its 2,016 blocks from the chain's tip and not from the hub's height |
+| 719933 | A settlement is still `drafting` after a minute of calm | Perhaps the next row's |
+| 412859 at ea45826 | The hub gave up a claim of 1,469 sat whose transaction stayed in the mempool, and handed its coin back. A settlement took that coin, died when the old claim was mined, and stayed `drafting` | A coin goes back to the wallet while a broadcast claim still spends it. What the settlement then waits for is unknown |
