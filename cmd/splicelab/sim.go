@@ -32,6 +32,8 @@ func simCommand() *cobra.Command {
 				}
 			}
 			switch {
+			case options.Corner != "" && !slices.Contains(sim.Corners(), options.Corner):
+				return fmt.Errorf("--corner: %q is not one of %s", options.Corner, strings.Join(sim.Corners(), ", "))
 			case count == 0 || parallel < 1:
 				return fmt.Errorf("--seeds and --parallel must be at least 1, not %d and %d", count, parallel)
 			case trace && count > 1:
@@ -56,6 +58,7 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&asJSON, "json", false, "print the totals as JSON")
 	cmd.MarkFlagsMutuallyExclusive("trace", "json")
 	flags.StringSliceVar(&options.Without, "without", nil, "`FAULTS` to leave out: "+strings.Join(sim.Faults(), ", "))
+	flags.StringVar(&options.Corner, "corner", "", "the `CORNER` to dwell on: "+strings.Join(sim.Corners(), ", "))
 	return cmd
 }
 
@@ -107,7 +110,7 @@ func (t simTotals) print(out io.Writer, count uint64) {
 func (t simTotals) verdict(count uint64) error {
 	switch {
 	case len(t.Failed) > 0:
-		return fmt.Errorf("%d of the seeds %w; replay one with --seed %d --trace", len(t.Failed), errFailed, t.Failed[0].Seed)
+		return fmt.Errorf("%d of the seeds %w; replay one with the same faults and --seed %d --trace", len(t.Failed), errFailed, t.Failed[0].Seed)
 	case t.Passed < count:
 		return fmt.Errorf("%w: interrupted after %d seeds", errFailed, t.Passed)
 	}

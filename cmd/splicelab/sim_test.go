@@ -25,9 +25,10 @@ func TestSimTotalsAddUp(t *testing.T) {
 
 func TestSimRefusesBadFlags(t *testing.T) {
 	for want, args := range map[string][]string{
-		`"meteor" is not one of crash`: {"sim", "--without", "meteor"},
-		"must be at least 1":           {"sim", "--seeds", "0"},
-		"--trace follows one seed":     {"sim", "--trace", "--seeds", "2"},
+		`"meteor" is not one of crash`:      {"sim", "--without", "meteor"},
+		`"attic" is not one of late-payees`: {"sim", "--corner", "attic"},
+		"must be at least 1":                {"sim", "--seeds", "0"},
+		"--trace follows one seed":          {"sim", "--trace", "--seeds", "2"},
 	} {
 		var out, errs bytes.Buffer
 		require.Equal(t, 2, run(args, &out, &errs))

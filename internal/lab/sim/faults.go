@@ -148,6 +148,11 @@ func (w *world) longOutage() time.Duration {
 	if !w.long {
 		return min(w.upTo(w.paced(20*time.Second)), max(0, w.calmAt-w.now))
 	}
+	if w.corner.late {
+		if d := w.untilDeadline(); d > 0 {
+			return min(d, max(0, w.calmAt-w.now))
+		}
+	}
 	return min(w.between(w.blocks(10), w.blocks(pick[int64](w, 40, 70, 100, 140))), max(0, w.calmAt-w.now))
 }
 

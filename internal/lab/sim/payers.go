@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
@@ -40,8 +39,7 @@ func (e *end) farEnd() *end {
 	return pick(e.world, others...)
 }
 
-// volley starts a few payments to and from a phone, with sizes that are even in their logarithm: from
-// dust to a fifth of a large channel.
+// volley starts a few payments to and from a phone.
 func (w *world) volley(n *node) {
 	for range 1 + w.rand.IntN(5) {
 		w.after(w.upTo(100*ms), func() {
@@ -54,7 +52,7 @@ func (w *world) volley(n *node) {
 				from, to = to, from
 			}
 			if from.stored != nil && to.stored != nil {
-				amount := ln.Msat(50_000 * math.Pow(8000, w.rand.Float64()))
+				amount := w.volleyAmount()
 				w.start(from, to, max(1, min(amount, from.stored.Channel.Spendable/2)), pick(w, w.anyIntent(), w.anyIntent(), holdThenSettle, holdThenCancel))
 			}
 		})

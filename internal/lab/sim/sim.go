@@ -18,6 +18,8 @@ import (
 type Options struct {
 	// Without names kinds of fault to leave out, from Faults.
 	Without []string
+	// Corner, if set, is one of Corners. The run then dwells on faults that plain seeds seldom bring together.
+	Corner string
 	// Trace, if set, gets a line for everything that happens.
 	Trace io.Writer
 
@@ -47,6 +49,7 @@ func Run(seed uint64, options Options) (result Result) {
 		result = Result{Seed: seed, Err: w.err, Digest: w.digest, Counts: w.counts, Simulated: w.now}
 		w.close()
 	}()
+	w.drawCorner()
 	w.drawClimate()
 	w.populate()
 	if options.sabotage != nil {

@@ -70,6 +70,15 @@ func TestFaultsCanBeLeftOut(t *testing.T) {
 	require.Positive(t, r.Counts["payments made"])
 }
 
+func TestACornerBringsItsFaults(t *testing.T) {
+	t.Parallel()
+	for corner, want := range map[string]string{"late-payees": "long disconnections", "hub-outages": "machines long dead"} {
+		r := Run(1, Options{Corner: corner})
+		require.NoError(t, r.Err, corner)
+		require.Positive(t, r.Counts[want], corner)
+	}
+}
+
 // Each of these breaks an assumption behind the promises, and a check must say so.
 func TestTheChecksCanFail(t *testing.T) {
 	t.Parallel()

@@ -21,10 +21,10 @@ const (
 // drawClimate decides how long the storm is, in seconds and in blocks.
 func (w *world) drawClimate() {
 	w.pace, w.blockGap = 1, pick(w, time.Second, 2*time.Second, 4*time.Second)
-	switch w.rand.IntN(8) {
-	case 0: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
+	switch draw := w.rand.IntN(8); {
+	case draw == 0 && !w.corner.long: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
 		w.pace, w.blockGap = 6, 8*time.Second
-	case 1, 2, 3:
+	case draw <= 3 || w.corner.long:
 		if w.has("long-storm") {
 			w.pace, w.blockGap, w.long = 10, 2*time.Second, true
 		}
@@ -96,6 +96,21 @@ func (w *world) open(from, to *node) {
 	from.call(group.Control, &op.Open{Key: w.newKey(), Channels: []op.NewChannel{w.newChannel(to)}}, nil)
 }
 
+// traffic is what clients and miners do. No seed leaves any of it out.
+var traffic = []fault{
+	{"payments", 1200 * ms, (*world).payBurst},
+	{"splices", 1500 * ms, (*world).requestSplice},
+	{"settlements", 4 * time.Second, (*world).settle},
+	{"bumps", 2 * time.Second, (*world).bump},
+	{"cancels", 8 * time.Second, (*world).cancelSplice},
+	{"miners", 6 * time.Second, (*world).holdFundings},
+	{"miners", 6 * time.Second, (*world).pickWinner},
+	{"market", 15 * time.Second, (*world).moveMarket},
+	{"opens", 25 * time.Second, (*world).openAnother},
+	{"closes", 60 * time.Second, func(w *world) { w.closeAny(false) }},
+	{"closes", 150 * time.Second, func(w *world) { w.closeAny(true) }},
+}
+
 // storm runs traffic and faults. Each seed has its own mix, since a kind of event that is always
 // frequent hides what only shows without it.
 func (w *world) storm() {
@@ -107,37 +122,22 @@ func (w *world) storm() {
 		// Deadlines in blocks allow for no two coming faster than a node can sign.
 		w.miner = miner{gap: func() time.Duration { return w.between(w.blockGap*3/4, w.blockGap*5/4) }, lag: pick(w, 20*ms, 300*ms)}
 		for _, f := range longFaults {
-			w.strikeOften(f, f.every)
+			w.strikeOften(f, w.interval(f))
 		}
 		w.repeatedly(2*time.Second, w.reopen)
 	}
-	for _, t := range []struct {
-		every time.Duration
-		do    func()
-	}{
-		{1200 * ms, w.payBurst},
-		{1500 * ms, w.requestSplice},
-		{4 * time.Second, w.settle},
-		{2 * time.Second, w.bump},
-		{8 * time.Second, w.cancelSplice},
-		{6 * time.Second, w.holdFundings},
-		{6 * time.Second, w.pickWinner},
-		{15 * time.Second, w.moveMarket},
-		{25 * time.Second, w.openAnother},
-		{60 * time.Second, func() { w.closeAny(false) }},
-		{150 * time.Second, func() { w.closeAny(true) }},
-	} {
-		w.repeatedly(w.thinned(t.every), t.do)
+	for _, t := range traffic {
+		w.repeatedly(w.thinned(w.interval(t)), func() { t.strike(w) })
 	}
 	for _, f := range faults {
-		w.strikeOften(f, w.thinned(f.every))
+		w.strikeOften(f, w.thinned(w.interval(f)))
 	}
 	w.sleep(w.calmAt - w.now)
 	w.storming = false
 }
 
 func (w *world) strikeOften(f fault, every time.Duration) {
-	if w.has(f.name) && !w.oneIn(3) {
+	if w.has(f.name) && (w.dwellsOn(f.name) || !w.oneIn(3)) {
 		w.repeatedly(every, func() { f.strike(w) })
 	}
 }

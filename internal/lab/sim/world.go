@@ -57,6 +57,7 @@ type world struct {
 	// requests counts the idempotency keys that have been made up.
 	requests int
 	storming bool
+	corner   corner
 	// pace stretches the storm, which ends at calmAt.
 	pace int64
 	// long says that it lasts for long enough, in blocks, for HTLCs to expire.

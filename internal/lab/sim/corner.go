@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// corner is a part of the possible runs that plain seeds seldom reach. It changes the draws, and no check.
+// The zero value is a plain seed.
+type corner struct {
+	name string
+	// often names the faults and kinds of traffic that come four times as often, and are never left out.
+	often []string
+	// long makes the storm a long one.
+	long bool
+	// late has long outages end around the deadline of an HTLC.
+	late bool
+	// small keeps a volley's payments near the price of a claim.
+	small bool
+}
+
+// AnyCorner has each seed draw its own corner.
+const AnyCorner = "any"
+
+var corners = []corner{
+	{name: "late-payees", long: true, late: true, often: []string{"suspend", "offline", "force-close"}},
+	{name: "old-disks", long: true, late: true, often: []string{"old-phone", "peer-disk", "hub-disk"}},
+	{name: "small-claims", long: true, small: true, often: []string{"market", "force-close", "offline"}},
+	{name: "hub-outages", long: true, late: true, often: []string{"long-death", "power-cut", "chain-server"}},
+	{name: "closes-amid-splices", often: []string{"closes", "splices", "bumps", "reorg", "double-spend", "cheat"}},
+	{name: "swarm"}, // draws what comes often
+}
+
+// Corners returns the values that Options.Corner may have.
+func Corners() (names []string) {
+	for _, c := range corners {
+		names = append(names, c.name)
+	}
+	return append(names, AnyCorner)
+}
+
+func (w *world) drawCorner() {
+	if w.Corner == "" {
+		return
+	}
+	// The draw is made in either case, so that a seed of AnyCorner replays under its corner's name too.
+	w.corner = pick(w, corners...)
+	if i := slices.IndexFunc(corners, func(c corner) bool { return c.name == w.Corner }); i >= 0 {
+		w.corner = corners[i]
+	}
+	if w.corner.often == nil {
+		w.corner.late, w.corner.small = w.oneIn(2), w.oneIn(3)
+		for range 2 + w.rand.IntN(4) {
+			w.corner.often = append(w.corner.often, pick(w, slices.Concat(faults, longFaults, traffic)...).name)
+		}
+	}
+	w.say("script", "THE CORNER IS %+v", w.corner)
+	w.count("seeds in corner " + w.corner.name)
+}
+
+func (w *world) dwellsOn(name string) bool { return slices.Contains(w.corner.often, name) }
+
+// interval is the mean time between two events of a kind.
+func (w *world) interval(f fault) time.Duration {
+	if w.dwellsOn(f.name) {
+		return f.every / 4
+	}
+	return f.every
+}
+
+// untilDeadline draws a time from 20 blocks before the expiry of a young HTLC to 14 after, often within 3.
+// It returns 0 if there is none.
+func (w *world) untilDeadline() time.Duration {
+	p := pick(w, where(w.payments, func(p *payment) bool { return p.tries > 0 && p.answer == nil && w.now-p.ordered < 2*time.Second })...)
+	if p == nil {
+		return 0
+	}
+	left := int64(p.height + int32(p.order.FinalDelta) - w.chain.Tip().Height)
+	if len(p.order.Hints) > 0 && w.oneIn(4) {
+		left += int64(policy.ExpiryDelta)
+	}
+	return max(0, w.blocks(left)+pick(w, w.between(w.blocks(-20), w.blocks(14)), w.between(w.blocks(-3), w.blocks(3))))
+}
+
+// volleyAmount is even in its logarithm: from dust to a fifth of a large channel.
+func (w *world) volleyAmount() ln.Msat {
+	if w.corner.small {
+		return ln.Msat(300_000 * math.Pow(50, w.rand.Float64()))
+	}
+	return ln.Msat(50_000 * math.Pow(8000, w.rand.Float64()))
+}
