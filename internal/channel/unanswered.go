@@ -1,6 +1,11 @@
 package channel
 
-import "harborlane.example/spliced/internal/htlc"
+import (
+	"bytes"
+	"iter"
+
+	"harborlane.example/spliced/internal/htlc"
+)
 
 // Unanswered returns an incoming HTLC that has not been resolved, with its onion from the store.
 func (c *Channel) Unanswered(id uint64) (in htlc.Incoming, ok bool) {
@@ -10,4 +15,24 @@ func (c *Channel) Unanswered(id uint64) (in htlc.Incoming, ok bool) {
 	}
 	onion := h.StoredOnion(c.env.Store.Get, c.prefix(livePrefix))
 	return htlc.Incoming{Channel: c.Alias, ID: id, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: onion}, true
+}
+
+// LostOnions lists the origins of the forwards that a loaded channel may have to send again.
+func (c *Channel) LostOnions() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, u := range c.commits.Unacknowledged() {
+			if h := u.HTLC; c.Stage == active && h != nil && !h.Incoming && h.Onion == nil && !yield(h.Origin) {
+				return
+			}
+		}
+	}
+}
+
+// Recalled gives one of those its onion back.
+func (c *Channel) Recalled(r *htlc.Recalled) {
+	for _, h := range c.commits.HTLCs() {
+		if bytes.Equal(h.Origin, r.Origin) {
+			h.Onion = r.Onion
+		}
+	}
 }

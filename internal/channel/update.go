@@ -31,6 +31,8 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.Rejected, "channel %v is closing", c.Alias)
 	case c.Stage < active || !c.Online():
 		return op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
+	case o.Onion == nil && htlc.IsForward(o.Origin):
+		return op.Errorf(op.PeerOffline, "the payment for channel %v has waited through a restart, and lacks its onion", c.Alias)
 	case c.uprooted():
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
 	case c.pause.Paused():
@@ -54,6 +56,9 @@ func (c *Channel) sendAdd(h *commitments.HTLC) {
 	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
 		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees,
 	}})
+	if h.Onion == nil {
+		m.Onion = htlc.LostOnion
+	}
 	if len(h.Onion) == lnwire.ShortOnionSize {
 		c.send(m)
 	} else {

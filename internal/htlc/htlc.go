@@ -17,7 +17,7 @@ type Offer struct {
 	Hash    ln.Hash
 	Expiry  uint32
 	Onion   []byte
-	// Origin is stored with the HTLC and handed back with its Outcome.
+	// Origin is handed back with the Outcome: whole, or as ToStore cut it.
 	Origin []byte
 }
 
@@ -65,13 +65,3 @@ type Unclaimable struct {
 	ID      uint64
 	Hash    ln.Hash
 }
-
-// An Offer's Origin is the switch's note of why it was made, and only the switch reads past the first byte,
-// which is one of these.
-const (
-	OriginForward = 'f'
-	OriginPayment = 'p'
-)
-
-// IsForward reports whether an offered HTLC has an incoming one waiting on it.
-func IsForward(origin []byte) bool { return origin[0] == OriginForward }

@@ -82,17 +82,17 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 	return nil
 }
 
-// onward is the HTLC that an incoming one asks us to offer. Its origin is appended to room.
+// onward is the HTLC that an incoming one asks us to offer. Its origin is made in room.
 func onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
 	return htlc.Offer{
 		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
-		Origin: from.appendOrigin(room, p.Amount, in.Amount-p.Amount),
+		Origin: from.origin(room, p.Amount, in.Amount-p.Amount),
 	}
 }
 
 // forward is offer for an HTLC that passes through.
 func (sw *Switch) forward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *op.Error {
-	o, to := onward(from, in, layer, p, sw.draft.origin[:0]), sw.shardOfOffer(*p.Channel, ln.NodeID{})
+	o, to := onward(from, in, layer, p, sw.draft.origin[:]), sw.shardOfOffer(*p.Channel, ln.NodeID{})
 	if to == sw.env.Self() || sw.congested(to) {
 		o.Origin = bytes.Clone(o.Origin)
 		return sw.offer(&o)
@@ -144,17 +144,32 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 	}
 	refusal := sw.channels.Offer(*o)
 	if refusal == nil && htlc.IsForward(o.Origin) {
-		sw.offeredAt[incomingOf(o.Origin)] = sw.env.Now()
+		sw.offeredAt[readForward(o.Origin).htlc] = sw.env.Now()
 	}
 	return refusal
 }
 
-func (sw *Switch) forwardEnded(from upstream, amount ln.Msat, o htlc.Outcome) {
-	sw.cfg.Meter.Forwarded(o.Preimage != nil, sw.offeredAt[from.HTLC], sw.env.Now())
-	delete(sw.offeredAt, from.HTLC)
+func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome) {
+	sw.cfg.Meter.Forwarded(o.Preimage != nil, sw.offeredAt[f.htlc], sw.env.Now())
+	delete(sw.offeredAt, f.htlc)
 	switch {
 	case o.Preimage != nil:
-		sw.answer(from, htlc.Outcome{Preimage: o.Preimage})
+		sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: o.Preimage})
+		sw.cfg.Feed.Forwarded(f.amount, f.fee)
+	case len(f.secret) == 0:
+		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o})
+	default:
+		sw.failForward(upstream{HTLC: f.htlc, Secret: onion.Secret(f.secret)}, f.amount, o)
+	}
+}
+
+var lostOnionHash = sha256.Sum256(htlc.LostOnion)
+
+// failForward tells the payer how the outgoing HTLC failed.
+func (sw *Switch) failForward(from upstream, amount ln.Msat, o htlc.Outcome) {
+	switch {
+	case o.OnionHash == lostOnionHash:
+		sw.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseOffline})
 	case o.Local != nil:
 		sw.fail(from, failureFor(o.Local, amount))
 	case onion.Code(o.Malformed).Malformed():

@@ -10,7 +10,7 @@ import (
 //sumtype:decl
 type Letter interface{ betweenSwitches() }
 
-// The letters are part, naming and these.
+// The letters are part, naming, the errands and these.
 type (
 	// offer goes to the shard of the channel that is to carry it.
 	offer struct{ htlc.Offer }
@@ -27,6 +27,8 @@ type (
 	}
 	// void takes the place of an offer that has no reason left to be made.
 	void struct{}
+	// recalled answers a recall.
+	recalled htlc.Recalled
 	// reversal and unclaimable go to the shard of an invoice.
 	reversal    htlc.Reversal
 	unclaimable htlc.Unclaimable
@@ -37,12 +39,15 @@ func (*void) betweenSwitches()        {}
 func (*part) betweenSwitches()        {}
 func (*resolution) betweenSwitches()  {}
 func (*result) betweenSwitches()      {}
+func (*recall) betweenSwitches()      {}
+func (*recalled) betweenSwitches()    {}
+func (*unsealed) betweenSwitches()    {}
 func (*naming) betweenSwitches()      {}
 func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{})
 }
 
 // Receive handles a letter.
@@ -57,6 +62,12 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.receiveIfSeeing(l)
 	case *resolution:
 		sw.channels.Resolve(l.HTLC.Channel, l.HTLC.ID, l.Outcome)
+	case *recall:
+		sw.errands = append(sw.errands, l)
+	case *unsealed:
+		sw.errands = append(sw.errands, l)
+	case *recalled:
+		sw.channels.Recalled((*htlc.Recalled)(l))
 	case *reversal:
 		sw.Reverse((*htlc.Reversal)(l))
 	case *unclaimable:

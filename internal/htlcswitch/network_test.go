@@ -89,6 +89,7 @@ func (*testShard) Blind() string { return "" }
 func (s *testShard) Height() int32 { return s.node.net.height }
 
 func (s *testShard) Bars(ln.ShortID, ln.NodeID) *op.Error { return nil }
+func (s *testShard) Recalled(*htlc.Recalled)              {}
 func (s *testShard) Stop()                                {}
 
 func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {
@@ -107,6 +108,7 @@ func (s *testShard) Offer(o htlc.Offer) *op.Error {
 	} else if e.refusal != "" {
 		return op.Errorf(e.refusal, "refused")
 	}
+	o.Origin, _ = htlc.ToStore(o.Origin, nil)
 	for id := uint64(0); ; id++ {
 		if s.once(e.key(offered, id), &o) {
 			return nil
@@ -155,6 +157,7 @@ func (s *testShard) Step(events []any) time.Time {
 		}
 	}
 	s.Committed(committed)
+	s.PeelAgain()
 	wake := s.Tick()
 	return group.Sooner(wake, s.box.Flush())
 }

@@ -9,8 +9,9 @@ import (
 	"harborlane.example/spliced/internal/onion"
 )
 
-// An origin is all that is remembered about why an HTLC was offered. After the byte for its kind, a
-// forward's has the incoming channel and id, the shared secret, the amount and the fee. A payment's has an attemptID.
+// An origin is all that is remembered about why an HTLC was offered. After the byte for its kind, a payment's
+// has an attemptID. A forward's has the length of what is stored, the incoming channel and id, the amount and
+// the fee; and then the shared secret, which is not stored.
 
 // htlcID names an incoming HTLC.
 type htlcID struct {
@@ -19,9 +20,30 @@ type htlcID struct {
 	ID      uint64
 }
 
-// incomingOf reads the origin of a forward.
-func incomingOf(origin []byte) htlcID {
-	return htlcID{Channel: ln.ShortID(binary.BigEndian.Uint64(origin[1:])), ID: binary.BigEndian.Uint64(origin[9:])}
+// forwarded is what the origin of a forward says.
+type forwarded struct {
+	htlc        htlcID
+	amount, fee ln.Msat
+	// secret is empty if the origin comes from the store.
+	secret []byte
+}
+
+func readForward(origin []byte) (f forwarded) {
+	var rest []byte
+	number := func() uint64 {
+		n, size := binary.Uvarint(rest)
+		rest = rest[size:]
+		return n
+	}
+	if origin[0] == htlc.OriginForward4 {
+		f.htlc = htlcID{Channel: ln.ShortID(binary.BigEndian.Uint64(origin[1:])), ID: binary.BigEndian.Uint64(origin[9:])}
+		f.secret, rest = origin[17:49], origin[49:]
+	} else {
+		f.htlc.Channel, f.secret, rest = ln.ShortID(binary.BigEndian.Uint64(origin[2:])), origin[origin[1]:], origin[10:]
+		f.htlc.ID = number()
+	}
+	f.amount, f.fee = ln.Msat(number()), ln.Msat(number())
+	return f
 }
 
 // upstream is what it takes to answer an incoming HTLC.
@@ -38,11 +60,14 @@ type attemptID struct {
 	Round, Route uint32
 }
 
-func (u upstream) appendOrigin(origin []byte, amount, fee ln.Msat) []byte {
-	origin = append(origin, htlc.OriginForward)
-	origin = binary.BigEndian.AppendUint64(origin, uint64(u.HTLC.Channel))
-	origin = append(binary.BigEndian.AppendUint64(origin, u.HTLC.ID), u.Secret[:]...)
-	return binary.AppendUvarint(binary.AppendUvarint(origin, uint64(amount)), uint64(fee))
+// origin is made in room.
+func (u upstream) origin(room []byte, amount, fee ln.Msat) []byte {
+	origin := binary.BigEndian.AppendUint64(append(room[:0], htlc.OriginForward, 0), uint64(u.HTLC.Channel))
+	for _, n := range [...]uint64{u.HTLC.ID, uint64(amount), uint64(fee)} {
+		origin = binary.AppendUvarint(origin, n)
+	}
+	origin[1] = byte(len(origin))
+	return append(origin, u.Secret[:]...)
 }
 
 func (a attemptID) origin() []byte {
@@ -55,13 +80,8 @@ func (a attemptID) origin() []byte {
 // ours that was given op.OutcomeUnknown may have one more.
 func (sw *Switch) Resolved(origin []byte, o htlc.Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
-	case htlc.OriginForward:
-		amount, size := binary.Uvarint(data[48:])
-		sw.forwardEnded(upstream{HTLC: incomingOf(origin), Secret: onion.Secret(data[16:])}, ln.Msat(amount), o)
-		if o.Preimage != nil {
-			fee, _ := binary.Uvarint(data[48+size:])
-			sw.cfg.Feed.Forwarded(ln.Msat(amount), ln.Msat(fee))
-		}
+	case htlc.OriginForward, htlc.OriginForward4:
+		sw.forwardEnded(readForward(origin), o)
 	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		sw.deliver(sw.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})

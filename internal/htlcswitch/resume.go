@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onion"
 )
@@ -22,28 +23,111 @@ func (sw *Switch) Resume() { mail.Rederive(sw.box, sw.offersOf) }
 // offersOf gives a void for an HTLC that is over. Either its offer has arrived, since it was answered, and
 // the receiver skips the repeat; or the HTLC has ended on chain, and nothing must be paid for it.
 func (sw *Switch) offersOf(stubs []*forwardStub) []any {
-	bodies := make([]any, len(stubs))
-	var htlcs []htlc.Incoming
-	var places []int
+	ids := make([]htlcID, len(stubs))
 	for i, stub := range stubs {
-		if in, ok := sw.channels.Unanswered(stub.Channel, stub.ID); ok {
-			htlcs, places = append(htlcs, in), append(places, i)
-		} else {
-			bodies[i] = &void{}
+		ids[i] = htlcID(*stub)
+	}
+	bodies := make([]any, len(stubs))
+	for i, r := range sw.repeel(ids) {
+		bodies[i] = &void{}
+		if r.payload != nil {
+			bodies[i] = &offer{onward(r.from, &r.in, r.layer, r.payload, nil)}
+		}
+	}
+	return bodies
+}
+
+// repeeled is an incoming HTLC that was forwarded before. If it is over, there is only its name.
+type repeeled struct {
+	from    upstream
+	in      htlc.Incoming
+	layer   onion.Layer
+	payload *onion.Payload
+}
+
+// repeel peels the stored onions of forwarded HTLCs, in one batch.
+func (sw *Switch) repeel(ids []htlcID) []repeeled {
+	all := make([]repeeled, len(ids))
+	var htlcs []htlc.Incoming
+	var places []*repeeled
+	for i, id := range ids {
+		all[i].from.HTLC = id
+		if in, ok := sw.channels.Unanswered(id.Channel, id.ID); ok {
+			htlcs, places = append(htlcs, in), append(places, &all[i])
 		}
 	}
 	for i, peeled := range sw.peel(htlcs) {
-		id := htlcID(*stubs[places[i]])
+		r := places[i]
 		payload, err := onion.DecodePayload(peeled.layer.Payload)
 		if err != nil || peeled.layer.Next == nil {
-			// The offer may have arrived, so the HTLC cannot be failed. If it has not, the HTLC expires.
-			sw.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", id.Channel, "htlc", id.ID)
-			bodies[places[i]] = &void{}
+			// Its offer may have arrived, so this is no reason to fail the HTLC. If it has not, the HTLC expires.
+			sw.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", r.from.HTLC.Channel, "htlc", r.from.HTLC.ID)
 			continue
 		}
-		from := upstream{HTLC: id, Secret: peeled.layer.Secret}
-		bodies[places[i]] = &offer{onward(from, &htlcs[i], peeled.layer, payload, nil)}
+		r.from.Secret, r.in, r.layer, r.payload = peeled.layer.Secret, htlcs[i], peeled.layer, payload
 	}
 	sw.peeled = nil
-	return bodies
+	return all
+}
+
+// errand is a letter to the shard of an incoming HTLC, from one that has loaded the outgoing HTLC and needs
+// something that only the onion gives.
+type errand interface {
+	Letter
+	incoming() htlcID
+	run(*Switch, *repeeled)
+}
+
+type (
+	// recall asks for the onion to pass on. It changes nothing that is stored, so it may be repeated.
+	recall struct {
+		_       struct{} `cbor:",toarray"`
+		Channel ln.ShortID
+		Origin  []byte
+	}
+	// unsealed takes the place of a resolution whose failure has yet to be encrypted for the payer.
+	unsealed struct {
+		_       struct{} `cbor:",toarray"`
+		HTLC    htlcID
+		Amount  ln.Msat
+		Outcome htlc.Outcome
+	}
+)
+
+func (l *recall) incoming() htlcID   { return readForward(l.Origin).htlc }
+func (l *unsealed) incoming() htlcID { return l.HTLC }
+
+func (l *recall) run(sw *Switch, r *repeeled) {
+	if r.payload != nil {
+		to, _ := sw.shardOfAlias(l.Channel)
+		sw.deliver(to, &recalled{Channel: l.Channel, Origin: l.Origin, Onion: r.layer.Next})
+	}
+}
+
+// An HTLC that is over has no secret, and sends nothing more, but its channel waits for the word.
+func (l *unsealed) run(sw *Switch, r *repeeled) { sw.failForward(r.from, l.Amount, l.Outcome) }
+
+// Recall asks for the onion of a forward that was loaded for one of this shard's channels.
+func (sw *Switch) Recall(channel ln.ShortID, origin []byte) {
+	sw.sendErrand(&recall{Channel: channel, Origin: origin})
+}
+
+func (sw *Switch) sendErrand(e errand) {
+	to, _ := sw.shardOfAlias(e.incoming().Channel)
+	sw.deliver(to, e)
+}
+
+// PeelAgain runs the errands that have come in. It must follow Receive, Resolved and Recall in the same Step.
+func (sw *Switch) PeelAgain() {
+	if len(sw.errands) == 0 {
+		return
+	}
+	errands, ids := sw.errands, make([]htlcID, len(sw.errands))
+	sw.errands = nil
+	for i, e := range errands {
+		ids[i] = e.incoming()
+	}
+	for i, r := range sw.repeel(ids) {
+		errands[i].run(sw, &r)
+	}
 }

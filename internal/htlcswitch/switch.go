@@ -56,6 +56,8 @@ type Channels interface {
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
 	// since been resolved or its channel is gone.
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
+	// Recalled answers Recall, unless the incoming HTLC is over.
+	Recalled(*htlc.Recalled)
 	Height() int32
 	// Blind says why Height cannot be taken for the present, or is empty if it can.
 	Blind() string
@@ -95,10 +97,13 @@ type Switch struct {
 	// offeredAt times the forwards in flight, for the Meter.
 	offeredAt map[htlcID]time.Time
 
+	// errands wait for PeelAgain, within one Step.
+	errands []errand
+
 	// peeled and draft are room that every forward uses again. A letter is read or encoded as soon as it is made.
 	peeled []peeling
 	draft  struct {
-		origin     [72]byte
+		origin     [80]byte
 		offer      offer
 		stub       forwardStub
 		resolution resolution

@@ -86,7 +86,9 @@ func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
 		return false
 	}
 	p := &parked{serial: s.lot.next, until: until, offer: o}
-	s.env.Create(p.key(), codec.Marshal(p))
+	stored := *p
+	stored.offer.Origin, stored.offer.Onion = htlc.ToStore(o.Origin, o.Onion)
+	s.env.Create(p.key(), codec.Marshal(&stored))
 	s.addParked(p, r)
 	return true
 }
@@ -148,14 +150,15 @@ func (s *shard) unpark(p *parked) *htlc.Offer {
 	return &o
 }
 
-// releaseParked offers again the payments of the given channels whose peers are awake.
+// releaseParked offers again the payments of the given channels whose peers are awake. One that
+// was loaded waits for its onion too.
 func (s *shard) releaseParked(channels []*entry) {
 	for _, e := range channels {
 		if len(e.remote.parked) == 0 || !s.awake(e) {
 			continue
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
-			if p.offer.Channel == e.Alias || p.offer.Channel == 0 {
+			if p.offer.Onion != nil && (p.offer.Channel == e.Alias || p.offer.Channel == 0) {
 				s.htlcSwitch.Offer(s.unpark(p))
 			}
 		}

@@ -173,6 +173,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch.Resume()
 		s.loadParked()
+		s.recallOnions()
 		s.startSearch()
 		return s
 	}
@@ -232,8 +233,10 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		wake = group.Sooner(s.htlcSwitch.Tick(), s.tickConnecting())
 	}
 	wake = group.Sooner(wake, s.tickSight(caughtUp))
+	s.htlcSwitch.PeelAgain()
 	for len(s.ready) > 0 {
 		s.advance()
+		s.htlcSwitch.PeelAgain()
 	}
 	s.save()
 	if caughtUp {

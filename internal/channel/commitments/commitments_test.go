@@ -35,10 +35,11 @@ func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {
 	}
 	a.offer(some)
 	writes(a, "i")
+	require.Len(t, a.store.records["i\x00"], 2+len(a.HTLCs()[0].Origin), "whom to answer, and nothing of the update")
 	a.flush()
 	writes(b)
 	a.signAll()
-	writes(a, "g")
+	writes(a, "i", "g")
 	a.flush()
 	b.signAll()
 	writes(b, "j", "g", "s")

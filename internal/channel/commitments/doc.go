@@ -39,5 +39,6 @@
 //
 // Save compares the State with what it last wrote, and writes the difference. Nothing that a method
 // returned may reach the peer before the next Save is durable. A restart is Read, Restore and Rewind, and
-// leaves the same State as Rewind alone. The caller stores the Terms and the Fundings.
+// leaves the same State as Rewind alone, but for what htlc.ToStore leaves out. The caller stores the Terms
+// and the Fundings.
 package commitments

@@ -87,6 +87,7 @@ func (h *oldHTLC) Walk(w *codec.Walker) {
 	(*addRecord)(h).walkFees(w, success, timeout)
 	codec.Number(w, &h.ID)
 	(*addRecord)(h).walkTerms(w)
+	codec.Bytes(w, &h.Origin)
 	codec.Bytes(w, &h.Onion)
 	if codec.Present(w, &h.Preimage) {
 		w.Array(h.Preimage[:])

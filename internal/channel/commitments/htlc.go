@@ -16,11 +16,12 @@ type Add struct {
 	Expiry uint32
 	Fees   lnwire.ClaimFees
 	// Onion stays in memory until the Save after it has been forwarded or acknowledged. See StoredOnion.
+	// A restart loses that of a forward of ours.
 	Onion []byte
 }
 
 // HTLC is a payment from its addition until its removal is irrevocable. The caller may change only
-// Preimage and ClaimedAt.
+// Preimage and ClaimedAt, and give back a lost Onion.
 type HTLC struct {
 	Add
 	ID uint64

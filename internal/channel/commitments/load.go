@@ -15,7 +15,7 @@ import (
 func (s *State) Read(key, value []byte) {
 	switch kind := key[0]; kind {
 	case ownAddKind, peerAddKind:
-		h := &HTLC{Incoming: kind == peerAddKind, saved: savedHTLC{added: true}}
+		h := &HTLC{Incoming: kind == peerAddKind}
 		h.ID, _ = binary.Uvarint(key[1:])
 		codec.StoredIn(value, &addReader{h, s.acked.cut})
 		s.add(h)
@@ -58,7 +58,7 @@ func (s *State) Restore(terms *Terms, host Host, current *Funding) {
 
 // StoredOnion returns an HTLC's onion, which the store keeps for as long as the HTLC is listed. get reads a key.
 func (h *HTLC) StoredOnion(get func(key []byte) []byte, prefix []byte) []byte {
-	if h.Onion != nil || !h.saved.added {
+	if h.Onion != nil || h.saved.add != whole {
 		return h.Onion
 	}
 	return codec.Stored[addRecord](get(h.key().append(prefix, ownAddKind))).Onion

@@ -51,7 +51,7 @@ func scalar(words ...any) curve.Scalar { return sha256.Sum256(fmt.Append(nil, wo
 func (n *node) Curve() *curve.Batch                  { return n.batch }
 func (n *node) Secrets() *bolt3.Secrets              { return &n.keys }
 func (n *node) FundingKey(index uint64) curve.Scalar { return scalar(n.name, index) }
-func (n *node) Withdrawn(h *HTLC)                    { n.hear(h, "withdrawn") }
+func (n *node) Withdrawn(h *HTLC)                    { n.hear(&HTLC{Add: Add{Hash: ln.Hash(h.Origin[1:])}}, "withdrawn") }
 
 func (n *node) Committed(h *HTLC, _ bool) {
 	require.Equal(n.t, onion(h.Hash), h.Onion)
@@ -168,7 +168,8 @@ func (n *node) load() *State {
 func (n *node) offer(amount ln.Msat) *HTLC {
 	preimage := ln.Preimage(scalar(n.name, "preimage", len(n.preimages)))
 	n.preimages[preimage.Hash()] = preimage
-	h := n.Offer(Add{Amount: amount, Hash: preimage.Hash(), Expiry: 500, Onion: onion(preimage.Hash())}, []byte("origin"))
+	hash := preimage.Hash()
+	h := n.Offer(Add{Amount: amount, Hash: hash, Expiry: 500, Onion: onion(hash)}, append([]byte{htlc.OriginPayment}, hash[:]...))
 	n.sendUpdate(h)
 	return h
 }

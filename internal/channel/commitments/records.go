@@ -8,13 +8,15 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // The kinds of record, which are the first bytes of their keys. Each is written by one kind of change.
 const (
 	progressKind = 'g'
 
-	// The addition of an HTLC, ours or the peer's, goes on with its id. It is written once.
+	// The addition of an HTLC, ours or the peer's, goes on with its id. See addRecord.
 	ownAddKind  = 'i'
 	peerAddKind = 'j'
 	// The end of such an HTLC holds its removal and its preimage.
@@ -127,19 +129,33 @@ func (r *slotRecord) Walk(w *codec.Walker) {
 	}
 }
 
-// addRecord leaves the direction and the id to its key.
+// addRecord leaves the direction and the id to its key. Until we sign an HTLC of ours, it has only the origin.
 type addRecord HTLC
 
 func (h *addRecord) Walk(w *codec.Walker) {
-	h.walkToOnion(w)
-	codec.Bytes(w, &h.Onion)
+	if w.Reading() {
+		h.walkToOnion(w, &h.Origin)
+		codec.Bytes(w, &h.Onion)
+		return
+	}
+	origin, onion := htlc.ToStore(h.Origin, h.Onion)
+	h.walkToOnion(w, &origin)
+	if h.saved.add == whole {
+		codec.Bytes(w, &onion)
+	}
 }
 
-func (h *addRecord) walkToOnion(w *codec.Walker) {
-	success, timeout := h.Fees.Success != 0, h.Fees.Timeout != 0
-	w.Flags(&success, &timeout)
-	h.walkFees(w, success, timeout)
-	h.walkTerms(w)
+func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
+	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.saved.add == whole
+	success, timeout = success && signed, timeout && signed
+	w.Flags(&success, &timeout, &signed)
+	h.saved.add = originOnly
+	if signed {
+		h.saved.add = whole
+		h.walkFees(w, success, timeout)
+		h.walkTerms(w)
+	}
+	codec.Bytes(w, origin)
 }
 
 // addReader reads an addRecord, but leaves its onion in the store if acked holds the HTLC.
@@ -148,12 +164,19 @@ type addReader struct {
 	acked cut
 }
 
+// unsignedSeq is beyond the end of any log.
+const unsignedSeq = 1 << 63
+
 func (r *addReader) Walk(w *codec.Walker) {
-	(*addRecord)(r.h).walkToOnion(w)
-	if r.h.addedBy(r.acked) {
+	h := r.h
+	(*addRecord)(h).walkToOnion(w, &h.Origin)
+	switch {
+	case h.saved.add == originOnly:
+		h.addSeq, h.since = unsignedSeq+h.ID, unsignedSeq
+	case h.addedBy(r.acked):
 		w.SkipRest()
-	} else {
-		codec.Bytes(w, &r.h.Onion)
+	default:
+		codec.Bytes(w, &h.Onion)
 	}
 }
 
@@ -172,7 +195,6 @@ func (h *addRecord) walkTerms(w *codec.Walker) {
 	codec.Number(w, &h.Expiry)
 	codec.Number(w, &h.addSeq)
 	codec.Number(w, &h.since)
-	codec.Bytes(w, &h.Origin)
 }
 
 // end is all that can differ between two versions of an HTLC's end record. The zero end has none.
@@ -188,12 +210,22 @@ type endRecord HTLC
 
 func (h *endRecord) Walk(w *codec.Walker) {
 	e := &h.saved.end
-	w.Flags(&e.paid, &e.known)
-	codec.Number(w, &e.removal)
-	if e.removal == logged {
+	isDecided, isLogged := e.removal == decided, e.removal == logged
+	w.Flags(&e.paid, &e.known, &isDecided, &isLogged, &h.outcome.Invoiced, &h.outcome.Split)
+	switch {
+	case isDecided:
+		e.removal = decided
+	case isLogged:
+		e.removal = logged
 		codec.Number(w, &e.seq)
 	}
-	if e.removal != notRemoved {
+	switch {
+	case e.paid:
+		if w.Reading() {
+			h.outcome.Preimage = new(ln.Preimage)
+		}
+		w.Array(h.outcome.Preimage[:])
+	case e.removal != notRemoved:
 		h.outcome.Walk(w)
 	}
 	switch {

@@ -43,9 +43,18 @@ type saved struct {
 }
 
 type savedHTLC struct {
-	end   end
-	added bool
+	end end
+	add addition
 }
+
+// addition is how much the store has of an HTLC's addition.
+type addition uint8
+
+const (
+	absent addition = iota
+	originOnly
+	whole
+)
 
 type goneHTLC struct {
 	htlcKey
@@ -58,16 +67,16 @@ func (h *HTLC) key() htlcKey { return htlcKey{id: h.ID, incoming: h.Incoming} }
 func (s *State) erase(match func(*HTLC) bool) {
 	s.htlcs = slices.DeleteFunc(s.htlcs, func(h *HTLC) bool {
 		gone := match(h)
-		if gone && h.saved.added {
+		if gone && h.saved.add != absent {
 			s.saved.gone = append(s.saved.gone, goneHTLC{h.key(), h.saved.end != end{}})
 		}
 		return gone
 	})
 }
 
-// lasting returns what a restart must find of an HTLC. The peer repeats the updates that it has not
-// signed, so of those only a preimage counts. Ours are all kept: someone waits to hear of each offer, and
-// nobody repeats a resolution. They get their places in the log at once, so that signing rewrites nothing.
+// lasting returns what a restart must find of an HTLC. It takes back every update that no signature covers,
+// so of those only what nobody would tell us again is kept: a preimage, whom we owe an answer for an offer,
+// and the outcome that we were given to send. That has its place in the log at once, so that signing rewrites nothing.
 func (h *HTLC) lasting(signed cut) savedHTLC {
 	if h.Incoming && !h.addedBy(signed) {
 		return savedHTLC{}
@@ -76,7 +85,10 @@ func (h *HTLC) lasting(signed cut) savedHTLC {
 	if !h.Incoming && !e.paid && !h.removedBy(signed) {
 		e.seq, e.removal = 0, notRemoved
 	}
-	return savedHTLC{added: true, end: e}
+	if !h.addedBy(signed) {
+		return savedHTLC{add: originOnly, end: e}
+	}
+	return savedHTLC{add: whole, end: e}
 }
 
 func (s *State) firstPoints() (first points) {
@@ -131,8 +143,12 @@ func (s *State) saveHTLCs(w *Writer) {
 	for _, h := range s.htlcs {
 		was := h.saved
 		h.saved = h.lasting(signed)
-		if h.saved.added && !was.added {
+		switch was.add {
+		case h.saved.add:
+		case absent:
 			w.create(h.key().append(w.prefix, ownAddKind), (*addRecord)(h))
+		default:
+			w.put(h.key().append(w.prefix, ownAddKind), (*addRecord)(h))
 		}
 		if h.addedBy(s.acked.cut) {
 			h.Onion = nil // it will not be sent or passed on again

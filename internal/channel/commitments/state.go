@@ -44,7 +44,8 @@ type Host interface {
 	Committed(h *HTLC, overDust bool)
 	// Removed says that an HTLC is in no unrevoked commitment any more.
 	Removed(h *HTLC)
-	// Withdrawn says that Rewind has taken back an HTLC of ours, which we never signed.
+	// Withdrawn says that Rewind has taken back an HTLC of ours, which we never signed. After a restart it has only
+	// its ID, Origin and Preimage.
 	Withdrawn(h *HTLC)
 }
 

@@ -1,0 +1,40 @@
+package htlc
+
+import (
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// An Offer's Origin is the switch's note of why it was made. Its first byte is one of these.
+const (
+	// OriginForward goes on with the length of the part that is stored, counted from the start.
+	OriginForward = 'F'
+	// OriginForward4 is a forward of format 4, whose incoming HTLC may no longer have its onion.
+	OriginForward4 = 'f'
+	OriginPayment  = 'p'
+)
+
+// IsForward reports whether an offered HTLC has an incoming one waiting on it.
+func IsForward(origin []byte) bool { return origin[0] == OriginForward || origin[0] == OriginForward4 }
+
+// ToStore returns what must be stored of an offer's origin and onion. A forward's onion and the end of its
+// origin follow from the incoming HTLC's onion, so that is the only copy.
+func ToStore(origin, onion []byte) (storedOrigin, storedOnion []byte) {
+	if len(origin) > 0 && origin[0] == OriginForward {
+		return origin[:origin[1]], nil
+	}
+	return origin, onion
+}
+
+// Recalled is the onion of a forward, peeled again for a leader that found the forward without it.
+type Recalled struct {
+	_       struct{} `cbor:",toarray"`
+	Channel ln.ShortID
+	// Origin is as it was stored.
+	Origin []byte
+	Onion  []byte
+}
+
+// LostOnion stands in for an onion that must be sent again before it is Recalled. No signature covers an
+// onion, and nobody can read this one, so the peer takes the HTLC and gives it back.
+var LostOnion = make([]byte, lnwire.OnionSize)

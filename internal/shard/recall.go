@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"bytes"
+
+	"harborlane.example/spliced/internal/htlc"
+)
+
+// recallOnions asks for the onions of the forwards that were loaded and may yet be sent.
+func (s *shard) recallOnions() {
+	for _, e := range s.channels {
+		for origin := range e.LostOnions() {
+			s.htlcSwitch.Recall(e.Alias, origin)
+		}
+	}
+	for _, queue := range [...][]*parked{s.lot.probing, s.lot.held} {
+		for _, p := range queue {
+			if p.offer.Onion == nil {
+				s.htlcSwitch.Recall(p.offer.Channel, p.offer.Origin)
+			}
+		}
+	}
+}
+
+// Recalled implements htlcswitch.Channels.
+func (l *links) Recalled(r *htlc.Recalled) {
+	e := (*shard)(l).use(r.Channel)
+	if e == nil {
+		return
+	}
+	e.Recalled(r)
+	for _, p := range e.remote.parked {
+		if bytes.Equal(p.offer.Origin, r.Origin) {
+			p.offer.Onion = r.Onion
+		}
+	}
+}
