@@ -6,7 +6,6 @@ import (
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/hashes"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // script is a script being written. txscript's builder would allocate 500 bytes for each.
@@ -139,9 +138,9 @@ func (s script) htlc(k *Keys, revocationHash [20]byte, h *HTLC) script {
 		push(k.OtherHTLC[:]).op(txscript.OP_SWAP, txscript.OP_SIZE).number(32).op(txscript.OP_EQUAL)
 	if h.Offered {
 		s = s.op(txscript.OP_NOTIF, txscript.OP_DROP).bothSign(k.OwnerHTLC).
-			op(txscript.OP_ELSE).reveal(h.Hash)
+			op(txscript.OP_ELSE).reveal(h)
 	} else {
-		s = s.op(txscript.OP_IF).reveal(h.Hash).bothSign(k.OwnerHTLC).
+		s = s.op(txscript.OP_IF).reveal(h).bothSign(k.OwnerHTLC).
 			op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY, txscript.OP_DROP)
 	}
 	return s.op(txscript.OP_CHECKSIG, txscript.OP_ENDIF,
@@ -153,7 +152,14 @@ func (s script) bothSign(owner curve.Point) script {
 	return s.op(txscript.OP_2, txscript.OP_SWAP).push(owner[:]).op(txscript.OP_2, txscript.OP_CHECKMULTISIG)
 }
 
-// reveal requires the preimage of hash.
-func (s script) reveal(hash ln.Hash) script {
-	return s.op(txscript.OP_HASH160).pushHash(hashes.RIPEMD160(hash)).op(txscript.OP_EQUALVERIFY)
+// reveal requires an HTLC's preimage.
+func (s script) reveal(h *HTLC) script {
+	return s.op(txscript.OP_HASH160).pushHash(h.shortHash()).op(txscript.OP_EQUALVERIFY)
+}
+
+func (h *HTLC) shortHash() [20]byte {
+	if h.ShortHash != nil {
+		return *h.ShortHash
+	}
+	return hashes.RIPEMD160(h.Hash)
 }

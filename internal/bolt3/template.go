@@ -36,6 +36,8 @@ type HTLC struct {
 	Expiry  uint32
 	// Fee is that of its prepaid transaction, or zero if it has none.
 	Fee ln.Sat `cbor:",omitzero"`
+	// ShortHash, if set, takes the place of Hash. It is its RIPEMD-160, which is all that the script holds.
+	ShortHash *[20]byte `cbor:",omitzero"`
 }
 
 // Spec is the part of a commitment that is the same on every funding.

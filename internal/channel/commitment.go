@@ -29,8 +29,14 @@ func (h *host) Secrets() *bolt3.Secrets              { return (*Channel)(h).secr
 func (h *host) FundingKey(index uint64) curve.Scalar { return h.env.Ring.Funding(h.Salt, index) }
 
 func (h *host) Committed(x *commitments.HTLC, overDust bool) { (*Channel)(h).passOn(x, overDust) }
-func (h *host) Removed(x *commitments.HTLC)                  { (*Channel)(h).retire(x) }
 func (h *host) Withdrawn(x *commitments.HTLC)                { (*Channel)(h).takeBack(x) }
+
+func (h *host) Removed(list []*commitments.HTLC) {
+	for _, x := range list {
+		(*Channel)(h).retire(x)
+	}
+	(*Channel)(h).remember(list)
+}
 
 // signNext signs all waiting updates in one commitment, if it may.
 func (c *Channel) signNext() {

@@ -53,7 +53,7 @@ type Env struct {
 	watched, missed int32
 
 	key      [32]byte
-	past     pastHTLC
+	past     pastRow
 	record   codec.Walker
 	writer   commitments.Writer
 	digester codec.Digester

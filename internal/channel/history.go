@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 )
@@ -20,42 +21,93 @@ func historyKey(alias ln.ShortID, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(aliasKey(historyPrefix, alias), number)
 }
 
-// pastHTLC is what punishing a revoked commitment needs to know of an HTLC that it may hold. The
-// amount is in the commitment itself.
-type pastHTLC struct {
-	Hash   ln.Hash
-	Expiry uint32
-	Since  uint64
+// The byte after a key's number says who offered the HTLC that the row is named for, and in which format it is.
+const (
+	oldOfferedRow = iota
+	oldReceivedRow
+	offeredRow
+	receivedRow
+)
+
+// pastRow is what punishing a revoked commitment needs to know of the HTLCs that left it together: the parts of
+// their scripts that differ. The amounts are in the commitment itself.
+type pastRow struct {
+	// age is how many commitments before the row's the first could hold one of them.
+	age               uint64
+	offered, received []onchain.PastHTLC
 }
 
-func (h *pastHTLC) Walk(w *codec.Walker) {
-	w.Array(h.Hash[:])
-	codec.Number(w, &h.Expiry)
-	codec.Number(w, &h.Since)
+func (r *pastRow) Walk(w *codec.Walker) {
+	codec.Number(w, &r.age)
+	var last uint32
+	codec.List(w, &r.offered, func(h *onchain.PastHTLC, w *codec.Walker) {
+		w.Array(h.ShortHash[:])
+		change := h.Expiry ^ last // one byte, for expiries that are close
+		codec.Number(w, &change)
+		last ^= change
+		h.Offered, h.Expiry = true, last
+	})
+	codec.List(w, &r.received, func(h *onchain.PastHTLC, w *codec.Walker) { w.Array(h.ShortHash[:]) })
 }
 
-// remember keeps an HTLC that has left the peer's commitments, for punishing those that held it.
-func (c *Channel) remember(h *commitments.HTLC) {
-	if c.Remote.Trims(h.Amount) {
+// oldPastRow is format 4's, of one HTLC.
+type oldPastRow struct {
+	hash   ln.Hash
+	expiry uint32
+	since  uint64
+}
+
+func (r *oldPastRow) Walk(w *codec.Walker) {
+	w.Array(r.hash[:])
+	codec.Number(w, &r.expiry)
+	codec.Number(w, &r.since)
+}
+
+// remember keeps the HTLCs that have left the peer's commitments, for punishing those that held them.
+func (c *Channel) remember(list []*commitments.HTLC) {
+	row, number := &c.env.past, c.commits.AckedNumber()
+	*row = pastRow{offered: row.offered[:0], received: row.received[:0]}
+	for _, h := range list {
+		if c.Remote.Trims(h.Amount) {
+			continue
+		}
+		past := onchain.PastHTLC{ShortHash: hashes.RIPEMD160(h.Hash), Expiry: h.Expiry}
+		if h.Incoming {
+			row.received = append(row.received, past)
+		} else {
+			row.offered = append(row.offered, past)
+		}
+		row.age = max(row.age, number-h.Since())
+	}
+	if len(row.offered)+len(row.received) == 0 {
 		return
 	}
-	direction := byte(0)
-	if h.Incoming {
-		direction = 1
+	kind := byte(offeredRow)
+	if list[0].Incoming {
+		kind = receivedRow
 	}
-	key := binary.BigEndian.AppendUint64(c.prefix(historyPrefix), c.commits.AckedNumber())
-	c.env.past = pastHTLC{Hash: h.Hash, Expiry: h.Expiry, Since: h.Since()}
-	c.env.Store.Put(binary.AppendUvarint(append(key, direction), h.ID), c.env.record.Flatten(&c.env.past))
+	key := append(binary.BigEndian.AppendUint64(c.prefix(historyPrefix), number), kind)
+	c.env.Store.Create(binary.AppendUvarint(key, list[0].ID), c.env.record.Flatten(row))
+}
+
+// readPast returns a row's HTLCs, and the first commitment that could hold one. name is its key after the alias.
+func readPast(name, value []byte) (list []onchain.PastHTLC, since uint64) {
+	if kind := name[8]; kind == oldOfferedRow || kind == oldReceivedRow {
+		r := codec.Stored[oldPastRow](value)
+		return []onchain.PastHTLC{{Offered: kind == oldOfferedRow, ShortHash: hashes.RIPEMD160(r.hash), Expiry: r.expiry}}, r.since
+	}
+	r := codec.Stored[pastRow](value)
+	return append(r.offered, r.received...), binary.BigEndian.Uint64(name) - r.age
 }
 
 // past lists the finished HTLCs that the peer's commitment with that number may have held.
 func (r *resolver) past(number uint64) iter.Seq[onchain.PastHTLC] {
 	c := r.c
 	return func(yield func(onchain.PastHTLC) bool) {
-		from := historyKey(c.Alias, number)
-		c.env.Store.Scan(aliasKey(historyPrefix, c.Alias), from, func(key, value []byte) bool {
-			h := codec.Stored[pastHTLC](value)
-			return h.Since > number || yield(onchain.PastHTLC{Offered: key[len(from)] == 0, Hash: h.Hash, Expiry: h.Expiry})
+		prefix := aliasKey(historyPrefix, c.Alias)
+		c.env.Store.Scan(prefix, historyKey(c.Alias, number), func(key, value []byte) bool {
+			list, since := readPast(key[len(prefix):], value)
+			return since > number || !slices.ContainsFunc(list, func(h onchain.PastHTLC) bool { return !yield(h) })
 		})
 	}
 }

@@ -164,7 +164,6 @@ func (c *Channel) retire(h *commitments.HTLC) {
 	default:
 		c.raise((*Loss)(c.loss(h)))
 	}
-	c.remember(h)
 }
 
 // takeBack ends an HTLC that we offered, and had not signed when the connection ended.

@@ -171,12 +171,10 @@ func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
 	w := newTown(t)
 	shard := w.payee.Shard()
 	pay := func(n int) {
-		for i := range n {
-			if w.payee.Far.Pay(w.payee, 400_000); i%100 == 99 {
-				w.Run()
-			}
+		for range n { // one at a time, so that each has a row
+			w.payee.Far.Pay(w.payee, 400_000)
+			w.Run()
 		}
-		w.Run()
 	}
 	pay(700)
 	w.spliceIn(op.SpliceAuto)
@@ -189,8 +187,8 @@ func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
 	w.payee.Crash()
 	w.Heal()
 	w.Advance(time.Second)
-	// The last 100 left the commitment that was current at the roll call, so they count as in it.
-	require.LessOrEqual(t, len(shard.Keys("H")), 107)
+	// The last one left the commitment that was current at the roll call, so it counts as in it.
+	require.LessOrEqual(t, len(shard.Keys("H")), 8)
 	require.GreaterOrEqual(t, len(shard.Keys("H")), 7)
 	require.Empty(t, shard.Keys("D"))
 

@@ -141,7 +141,7 @@ func (r *reading) takePast() {
 	}
 	find := r.htlcFinder()
 	for h := range r.cfg.Past(r.state.Close.Number) {
-		terms := bolt3.HTLC{Offered: !h.Offered, Hash: h.Hash, Expiry: h.Expiry}
+		terms := bolt3.HTLC{Offered: !h.Offered, ShortHash: new(h.ShortHash), Expiry: h.Expiry}
 		for _, index := range find(terms) {
 			r.takeHTLC(index, terms)
 		}

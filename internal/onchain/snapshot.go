@@ -96,8 +96,10 @@ type HTLC struct {
 // PastHTLC is what it takes to punish an HTLC output of a revoked commitment.
 type PastHTLC struct {
 	Offered bool // by us
-	Hash    ln.Hash
-	Expiry  uint32
+	// ShortHash is the RIPEMD-160 of its hash.
+	ShortHash [20]byte
+	// Expiry is needed only of one that we offered, since the other's script has none.
+	Expiry uint32
 }
 
 // terms returns the HTLC as it appears in our commitment or in theirs.

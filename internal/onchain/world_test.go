@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
@@ -130,7 +131,7 @@ func (n *node) restart() {
 		cfg.Past = func(uint64) iter.Seq[PastHTLC] {
 			return func(yield func(PastHTLC) bool) {
 				for _, p := range n.payments {
-					if !yield(PastHTLC{Offered: p.from == n, Hash: p.preimage.Hash(), Expiry: p.expiry}) {
+					if !yield(PastHTLC{Offered: p.from == n, ShortHash: hashes.RIPEMD160(p.preimage.Hash()), Expiry: p.expiry}) {
 						return
 					}
 				}

@@ -21,6 +21,7 @@ type draft struct {
 	htlcs    []bolt3.HTLC
 	secret   curve.Scalar
 	template bolt3.Template
+	removed  []*HTLC
 	// point and valid receive curve results.
 	point curve.Point
 	valid bool

@@ -139,17 +139,23 @@ func (s *State) add(h *HTLC) {
 // Committed reports whether an incoming HTLC has been given to Host.Committed.
 func (s *State) Committed(h *HTLC) bool { return h.addedBy(s.acked.cut) }
 
-// fold retires the fee updates and removals that have become irrevocable.
-func (s *State) fold() {
+// fold retires the fee updates and removals that have become irrevocable. d lends it room.
+func (s *State) fold(d *draft) {
 	final := cut{own: s.held.cut.own, peer: s.acked.cut.peer}
 	s.rate = s.rateAt(final)
 	s.fees = slices.Delete(s.fees, 0, len(s.feesBy(final)))
+	d.removed = d.removed[:0]
 	for _, h := range s.htlcs {
 		if h.removedBy(final) {
 			s.ours += h.paid()
-			s.host.Removed(h)
+			d.removed = append(d.removed, h)
 		}
 	}
+	if len(d.removed) == 0 {
+		return
+	}
+	s.host.Removed(d.removed)
+	clear(d.removed)
 	s.erase(func(h *HTLC) bool { return h.removedBy(final) })
 }
 

@@ -58,11 +58,13 @@ func (n *node) Committed(h *HTLC, _ bool) {
 	n.hear(h, "committed")
 }
 
-func (n *node) Removed(h *HTLC) {
-	if h.Outcome().Preimage != nil {
-		n.hear(h, "paid")
-	} else {
-		n.hear(h, "failed")
+func (n *node) Removed(list []*HTLC) {
+	for _, h := range list {
+		if h.Outcome().Preimage != nil {
+			n.hear(h, "paid")
+		} else {
+			n.hear(h, "failed")
+		}
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *State) Accept(offered []Signatures) error {
 			s.addSigs(Signatures{TxID: f.OutPoint.Hash, Sigs: d.sigs[i]})
 		}
 	}
-	s.fold()
+	s.fold(d)
 	return nil
 }
 
@@ -114,7 +114,7 @@ func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
 	}
 	before := s.acked.cut
 	s.acked, s.remote = s.latest, points{current: s.remote.next, next: next}
-	s.fold()
+	s.fold(d)
 	s.passOn(before)
 	return nil
 }
