@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/onion"
 )
 
@@ -133,14 +134,15 @@ func (c *Channel) unreadableFailure() []byte {
 func (c *Channel) blocksLeft(h *commitments.HTLC) int64 { return int64(h.Expiry) - int64(c.env.Height) }
 
 // overdue reports whether an HTLC calls for the chain. An incoming one that has no output there does
-// not, since closing would give it to the miners. Nor does an outgoing one whose preimage we have: the
-// money is the peer's, and closing would take it from a payee that has only gone to sleep.
+// not, since closing would give it to the miners, nor one that we would not claim at today's fees, since
+// closing would give it back to a payer that may yet settle. Nor does an outgoing one whose preimage we have:
+// the money is the peer's, and closing would take it from a payee that has only gone to sleep.
 func (c *Channel) overdue(h *commitments.HTLC) bool {
 	left := c.blocksLeft(h)
 	switch {
 	case !h.Incoming:
 		return h.Preimage == nil && left <= -timeoutGrace
-	case h.Preimage == nil || c.Local.Trims(h.Amount):
+	case h.Preimage == nil || c.Local.Trims(h.Amount) || !onchain.WorthClosingFor(h.Amount, c.env.FeeRate):
 		return false
 	case c.splice.candidateCount() > 0:
 		left -= spliceLead

@@ -37,6 +37,14 @@ func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
 	return t.FeeRate.Fee(weight) <= budget(amount)
 }
 
+// successWeight is the least that a received HTLC adds to a claim on our own commitment.
+const successWeight ln.Weight = 660
+
+// WorthClosingFor reports whether we would claim a received HTLC from our own commitment, at a market rate.
+func WorthClosingFor(amount ln.Msat, market ln.FeeRate) bool {
+	return market.Fee(successWeight) <= budget(amount.Sat())
+}
+
 func rateOf(fee ln.Sat, weight ln.Weight) ln.FeeRate {
 	return ln.FeeRate(int64(fee) * 1000 / int64(weight))
 }
