@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Event is something that a channel needs its shard to do or know. The shard acts on it in the Step that
@@ -32,7 +33,11 @@ type (
 	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
 	NeedCoins letters.CoinRequest
 	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or for its claims.
-	ReleaseCoins struct{ Claims bool }
+	ReleaseCoins struct {
+		Claims bool
+		// Signed is as in onchain.Result.
+		Signed []wallet.Coin
+	}
 	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
 	Earmark struct{ Amount ln.Sat }
 	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.

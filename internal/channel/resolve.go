@@ -93,7 +93,7 @@ func (r *resolver) advance() (wake time.Time) {
 	}
 	r.tellPaid()
 	if act.Release {
-		c.raise(&ReleaseCoins{Claims: true})
+		c.raise(&ReleaseCoins{Claims: true, Signed: act.Signed})
 	}
 	for _, need := range act.Needs {
 		c.raise(&NeedCoins{Need: need, Claims: true})

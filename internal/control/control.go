@@ -5,7 +5,6 @@ package control
 import (
 	"cmp"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -141,6 +140,9 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.NeedCoins:
 		c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
 	case *letters.ReleaseCoins:
+		if len(m.Signed) > 0 {
+			c.wallet.Refund(m.Signed, 0)
+		}
 		c.wallet.ReleaseAt(channelOwner(m.Channel, m.Claims), m.Height)
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
@@ -159,24 +161,18 @@ func (c *control) letter(from group.Index, body any) {
 	}
 }
 
-// claimsOwner is followed by an alias, and owns the coins for that channel's claims.
-const claimsOwner = "close of channel "
-
-// tellSpends is for a shard that read a block before it got a coin which that block spends. A claim
-// that was given up can still be mined, and its coin may have been granted again meanwhile.
+// tellSpends is for a shard that read a block before it got a coin which that block spends, as a
+// transaction that an old disk has forgotten can.
 func (c *control) tellSpends(height int32) {
-	c.wallet.SpentReservations(func(owner string, coin wire.OutPoint) {
-		name, forClaims := strings.CutPrefix(owner, claimsOwner)
-		if alias, ok := ln.ParseShortID(name); forClaims && ok {
-			shard, _ := alias.Shard()
-			c.tell(group.Shard(shard), &letters.CoinSpent{Channel: alias, Coin: coin, Height: height})
-		}
+	c.wallet.SpentUnderClaims(func(alias ln.ShortID, coin wire.OutPoint) {
+		shard, _ := alias.Shard()
+		c.tell(group.Shard(shard), &letters.CoinSpent{Channel: alias, Coin: coin, Height: height})
 	})
 }
 
 func channelOwner(alias ln.ShortID, claims bool) string {
 	if claims {
-		return claimsOwner + alias.String()
+		return "close of channel " + alias.String()
 	}
 	return "channel " + alias.String()
 }
@@ -188,6 +184,9 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 	}
 	if n.Need.Amount <= 0 {
 		return g
+	}
+	if n.Claims {
+		n.Need.Claimant = alias
 	}
 	coins, err := c.wallet.Reserve(channelOwner(alias, n.Claims), n.Need)
 	if err != nil {

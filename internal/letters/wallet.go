@@ -61,6 +61,8 @@ type (
 		Claims  bool
 		// Height is the last block that the shard had read.
 		Height int32
+		// Signed has those of the coins that a claim which was given up could still spend.
+		Signed []wallet.Coin `cbor:",omitempty"`
 	}
 	// Earmark has the wallet keep an amount for a channel's queued splice-in, or with zero stop.
 	Earmark struct {

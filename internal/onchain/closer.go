@@ -114,7 +114,9 @@ type Result struct {
 	Needs []wallet.Need
 	// Release says that the wallet can have back all of that owner's coins.
 	Release bool
-	Status  Status
+	// Signed has those of them that a claim which we have given up could still spend. They are for wallet.Refund.
+	Signed []wallet.Coin
+	Status Status
 }
 
 // turn is one Act.

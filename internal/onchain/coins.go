@@ -41,6 +41,8 @@ type heldCoin struct {
 	Coin    wallet.Coin
 	Purse   purse
 	SpentAt int32
+	// Beside has the first input of each transaction that it has been signed into.
+	Beside []wire.OutPoint `cbor:",omitempty"`
 }
 
 // shortage is what a purse lacks.
@@ -82,13 +84,49 @@ func (t *turn) keepPurses(keep ...purse) {
 // returnCoins gives the coins back to the wallet once this turn's transactions have a use for none.
 func (t *turn) returnCoins() {
 	s := &t.state
-	// Until the close and our own spends are final, a reorg could call for the same coins again.
+	// Until the close and the spends of what we claimed are final, a reorg could call for the same coins again.
 	busy := s.Close.Kind != Unspent && !t.final(s.Close.Height) || slices.ContainsFunc(s.Coins, func(coin heldCoin) bool {
-		return coin.SpentAt == 0 && coin.Purse.Use != unused || coin.SpentAt != 0 && !t.final(coin.SpentAt)
+		if coin.SpentAt != 0 {
+			return !t.final(coin.SpentAt)
+		}
+		return coin.Purse.Use != unused || slices.ContainsFunc(coin.Beside, t.justSpent)
 	})
 	// A Grant still on its way would bring coins that the release had already taken back.
 	if len(s.Coins) > 0 && !busy && len(t.shortages) == 0 && s.Asking == 0 {
+		for _, held := range s.Coins {
+			if held.SpentAt == 0 && slices.ContainsFunc(held.Beside, t.spendable) {
+				t.result.Signed = append(t.result.Signed, held.Coin)
+			}
+		}
 		s.Coins, t.result.Release = nil, true
+	}
+}
+
+func (t *turn) justSpent(at wire.OutPoint) bool {
+	spent := t.state.spentAt(at)
+	return spent != 0 && !t.final(spent)
+}
+
+// spendable reports whether a block could yet spend an output of one of the channel's commitments.
+func (t *turn) spendable(at wire.OutPoint) bool {
+	s := &t.state
+	return s.Close.Kind == Unspent || at.Hash == s.Close.TxID && s.spentAt(at) == 0
+}
+
+func (s *state) spentAt(at wire.OutPoint) int32 {
+	if i := slices.IndexFunc(s.Outputs, func(o output) bool { return o.OutPoint == at }); i >= 0 {
+		return s.Outputs[i].SpentAt
+	}
+	return 0
+}
+
+// noteSigning remembers that a purse's coins are being signed into tx.
+func (t *turn) noteSigning(p purse, tx *wire.MsgTx) {
+	first := tx.TxIn[0].PreviousOutPoint
+	for i := range t.state.Coins {
+		if held := &t.state.Coins[i]; held.Purse == p && held.SpentAt == 0 && !slices.Contains(held.Beside, first) {
+			held.Beside = append(held.Beside, first)
+		}
 	}
 }
 
@@ -116,6 +154,7 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 	// When short, we offer what we have, and improve on it as soon as more coins come.
 	t.state.Bids[q.id], t.offered[q.id] = next, enough
 
+	t.noteSigning(q.id.Purse, tx)
 	first := len(tx.TxIn)
 	for _, coin := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: replaceable})

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -39,6 +40,18 @@ func (s *settlement) refused(id chainhash.Hash) {
 	if len(s.Released) > 1 && !s.ChildDue {
 		s.ChildDue, s.dirty = true, true
 	}
+}
+
+// loseChildCoins has a child made again if a block has spent one of its coins, and left out its parent.
+func (s *settlement) loseChildCoins() (changed bool) {
+	if s.confirmed() != nil || !slices.ContainsFunc(s.ChildCoins, s.c.Wallet.Spent) {
+		return false
+	}
+	s.ChildCoins, s.ChildDue = slices.DeleteFunc(s.ChildCoins, s.c.Wallet.Spent), true
+	for _, d := range s.Released {
+		d.Child.FeeRate = 0 // its fee stays, since a child from before that coin may be back in the mempool
+	}
+	return true
 }
 
 // seekParent asks which transaction a child must spend. They all spend the hub's first coin.

@@ -45,7 +45,6 @@ type Coordinator struct {
 	head    head
 	open    []*settlement
 	musters []*muster
-	refunds []*refund
 	// nextRound is the soonest that another may start.
 	nextRound time.Time
 }
@@ -70,7 +69,6 @@ func Load(cfg Config) *Coordinator {
 		c.head = *codec.Stored[head](data)
 	}
 	c.loadOpen()
-	c.refunds = group.All[refund](c.Env, []byte{'s', refundKind})
 	if c.head.Mustering {
 		c.startMuster(&op.Settle{})
 	}
@@ -209,7 +207,7 @@ func (c *Coordinator) Block(b *chain.Block) (changed bool) {
 			changed = true
 		}
 	}
-	return c.followRefunds(b) || changed
+	return changed
 }
 
 // Tick moves everything on as far as it can go. It runs once in each Step.

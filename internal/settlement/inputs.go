@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -24,7 +25,19 @@ func (s *settlement) checkInputs() {
 		return
 	}
 	s.deadline = time.Time{}
-	check := &inputsChecked{settlement: s, asked: []wire.OutPoint{s.Coins[0].OutPoint}}
+	// No transaction of ours is in a block that we have read. The first coin cannot be changed for another,
+	// since it is what makes the rounds conflict.
+	if s.c.Wallet.Spent(s.Coins[0]) {
+		s.giveUp("the hub's coin was spent elsewhere")
+		return
+	}
+	if slices.ContainsFunc(s.Coins, s.c.Wallet.Spent) {
+		s.Coins, s.dirty = slices.DeleteFunc(s.Coins, s.c.Wallet.Spent), true
+	}
+	check := &inputsChecked{settlement: s}
+	for _, coin := range s.Coins {
+		check.asked = append(check.asked, coin.OutPoint)
+	}
 	for _, m := range s.present() {
 		check.asked = append(check.asked, m.Part.Inputs()...)
 	}
@@ -40,19 +53,16 @@ func (s *settlement) inputsChecked(check *inputsChecked) {
 	if s.check != check {
 		return
 	}
-	if !check.outputs[0].Unspent {
-		if len(s.Released) == 0 {
-			s.finish("the hub's coin was spent elsewhere")
-		} else {
-			// One of our own transactions is in a block that we have yet to see.
-			check.waitForBlock = true
-		}
+	own := len(s.Coins)
+	if slices.ContainsFunc(check.outputs[:own], func(out chain.Output) bool { return !out.Unspent }) {
+		// A block that we have yet to read will say whether that was one of our own transactions.
+		check.waitForBlock = true
 		return
 	}
 	unspent := make(map[wire.OutPoint]chain.Output, len(check.asked))
-	for i, out := range check.outputs[1:] {
+	for i, out := range check.outputs[own:] {
 		if out.Unspent {
-			unspent[check.asked[i+1]] = out
+			unspent[check.asked[own+i]] = out
 		}
 	}
 	found := false

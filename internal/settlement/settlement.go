@@ -212,6 +212,7 @@ func (s *settlement) block(b *chain.Block) (changed bool) {
 	for _, d := range s.drafts() {
 		changed = d.Fate.Apply(b, d.TxID, d.tx) || changed
 	}
+	changed = s.loseChildCoins() || changed
 	changed = s.chase(b) || changed
 	s.dirty = s.dirty || changed
 	return changed
@@ -363,7 +364,7 @@ func (s *settlement) finish(reason string) {
 	}
 	if reason != "" && s.Asked {
 		// Members keep what they have signed until one of its inputs is spent.
-		s.takeBack()
+		s.c.Wallet.Refund(s.Coins, s.FeeRate)
 	}
 	s.c.Wallet.Release(s.owner())
 	s.Reason = reason

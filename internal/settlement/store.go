@@ -15,13 +15,12 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// Keys begin with 's' and one of these.
+// Keys begin with 's' and one of these. The wallet has 'r'.
 const (
 	openKind     = 'o' // id: record
 	memberKind   = 'm' // id, alias: member
 	txKind       = 't' // id, txid: an unsigned transaction
 	finishedKind = 'f' // id: op.Settlement
-	refundKind   = 'r' // id: refund
 	orderKind    = 'k' // idempotency key: the ids that it began
 )
 

@@ -29,14 +29,15 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	}
 	ripened := w.ripen()
 	decided := w.follow(b)
-	changed = undone || received || spent || ripened || decided
-	if changed {
-		w.prune()
-		w.saveState()
-	}
 	// While catching up, the blocks still to come may hold these transactions.
 	if len(w.published) > 0 && b.Height >= w.source.Tip().Height {
 		w.rebroadcast()
+	}
+	refunded := w.followRefunds()
+	changed = undone || received || spent || ripened || decided || refunded
+	if changed {
+		w.prune()
+		w.saveState()
 	}
 	return changed
 }

@@ -26,6 +26,8 @@ type Need struct {
 	WithPrevTx bool
 	// ForClose allows the coins of the anchor reserve.
 	ForClose bool
+	// Claimant names the channel that SpentUnderClaims is to report, if any.
+	Claimant ln.ShortID `cbor:",omitzero"`
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what
@@ -39,7 +41,7 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 		return nil, err
 	}
 	for _, c := range chosen {
-		c.Owner = owner
+		c.Owner, c.Claimant = owner, n.Claimant
 		w.saveCoin(c)
 	}
 	return plain(chosen), nil
@@ -94,10 +96,10 @@ func (w *Wallet) Held(owner string) []Coin {
 	return plain(w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" && c.unspent() }))
 }
 
-// SpentReservations visits the reserved coins that the last block has spent.
-func (w *Wallet) SpentReservations(visit func(owner string, coin wire.OutPoint)) {
-	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner != "" && c.SpentAt == w.state.Height }) {
-		visit(c.Owner, c.OutPoint)
+// SpentUnderClaims visits the coins that are held for a channel's claims, and that the last block has spent.
+func (w *Wallet) SpentUnderClaims(visit func(channel ln.ShortID, coin wire.OutPoint)) {
+	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.SpentAt == w.state.Height }) {
+		visit(c.Claimant, c.OutPoint)
 	}
 }
 
@@ -109,7 +111,7 @@ func (w *Wallet) Release(owner string) { w.ReleaseAt(owner, 0) }
 // seen a final spend that the wallet has not, so the coins rest until the wallet has read that far.
 func (w *Wallet) ReleaseAt(owner string, height int32) {
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" }) {
-		c.Owner, c.RestsUntil = "", max(c.RestsUntil, height-chain.FinalDepth+1)
+		c.Owner, c.Claimant, c.RestsUntil = "", 0, max(c.RestsUntil, height-chain.FinalDepth+1)
 		w.saveCoin(c)
 	}
 }

@@ -49,6 +49,8 @@ type coin struct {
 	// RestsUntil is the height up to which a reorg may yet settle what happened to it.
 	RestsUntil int32
 	Owner      string
+	// Claimant is the channel whose claims it pays for, if that is what Owner holds it for.
+	Claimant ln.ShortID `cbor:",omitzero"`
 }
 
 func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }
@@ -105,6 +107,7 @@ type Wallet struct {
 	// published is in order of publication, and spends counts their inputs by the transaction that each comes from.
 	published []*published
 	spends    map[chainhash.Hash]int
+	refunds   []*refund
 }
 
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
@@ -125,6 +128,7 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 		return true
 	})
 	w.loadPublished()
+	w.loadRefunds()
 	w.rebroadcast()
 	return w
 }
