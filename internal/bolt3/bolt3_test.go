@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/curve/curvetest"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -111,7 +112,7 @@ func TestCommitmentsPassTheScriptEngine(t *testing.T) {
 				second := keys.HTLCTx(h, wire.OutPoint{Hash: txid, Index: out.Output}, r.spec.Owner.Delay)
 				second.AddTxIn(&wire.TxIn{}) // the fee
 				second.AddTxOut(wire.NewTxOut(1000, KeyOutput(f.OwnerKey)))
-				ours := curve.Sign(htlcKey, NewHasher(second).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
+				ours := curvetest.Sign(htlcKey, NewHasher(second).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
 				second.TxIn[0].Witness = HTLCWitness(keys.HTLCScript(h), sigs[i].HTLCs[j], ours, preimage)
 				execute(t, second, tx.TxOut[out.Output])
 			}
@@ -178,12 +179,12 @@ func TestSpendsAreValidAndWithinTheirWeights(t *testing.T) {
 	base := TxBaseWeight + OutputWeight(outputs[0].PkScript) + FundingOutputWeight
 
 	hash := NewHasher(tx).SigHash(0, FundingScript(f.OwnerKey, f.OtherKey), f.Capacity)
-	tx.TxIn[0].Witness = FundingWitness(f.OwnerKey, f.OtherKey, curve.Sign(r.ownerKeys[0], hash), curve.Sign(r.otherKeys[0], hash))
+	tx.TxIn[0].Witness = FundingWitness(f.OwnerKey, f.OtherKey, curvetest.Sign(r.ownerKeys[0], hash), curvetest.Sign(r.otherKeys[0], hash))
 	execute(t, tx, wire.NewTxOut(int64(f.Capacity), outputs[1].PkScript))
 	require.Equal(t, base+FundingInputWeight, weight(tx)+ln.Weight(2*73-len(tx.TxIn[0].Witness[1])-len(tx.TxIn[0].Witness[2])))
 
 	hash = NewHasher(tx).SigHash(0, KeyScriptCode(f.OwnerKey), 5000)
-	tx.TxIn[0].Witness = KeyWitness(f.OwnerKey, curve.Sign(r.ownerKeys[0], hash))
+	tx.TxIn[0].Witness = KeyWitness(f.OwnerKey, curvetest.Sign(r.ownerKeys[0], hash))
 	execute(t, tx, wire.NewTxOut(5000, outputs[0].PkScript))
 	require.Equal(t, base+KeyInputWeight, weight(tx)+ln.Weight(73-len(tx.TxIn[0].Witness[0])))
 
@@ -291,7 +292,7 @@ func TestPrepaidTransactionsPassTheScriptEngineAndCannotBeChanged(t *testing.T) 
 				preimage = new(r.preimages[h.Hash])[:]
 			}
 			prepaid := keys.PrepaidTx(h, wire.OutPoint{Hash: tx.TxHash(), Index: out.Output}, r.spec.Owner.Delay)
-			ours := curve.Sign(htlcKey, NewHasher(prepaid).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
+			ours := curvetest.Sign(htlcKey, NewHasher(prepaid).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
 			prepaid.TxIn[0].Witness = PrepaidWitness(keys.HTLCScript(h), sigs[1].HTLCs[out.PrepaidSig], ours, preimage)
 			execute(t, prepaid, tx.TxOut[out.Output])
 			require.EqualValues(t, h.Amount.Sat()-h.Fee, prepaid.TxOut[0].Value)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/curve/curvetest"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sharedtest"
 )
@@ -173,7 +174,7 @@ func TestCommitmentVectors(t *testing.T) {
 					preimage = p.HTLCs[c.HTLCs[out.HTLC]].Preimage
 				}
 				second := keys.HTLCTx(h, wire.OutPoint{Hash: tx.TxHash(), Index: out.Output}, p.Delay)
-				ours := curve.Sign(secret("local_privkey"), NewHasher(second).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
+				ours := curvetest.Sign(secret("local_privkey"), NewHasher(second).SigHash(0, keys.HTLCScript(h), h.Amount.Sat()))
 				second.TxIn[0].Witness = HTLCWitness(keys.HTLCScript(h), sigs[0].HTLCs[i], ours, preimage)
 				require.Equal(t, c.HTLCTxs[i].Tx, serialize(t, second))
 			}

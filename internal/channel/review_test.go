@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/curve/curvetest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -61,7 +62,7 @@ func closingOffers(w *rig.World, alice *rig.End) func(fee ln.Sat) lnwire.Message
 		tx := bolt3.ClosingTx(alice.View().Funding,
 			wire.NewTxOut(int64(rig.Half-fee), rig.Last[*lnwire.Shutdown](alice.Out).Script),
 			wire.NewTxOut(int64(rig.Half), rig.Last[*lnwire.Shutdown](alice.Far.Out).Script))
-		return &lnwire.ClosingSigned{On: alice.On, Fee: fee, Signature: curve.Sign(key(alice), bolt3.NewHasher(tx).SigHash(0, script, rig.Capacity))}
+		return &lnwire.ClosingSigned{On: alice.On, Fee: fee, Signature: curvetest.Sign(key(alice), bolt3.NewHasher(tx).SigHash(0, script, rig.Capacity))}
 	}
 }
 

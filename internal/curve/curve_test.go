@@ -91,7 +91,7 @@ func TestAgreesWithBtcec(t *testing.T) {
 		require.False(t, wrongKey)
 
 		require.Equal(t, public, Public(x))
-		require.Equal(t, sig, Sign(x, hash))
+		require.Equal(t, sig, signAlone(x, hash))
 		require.True(t, Verify(public, hash, sig))
 		require.False(t, Verify(public, y, sig))
 		require.Equal(t, Scalar(modN(x).Add(modN(y)).Bytes()), AddScalars(x, y))
@@ -178,7 +178,7 @@ func TestFailuresGiveZero(t *testing.T) {
 	require.Equal(t, x, AddScalars(x, Scalar{}))
 	require.Zero(t, MulScalars(x, order))
 	require.Zero(t, MulScalars(order, x))
-	_, err := Recover(x, Sign(x, x), 4)
+	_, err := Recover(x, signAlone(x, x), 4)
 	require.Error(t, err)
 	_, err = Recover(x, Signature{}, 0)
 	require.Error(t, err)
@@ -211,7 +211,7 @@ func TestBatchesRunSideBySide(t *testing.T) {
 }
 
 func FuzzParseDER(f *testing.F) {
-	f.Add(Sign(one, one).DER())
+	f.Add(signAlone(one, one).DER())
 	f.Add(Signature{}.DER())
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, der []byte) {
@@ -240,10 +240,15 @@ func TestSigningAHashAgainTakesAnotherNonce(t *testing.T) {
 			b.Wait()
 		}
 		seen := map[Scalar]bool{}
-		for _, sig := range append(sigs, Sign(secret, hash)) {
+		for _, sig := range append(sigs, signAlone(secret, hash)) {
 			require.True(t, Verify(Public(secret), hash, sig))
 			seen[Scalar(sig[:32])] = true
 		}
 		require.Len(t, seen, len(sigs)+1, backend.name())
 	}
+}
+
+func signAlone(secret Scalar, hash [32]byte) Signature {
+	sig, _ := SignRecoverable(secret, hash)
+	return sig
 }

@@ -21,12 +21,6 @@ func Public(secret Scalar) Point {
 	return p
 }
 
-// Sign is SignRecoverable without the id. It takes several times as long as a Batch's.
-func Sign(secret Scalar, hash [32]byte) Signature {
-	sig, _ := SignRecoverable(secret, hash)
-	return sig
-}
-
 // Verify checks a signature. It refuses a high S.
 func Verify(p Point, hash [32]byte, sig Signature) bool {
 	_, ok := once[bool](job{kind: kindVerify, p: p, y: hash, sig: sig})

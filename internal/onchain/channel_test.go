@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/curve/curvetest"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -70,7 +71,7 @@ func (w *world) signTogether(tx *wire.MsgTx) *wire.MsgTx {
 	f := w.fundings[0]
 	hash := bolt3.NewHasher(tx).SigHash(0, bolt3.FundingScript(f.keys[0], f.keys[1]), f.capacity)
 	tx.TxIn[0].Witness = bolt3.FundingWitness(f.keys[0], f.keys[1],
-		curve.Sign(w.alice.ring.Funding(salt, 0), hash), curve.Sign(w.bob.ring.Funding(salt, 0), hash))
+		curvetest.Sign(w.alice.ring.Funding(salt, 0), hash), curvetest.Sign(w.bob.ring.Funding(salt, 0), hash))
 	return tx
 }
 

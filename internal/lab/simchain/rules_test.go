@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/curve/curvetest"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -88,7 +89,7 @@ func signedSpend(coins []wire.OutPoint, secret curve.Scalar, amount ln.Sat) *wir
 	tx, key := spend(coins, int64(len(coins))*(worth-1000)), curve.Public(secret)
 	h := bolt3.NewHasher(tx)
 	for i, in := range tx.TxIn {
-		in.Witness = bolt3.KeyWitness(key, curve.Sign(secret, h.SigHash(i, bolt3.KeyScriptCode(key), amount)))
+		in.Witness = bolt3.KeyWitness(key, curvetest.Sign(secret, h.SigHash(i, bolt3.KeyScriptCode(key), amount)))
 	}
 	return tx
 }
