@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,12 +24,14 @@ type link struct {
 	machine int
 	addr    atomic.Pointer[string]
 	ready   bell.Bell
-	heard   atomic.Int64 // the mesh's age at the machine's last message
+	heard   atomic.Int64 // the mesh's age when the machine's last bytes came
+	hungUp  atomic.Bool  // the machine's connection to us has ended, and no other has come
 	refused atomic.Bool  // of the last dial
 
 	mu         sync.Mutex
 	up         bool
 	queued     []byte
+	wrote      time.Time // when the last write began
 	endInbound context.CancelFunc
 }
 
@@ -53,6 +56,36 @@ func (l *link) replaceInbound(end context.CancelFunc) {
 		l.endInbound()
 	}
 	l.endInbound = end
+	l.hungUp.Store(false)
+}
+
+// loseInbound follows the end of a connection from the machine, whose context tells if it was replaced.
+func (l *link) loseInbound(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ctx.Err() == nil {
+		l.hungUp.Store(true)
+	}
+}
+
+// inbound is a connection from the machine. Part of a long message is a sign of life too.
+type inbound struct {
+	*link
+	conn io.Reader
+}
+
+func (in inbound) Read(p []byte) (int, error) {
+	n, err := in.conn.Read(p)
+	if n > 0 {
+		in.heard.Store(int64(time.Since(in.mesh.born)))
+	}
+	return n, err
+}
+
+func (l *link) idleFor(d time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up && len(l.queued) == 0 && time.Since(l.wrote) >= d
 }
 
 func (l *link) setUp(up bool) {
@@ -99,14 +132,14 @@ func (l *link) connect(addr string) error {
 	if err := m.greet(conn, l.machine); err != nil {
 		return err
 	}
-	var pulse [16]byte
-	if _, err := conn.Read(pulse[:]); err != nil {
+	var echo [16]byte
+	if _, err := conn.Read(echo[:]); err != nil {
 		return err
 	}
 	m.running.Go(func() {
 		for ctx.Err() == nil {
 			silence.Reset(patience)
-			if _, err := conn.Read(pulse[:]); err != nil {
+			if _, err := conn.Read(echo[:]); err != nil {
 				cancel(err)
 			}
 		}
@@ -122,7 +155,7 @@ func (l *link) connect(addr string) error {
 		case <-l.ready:
 		}
 		l.mu.Lock()
-		buffer, l.queued = l.queued, buffer[:0]
+		buffer, l.queued, l.wrote = l.queued, buffer[:0], time.Now()
 		l.mu.Unlock()
 		if _, err := conn.Write(buffer); err != nil {
 			return err

@@ -36,8 +36,8 @@ const (
 	redialEvery = 100 * time.Millisecond
 	// The receiver sends a byte back this often. Without it, a link that was cut would come back
 	// only when TCP's own back-off next tried it, which can take minutes.
-	pulseEvery = 500 * time.Millisecond
-	patience   = 3 * time.Second
+	echoEvery = 500 * time.Millisecond
+	patience  = 3 * time.Second
 )
 
 // Config describes one machine's place in the mesh.
@@ -116,7 +116,17 @@ func (m *Mesh) Connected(to int) bool {
 // Refuses reports whether a machine's host answers, but nothing listens there: its process has ended.
 func (m *Mesh) Refuses(machine int) bool { return m.link(machine).refused.Load() }
 
-// Silence returns the time since a machine's last message.
+// HungUp reports whether a machine's connection to this one has ended, and it has made no other.
+func (m *Mesh) HungUp(machine int) bool { return m.link(machine).hungUp.Load() }
+
+// Pulse sends a machine an empty message, if it has been sent nothing for some time.
+func (m *Mesh) Pulse(to int, after time.Duration) {
+	if l := m.link(to); l.idleFor(after) {
+		l.queue([][]byte{nil})
+	}
+}
+
+// Silence returns the time since anything came from a machine.
 func (m *Mesh) Silence(from int) time.Duration {
 	return time.Since(m.born) - time.Duration(m.link(from).heard.Load())
 }
@@ -178,17 +188,17 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	l.replaceInbound(cancel)
 	m.running.Go(func() {
 		for {
-			if _, err := conn.Write([]byte{0}); err != nil || !sleep(ctx, pulseEvery) {
+			if _, err := conn.Write([]byte{0}); err != nil || !sleep(ctx, echoEvery) {
 				return
 			}
 		}
 	})
-	for in := bufio.NewReaderSize(conn, 64<<10); ; {
+	for in := bufio.NewReaderSize(inbound{l, conn}, 64<<10); ; {
 		message, err := readMessage(in)
 		if err != nil {
+			l.loseInbound(ctx)
 			return
 		}
-		l.heard.Store(int64(time.Since(m.born)))
 		m.Receive(from, message)
 	}
 }

@@ -57,7 +57,7 @@ type hearsay struct {
 type Door interface {
 	// Connections returns how many are open, and the most that can be.
 	Connections() (open, most int)
-	// Relist says that Members may have changed.
+	// Relist says that Members or Heirs may have changed.
 	Relist()
 	// Relocate says that Leader has changed for groups whose Apps cannot be stopped.
 	Relocate()
@@ -188,6 +188,7 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 		}
 	}
 	h.mesh.Relist(addrs)
+	h.noteCrews(groups)
 	if d := h.gossip.door.Load(); d != nil {
 		(*d).Relist()
 	}

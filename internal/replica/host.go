@@ -46,6 +46,7 @@ type Host struct {
 	leaders sync.Map // GroupID to machine
 	gossip  gossip
 	fitness fitness
+	pulses  pulses
 
 	appended bell.Bell
 	rotated  bell.Bell
@@ -81,6 +82,7 @@ func Open(cfg Config) (*Host, error) {
 	if h.mesh != nil {
 		h.running.Go(h.steer)
 		h.running.Go(h.watch)
+		h.running.Go(h.keepPulse)
 	}
 	if !h.dir.Fresh {
 		h.rotated.Ring()
@@ -305,12 +307,6 @@ func (h *Host) Machines() int { return h.cfg.machines() }
 
 // Linked reports whether this machine can reach another one, or is that one.
 func (h *Host) Linked(machine int) bool { return machine == h.cfg.Self || h.mesh.Connected(machine) }
-
-// suspectAfter is over twice the time between a leader's notices, and half the time to replace it.
-const suspectAfter = 500 * time.Millisecond
-
-// Suspect reports whether another machine has been too quiet for one that leads a group.
-func (h *Host) Suspect(machine int) bool { return h.mesh.Silence(machine) > suspectAfter }
 
 // Status describes every group, in order, and says why any of them waits.
 func (h *Host) Status() []GroupStatus {

@@ -54,6 +54,7 @@ type raftGroup struct {
 
 	soft     raft.SoftState
 	timeout  int // the silence at which it campaigns
+	vacancy  vacancy
 	contacts []contact
 	sources  map[int]*source // by machine
 
@@ -220,8 +221,8 @@ func (s *raftGroup) onRaft(from int, body []byte) error {
 		return err
 	}
 	kind := m.GetType()
-	if kind == raftpb.MsgTimeoutNow {
-		s.advance() // The append before it may sideline this machine.
+	if kind == raftpb.MsgTimeoutNow || kind == raftpb.MsgPreVote {
+		s.advance() // The append before it may sideline this machine, or lengthen its log.
 	}
 	if s.node == nil || s.sidelines(from) && raft.IsResponseMsg(kind) {
 		return nil
@@ -234,6 +235,8 @@ func (s *raftGroup) onRaft(from int, body []byte) error {
 	}
 	switch {
 	case kind == raftpb.MsgTimeoutNow && (s.retiring || s.sidelines(s.core.Self)):
+		return nil
+	case kind == raftpb.MsgPreVote && s.precedes(m):
 		return nil
 	case kind == raftpb.MsgApp && m.GetTerm() >= s.term && s.contradicts(m):
 		s.core.fail(s.id, errDiverged)

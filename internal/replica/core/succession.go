@@ -1,0 +1,67 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A leader's heartbeats come from its worker, which may be busy, so Raft's timers are long. A machine
+// that has died as a whole is noticed much sooner, by its pulse. Its followers then ask each other for
+// a pre-vote at once, which only one that misses the leader too will answer. The rest is an ordinary
+// election, so a false alarm can cost time and nothing else.
+
+// vacancy is a term whose leader's machine has fallen silent.
+type vacancy struct {
+	leader int
+	term   uint64
+}
+
+// Heirs returns the other voters than the leader. If it dies, the first takes over unless its log is the
+// shorter. A founder's groups take turns, so that each of their followers inherits half.
+func (c Membership) Heirs(id GroupID, leader, founders int) []int {
+	heirs := slices.DeleteFunc(c.Voters[:], func(machine int) bool { return machine == leader || machine == c.Sidelined() })
+	if int(id.Index)/founders%2 == 1 {
+		slices.Reverse(heirs)
+	}
+	return heirs
+}
+
+// Miss says that another machine has no pulse. It should be repeated every tick or so while that lasts.
+func (c *Core) Miss(machine int) {
+	for _, r := range c.ticking {
+		r.raft.miss(machine)
+	}
+}
+
+func (s *raftGroup) miss(machine int) {
+	s.advance()
+	if s.node == nil || machine == s.core.Self {
+		return
+	}
+	if s.soft.Lead == raftID(machine) {
+		s.vacancy = vacancy{machine, s.term}
+		s.check(s.node.ForgetLeader())
+		s.advance()
+	}
+	if s.vacancy.leader == machine && s.succeeds() {
+		s.campaign()
+	}
+}
+
+// succeeds reports whether this replica is after the place of a leader that it misses.
+func (s *raftGroup) succeeds() bool {
+	return s.vacancy.term == s.term && s.soft.Lead == raft.None && s.mayLead() && s.core.fitness.reluctance() == 0
+}
+
+// precedes reports whether to ignore a pre-vote, because this replica is first in line and its log is as
+// good. If each heir granted the other's, they would split the vote. It gives way once Raft's own
+// timer would have run out, in case it cannot be heard.
+func (s *raftGroup) precedes(preVote *raftpb.Message) bool {
+	if !s.succeeds() || s.silentTicks(s.vacancy.leader) > electionTicks {
+		return false
+	}
+	heirs := s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines)
+	return heirs[0] == s.core.Self && s.log.last().compare(position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()}) >= 0
+}
