@@ -28,6 +28,19 @@ type Addresses struct {
 
 func (m *Addresses) layout(c *Coder) { List(c, &m.Addrs, 2, (*Coder).Text) }
 
+// Heirs lists the machines that would take over the receiver's shard, the likelier first.
+type Heirs struct {
+	// CutOff says that the sender has just lost touch with them, so that they may be doing so now.
+	CutOff bool
+	Addrs  []string
+	Extension
+}
+
+func (m *Heirs) layout(c *Coder) {
+	c.Bool(&m.CutOff)
+	List(c, &m.Addrs, 2, (*Coder).Text)
+}
+
 // Relay comes in place of Init from another machine of the same node. What follows is Peer's.
 type Relay struct {
 	Peer ln.NodeID

@@ -65,6 +65,7 @@ const (
 	TypeAddresses               Type = 41035
 	TypeSettlementNotice        Type = 41037
 	TypePaidHTLCs               Type = 41051
+	TypeHeirs                   Type = 41061
 	TypeChannelReset            Type = 41091
 	TypeAskHeight               Type = 41071
 	TypeHeight                  Type = 41073
@@ -134,6 +135,7 @@ var kinds = map[Type]struct {
 	TypeHeight:                  {"height", func() Message { return new(Height) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
+	TypeHeirs:                   {"heirs", func() Message { return new(Heirs) }},
 	TypeSettlementNotice:        {"settlement_notice", func() Message { return new(SettlementNotice) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
@@ -210,4 +212,5 @@ func (*AskHeight) Type() Type               { return TypeAskHeight }
 func (*Height) Type() Type                  { return TypeHeight }
 func (*Throttle) Type() Type                { return TypeThrottle }
 func (*Addresses) Type() Type               { return TypeAddresses }
+func (*Heirs) Type() Type                   { return TypeHeirs }
 func (*SettlementNotice) Type() Type        { return TypeSettlementNotice }

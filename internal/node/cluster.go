@@ -60,7 +60,10 @@ func (n *Node) peerAddrs() (addrs []string) {
 // door is the replica.Door of a node that has several machines.
 type door struct{ *Node }
 
-func (d door) Relist() { d.peers.Advertise(d.peerAddrs()) }
+func (d door) Relist() {
+	d.peers.Advertise(d.peerAddrs())
+	d.reviewHeirs()
+}
 
 func (d door) Relocate() { d.peers.Relocate() }
 

@@ -104,6 +104,7 @@ type Node struct {
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
 	meters []meter.Meter
+	heirs  heirs
 }
 
 // Start adds the node's groups to the Host and begins to accept peers. It does not wait for the
@@ -134,7 +135,8 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
-		Locate: n.locate, Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
+		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf,
+		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
 	n.add(group.Control, control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,

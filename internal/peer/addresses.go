@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"maps"
 	"net"
 	"slices"
 
@@ -31,28 +30,47 @@ func fitToDial(addrs []string) bool {
 func (m *Manager) Advertise(addrs []string) {
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !isAddr(addr) })
 	addrs = addrs[max(0, len(addrs)-maxAddresses):]
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if old := m.addresses.Load(); m.ctx.Err() != nil || old != nil && slices.Equal(old.Addrs, addrs) {
-		return
+	if old := m.addresses.Load(); old == nil || !slices.Equal(old.Addrs, addrs) {
+		m.addresses.Store(&lnwire.Addresses{Addrs: addrs})
+		m.Readvertise()
 	}
-	m.addresses.Store(&lnwire.Addresses{Addrs: addrs})
-	links := slices.Collect(maps.Values(m.links))
-	m.running.Go(func() {
-		for _, s := range links {
-			s.advertise()
-		}
-	})
 }
+
+// Readvertise tells each caller what has changed of the addresses and of its shard's heirs.
+func (m *Manager) Readvertise() { m.visitLinks((*session).advertise) }
 
 // advertise says nothing on a link that is not admitted yet, which would take that for being served.
 func (s *session) advertise() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if list := s.m.addresses.Load(); list != s.told && s.follows() && s.ticket != nil && !s.life.waiting {
-		s.told = list
-		s.send(list)
+	if !s.follows() || s.ticket == nil || s.life.waiting {
+		return
 	}
+	var news []lnwire.Message
+	if list := s.m.addresses.Load(); list != s.told {
+		s.told, news = list, append(news, list)
+	}
+	if s.m.cfg.Heirs != nil {
+		if heirs := s.m.cfg.Heirs(s.peer); heirs != nil && heirs != s.heirs && fitToDial(heirs.Addrs) {
+			s.heirs, news = heirs, append(news, heirs)
+		}
+	}
+	s.send(news...)
+}
+
+// learnHeirs listens only to a hub that we dialled. They are not stored, since they change with every leader.
+func (s *session) learnHeirs(heirs *lnwire.Heirs) {
+	if s.life.wary == nil {
+		return
+	}
+	s.m.mu.Lock()
+	defer s.m.mu.Unlock()
+	if k := s.m.kept[s.peer]; k != nil {
+		k.heirs = heirs.Addrs
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.life.wary.cutOff = heirs.CutOff
 }
 
 // Recall says where a peer's last link was made before this node restarted, when it was given addrs.

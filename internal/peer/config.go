@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 )
 
 // Config describes one machine's part of a node.
@@ -25,6 +26,11 @@ type Config struct {
 	// Locate tells whether a peer's shard leads here, or else the peer address of the machine where
 	// it does. It returns neither while no leader is known, or that machine is silent. It must be quick.
 	Locate func(ln.NodeID) (here bool, addr string)
+	// Moved, if set, returns a channel that is closed when the peer's shard next changes its leader.
+	Moved func(ln.NodeID) <-chan struct{}
+	// Heirs, if set, returns who would take over a peer's shard from this machine, or nil. The result
+	// must be the same pointer until it changes, and Readvertise must be called then. It must be quick.
+	Heirs func(ln.NodeID) *lnwire.Heirs
 	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
 	// and one link's Down comes before the next link's Up. It must not block.
 	Deliver func(peer ln.NodeID, event any)
@@ -60,15 +66,15 @@ type Limits struct {
 	Admissions int
 	// Admission is how long a link counts as one of those (500 ms).
 	Admission time.Duration
-	// LeaderWait is how long a connection waits for its shard to have a leader (1 s).
+	// LeaderWait is how long a connection waits for its shard to have a leader (2 s).
 	LeaderWait time.Duration
 	// Idle is the silence after which the side that dialled pings (20 s). The other side waits half
 	// as long again, so that usually only one does. A link to a hub is pinged after half of it.
 	Idle time.Duration
 	// Probe is how long the side that dialled lets a message go unanswered before it pings (3 s).
 	Probe time.Duration
-	// Doubt is how long a hub may leave a message unanswered before it is pinged, and then that ping
-	// before its other machines are asked who serves us (500 ms). A link that was slow lately has longer.
+	// Doubt is how long a hub may leave a message unanswered before it is pinged (500 ms). An answer
+	// that is certain to come may be late by a quarter of that. A link that was slow lately has longer.
 	Doubt time.Duration
 	// Pong is how long a ping may go unanswered before the link counts as dead (8 s).
 	Pong time.Duration
@@ -90,7 +96,7 @@ func (l Limits) withDefaults() Limits {
 		Handshake:    cmp.Or(l.Handshake, 10*time.Second),
 		Admissions:   cmp.Or(l.Admissions, 512),
 		Admission:    cmp.Or(l.Admission, 500*time.Millisecond),
-		LeaderWait:   cmp.Or(l.LeaderWait, time.Second),
+		LeaderWait:   cmp.Or(l.LeaderWait, 2*time.Second),
 		Idle:         cmp.Or(l.Idle, 20*time.Second),
 		Probe:        cmp.Or(l.Probe, 3*time.Second),
 		Doubt:        cmp.Or(l.Doubt, 500*time.Millisecond),

@@ -28,6 +28,8 @@ type conn struct {
 	began   time.Time
 	dialled bool
 	addr    string // that was dialled
+	// roundTrip is how long the handshake took, if we dialled.
+	roundTrip time.Duration
 }
 
 func (c *conn) Close() error { return c.socket.Close() }
@@ -97,9 +99,11 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 		return nil, err
 	}
 	defer c.closeWith(ctx)()
+	connected := time.Now()
 	if err = c.socket.SetDeadline(deadline); err == nil {
 		c.Conn, err = m.identity.Initiate(c.socket, peer)
 	}
+	c.roundTrip = time.Since(connected)
 	if err != nil {
 		m.release(c.socket)
 		return nil, err

@@ -40,6 +40,7 @@ type keeper struct {
 	// Guarded by m.mu.
 	addrs  []string
 	told   []string  // by the peer itself
+	heirs  []string  // of our shard, by the last link's word
 	wanted time.Time // when Keep was last called, or the shard last led here
 	last   string    // where the last link was made
 
@@ -59,7 +60,7 @@ func (m *Manager) Keep(peer ln.NodeID, addrs []string) {
 		ctx, cancel := context.WithCancel(m.ctx)
 		k = &keeper{m: m, peer: peer, cancel: cancel, urged: bell.New()}
 		if p := m.parted; p != nil && p.peer == peer && slices.Equal(p.addrs, addrs) {
-			k.last = p.last
+			k.last, k.heirs = p.last, p.heirs
 		}
 		m.kept[peer] = k
 		m.running.Go(func() { k.run(ctx) })
@@ -113,7 +114,7 @@ func (k *keeper) run(ctx context.Context) {
 			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
 			if time.Since(linked) > lastRetry {
 				failures = 0
-				if s.sentAway != nil {
+				if s.sentAway != nil || k.knowsHeirs() {
 					failures-- // the next pass is the first
 					continue
 				}
@@ -198,6 +199,13 @@ func (k *keeper) pass(ctx context.Context, r dialPlan) (s *session, err error) {
 	return nil, err
 }
 
+// knowsHeirs reports whether the peer is a hub that outlives its machines, and so is worth trying again at once.
+func (k *keeper) knowsHeirs() bool {
+	k.m.mu.Lock()
+	defer k.m.mu.Unlock()
+	return len(k.heirs) > 0
+}
+
 func (k *keeper) remember(addr string) {
 	k.m.mu.Lock()
 	defer k.m.mu.Unlock()
@@ -222,9 +230,9 @@ func (k *keeper) addresses(ctx context.Context) ([]string, error) {
 	return k.known(), nil
 }
 
-// known lists where the last link was made, what the peer told us, and what we were given. It needs m.mu.
+// known lists where the last link was made, who would take over from there, what else the peer told us, and what we were given. It needs m.mu.
 func (k *keeper) known() []string {
-	return slices.Concat([]string{k.last}, rotate(k.told), rotate(k.addrs))
+	return slices.Concat([]string{k.last}, k.heirs, rotate(k.told), rotate(k.addrs))
 }
 
 // rotate picks a random start, which spreads a crowd of peers over a hub's machines.

@@ -2,7 +2,10 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/lnwire"
 )
 
 // A hub's machine that freezes or loses power closes nothing, and a peer cannot tell it from a slow one.
@@ -19,22 +22,48 @@ type wariness struct {
 	dispel context.CancelFunc // nil unless in doubt
 	// served says that the hub has spoken. Until then the link may be waiting for admission.
 	served bool
-	lag    time.Duration // the slowest recent round trip
-	lagAt  time.Time
+	// cutOff is the machine's own word that it may have been replaced, which no answer of its dispels.
+	cutOff    bool
+	roundTrip time.Duration // the handshake's
+	lag       time.Duration // the slowest recent answer to a ping
+	lagAt     time.Time
+
+	// A signature is the one message whose answer is certain, so its absence is noticed soonest.
+	signed        time.Time     // when one was sent that is not revoked yet, or zero
+	revocationDue time.Time     // zero once a ping has asked after it
+	revokesIn     time.Duration // about the slowest lately
 }
 
-func newWariness(dialled time.Time) *wariness {
-	const roundTrips = 3 // TCP, the handshake and init
-	now := time.Now()
-	return &wariness{doubts: make(chan context.Context, 1), lag: now.Sub(dialled) / roundTrips, lagAt: now}
+func newWariness(roundTrip time.Duration) *wariness {
+	return &wariness{doubts: make(chan context.Context, 1), roundTrip: roundTrip, revokesIn: roundTrip}
 }
 
-// patience is how long the hub may take to answer. The caller holds mu.
-func (s *session) patience() time.Duration {
-	if w := s.life.wary; time.Since(w.lagAt) < lagMemory {
-		return max(s.m.cfg.Limits.Doubt, 2*w.lag)
+func (w *wariness) recentLag() time.Duration {
+	if time.Since(w.lagAt) < lagMemory {
+		return max(w.lag, w.roundTrip)
 	}
-	return s.m.cfg.Limits.Doubt
+	return w.roundTrip
+}
+
+// patience is how long the hub may take to answer a message that need not have an answer. The caller holds mu.
+func (s *session) patience() time.Duration {
+	return max(s.m.cfg.Limits.Doubt, 2*s.life.wary.recentLag())
+}
+
+// slack is how much later than usual an answer that is certain may be.
+func (s *session) slack() time.Duration { return s.m.cfg.Limits.Doubt / 4 }
+
+// expectRevocation looks for a signature among messages that were just sent. The caller holds mu.
+func (s *session) expectRevocation(messages []lnwire.Message) {
+	w := s.life.wary
+	if w == nil || !slices.ContainsFunc(messages, func(m lnwire.Message) bool { return m.Type() == lnwire.TypeCommitmentSigned }) {
+		return
+	}
+	w.signed = s.life.sent
+	if w.revocationDue.IsZero() {
+		w.revocationDue = w.signed.Add(w.revokesIn + s.slack())
+		s.checkBy(w.revocationDue)
+	}
 }
 
 // doubtInTime tells the keeper once a ping is overdue. The caller holds mu.
@@ -43,8 +72,26 @@ func (s *session) doubtInTime(now time.Time) {
 	if w == nil || !w.served || w.dispel != nil {
 		return
 	}
-	if due := s.life.pinged.Add(s.patience()); due.After(now) {
+	// Twice what the hub has lately added to the round trip is allowed for.
+	due := s.life.pinged.Add(2*w.recentLag() - w.roundTrip + s.slack())
+	if !w.revocationDue.IsZero() {
+		if now.Before(w.revocationDue) {
+			s.checkBy(w.revocationDue)
+		} else {
+			// With two answers missing, the dial begins a round trip early. That is TCP's, so a pong that
+			// is on time still calls it off before it has cost the hub a handshake.
+			due = due.Add(-w.roundTrip)
+		}
+	}
+	if due.After(now) {
 		s.checkBy(due)
+	} else {
+		w.doubt()
+	}
+}
+
+func (w *wariness) doubt() {
+	if w.dispel != nil {
 		return
 	}
 	select {
@@ -56,20 +103,30 @@ func (s *session) doubtInTime(now time.Time) {
 	w.doubts <- doubt
 }
 
-// reassure notes that the hub has spoken. The caller holds mu.
-func (s *session) reassure(now time.Time) {
+// reassure notes that the hub has spoken, and whether it has revoked. The caller holds mu.
+func (s *session) reassure(now time.Time, revoked bool) {
 	w, pinged := s.life.wary, s.life.pinged
 	if w == nil {
 		return
 	}
 	w.served = true
-	if pinged.IsZero() {
-		return
+	if revoked && !w.signed.IsZero() {
+		took := now.Sub(w.signed)
+		w.revokesIn = max(min(took, s.patience()), w.revokesIn-w.revokesIn/8)
+		w.signed, w.revocationDue = time.Time{}, time.Time{}
 	}
-	if lag := now.Sub(pinged); !s.life.overslept(now) && (lag > w.lag || now.Sub(w.lagAt) >= lagMemory) {
-		w.lag, w.lagAt = lag, now
+	if !pinged.IsZero() {
+		if lag := now.Sub(pinged); !s.life.overslept(now) && (lag > w.lag || now.Sub(w.lagAt) >= lagMemory) {
+			w.lag, w.lagAt = lag, now
+		}
+		if now.After(w.revocationDue) {
+			w.revocationDue = time.Time{} // The hub is only slow, or the signature was one that revokes nothing.
+		}
 	}
-	if w.dispel != nil {
+	switch {
+	case w.cutOff:
+		w.doubt()
+	case w.dispel != nil:
 		w.dispel()
 		w.dispel = nil
 		s.checkBy(now.Add(s.idleLimit()))

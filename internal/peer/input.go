@@ -26,6 +26,7 @@ type input struct {
 	work int // against Limits.Rate
 	// answers says that it is the first since a Probe.
 	answers bool
+	revokes bool
 }
 
 // read takes one turn at the input, and arranges the next or ends the link. Only a tap can make it wait.
@@ -87,7 +88,7 @@ func (s *session) account(in *input) (open, over bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if in.work > 0 {
-		s.reassure(now)
+		s.reassure(now, in.revokes)
 		s.life.hear(now)
 		in.answers, s.life.probed = s.life.probed, false
 	}
@@ -163,6 +164,14 @@ func (s *session) take(in *input, data []byte) error {
 		}
 	case *lnwire.Redirect:
 		s.sentAway = m
+	case *lnwire.Heirs:
+		if !fitToDial(m.Addrs) {
+			return errBadAddresses
+		}
+		s.learnHeirs(m)
+	case *lnwire.RevokeAndAck:
+		in.revokes = true
+		in.add(message, len(data)+messageOverhead)
 	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Relay:
 	default:
 		in.add(message, len(data)+messageOverhead)

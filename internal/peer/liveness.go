@@ -173,6 +173,9 @@ func (s *session) check() {
 func (s *session) pingDue() time.Time {
 	l := &s.life
 	due := earlier(l.heard, l.sent).Add(s.idleLimit())
+	if w := l.wary; w != nil && !w.revocationDue.IsZero() {
+		due = earlier(due, w.revocationDue)
+	}
 	if l.asked.IsZero() {
 		return due
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,17 +141,36 @@ func (m *Manager) linkTo(peer ln.NodeID) *session {
 	return m.links[peer]
 }
 
+// visitLinks does not wait for the visits.
+func (m *Manager) visitLinks(visit func(*session)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	links := slices.Collect(maps.Values(m.links))
+	m.running.Go(func() {
+		for _, s := range links {
+			visit(s)
+		}
+	})
+}
+
 // awaitLeader is Locate with a short wait for an election to finish. It returns "" for here.
 func (m *Manager) awaitLeader(ctx context.Context, peer ln.NodeID, patience time.Duration) (addr string, err error) {
 	deadline := time.Now().Add(patience)
 	for poll := firstLeaderPoll; ; poll = min(2*poll, lastLeaderPoll) {
+		var moved <-chan struct{}
+		if m.cfg.Moved != nil {
+			moved = m.cfg.Moved(peer)
+		}
 		here, addr := m.cfg.Locate(peer)
 		switch {
 		case here:
 			return "", nil
 		case addr != "":
 			return addr, nil
-		case time.Now().After(deadline) || !sleep(poll, ctx.Done(), nil):
+		case time.Now().After(deadline) || !sleep(poll, ctx.Done(), moved):
 			return "", errNoLeader
 		}
 	}

@@ -86,6 +86,7 @@ func (s *session) Send(messages ...lnwire.Message) {
 	defer s.mu.Unlock()
 	if s.send(messages...) {
 		s.expectAnswer()
+		s.expectRevocation(messages)
 	}
 }
 

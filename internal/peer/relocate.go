@@ -1,24 +1,11 @@
 package peer
 
-import (
-	"maps"
-	"slices"
-)
-
 // Relocate ends the links of peers whose shards no longer lead here. A shard that loses its lead closes
 // its own, so this is for one that is stuck, and whose peers' pings would go on being answered.
 func (m *Manager) Relocate() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.ctx.Err() != nil {
-		return
-	}
-	links := slices.Collect(maps.Values(m.links))
-	m.running.Go(func() {
-		for _, s := range links {
-			if here, _ := m.cfg.Locate(s.peer); !here {
-				s.end(errElsewhere, linger)
-			}
+	m.visitLinks(func(s *session) {
+		if here, _ := m.cfg.Locate(s.peer); !here {
+			s.end(errElsewhere, linger)
 		}
 	})
 }

@@ -41,6 +41,7 @@ type session struct {
 	allowedAt time.Time // when the input so far is within Limits.Rate
 	ticket    *ticket
 	told      *lnwire.Addresses // the last that it was sent
+	heirs     *lnwire.Heirs     // the same
 	out       outbox
 	life      liveness
 }
@@ -56,7 +57,7 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 	}
 	s.reader, s.out.eager.socket = s.read, s.socket
 	if c.dialled && init.Coordinator && init.Has(lnwire.Settlements) {
-		s.life.wary = newWariness(c.began)
+		s.life.wary = newWariness(c.roundTrip)
 	}
 	if m.cfg.Tap != nil {
 		s.stream = m.cfg.Tap(peer, c)

@@ -44,6 +44,7 @@ type Host struct {
 	mesh    *mesh.Mesh
 	workers []*worker
 	leaders sync.Map // GroupID to machine
+	moves   sync.Map // GroupID to the channel that Moved has returned
 	gossip  gossip
 	fitness fitness
 	pulses  pulses
@@ -297,6 +298,15 @@ func (h *Host) Leader(id GroupID) (machine int, ok bool) {
 		return known.(int), true
 	}
 	return 0, false
+}
+
+// Moved returns a channel that is closed when the group next gains or loses a leader.
+func (h *Host) Moved(id GroupID) <-chan struct{} {
+	moved, found := h.moves.Load(id)
+	if !found {
+		moved, _ = h.moves.LoadOrStore(id, make(chan struct{}))
+	}
+	return moved.(chan struct{})
 }
 
 // Self returns this machine's number.

@@ -131,7 +131,12 @@ func (w *worker) Background(job func() error) { w.jobs.put(job) }
 
 func (w *worker) Send(machine int, packets [][]byte) { w.mesh.Send(machine, packets) }
 
-func (w *worker) SetLeader(id GroupID, machine int) { w.leaders.Store(id, machine) }
+func (w *worker) SetLeader(id GroupID, machine int) {
+	w.leaders.Store(id, machine)
+	if moved, awaited := w.moves.LoadAndDelete(id); awaited {
+		close(moved.(chan struct{}))
+	}
+}
 
 func (h *Host) tellCores(do core.Do) {
 	for _, w := range h.workers {

@@ -21,7 +21,7 @@ type vacancy struct {
 // Heirs returns the other voters than the leader. If it dies, the first takes over unless its log is the
 // shorter. A founder's groups take turns, so that each of their followers inherits half.
 func (c Membership) Heirs(id GroupID, leader, founders int) []int {
-	heirs := slices.DeleteFunc(c.Voters[:], func(machine int) bool { return machine == leader || machine == c.Sidelined() })
+	heirs := slices.DeleteFunc(c.Voters[:], func(machine int) bool { return machine == leader })
 	if int(id.Index)/founders%2 == 1 {
 		slices.Reverse(heirs)
 	}
