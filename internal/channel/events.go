@@ -29,6 +29,8 @@ type (
 	Ended struct {
 		Origin  []byte
 		Outcome Outcome
+		// Unsigned is set if a disconnection took it back, so that it may be offered again instead.
+		Unsigned *htlc.Offer
 	}
 	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
 	NeedCoins letters.CoinRequest

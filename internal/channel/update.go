@@ -169,6 +169,9 @@ func (c *Channel) retire(h *commitments.HTLC) {
 // takeBack ends an HTLC that we offered, and had not signed when the connection ended.
 func (c *Channel) takeBack(h *commitments.HTLC) {
 	if h.Preimage == nil {
-		c.raise(&Ended{Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)}})
+		c.raise(&Ended{
+			Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)},
+			Unsigned: &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin},
+		})
 	}
 }

@@ -42,7 +42,9 @@ func (s *shard) act(e *entry, event channel.Event) {
 		ev.Refuse = ev.Refuse || !s.admits(e.remote)
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
-		s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
+		if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
+			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
+		}
 	case *channel.Reversed:
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
 	case *channel.Unclaimable:
@@ -163,7 +165,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			refusal = err
 		}
 	}
-	if refusal.Code == op.PeerOffline && (*shard)(l).hold(choices[0], o) {
+	if refusal.Code == op.PeerOffline && ((*shard)(l).awaitReconnection(choices[0].remote, o) || (*shard)(l).hold(choices[0], o)) {
 		return nil
 	}
 	return refusal

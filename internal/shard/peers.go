@@ -40,6 +40,8 @@ type remote struct {
 	presence
 	// dialled is where we reached it, if the last link was our call.
 	dialled string
+	// graceUntil is when payments stop waiting for it to reconnect.
+	graceUntil time.Time
 	// parked holds the payments that wait for it.
 	parked []*parked
 	// allowed is what it lets us send, and advised what we let it.
@@ -130,6 +132,7 @@ func (s *shard) disconnect(id ln.NodeID) {
 
 func (s *shard) up(link peer.Link, dialled string) {
 	if r := s.peers[link.Peer()]; r != nil {
+		s.noteLoss(r)
 		s.hangUp(r)
 	}
 	r := s.remote(link.Peer())
@@ -156,6 +159,7 @@ func (s *shard) linked(link peer.Link) *remote {
 
 func (s *shard) down(link peer.Link) {
 	if r := s.linked(link); r != nil {
+		s.noteLoss(r)
 		s.hangUp(r)
 	}
 	s.leaving = slices.DeleteFunc(s.leaving, func(l peer.Link) bool { return l == link })
