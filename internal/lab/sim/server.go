@@ -123,6 +123,9 @@ func (l *life) beat() {
 		if reached && other.life != nil {
 			lookout.Witness(l.clock(), other.String(), other.life.watch.tip.Height)
 		}
+		if other != l.machine && (!reached || other.life == nil) {
+			l.Resume(core.Do(func(c *core.Core) { c.Miss(other.number) }))
+		}
 		if refused := reached && other.life == nil && other.refuses; refused != l.refused[other.number] {
 			l.refused[other.number] = refused
 			l.Resume(core.Do(func(c *core.Core) { c.SetStopped(other.number, refused) }))
