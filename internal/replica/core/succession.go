@@ -22,7 +22,8 @@ type vacancy struct {
 // shorter. A founder's groups take turns, so that each of their followers inherits half.
 func (c Membership) Heirs(id GroupID, leader, founders int) []int {
 	heirs := slices.DeleteFunc(c.Voters[:], func(machine int) bool { return machine == leader })
-	if int(id.Index)/founders%2 == 1 {
+	// The turns go 0, 1, 1, 0, because every other group may have other followers.
+	if turn := int(id.Index) / founders; (turn+turn/2)%2 == 1 {
 		slices.Reverse(heirs)
 	}
 	return heirs
