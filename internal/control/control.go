@@ -25,6 +25,9 @@ import (
 // DefaultMaxMembers is how many channels a settlement holds unless configured otherwise.
 const DefaultMaxMembers = 300
 
+// HubPool is a hub's Pool.
+const HubPool = 16
+
 // Config describes the control group. Observer and Log may be nil.
 type Config struct {
 	Ring   *keys.Ring
@@ -40,6 +43,8 @@ type Config struct {
 	Fees       settlement.Fees
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
+	// Pool is how many coins the wallet keeps, for openings and settlements.
+	Pool int
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -54,7 +59,7 @@ type control struct {
 	feed        *feed.Feed
 	wallet      *wallet.Wallet
 	coordinator *settlement.Coordinator
-	opens       []*open
+	opener
 }
 
 // Start returns the control group's state machine.
@@ -67,13 +72,14 @@ func Start(cfg Config) group.Start {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
+		c.wallet.Pool = cfg.Pool
 		c.wallet.Resume(c.blocks.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
 			Height: c.blocks.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
-		c.abandonOldOpens()
+		c.resumeOpens()
 		return c
 	}
 }
@@ -84,7 +90,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 	if !c.blocks.Deliver(events, c.handle) {
 		wake = c.blocks.Retry()
 	} else {
-		wake = group.Sooner(c.tickOpens(), c.coordinator.Tick())
+		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Tick()))
 	}
 	return group.Sooner(wake, c.box.Flush())
 }
@@ -99,6 +105,7 @@ func (c *control) handle(event any) {
 	switch e := event.(type) {
 	case *chain.Block:
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
+		c.crowded = false
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
@@ -135,6 +142,8 @@ func (c *control) tell(shard group.Index, letter letters.ToShard) { c.box.Send(s
 
 func (c *control) letter(from group.Index, body any) {
 	switch m := body.(letters.ToControl).(type) {
+	case *letters.OpenChannel:
+		c.openFor(from, m)
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.NeedCoins:

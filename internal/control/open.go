@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -14,42 +13,64 @@ import (
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/wallet"
 )
 
-// openTimeout is how long all the peers of one funding transaction have for both of their answers.
-const openTimeout = 30 * time.Second
+const (
+	// openTimeout is how long one try has, from its proposals to its last signature.
+	openTimeout = 30 * time.Second
+	// maxTries bounds how often a request is proposed, when others spoil its transactions.
+	maxTries = 8
+)
 
 var (
 	openPrefix   = []byte("Oo") // then the id: openRecord, until the transaction is signed
 	openedPrefix = []byte("Ok") // then the idempotency key: op.Opened
 )
 
-// openRecord is enough for the next leader to abandon an open. The caller then repeats its request.
-type openRecord struct {
-	ID      uint64
-	Request op.Open
+// opener is the requests for channels that are under way. It is rebuilt from their records.
+type opener struct {
+	// opens is in order of arrival.
+	opens []*open
+	// funding is the one transaction that is out for signatures, or nil.
+	funding *funding
+	// nextFunding is when another may begin, and crowded says that none would relay before the next block.
+	nextFunding time.Time
+	crowded     bool
 }
 
-// open is one funding transaction in the making. It is signed only when we hold a commitment for
-// every one of its channels, since an output without one could never be taken back.
+// openRecord is enough for the next leader to abandon a try. A caller then repeats its request, and a
+// shard's is tried again.
+type openRecord struct {
+	// ID names one try, so that answers to an earlier one are ignored.
+	ID      uint64
+	Request op.Open
+	Asker   *asker `cbor:",omitempty"`
+}
+
+// asker is the shard that wants a channel.
+type asker struct {
+	Shard group.Index
+	Tag   ln.Hash
+}
+
+// open is one request. All its channels are in one transaction, which it may share with others.
 type open struct {
 	openRecord
 	calls    []*group.Call
+	tries    int
 	deadline time.Time
 	aliases  []ln.ShortID
 	outputs  []*wire.TxOut
-	// waiting counts the answers that the current stage lacks.
+	// waiting counts the answers that it lacks: acceptances, and once funded, signatures.
 	waiting int
-	tx      *wire.MsgTx
-	coins   []wallet.Coin
-	fee     ln.Sat
+	funded  bool
+	// signed counts the spoilt transactions that its peers did sign.
+	signed int
 }
 
 func (r *openRecord) key() []byte {
 	return binary.BigEndian.AppendUint64(slices.Clone(openPrefix), r.ID)
 }
-func (r *openRecord) owner() string { return fmt.Sprintf("opening %x", r.ID) }
 
 func openedKey(key string) []byte { return append(slices.Clone(openedPrefix), key...) }
 
@@ -62,18 +83,28 @@ func (c *control) open(r *op.Open, call *group.Call) {
 		call.Reply(codec.Stored[op.Opened](data))
 		return
 	}
-	if i := slices.IndexFunc(c.opens, func(o *open) bool { return o.Request.Key == r.Key }); i >= 0 {
+	if i := slices.IndexFunc(c.opens, func(o *open) bool { return o.Asker == nil && o.Request.Key == r.Key }); i >= 0 {
 		c.opens[i].calls = append(c.opens[i].calls, call)
 		return
 	}
-	n := len(r.Channels)
-	o := &open{
-		openRecord: openRecord{ID: c.env.Rand().Uint64(), Request: *r}, calls: []*group.Call{call},
-		deadline: c.env.Now().Add(openTimeout), aliases: make([]ln.ShortID, n), outputs: make([]*wire.TxOut, n), waiting: n,
-	}
+	c.begin(&open{openRecord: openRecord{Request: *r}, calls: []*group.Call{call}})
+}
+
+func (c *control) openFor(shard group.Index, m *letters.OpenChannel) {
+	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{shard, m.Tag}}})
+}
+
+func (c *control) begin(o *open) {
 	c.opens = append(c.opens, o)
+	c.propose(o)
+}
+
+func (c *control) propose(o *open) {
+	n := len(o.Request.Channels)
+	o.ID, o.tries, o.deadline = c.env.Rand().Uint64(), o.tries+1, c.env.Now().Add(openTimeout)
+	o.aliases, o.outputs, o.waiting, o.funded = make([]ln.ShortID, n), make([]*wire.TxOut, n), n, false
 	c.env.Put(o.key(), codec.Marshal(&o.openRecord))
-	for i, ch := range r.Channels {
+	for i, ch := range o.Request.Channels {
 		c.tell(c.shardOf(ch.Peer), &letters.Propose{Ticket: letters.Ticket{Open: o.ID, Index: i}, Channel: ch})
 	}
 }
@@ -92,61 +123,78 @@ func (c *control) opening(m *letters.Opening) {
 		o.aliases[m.Ticket.Index], o.outputs[m.Ticket.Index] = m.Channel, m.Output
 	}
 	o.waiting--
-	switch {
-	case o.waiting > 0:
-	case o.tx == nil:
-		c.fund(o)
-	default:
-		c.wallet.SignBuilt(o.tx, o.coins)
-		c.wallet.Publish(o.tx)
-		opened := &op.Opened{TxID: o.tx.TxHash(), Fee: o.fee, Channels: o.aliases}
-		c.env.Put(openedKey(o.Request.Key), codec.Marshal(opened))
-		c.endOpen(o, opened)
-	}
 }
 
-func (c *control) fund(o *open) {
-	var err *op.Error
-	o.tx, o.coins, o.fee, err = c.wallet.Build(o.owner(), o.outputs, cmp.Or(o.Request.FeeRate, c.Chain.FeeRate()))
-	if err != nil {
-		c.failOpen(o, err)
-		return
-	}
-	id := o.tx.TxHash()
-	o.waiting = len(o.aliases)
-	for i, ch := range o.Request.Channels {
-		c.tell(c.shardOf(ch.Peer), &letters.Fund{Channel: o.aliases[i], At: wire.OutPoint{Hash: id, Index: uint32(i)}})
-	}
-}
-
-func (c *control) failOpen(o *open, err *op.Error) {
+// abandon ends a try. BOLT 2 has no way to give a channel another funding, so the next begins afresh.
+func (c *control) abandon(o *open) {
+	c.env.Delete(o.key())
 	for i, ch := range o.Request.Channels {
 		c.tell(c.shardOf(ch.Peer), &letters.Abandon{Ticket: letters.Ticket{Open: o.ID, Index: i}, Peer: ch.Peer, Reason: "the funding transaction was abandoned"})
 	}
-	c.endOpen(o, err)
 }
 
-func (c *control) endOpen(o *open, answer any) {
-	c.wallet.Release(o.owner())
+func (c *control) retry(o *open) {
+	if o.tries == maxTries {
+		c.failOpen(o, op.Errorf(op.Unavailable, "other peers spoilt %d funding transactions in a row", maxTries))
+		return
+	}
+	c.abandon(o)
+	c.propose(o)
+}
+
+func (c *control) failOpen(o *open, err *op.Error) {
+	c.abandon(o)
+	if o.funded {
+		c.funding.drop(o)
+	}
+	c.endOpen(o, err, letters.ChannelOpened{Failure: err})
+}
+
+func (c *control) succeed(o *open, opened *op.Opened) {
 	c.env.Delete(o.key())
+	if o.Asker == nil {
+		c.env.Put(openedKey(o.Request.Key), codec.Marshal(opened))
+	}
+	c.endOpen(o, opened, letters.ChannelOpened{Channel: opened.Channels[0], TxID: opened.TxID})
+}
+
+func (c *control) endOpen(o *open, answer any, letter letters.ChannelOpened) {
 	c.opens = slices.DeleteFunc(c.opens, func(other *open) bool { return other == o })
 	for _, call := range o.calls {
 		call.Reply(answer)
 	}
+	if o.Asker != nil {
+		letter.Tag, letter.Peer = o.Asker.Tag, o.Request.Channels[0].Peer
+		c.tell(o.Asker.Shard, &letter)
+	}
 }
 
-func (c *control) abandonOldOpens() {
+func (c *control) resumeOpens() {
+	c.wallet.Release(fundingOwner)
 	for _, r := range group.All[openRecord](c.env, openPrefix) {
-		c.failOpen(&open{openRecord: *r}, nil)
+		c.wallet.Release(fmt.Sprintf("opening %x", r.ID)) // its name in format 4
+		o := &open{openRecord: *r}
+		c.abandon(o)
+		if o.Asker != nil {
+			c.begin(o)
+		}
 	}
 }
 
 func (c *control) tickOpens() (wake time.Time) {
+	if len(c.opens) == 0 && c.funding == nil {
+		return wake
+	}
+	wake = c.tickFunding()
 	for _, o := range slices.Clone(c.opens) {
-		if c.env.Now().Before(o.deadline) {
+		switch {
+		case o.funded:
+		case c.env.Now().Before(o.deadline):
 			wake = group.Sooner(wake, o.deadline)
-		} else {
+		case o.waiting > 0:
 			c.failOpen(o, op.Errorf(op.Unavailable, "%d of the peers did not answer within %v", o.waiting, openTimeout))
+		default:
+			c.failOpen(o, op.Errorf(op.Busy, "the wallet could not start another transaction within %v; try again after the next block", openTimeout))
 		}
 	}
 	return wake

@@ -138,11 +138,15 @@ func Start(cfg Config) (*Node, error) {
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf,
 		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
+	pool := 0
+	if cfg.Coordinator {
+		pool = control.HubPool
+	}
 	n.add(group.Control, control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
-		Observer: cfg.Observer, Log: cfg.Log,
+		Pool: pool, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,

@@ -45,14 +45,30 @@ type Withdraw struct {
 	Amount ln.Sat
 	// FeeRate is the market's if zero.
 	FeeRate ln.FeeRate
+	// All sends every free coin, less the fee, in place of an Amount.
+	All bool `cbor:",omitzero"`
 }
 
 // Withdrawn answers Withdraw.
 type Withdrawn struct {
+	TxID   chainhash.Hash
+	Fee    ln.Sat
+	Amount ln.Sat `cbor:",omitzero"`
+}
+
+// BumpTx brings an unconfirmed withdrawal or funding transaction up to a fee rate. Repeating it does nothing more.
+type BumpTx struct {
+	TxID chainhash.Hash
+	// FeeRate is the market's if zero.
+	FeeRate ln.FeeRate
+}
+
+// Bumped names the transaction that pays for a bump, and its whole fee.
+type Bumped struct {
 	TxID chainhash.Hash
 	Fee  ln.Sat
 }
 
 func init() {
-	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{})
+	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{}, &BumpTx{}, &Bumped{})
 }

@@ -2,12 +2,11 @@ package wallet
 
 import (
 	"bytes"
+	"slices"
 
-	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -23,64 +22,148 @@ const (
 // anyKeyScript has the size and kind of a change script.
 var anyKeyScript = bolt3.KeyOutput(curve.Point{})
 
-// Build reserves coins for owner and returns an unsigned transaction that pays the outputs, in their
-// order. Any coins for the anchor reserve follow. Change comes last, or goes to the fee if it would be
-// dust. coins are in the inputs' order.
-func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx *wire.MsgTx, coins []Coin, fee ln.Sat, err *op.Error) {
-	if rate < ln.MinFeeRate {
-		// One satoshi a virtual byte is a little less than relays once sizes are rounded.
-		rate = ln.MinFeeRate
-	}
-	tx = wire.NewMsgTx(2)
+var changeWeight, changeDust = bolt3.OutputWeight(anyKeyScript), bolt3.DustLimit(anyKeyScript)
+
+// draft is a transaction of the wallet's own, before it has inputs and change.
+type draft struct {
+	w      *Wallet
+	tx     *wire.MsgTx
+	rate   ln.FeeRate
+	weight ln.Weight
+	// paid includes the coins for the anchor reserve, which get their scripts last.
+	paid    ln.Sat
+	anchors int
+}
+
+func (w *Wallet) newDraft(rate ln.FeeRate) *draft {
+	tx := wire.NewMsgTx(2)
 	// Miners gain nothing by remining the tip if waiting transactions cannot go in it.
 	tx.LockTime = uint32(w.state.Height)
-	var paid ln.Sat
-	weight := bolt3.TxBaseWeight
+	// One satoshi a virtual byte is a little less than relays once sizes are rounded.
+	return &draft{w: w, tx: tx, rate: max(rate, ln.MinFeeRate), weight: bolt3.TxBaseWeight}
+}
+
+// countWeight is what a count of inputs or outputs adds once it outgrows a byte.
+func countWeight(n int) ln.Weight { return 4 * ln.Weight(wire.VarIntSerializeSize(uint64(n))-1) }
+
+func (d *draft) pay(out *wire.TxOut) *op.Error {
+	amount := ln.Sat(out.Value)
+	if dust := bolt3.DustLimit(out.PkScript); amount < dust || amount > ln.MaxMoney-d.paid {
+		return op.BadField("amount_sat", "must be from the dust limit of %d sat to 21 million bitcoin, not %d", dust, amount)
+	}
+	d.paid, d.weight = d.paid+amount, d.weight+bolt3.OutputWeight(out.PkScript)
+	d.tx.AddTxOut(wire.NewTxOut(out.Value, bytes.Clone(out.PkScript)))
+	return nil
+}
+
+func (d *draft) addAnchors(atHand ln.Sat) {
+	d.anchors = d.w.AnchorsToAdd(atHand)
+	d.paid, d.weight = d.paid+ln.Sat(d.anchors)*d.w.AnchorCoin(), d.weight+ln.Weight(d.anchors)*changeWeight
+}
+
+// spend adds inputs, and returns what is left of them after the outputs and the arrears of their ancestors.
+func (d *draft) spend(coins []Coin) ln.Sat {
+	for _, c := range coins {
+		d.tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: replaceable})
+	}
+	d.weight += ln.Weight(len(coins))*bolt3.KeyInputWeight + countWeight(len(coins))
+	return Sum(coins) - d.paid - arrears(d.w.ancestors(coins), d.rate)
+}
+
+// finish spends the coins that owner holds, and adds the wallet's own outputs.
+func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
+	left := d.spend(coins)
+	keep := func(amount ln.Sat) { d.tx.AddTxOut(wire.NewTxOut(int64(amount), d.w.NewScript(true))) }
+	for range d.anchors {
+		keep(d.w.AnchorCoin())
+	}
+	pieces, each := d.w.cut(owner, left-d.rate.Fee(d.weight+ln.Weight(d.w.Pool)*changeWeight))
+	for range pieces {
+		keep(each)
+	}
+	if change := left - ln.Sat(pieces)*each - d.rate.Fee(d.weight+ln.Weight(pieces+1)*changeWeight); change >= changeDust {
+		keep(change)
+	}
+	return feeOf(d.tx, coins)
+}
+
+func feeOf(tx *wire.MsgTx, coins []Coin) ln.Sat {
+	fee := Sum(coins)
+	for _, out := range tx.TxOut {
+		fee -= ln.Sat(out.Value)
+	}
+	return fee
+}
+
+// Build reserves coins for owner and returns an unsigned transaction that pays the outputs, in their
+// order. Any coins for the anchor reserve and the pool follow. Change comes last, or goes to the fee if it
+// would be dust. coins are in the inputs' order, and may be the change of an earlier Send. The error is
+// Busy if the money is there, but nothing more that spends it would relay before the next block.
+func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx *wire.MsgTx, coins []Coin, fee ln.Sat, err *op.Error) {
+	d := w.newDraft(rate)
 	for _, out := range outputs {
-		amount := ln.Sat(out.Value)
-		if dust := bolt3.DustLimit(out.PkScript); amount < dust || amount > ln.MaxMoney-paid {
-			return nil, nil, 0, op.BadField("amount_sat", "must be from the dust limit of %d sat to 21 million bitcoin, not %d", dust, amount)
-		}
-		paid, weight = paid+amount, weight+bolt3.OutputWeight(out.PkScript)
-		tx.AddTxOut(wire.NewTxOut(out.Value, bytes.Clone(out.PkScript)))
-	}
-	changeWeight, dust := bolt3.OutputWeight(anyKeyScript), bolt3.DustLimit(anyKeyScript)
-	anchors := 0
-	if w.AnchorReserve > 0 {
-		anchors = w.AnchorsToAdd(w.View().Spendable - paid - rate.Fee(weight))
-		paid, weight = paid+ln.Sat(anchors)*w.AnchorCoin(), weight+ln.Weight(anchors)*changeWeight
-	}
-	weight += 4 * ln.Weight(wire.VarIntSerializeSize(uint64(len(outputs)+anchors+1))-1)
-	room := int((maxStandardWeight - weight - changeWeight) / bolt3.KeyInputWeight)
-	if room < 1 {
-		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
-	}
-	need := paid + rate.Fee(weight)
-	if len(outputs) == 0 {
-		need += rate.Fee(changeWeight) + dust
-	}
-	wanted := Need{Amount: need, FeeRate: rate, MaxCoins: room}
-	if len(w.state.Earmarks) > 0 {
-		if _, err = w.Foresee(owner, wanted); err != nil {
+		if err := d.pay(out); err != nil {
 			return nil, nil, 0, err
 		}
 	}
-	if coins, err = w.Reserve(owner, wanted); err != nil {
+	if w.AnchorReserve > 0 {
+		d.addAnchors(w.View().Spendable - d.paid - d.rate.Fee(d.weight))
+	}
+	d.weight += countWeight(len(outputs) + d.anchors + max(1, w.Pool))
+	room := int((maxStandardWeight - d.weight - ln.Weight(1+w.Pool)*changeWeight) / bolt3.KeyInputWeight)
+	if room < 1 {
+		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
+	}
+	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: room}
+	if len(outputs) == 0 {
+		need.Amount += d.rate.Fee(changeWeight) + changeDust
+	}
+	if len(w.state.Earmarks) > 0 {
+		if _, err = w.Foresee(owner, need); err != nil {
+			return nil, nil, 0, err
+		}
+	}
+	chosen, err := w.gather(need, d.weight)
+	if err != nil {
 		return nil, nil, 0, err
 	}
-	fee = -paid
-	for _, c := range coins {
-		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: replaceable})
-		fee, weight = fee+c.Amount, weight+bolt3.KeyInputWeight
+	for _, c := range chosen {
+		w.hold(owner, c)
 	}
-	for range anchors {
-		tx.AddTxOut(wire.NewTxOut(int64(w.AnchorCoin()), w.NewScript(true)))
+	coins = plain(chosen)
+	return d.tx, coins, d.finish(owner, coins), nil
+}
+
+// gather prefers spare coins, then change that is not final, and last the coins kept for settlements. It
+// does without change only if it must, since a child of the change is how a transaction is bumped.
+func (w *Wallet) gather(n Need, weight ln.Weight) (chosen []*coin, err *op.Error) {
+	spare := w.spare()
+	change, more := w.chainable(weight)
+	all := slices.Concat(w.free(false), change)
+	withChange := n
+	withChange.Amount += n.FeeRate.Fee(changeWeight) + changeDust
+	for _, coins := range [][]*coin{spare, slices.Concat(spare, change), all} {
+		if chosen, err = w.pickWithArrears(coins, withChange); err == nil {
+			return chosen, nil
+		}
 	}
-	if change := fee - rate.Fee(weight+changeWeight); change >= dust {
-		tx.AddTxOut(wire.NewTxOut(int64(change), w.NewScript(true)))
-		fee -= change
+	if chosen, err = w.pickWithArrears(all, n); err != nil && more {
+		if _, never := w.pickWithArrears(slices.Concat(w.free(false), w.change()), n); never == nil {
+			err = tooManyUnconfirmed()
+		}
 	}
-	return tx, coins, fee, nil
+	return chosen, err
+}
+
+func (w *Wallet) pickWithArrears(coins []*coin, n Need) ([]*coin, *op.Error) {
+	for own := n.Amount; ; {
+		chosen, err := w.pickFrom(slices.Clone(coins), n)
+		due := own + arrears(w.ancestors(plain(chosen)), n.FeeRate)
+		if err != nil || due <= n.Amount {
+			return chosen, err
+		}
+		n.Amount = due
+	}
 }
 
 // Sign returns the witness that spends c as the given input of h's transaction. It waits on b, and
@@ -98,42 +181,18 @@ func (w *Wallet) SignBuilt(tx *wire.MsgTx, coins []Coin) {
 	b.Each(len(coins), func(i int) { tx.TxIn[i].Witness = Sign(b, w.ring, h, i, coins[i]) })
 }
 
-// withdrawal is the stored answer to a Withdraw, which makes repeating it safe.
-type withdrawal struct {
-	Script []byte
-	Amount ln.Sat
-	Answer op.Withdrawn
+// Send signs and publishes a transaction from Build. If it is left out of blocks it is bumped: soon, or if
+// patient only after a day, which suits a rate that the caller chose.
+func (w *Wallet) Send(tx *wire.MsgTx, coins []Coin, patient bool) {
+	wait := int32(bumpAfter)
+	if patient {
+		wait = patientBumpAfter
+	}
+	w.send(tx, coins, own{BumpAt: w.present() + wait})
 }
 
-func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
-	if r.Key == "" {
-		return nil, op.BadField("idempotency_key", "is required")
-	}
-	key := []byte(withdrawalPrefix + r.Key)
-	if data := w.env.Get(key); data != nil {
-		earlier := codec.Stored[withdrawal](data)
-		if earlier.Amount != r.Amount || !bytes.Equal(earlier.Script, r.Script) {
-			return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another withdrawal"}
-		}
-		return &earlier.Answer, nil
-	}
-	// Any other script would not relay, and the coins would wait for ever.
-	if !txscript.IsWitnessProgram(r.Script) && !txscript.IsPayToPubKeyHash(r.Script) && !txscript.IsPayToScriptHash(r.Script) {
-		return nil, op.BadField("address", "is not of a standard kind")
-	}
-	rate := r.FeeRate
-	if rate == 0 {
-		rate = w.source.FeeRate()
-	}
-	const owner = "withdrawal"
-	tx, coins, fee, err := w.Build(owner, []*wire.TxOut{wire.NewTxOut(int64(r.Amount), r.Script)}, rate)
-	if err != nil {
-		return nil, err
-	}
+func (w *Wallet) send(tx *wire.MsgTx, coins []Coin, o own) {
 	w.SignBuilt(tx, coins)
-	w.Publish(tx)
-	w.Release(owner)
-	record := &withdrawal{r.Script, r.Amount, op.Withdrawn{TxID: tx.TxHash(), Fee: fee}}
-	w.env.Put(key, codec.Marshal(record))
-	return &record.Answer, nil
+	o.Coins, o.Fee = coins, feeOf(tx, coins)
+	w.publish(&published{Own: &o}, tx)
 }

@@ -30,11 +30,13 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	ripened := w.ripen()
 	decided := w.follow(b)
 	// While catching up, the blocks still to come may hold these transactions.
-	if len(w.published) > 0 && b.Height >= w.source.Tip().Height {
+	if b.Height >= w.source.Tip().Height {
 		w.rebroadcast()
+		w.watchPool()
 	}
 	refunded := w.followRefunds()
-	changed = undone || received || spent || ripened || decided || refunded
+	bumped := b.Height >= w.present() && w.chase()
+	changed = undone || received || spent || ripened || decided || refunded || bumped
 	if changed {
 		w.prune()
 		w.saveState()
@@ -102,7 +104,8 @@ func (w *Wallet) addCoin(b *chain.Block, o wire.OutPoint) {
 	c := w.coins[o]
 	if c == nil {
 		c = &coin{Coin: Coin{o, ln.Sat(out.Value), a.path, a.key}, Coinbase: tx.Index == 0, BigParent: len(tx.Stripped()) > maxPrevTx}
-		w.coins[o] = c
+		w.coins[o], c.Owner = c, w.held[o]
+		delete(w.held, o)
 		if w.PrevTx(o) == nil {
 			w.env.Put(txKey(parentPrefix, o.Hash), tx.Stripped())
 		}

@@ -27,6 +27,8 @@ type published struct {
 	Fate  chain.Fate
 	// Signed lists the inputs that need our signature and are not the wallet's coins.
 	Signed []wire.OutPoint
+	// Own is set if the wallet built it from its coins alone.
+	Own *own `cbor:",omitempty"`
 
 	tx *wire.MsgTx
 	id chainhash.Hash
@@ -59,7 +61,11 @@ func (w *Wallet) savePublished(p *published) {
 // input that a peer controls supersedes nothing, or a peer could silence one transaction by putting
 // its coin in another.
 func (w *Wallet) Publish(tx *wire.MsgTx, signed ...wire.OutPoint) {
-	p := &published{Raw: chain.EncodeTx(tx), Since: w.present(), Signed: signed, tx: tx.Copy(), id: tx.TxHash()}
+	w.publish(&published{Signed: signed}, tx)
+}
+
+func (w *Wallet) publish(p *published, tx *wire.MsgTx) {
+	p.Raw, p.Since, p.tx, p.id = chain.EncodeTx(tx), w.present(), tx.Copy(), tx.TxHash()
 	p.Fate = w.knownFate(p)
 	if n := len(w.published); n > 0 {
 		p.Order = w.published[n-1].Order + 1
@@ -82,9 +88,7 @@ func (w *Wallet) Forget(id chainhash.Hash) {
 	w.drop(id)
 	// Every member of a settlement says this of each candidate that lost, so the usual answer must be quick.
 	for w.spends[id] > 0 {
-		w.Forget(w.published[slices.IndexFunc(w.published, func(p *published) bool {
-			return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint.Hash == id })
-		})].id)
+		w.Forget(w.published[slices.IndexFunc(w.published, func(p *published) bool { return p.spendsFrom(id) })].id)
 	}
 }
 
@@ -156,7 +160,7 @@ func (w *Wallet) follow(b *chain.Block) (changed bool) {
 }
 
 func (w *Wallet) hasForeignInput(p *published) bool {
-	return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return w.coins[in.PreviousOutPoint] == nil })
+	return p.Own == nil && slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return w.coins[in.PreviousOutPoint] == nil })
 }
 
 // live returns the unconfirmed transactions that nothing has beaten or superseded, oldest first.
@@ -168,7 +172,7 @@ func (w *Wallet) live() []*published {
 			continue
 		}
 		for _, in := range p.tx.TxIn {
-			if o := in.PreviousOutPoint; w.coins[o] != nil || slices.Contains(p.Signed, o) {
+			if o := in.PreviousOutPoint; p.Own != nil || w.coins[o] != nil || slices.Contains(p.Signed, o) {
 				claimed[o] = true
 			}
 		}

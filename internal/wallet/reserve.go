@@ -41,18 +41,21 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 		return nil, err
 	}
 	for _, c := range chosen {
-		c.Owner, c.Claimant = owner, n.Claimant
-		w.saveCoin(c)
+		c.Claimant = n.Claimant
+		w.hold(owner, c)
 	}
 	return plain(chosen), nil
 }
 
-func (w *Wallet) pick(n Need) ([]*coin, *op.Error) {
+func (w *Wallet) pick(n Need) ([]*coin, *op.Error) { return w.pickFrom(w.free(n.ForClose), n) }
+
+// free returns the final coins that nothing has a claim on.
+func (w *Wallet) free(withReserve bool) []*coin {
 	promised := w.promised()
 	reserve := w.reserve(promised)
-	return w.pickFrom(w.coinsWhere(func(c *coin) bool {
-		return c.unspent() && c.ripe(w.state.Height) && c.Owner == "" && promised[c.OutPoint] == nil && (n.ForClose || !reserve[c.OutPoint])
-	}), n)
+	return w.coinsWhere(func(c *coin) bool {
+		return c.unspent() && c.ripe(w.state.Height) && c.Owner == "" && promised[c.OutPoint] == nil && (withReserve || !reserve[c.OutPoint])
+	})
 }
 
 // pickFrom chooses among coins that count as free.
@@ -110,6 +113,7 @@ func (w *Wallet) Release(owner string) { w.ReleaseAt(owner, 0) }
 // ReleaseAt is Release for an owner that follows the chain by itself, and has got to height. It may have
 // seen a final spend that the wallet has not, so the coins rest until the wallet has read that far.
 func (w *Wallet) ReleaseAt(owner string, height int32) {
+	w.releaseChange(owner)
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" }) {
 		c.Owner, c.Claimant, c.RestsUntil = "", 0, max(c.RestsUntil, height-chain.FinalDepth+1)
 		w.saveCoin(c)

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -92,6 +93,8 @@ type Wallet struct {
 	Log *slog.Logger
 	// AnchorReserve is how much to keep for the fees of closes. It may be set after Load.
 	AnchorReserve ln.Sat
+	// Pool is how many coins to keep, so that many transactions can be open at once. It may be set after Load.
+	Pool int
 	// Feed keeps its mined transactions. It may be set after Load.
 	Feed *feed.Feed
 
@@ -101,6 +104,10 @@ type Wallet struct {
 	state  state
 
 	coins map[wire.OutPoint]*coin
+	// held has the owners of change that no block has yet. It is not stored, since a new leader drops what was being built.
+	held map[wire.OutPoint]string
+	// splitAt is when a large coin will be split to fill the pool, or zero.
+	splitAt time.Time
 	// young holds the coins that are not yet final.
 	young   []*coin
 	scripts map[string]*address
@@ -114,7 +121,7 @@ type Wallet struct {
 func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
 		Log: slog.New(slog.DiscardHandler), env: env, ring: ring, source: source,
-		coins: map[wire.OutPoint]*coin{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
+		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
 	}
 	if data := env.Get([]byte(stateKey)); data != nil {
 		w.state = *codec.Stored[state](data)
@@ -218,7 +225,14 @@ func (w *Wallet) View() *op.Wallet {
 	return view
 }
 
-// Call answers NewAddress, GetWallet, GetBooks and Withdraw. It returns false for any other request.
+func answer[A any](a *A, err *op.Error) any {
+	if err != nil {
+		return err
+	}
+	return a
+}
+
+// Call answers the requests that concern only the wallet. It returns false for any other request.
 func (w *Wallet) Call(call *group.Call) bool {
 	switch request := call.Request.(type) {
 	case *op.NewAddress:
@@ -228,11 +242,9 @@ func (w *Wallet) Call(call *group.Call) bool {
 	case *op.GetBooks:
 		call.Reply(w.books())
 	case *op.Withdraw:
-		if done, err := w.withdraw(request); err != nil {
-			call.Reply(err)
-		} else {
-			call.Reply(done)
-		}
+		call.Reply(answer(w.withdraw(request)))
+	case *op.BumpTx:
+		call.Reply(answer(w.bump(request)))
 	default:
 		return false
 	}

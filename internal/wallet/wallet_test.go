@@ -224,7 +224,7 @@ func TestBuildPaysItsRate(t *testing.T) {
 	for _, test := range []struct {
 		amount          int64
 		inputs, outputs int
-	}{{1000, 1, 2}, {29_300, 1, 1}, {100_000, 3, 2}} {
+	}{{1000, 1, 2}, {29_300, 1, 2}, {100_000, 3, 2}, {118_620, 3, 1}} {
 		tx, fee := r.signed(test.amount, market)
 		require.Equal(t, [2]int{test.inputs, test.outputs}, [2]int{len(tx.TxIn), len(tx.TxOut)})
 		require.NoError(t, r.chain.Force(tx))

@@ -41,6 +41,7 @@ type Options struct {
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
+	Pool          int
 	// Watchful has it judge its chain server, and ask its peers where the chain is.
 	Watchful  bool
 	Deadlines shard.Deadlines
@@ -117,7 +118,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
-			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Observer: n.observe, Log: log,
+			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for i := range o.Shards {

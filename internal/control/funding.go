@@ -1,0 +1,154 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+const (
+	// signTimeout is how long a peer may keep other requests waiting for its signature.
+	signTimeout = 5 * time.Second
+	// maxOutputs is the most channels that requests put together in a transaction.
+	maxOutputs = 1000
+	// With pacedFrom transactions unconfirmed, the next waits for company: for minGap, or for longer if that
+	// is what makes the wallet's room last for horizon.
+	pacedFrom = 4
+	minGap    = time.Second
+	horizon   = time.Minute
+
+	fundingOwner = "opening"
+)
+
+// funding is a transaction in the making. It is signed only when we hold a commitment for every one of its
+// channels, since an output without one could never be taken back.
+type funding struct {
+	opens []*open
+	tx    *wire.MsgTx
+	coins []wallet.Coin
+	fee   ln.Sat
+	began time.Time
+	// spoilt says that a request has dropped out. The others still answer, which shows who can be relied on.
+	spoilt bool
+}
+
+func (f *funding) drop(o *open) {
+	f.opens, f.spoilt = slices.DeleteFunc(f.opens, func(other *open) bool { return other == o }), true
+}
+
+func (o *open) ready() bool { return !o.funded && o.waiting == 0 }
+
+func (c *control) tickFunding() (wake time.Time) {
+	if c.funding != nil {
+		c.collect()
+	}
+	for c.funding == nil && !c.crowded && slices.ContainsFunc(c.opens, (*open).ready) {
+		if used, _ := c.wallet.Room(); used >= pacedFrom && c.env.Now().Before(c.nextFunding) {
+			return c.nextFunding
+		}
+		c.fund(c.batch())
+	}
+	if c.funding != nil {
+		wake = c.signBy()
+	}
+	return wake
+}
+
+// signBy is when the peers that have not signed are given up. A request that holds up no other has its full time.
+func (c *control) signBy() time.Time {
+	f := c.funding
+	by := f.began.Add(signTimeout)
+	if len(f.opens) == 1 && !slices.ContainsFunc(c.opens, (*open).ready) && f.opens[0].deadline.After(by) {
+		return f.opens[0].deadline
+	}
+	return by
+}
+
+// batch chooses the requests for a transaction. Those that have signed before go first and by themselves, so that
+// a stream of peers which never sign cannot spoil every transaction.
+func (c *control) batch() (batch []*open) {
+	ready := slices.DeleteFunc(slices.Clone(c.opens), func(o *open) bool { return !o.ready() })
+	first := slices.MaxFunc(ready, func(a, b *open) int { return cmp.Compare(a.signed, b.signed) })
+	outputs := 0
+	for _, o := range ready {
+		if o.signed == first.signed && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
+			batch, outputs = append(batch, o), outputs+len(o.outputs)
+		}
+	}
+	return batch
+}
+
+// fund sends out a transaction for as much of a batch as the wallet can pay, or else deals with its first request.
+func (c *control) fund(batch []*open) {
+	var outputs []*wire.TxOut
+	for _, o := range batch {
+		outputs = append(outputs, o.outputs...)
+	}
+	tx, coins, fee, err := c.wallet.Build(fundingOwner, outputs, cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate()))
+	switch {
+	case err == nil:
+	case len(batch) > 1:
+		c.fund(batch[:len(batch)/2])
+		return
+	case err.Code == op.Busy:
+		c.crowded = true
+		return
+	default:
+		c.failOpen(batch[0], err)
+		return
+	}
+	c.funding = &funding{opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
+	at := wire.OutPoint{Hash: tx.TxHash()}
+	for _, o := range batch {
+		o.funded, o.waiting = true, len(o.aliases)
+		for i, ch := range o.Request.Channels {
+			c.tell(c.shardOf(ch.Peer), &letters.Fund{Channel: o.aliases[i], At: at})
+			at.Index++
+		}
+	}
+}
+
+// collect ends the funding once every peer has answered or run out of time.
+func (c *control) collect() {
+	f := c.funding
+	late := slices.DeleteFunc(slices.Clone(f.opens), func(o *open) bool { return o.waiting == 0 })
+	if len(late) > 0 && c.env.Now().Before(c.signBy()) {
+		return
+	}
+	for _, o := range late {
+		c.failOpen(o, op.Errorf(op.Unavailable, "%d of the peers did not sign in time", o.waiting))
+	}
+	if f.spoilt {
+		for _, o := range f.opens {
+			o.funded, o.signed = false, o.signed+1
+			c.retry(o)
+		}
+	} else {
+		c.publish(f)
+	}
+	c.wallet.Release(fundingOwner)
+	c.funding = nil
+}
+
+// publish shares the fee among the requests by their channels.
+func (c *control) publish(f *funding) {
+	c.wallet.Send(f.tx, f.coins, f.opens[0].Request.FeeRate != 0)
+	_, room := c.wallet.Room()
+	c.nextFunding = c.env.Now().Add(max(minGap, horizon/time.Duration(max(room, 4))))
+	id, channels := f.tx.TxHash(), 0
+	for _, o := range f.opens {
+		channels += len(o.aliases)
+	}
+	for _, o := range f.opens {
+		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
+		f.fee, channels = f.fee-share, channels-len(o.aliases)
+		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases})
+	}
+}

@@ -1,0 +1,32 @@
+package letters
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// OpenChannel is a shard's request for a channel to a connected peer, at the market's fee rate. It
+// outlasts the control group's leader, and gets exactly one ChannelOpened. Before that the channel may
+// be abandoned and proposed again, because another peer of its funding transaction did not sign.
+type OpenChannel struct {
+	// Tag is the shard's own name for the request.
+	Tag     ln.Hash
+	Channel op.NewChannel
+}
+
+// ChannelOpened says that the funding transaction is stored and will never be replaced, or that there is none.
+type ChannelOpened struct {
+	Tag     ln.Hash
+	Peer    ln.NodeID
+	Channel ln.ShortID
+	TxID    chainhash.Hash
+	Failure *op.Error
+}
+
+func (*OpenChannel) toControl() {}
+func (*ChannelOpened) toShard() {}
+
+func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}) }

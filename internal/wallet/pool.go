@@ -1,0 +1,118 @@
+package wallet
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+const (
+	// PoolCoin is the least that a coin must hold to count as one of the pool.
+	PoolCoin ln.Sat = 1_000_000
+	// splitAfter leaves the operator time to spend a deposit, which fills the pool for less.
+	splitAfter = 10 * time.Minute
+	splitOwner = "split"
+)
+
+// PoolShort returns how many coins the wallet lacks of size, now or once its transactions confirm. Those
+// that spender has reserved do not count.
+func (w *Wallet) PoolShort(size int, spender string) int {
+	for _, c := range w.View().Coins {
+		if c.Amount >= PoolCoin && c.ReservedBy != anchorOwner && c.ReservedBy != spender && w.held[c.OutPoint] != spender {
+			size--
+		}
+	}
+	return size
+}
+
+// cut says how many coins to cut from spender's change for the pool, and how large. At least half stays in
+// one piece, for large channels.
+func (w *Wallet) cut(spender string, change ln.Sat) (pieces int, each ln.Sat) {
+	if w.Pool == 0 {
+		return 0, 0
+	}
+	each = max(PoolCoin, change/ln.Sat(2*w.Pool))
+	return max(0, min(w.PoolShort(w.Pool, spender)-1, int(change/2/each))), each
+}
+
+// spare returns the free coins without a quarter of the pool, its smallest. Those are for settlements and
+// splices, whose peers take only confirmed coins.
+func (w *Wallet) spare() []*coin {
+	coins := w.free(false)
+	slices.SortStableFunc(coins, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
+	first, _ := slices.BinarySearchFunc(coins, PoolCoin, func(c *coin, least ln.Sat) int { return cmp.Compare(c.Amount, least) })
+	return slices.Delete(coins, first, min(first+w.Pool/4, len(coins)))
+}
+
+// Room returns how many of the wallet's own transactions are unconfirmed, and about how many more it could
+// build before the next block.
+func (w *Wallet) Room() (used, left int) {
+	for _, c := range w.spare() {
+		if c.Amount >= PoolCoin {
+			left += maxFamily
+		}
+	}
+	for _, f := range w.families() {
+		if len(f.change) > 0 {
+			left += max(0, maxFamily-len(f.members))
+		}
+		for _, p := range f.members {
+			if p.Own != nil {
+				used++
+			}
+		}
+	}
+	return used, left
+}
+
+// toSplit returns the largest free coin, if the pool is under half full and that coin would help.
+func (w *Wallet) toSplit() *coin {
+	if w.Pool == 0 || w.PoolShort(w.Pool/2, splitOwner) <= 0 {
+		return nil
+	}
+	free := w.free(false)
+	if len(free) == 0 {
+		return nil
+	}
+	largest := slices.MaxFunc(free, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
+	if largest.Amount < ln.Sat(w.Pool)*PoolCoin {
+		return nil
+	}
+	return largest
+}
+
+// watchPool starts or ends the wait before a split.
+func (w *Wallet) watchPool() {
+	if w.toSplit() == nil {
+		w.splitAt = time.Time{}
+	} else if w.splitAt.IsZero() {
+		w.splitAt = w.env.Now().Add(splitAfter)
+	}
+}
+
+// Tick splits a large coin that has lain unused while the pool was short. It returns when to call it again.
+func (w *Wallet) Tick() (wake time.Time) {
+	if w.splitAt.IsZero() || w.env.Now().Before(w.splitAt) {
+		return w.splitAt
+	}
+	w.splitAt = time.Time{}
+	c := w.toSplit()
+	if c == nil || len(w.state.Earmarks) > 0 {
+		return w.splitAt
+	}
+	d := w.newDraft(w.source.FeeRate())
+	d.addAnchors(c.Amount)
+	// A fee spike can be sat out: the next block starts another wait.
+	if d.rate.Fee(d.weight+ln.Weight(w.Pool)*changeWeight) > c.Amount/1000 {
+		return w.splitAt
+	}
+	w.hold(splitOwner, c)
+	coins := []Coin{c.Coin}
+	fee := d.finish(splitOwner, coins)
+	w.Send(d.tx, coins, false)
+	w.Release(splitOwner)
+	w.Log.Info("splitting a large coin, to have free ones for openings and settlements", "txid", d.tx.TxHash(), "fee_sat", fee)
+	return w.splitAt
+}
