@@ -16,6 +16,8 @@ type position struct{ term, index uint64 }
 type entry struct {
 	before position
 	record []byte
+	// sidelined is the machine that has no say after it, or core.Nobody.
+	sidelined int
 }
 
 // history is what one group has made durable, worked out from the writes to its disks alone. It does
@@ -32,14 +34,16 @@ type history struct {
 }
 
 func newHistory(n *node) *history {
-	return &history{node: n, entries: map[position]entry{}, reached: map[uint64]*[3]uint64{}}
+	return &history{node: n, entries: map[position]entry{{}: {sidelined: core.Nobody}}, reached: map[uint64]*[3]uint64{}}
 }
 
 func (h *history) proposed(change *core.Change) {
 	at := position{change.After.Term, change.After.Index}
 	for _, e := range change.Entries {
 		next := position{e.Term, at.index + 1}
-		h.entries[next], at = entry{at, e.Data}, next
+		sidelined, err := e.Sidelines(h.entries[at].sidelined)
+		h.must(err)
+		h.entries[next], at = entry{at, e.Data, sidelined}, next
 	}
 }
 
@@ -82,9 +86,20 @@ func (h *history) advance(term uint64) {
 		return
 	}
 	for _, next := range slices.Backward(fresh) {
+		if !h.durable(next, h.reached[term]) {
+			return
+		}
 		h.at, h.terms = next, append(h.terms, next.term)
 		h.apply(h.entries[next].record)
 	}
+}
+
+// durable reports whether an entry that two disks hold is durable. From the entry that sidelines a machine
+// to the one that recalls it, that machine's disk is not one of the two: the others may restart without it.
+func (h *history) durable(at position, reached *[3]uint64) bool {
+	e := h.entries[at]
+	sidelined := max(e.sidelined, h.entries[e.before].sidelined)
+	return sidelined == core.Nobody || min(reached[(sidelined+1)%3], reached[(sidelined+2)%3]) >= at.index
 }
 
 // apply checks the channels that a record changes, since a crash could leave just this state.
