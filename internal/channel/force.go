@@ -194,6 +194,7 @@ func (c *Channel) weigh(err error) {
 			c.resolver.closer.MarkBehind()
 		}
 	case errors.Is(err, errWrongSecret), errors.Is(err, errUnsigned): // neither says that our state is current
+	case errors.Is(err, errPeerBehind) && c.env.Hearing.Blind: // only the chain can say which of us has forgotten
 	case c.Closing.LeftToPeer && err == nil:
 	case c.Closing.AskUntil != 0:
 		c.Closing.AskUntil = 0

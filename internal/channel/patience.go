@@ -35,6 +35,8 @@ type Hearing struct {
 	until  time.Time
 	// awaited says that a channel has put something off for it.
 	awaited bool
+	// Blind says that what the peers say cannot be checked against the chain just now.
+	Blind bool
 }
 
 // Wake returns when the channels must Reconsider, or the zero time.

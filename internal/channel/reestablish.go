@@ -81,6 +81,9 @@ var errBehind = errors.New("our state is older than the peer's: waiting for the 
 // errUnsigned is what an old disk looks like before the peer has a revocation to prove it with.
 var errUnsigned = errors.New("the peer claims a commitment that we have no record of signing")
 
+// errPeerBehind is also how a peer looks that has forgotten the channel, because it closed long ago.
+var errPeerBehind = errors.New("the peer's state is older than ours")
+
 var errWrongSecret = errors.New("channel_reestablish has the wrong per-commitment secret")
 
 // checkNumbers compares histories. After an error the two sides can never agree again.
@@ -103,7 +106,7 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	case c.Stage == onChain && m.Awaiting && m.NextRevocation == c.commits.LocalNumber():
 		return errUnsigned // a state that we have lost may have taken its commitment, and sent our secret
 	case m.NextRevocation+1 < c.commits.LocalNumber() || m.NextCommitment < least:
-		return errors.New("the peer's state is older than ours")
+		return errPeerBehind
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ var (
 func (s *shard) lookAtChain() {
 	awake := s.blocks.Awake()
 	s.blocks.Look()
-	s.shared.Tip = s.blocks.Tip()
+	s.shared.Tip, s.shared.Hearing.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	if s.blocks.Awake().After(awake) {
 		s.shared.Resume()
 	}

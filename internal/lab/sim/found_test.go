@@ -162,3 +162,27 @@ func TestPhoneStoresThatItLeavesAnUnfundedChannelToItsPeer(t *testing.T) {
 	w.Run() // the rig compares its store with its memory
 	require.Empty(t, phone.Channels())
 }
+
+func TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{}), w.Node("phone", rig.Options{Alone: true, Watchful: true})
+	w.Fund([]*rig.Node{hub, phone}, rig.Coin)
+	end := w.Open(phone, rig.Capacity, rig.Half.Msat(), hub)[0]
+	old := phone.Backup()
+	end.Pay(end.Far, 1_000_000).Succeeds()
+	end.Wire.Cut()
+	phone.Lose(rig.Dead)
+	rig.Ask[op.Channel](hub, &op.Close{Channel: end.Far.Alias, Force: true})
+	w.Mine(2200)
+	phone.Restore(old)
+	phone.Broadcast = nil
+	phone.Sight()
+	w.Advance(30 * time.Second)
+	end.Wire.Connect()
+	w.Run()
+	require.Equal(t, op.ChannelForceClosing, end.View().Status)
+	require.Empty(t, phone.Broadcast)
+	phone.See()
+	w.Mine(5)
+	require.Equal(t, op.ChannelClosed, end.View().Status)
+}
