@@ -12,10 +12,11 @@ import (
 // The zero value is a plain seed.
 type corner struct {
 	name string
-	// often names the faults and kinds of traffic that come four times as often, and are never left out.
+	// often names the faults and kinds of traffic that come four times as often each time that they are named,
+	// and are never left out.
 	often []string
-	// long makes the storm a long one.
-	long bool
+	// long makes the storm a long one, and slow a slow one.
+	long, slow bool
 	// late has long outages end around the deadline of an HTLC.
 	late bool
 	// small keeps a volley's payments near the price of a claim.
@@ -31,7 +32,9 @@ var corners = []corner{
 	{name: "small-claims", long: true, small: true, often: []string{"market", "force-close", "offline"}},
 	{name: "hub-outages", long: true, late: true, often: []string{"long-death", "power-cut", "chain-server"}},
 	{name: "closes-amid-splices", often: []string{"closes", "splices", "bumps", "reorg", "double-spend", "cheat"}},
-	{name: "swarm"}, // draws what comes often
+	{name: "openings", often: []string{"opens", "opens", "closes", "crash", "disconnect", "reorg", "market"}},
+	{name: "sidelines", slow: true, often: []string{"hub-disk", "partition", "isolate", "freeze", "crash"}},
+	{name: "swarm"},
 }
 
 // Corners returns the values that Options.Corner may have.
@@ -51,10 +54,13 @@ func (w *world) drawCorner() {
 	if i := slices.IndexFunc(corners, func(c corner) bool { return c.name == w.Corner }); i >= 0 {
 		w.corner = corners[i]
 	}
+	extras := w.rand.IntN(3)
 	if w.corner.often == nil {
-		w.corner.late, w.corner.small = w.oneIn(2), w.oneIn(3)
-		for range 2 + w.rand.IntN(4) {
-			w.corner.often = append(w.corner.often, pick(w, slices.Concat(faults, longFaults, traffic)...).name)
+		w.corner.long, w.corner.late, w.corner.small, extras = w.oneIn(2), w.oneIn(2), w.oneIn(3), extras+3
+	}
+	for range extras {
+		if extra := pick(w, slices.Concat(faults, longFaults, traffic)...).name; !w.dwellsOn(extra) {
+			w.corner.often = append(slices.Clip(w.corner.often), extra)
 		}
 	}
 	w.say("script", "THE CORNER IS %+v", w.corner)
@@ -65,10 +71,7 @@ func (w *world) dwellsOn(name string) bool { return slices.Contains(w.corner.oft
 
 // interval is the mean time between two events of a kind.
 func (w *world) interval(f fault) time.Duration {
-	if w.dwellsOn(f.name) {
-		return f.every / 4
-	}
-	return f.every
+	return f.every >> (2 * len(where(w.corner.often, func(name string) bool { return name == f.name })))
 }
 
 // untilDeadline draws a time from 20 blocks before the expiry of a young HTLC to 14 after, often within 3.

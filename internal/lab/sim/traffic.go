@@ -22,7 +22,7 @@ const (
 func (w *world) drawClimate() {
 	w.pace, w.blockGap = 1, pick(w, time.Second, 2*time.Second, 4*time.Second)
 	switch draw := w.rand.IntN(8); {
-	case draw == 0 && !w.corner.long: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
+	case draw == 0 && !w.corner.long || w.corner.slow: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
 		w.pace, w.blockGap = 6, 8*time.Second
 	case draw <= 3 || w.corner.long:
 		if w.has("long-storm") {
