@@ -123,12 +123,9 @@ func (r *request) noteStatus() {
 }
 
 // CancelSplice withdraws the request, unless a transaction that carries it out could still confirm.
-// With a key it touches no other request, and repeating it gives the same answer.
+// With a key it touches no other request.
 func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if c.Request == nil || key != "" && key != c.Request.Key {
-		if done := FinishedSplice(c.env.Store, c.Alias, key); done != nil && done.Status == op.SpliceCancelled {
-			return done, nil
-		}
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", c.Alias)
 	}
 	r := c.Request

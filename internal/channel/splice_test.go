@@ -201,6 +201,20 @@ func TestLateCancelLeavesANewerRequestAlone(t *testing.T) {
 	rig.Equal(w, "the newer request", request("second").Status, op.SpliceQueued)
 }
 
+func TestARepeatedCancelIsAnsweredAfterTheClose(t *testing.T) {
+	w, alice, _ := standardPair(t)
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: "k", Channel: alice.Alias, Amount: -10_000, Mode: op.SpliceJoin})
+	cancel := &op.CancelSplice{Channel: alice.Alias, Key: "k"}
+	rig.Ask[op.Splice](alice.Node, cancel)
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Run()
+	for _, blocks := range []int{6, 110} { // closed, and then no longer in memory
+		w.Mine(blocks)
+		rig.Equal(w, "the channel", alice.View().Status, op.ChannelClosed)
+		rig.Equal(w, "the repeat", rig.Ask[op.Splice](alice.Node, cancel).Status, op.SpliceCancelled)
+	}
+}
+
 func TestHazard13CoinsOfAnAbandonedNegotiationAreFreed(t *testing.T) {
 	w, alice, bob := standardPair(t)
 	// The wallet's answer to the first request comes after the second has begun.

@@ -56,6 +56,11 @@ func (s *shard) call(call *group.Call) {
 			return e.Quote(&r.Request)
 		})
 	case *op.CancelSplice:
+		// A repeat gets the same answer, whatever has become of the channel.
+		if done := channel.FinishedSplice(s.env, r.Channel, r.Key); done != nil && done.Status == op.SpliceCancelled {
+			call.Reply(done)
+			return
+		}
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice(r.Key) })
 	case *op.BumpSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
