@@ -46,6 +46,12 @@ func (r *resolver) lapse(h *commitments.HTLC) {
 	}
 }
 
+// keep enters the gain of an outgoing HTLC that was counted as paid, and that the chain has given back.
+func (r *resolver) keep(h *commitments.HTLC) {
+	h.Preimage = nil
+	r.c.raise((*Loss)(r.c.loss(h)))
+}
+
 // regain undoes lapse.
 func (r *resolver) regain(h *commitments.HTLC) {
 	if preimage := h.Outcome().Preimage; preimage != nil {

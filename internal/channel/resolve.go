@@ -35,8 +35,9 @@ type resolver struct {
 	frozen  *onchain.Snapshot
 	closer  *onchain.Closer
 	telling telling
-	// peeking says that a Peek is unanswered, and nextPeek when another may follow.
+	// peeking says that a Peek is unanswered. The last was sent at the height peekedAt, and the next is due at nextPeek.
 	peeking  bool
+	peekedAt int32
 	nextPeek time.Time
 	// unsavedFrozen says that the snapshot has changed, and unsavedState holds the Closer's state if that is new.
 	unsavedFrozen bool
@@ -65,8 +66,11 @@ func (r *resolver) advance() (wake time.Time) {
 	if r.frozen.Sweep == nil && c.haveScript() {
 		r.frozen.Sweep, r.unsavedFrozen = c.Closing.LocalScript, true
 	}
-	view := onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: r.holding()}
-	act := r.closer.Act(view)
+	act := r.closer.Act(onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: r.holding(), Unseen: r.unseen()})
+	if act.Look {
+		r.nextPeek = time.Time{}
+		act.Status.NeedsCoins = act.Status.NeedsCoins || c.Closing.Progress.NeedsCoins
+	}
 	if act.State != nil {
 		r.unsavedState = act.State
 	}
@@ -88,6 +92,9 @@ func (r *resolver) advance() (wake time.Time) {
 	for _, id := range act.Regained {
 		r.regain(c.commits.Find(true, id))
 	}
+	for _, id := range act.Kept {
+		r.keep(c.commits.Find(false, id))
+	}
 	for _, id := range act.Unclaimable {
 		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
@@ -108,16 +115,25 @@ const peekEvery = 15 * time.Second
 // peek looks for the peer's claim before it is mined. One that pays too little to be mined would
 // keep our timeout out, and its preimage from us, until the incoming HTLC had expired.
 func (r *resolver) peek() (wake time.Time) {
-	outputs := r.closer.Contested()
+	env, outputs := r.c.env, r.closer.Contested()
 	switch {
 	case len(outputs) == 0 || r.peeking:
-	case r.c.env.Now.Before(r.nextPeek):
+	case env.Now.Before(r.nextPeek):
 		return r.nextPeek
 	default:
-		r.peeking = true
+		r.peeking, r.peekedAt = true, env.Height
 		r.c.raise(&Peek{Outputs: outputs})
 	}
 	return wake
+}
+
+// unseen reports whether timeouts must wait for a look. One that the server leaves unanswered until the
+// next block holds them up no longer.
+func (r *resolver) unseen() bool {
+	if r.peeking {
+		return r.peekedAt == r.c.env.Height
+	}
+	return r.peekedAt != r.c.env.Height
 }
 
 // Overheard answers Peek.

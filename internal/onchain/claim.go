@@ -28,6 +28,8 @@ func (t *turn) claim() {
 		switch p := t.path(o); {
 		case p == nil || t.Height < p.from(o):
 		case t.Height >= t.abandonAt(o, p): // the close may be forgotten before a claim is mined
+		case !p.presigned && t.mustLook(spend{o, p}):
+			t.result.Look = true
 		case !p.presigned:
 			t.sweep(spend{o, p})
 		case t.worth(o.Amount, p.weight()):
@@ -48,11 +50,20 @@ func (t *turn) claim() {
 	}
 	t.keepPurses(purses...)
 	for _, p := range purses {
-		t.claimHTLCs(p, batches[p])
+		if slices.ContainsFunc(batches[p], t.mustLook) {
+			t.result.Look = true
+		} else {
+			t.claimHTLCs(p, batches[p])
+		}
 	}
 	if t.state.RefusedAt == t.Height && len(purses) > 0 {
 		t.claimWithoutCoins(purses, batches)
 	}
+}
+
+// mustLook reports whether a spend is a timeout that has to wait for a look into the mempool.
+func (t *turn) mustLook(s spend) bool {
+	return t.Unseen && t.timesOut(s.output) && !t.state.HTLCs[s.HTLC].Reported
 }
 
 // sweep claims one output straight into the wallet. Each has a transaction of its own, so that the

@@ -381,6 +381,7 @@ func TestAPinnedHTLCHoldsUpNoOtherTimeout(t *testing.T) {
 	w.mineTo(int32(other.expiry) + 1)
 	w.alice.closer.Overhear(&wire.MsgTx{TxIn: []*wire.TxIn{claim}})
 	w.mine(1 + chain.FinalDepth)
-	w.alice.expectPaid(pinned)
 	w.alice.expectFailed(other)
+	w.mineTo(int32(pinned.expiry) + TimeoutWindow)
+	w.alice.expectPaid(pinned)
 }

@@ -93,6 +93,9 @@ type View struct {
 	FeeRate ln.FeeRate
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool
+	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts
+	// wait for that, so that none replaces a claim whose preimage is on its way to us.
+	Unseen bool
 }
 
 // Result is what the caller must do after an Act.
@@ -108,10 +111,14 @@ type Result struct {
 	// Lapsed names the received HTLCs that the peer took back, or counts as failed, although we had their
 	// preimages. Regained names those of them that turn out to be paid after all.
 	Lapsed, Regained []uint64
+	// Kept names the offered HTLCs that were reported as paid, and have come back to us all the same.
+	Kept []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
 	// Needs are for wallet.Reserve, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
+	// Look says that a timeout is waiting only because the mempool is Unseen.
+	Look bool
 	// Release says that the wallet can have back all of that owner's coins.
 	Release bool
 	// Signed has those of them that a claim which we have given up could still spend. They are for wallet.Refund.
@@ -138,7 +145,9 @@ func (c *Closer) Act(view View) Result {
 			t.claim()
 			t.noteTimeouts()
 		}
-		t.returnCoins()
+		if !t.result.Look { // or a timeout has yet to say which coins it needs
+			t.returnCoins()
+		}
 		t.ask()
 	}
 	t.result.Status = t.status()

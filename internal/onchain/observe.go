@@ -82,8 +82,8 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 		return
 	}
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
-	o.TimedOut = !c.overhear(o, tx.TxIn[input].Witness)
-	if o.TimedOut && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && c.state.Close.Kind != Revoked {
+	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
+	if o.TimedOut && c.timesOut(o) {
 		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
 	}
 

@@ -34,11 +34,24 @@ const (
 // report gives each HTLC its outcome as soon as that is known.
 func (t *turn) report() {
 	for i, o := range t.htlcOutputs() {
-		if !t.snap.HTLCs[i].Offered {
+		switch {
+		case !t.snap.HTLCs[i].Offered:
 			t.reportReceived(i, o)
-		} else if !t.state.HTLCs[i].Reported {
+		case !t.state.HTLCs[i].Reported:
+			t.endRace(i, o)
 			t.reportOffered(i, o)
+		default:
+			t.reportKept(i, o)
 		}
+	}
+}
+
+// reportKept finds an offered HTLC that was reported as paid, and that an earlier timeout of ours took back.
+func (t *turn) reportKept(index int, o *output) {
+	back := o != nil && o.TimedOut && t.final(o.SpentAt) && t.timesOut(o)
+	if back && t.state.HTLCs[index].Preimage != nil && !t.state.Kept.has(index) {
+		t.state.Kept.add(index)
+		t.result.Kept = append(t.result.Kept, t.snap.HTLCs[index].ID)
 	}
 }
 

@@ -55,7 +55,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	h := &c.snap.HTLCs[o.HTLC]
 	preimage := c.state.HTLCs[o.HTLC].Preimage
 	switch {
-	case h.Offered && preimage == nil:
+	case h.Offered && !c.conceded(o.HTLC):
 		p.witness, p.lockTime = [][]byte{nil, script}, h.Expiry
 	case !h.Offered && preimage != nil:
 		p.witness = [][]byte{preimage[:], script}

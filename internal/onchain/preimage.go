@@ -10,7 +10,7 @@ import (
 
 // An offered HTLC is either paid or taken back, never both. Once its preimage is accepted we leave the
 // output to the peer for good. Once we have begun to take it back, only the peer's own claim of that
-// output can make it paid.
+// output can make it paid, and it takes a block to say which of the two has won.
 
 // Fulfil lets us claim the received HTLC with that id, and reports whether the preimage fits one.
 // No other is claimed, whatever its hash: revealing a preimage is the caller's decision.
@@ -63,14 +63,43 @@ func (c *Closer) Contested() (outpoints []wire.OutPoint) {
 func (c *Closer) Overhear(tx *wire.MsgTx) {
 	for _, in := range tx.TxIn {
 		if i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == in.PreviousOutPoint }); i >= 0 {
-			c.overhear(&c.state.Outputs[i], in.Witness)
+			c.readSpend(&c.state.Outputs[i], in.Witness, c.acceptUnmined)
 		}
 	}
 }
 
-// overhear learns from a spend of an output, and reports whether that shows a preimage. Only in an
-// unrevoked commitment do we know for certain which HTLC an output is.
-func (c *Closer) overhear(o *output, witness wire.TxWitness) (found bool) {
+// acceptUnmined takes the preimage from a claim that our own timeout, if that is out, may yet beat. A payment
+// of ours can wait for the winner. A forward can wait only until its deadline, so its preimage is put by.
+func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
+	switch s := &c.state; {
+	case !s.TimingOut.has(index) || s.Close.Kind == Revoked:
+		c.accept(index, preimage)
+	case c.snap.HTLCs[index].Own:
+	case s.Racing == nil:
+		s.Racing = map[int]ln.Preimage{index: preimage}
+	default:
+		s.Racing[index] = preimage
+	}
+}
+
+// endRace accepts the preimage of a forward that neither the claim nor our timeout has spent by its deadline.
+// Both may pay too little to be mined until the incoming HTLC has expired.
+func (t *turn) endRace(index int, o *output) {
+	preimage, racing := t.state.Racing[index]
+	if racing && o != nil && o.SpentAt == 0 && t.reached(t.snap.HTLCs[index].deadline()) {
+		t.accept(index, preimage)
+	}
+}
+
+// conceded reports whether an offered HTLC is the peer's to spend, because we have seen its preimage.
+func (c *Closer) conceded(index int) bool {
+	_, racing := c.state.Racing[index]
+	return racing || c.state.HTLCs[index].Preimage != nil
+}
+
+// readSpend gives accept each offered HTLC that a spend of an output claims, and reports whether that shows
+// a preimage. Only in an unrevoked commitment do we know for certain which HTLC an output is.
+func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, ln.Preimage)) (found bool) {
 	certain := o.HTLC != noHTLC && c.state.Close.Kind != Revoked
 	for _, item := range witness {
 		if len(item) != len(ln.Preimage{}) {
@@ -80,7 +109,7 @@ func (c *Closer) overhear(o *output, witness wire.TxWitness) (found bool) {
 		hash := ln.Preimage(item).Hash()
 		for i, h := range c.snap.HTLCs {
 			if h.Offered && h.Hash == hash && (i == o.HTLC || !certain) {
-				c.accept(i, ln.Preimage(item))
+				accept(i, ln.Preimage(item))
 			}
 		}
 	}
@@ -97,8 +126,13 @@ func (t *turn) noteTimeouts() {
 		}
 	}
 	for _, o := range t.state.Outputs {
-		if spent[o.OutPoint] && o.HTLC != noHTLC && t.snap.HTLCs[o.HTLC].Offered && t.state.Close.Kind != Revoked {
+		if spent[o.OutPoint] && t.timesOut(&o) {
 			t.state.TimingOut.add(o.HTLC)
 		}
 	}
+}
+
+// timesOut reports whether our spend of an output is the timeout of an HTLC.
+func (c *Closer) timesOut(o *output) bool {
+	return o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && c.state.Close.Kind != Revoked
 }

@@ -54,6 +54,10 @@ type state struct {
 	// TimingOut has the offered HTLCs whose timeouts we have published. Of the received ones, Acknowledged
 	// has those that the peer counts as paid, and Unclaimable those reported as that.
 	TimingOut, Acknowledged, Unclaimable htlcSet `cbor:",omitempty"`
+	// Racing has the preimages of forwards that the peer has claimed in the mempool, against a timeout of ours.
+	// Kept has the offered HTLCs reported as that.
+	Racing map[int]ln.Preimage `cbor:",omitempty"`
+	Kept   htlcSet             `cbor:",omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.

@@ -74,7 +74,7 @@ type Start struct {
 }
 
 // Loss is an incoming payment that went back to the peer, although we had claimed it or its next hop was
-// paid. Its Amount is negative for an outgoing one that the peer gave back, although it had shown the preimage.
+// paid. Its Amount is negative for an outgoing one that came back, although the peer had shown the preimage.
 type Loss struct {
 	Channel ln.ShortID
 	HTLC    uint64

@@ -77,6 +77,8 @@ type Node struct {
 	// Broadcast lists what it has published. While Mute is set, that does not reach the chain.
 	Broadcast []*wire.MsgTx
 	Mute      bool
+	// NoMempool leaves its looks into the mempool unanswered.
+	NoMempool bool
 	// Preferred holds the peers that its shards say are mid-splice.
 	Preferred map[ln.NodeID]bool
 	// Learned holds where its shards last said that each hub is.
@@ -374,7 +376,9 @@ func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 }
 
 func (v *view) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
-	v.whenSeeing(func() { v.Source.Mempool(outpoints, done) })
+	if !v.node.NoMempool {
+		v.whenSeeing(func() { v.Source.Mempool(outpoints, done) })
+	}
 }
 
 func (v *view) Broadcast(tx *wire.MsgTx, done func(error)) {
