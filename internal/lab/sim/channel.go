@@ -21,7 +21,7 @@ type channel struct {
 	// proposal gives the terms, which both ends share since they run the same code.
 	proposal *lnwire.OpenChannel
 	first    *funding
-	// since is the height at which its first funding was named.
+	// since is the height that the side which did not open knew of, when the first funding was named.
 	since    int32
 	fundings map[chainhash.Hash]*funding
 	// added has the coins that the latest standard negotiation has named.
@@ -121,7 +121,7 @@ func (w *world) endsOf(n *node) []*end {
 func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *channel {
 	first := &funding{at: at, balances: [2]ln.Msat{proposal.Funding.Msat() - proposal.Push, proposal.Push}}
 	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
-	c.since = k.chain.Tip().Height
+	c.since = k.other.knownTip()
 	for side, n := range []*node{k.node, k.other.node} {
 		c.ends[side] = &end{
 			channel: c, node: n, side: side, contents: map[uint64]content{0: {}}, numbers: map[chainhash.Hash]uint64{},

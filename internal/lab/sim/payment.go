@@ -35,8 +35,9 @@ type payment struct {
 	height  int32
 	// launched is when the order was given for which the payer last sent an HTLC.
 	launched time.Duration
-	// released is when the payee last answered an order to settle it.
-	released time.Duration
+	// released is when the payee last answered an order to settle it, and releasedAt the chain's height then.
+	released   time.Duration
+	releasedAt int32
 	// answer is the last that the client had, and nil while it waits for one.
 	answer *op.Payment
 	// What the two nodes' records say when the run is over.
@@ -103,7 +104,7 @@ func (p *payment) endHold() {
 			if _, settled := answer.(*op.Invoice); settled && lost {
 				p.to.fail("%v was settled, after a close had left nothing to claim", p)
 			}
-			p.released = p.to.now
+			p.released, p.releasedAt = p.to.now, p.to.chain.Tip().Height
 			cancel(nil)
 		})
 	} else {
@@ -262,7 +263,8 @@ func (p *payment) payeeWasAway() bool {
 }
 
 // pricedOut reports whether the claim, on the payee's own commitment, would have cost more than half of the
-// payment in each of its last blocks.
+// payment in each of its last blocks. Those begin once it has the preimage and, if the channel is still open,
+// has given its peer 3 blocks to settle.
 func (p *payment) pricedOut() bool {
 	const claimWeight ln.Weight = 1000 // an HTLC transaction with a coin for its fee weighs a little more
 	e, expiry := p.to, p.to.other().offered[p.order.Hash].expiry
@@ -271,13 +273,15 @@ func (p *payment) pricedOut() bool {
 		return false
 	}
 	_, own := e.numbers[tx.TxHash()]
-	for height := expiry - claimAhead; height <= expiry; height++ {
+	_, depth := e.spender(tx.TxIn[0].PreviousOutPoint)
+	closedAfter := e.chain.Tip().Height - int32(depth)
+	from := max(expiry-claimAhead, p.releasedAt, min(p.releasedAt+3, closedAfter))
+	for height := min(from, expiry); height <= expiry; height++ {
 		if e.market[height].Fee(claimWeight) <= p.order.Amount.Sat()/2 {
 			return false
 		}
 	}
-	_, depth := e.spender(tx.TxIn[0].PreviousOutPoint)
-	return own || e.chain.Tip().Height-int32(depth) >= expiry // the peer's came too late to be of use
+	return own || closedAfter >= expiry // the peer's came too late to be of use
 }
 
 // outbid reports whether the market has left behind the fees that were signed for a payee with no coin:

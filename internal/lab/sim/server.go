@@ -270,3 +270,14 @@ func (n *node) lowestTip() int32 {
 	}
 	return tip
 }
+
+// knownTip is the height that all of the node's machines can have heard of. A syncing server has the headers.
+func (n *node) knownTip() int32 {
+	tip := n.chain.Tip().Height
+	for _, m := range n.machines {
+		if m.server.ailment != syncing {
+			tip = min(tip, m.serverHeight())
+		}
+	}
+	return tip
+}
