@@ -34,8 +34,39 @@ collected sooner. `TestHazard49OnlyTheNamedHTLCIsClaimed` failed at once: the se
 so it would have been collected and then left on chain for ever. Only where outputs cannot be told apart, in a revoked or unknown
 commitment, does the hash still decide.
 
-What is left: the peer's claim is in our mempool, we collect, and a miner that never saw it mines our earlier timeout. Waiting for the
-block would reopen the pinning attack that [reading the mempool](onchain.md#preimages-from-the-mempool) closes.
+## A late claim against our timeout
+
+That left one road open: the peer's claim is in our mempool, we collect, and our timeout is mined. We took it for a matter of miners that
+never saw the claim, and thought that waiting for the block would reopen the pinning attack that [reading the mempool](onchain.md#preimages-from-the-mempool)
+closes. Both were wrong. The simulator has one mempool, and found it twice in 20,300 seeds (740892 and 632702, at 6a3779b).
+
+A commitment that is mined after the expiry lets both ends spend in the same instant. The hub decided on its timeout and asked the mempool in one step.
+The answer had the payee's claim, so it collected 16,116 sat. The timeout then left the gate, and replaced that claim. And waiting need not be for ever:
+the preimage can be stored, and used while there is still time.
+
+| Change, alone | The two seeds | Directed tests that still fail |
+| --- | --- | --- |
+| No timeout leaves before a look at that height is answered | Pass, and both payees are paid | 3 of 4: the claim comes after the timeout has left |
+| A claim seen after our timeout counts only when it is mined, or at the forward's deadline | Pass. In 632702 the payee loses a claim that was there first | 1 of 4: the hub outbids a claim that it could have read |
+| Both, as chosen | Pass, and both payees are paid | None |
+
+The look comes before each rise in the fee too, since a replacement evicts a claim as well as a first timeout does. One that hangs costs one block. Our first
+version looked at every block, timeout or not. It then collected 500 sat for a claim too cheap to be mined, whose payee had reversed it (`TestBothEndsAgreeOnASmallPaymentAfterAClose`).
+
+A payment of our own has no deadline, so it ignores the mempool once its timeout is out, and goes on bidding. For a forward:
+
+| Choice | Why |
+| --- | --- |
+| It stops bidding once it has the preimage | Outbidding a pinned claim could cost half of the HTLC, to gain nothing |
+| It waits until 12 blocks after the expiry | The least `expiry_delta_blocks` is 34, which leaves 22 to collect in. The usual 80 would allow longer, but the outgoing channel does not know the incoming expiry, and the setting may have been raised since. Storing it would add bytes to every payment |
+| It does not collect while its timeout is in a block that is not yet final | A reorg would show the claim again, or leave the output unspent, and either collects |
+
+**What is left, for every node.** Neither spend is mined by that deadline, or the hub comes to it later still; the hub collects; and then a timeout that it published
+before it saw the claim is mined. BOLT 3 gives the claim no expiry, and a published transaction cannot be recalled. So a node that has to answer upstream before the chain has
+decided can only choose which way to be wrong. If it collects, it may keep the payment. If it does not, it may pay it out of its own pocket, and a payee can bring that about on purpose. BOLT 5 lets a node
+read the mempool (quoted in [LND 6566](https://github.com/lightningnetwork/lnd/issues/6566)); LND's [7564](https://github.com/lightningnetwork/lnd/pull/7564) does so, and LDK's
+[2341](https://github.com/lightningdevkit/rust-lightning/issues/2341) proposes it. We collect, since the payer then has a true proof of payment, and money that is kept can be returned. The
+export has a `gain` with the payment's hash, where it had none. The simulator's rule still counts this case as a fault.
 
 ## What the chain cannot say
 

@@ -152,6 +152,16 @@ had forgotten the channel, as BOLT 2 says, so the opener's push stayed on chain.
 payer took back two forwards that the hub had paid. The rule on payments allows that. But this payer later lost its disk, which left the judgement to the
 count of coins. That now allows it too, if the hub missed all of the HTLC's last 18 blocks.
 
+**A claim after the expiry.** In 740892 and 632702 (6a3779b) the hub read a late payee's preimage from the mempool, and its own timeout won. That was
+[the node's fault](agreeing.md#a-late-claim-against-our-timeout).
+
+**A claim priced before it could be made.** In 718899 (6a3779b) a held payment of 3,047 sat was settled 15 blocks before its expiry, and the hub did not hear. The payee
+gave it the usual 3 blocks, and closed. By then the market was at 12 sat/vB, and stayed there. We had guessed that the limit of 3,000 sat was too low, but the rule had priced the claim
+in blocks before the settlement. It now begins when the payee has the preimage and has waited those 3 blocks, or has a close.
+
+**A funding forgotten by a hub that had lagged.** In 604832 (6a3779b) the hub accepted a channel while all its servers were 3 blocks behind and could not tell. It forgot the channel
+after 2,016 blocks by its own count, which is all that BOLT 2 can ask. The rule now counts from the height that the node could know. A syncing server has the headers, and is no excuse.
+
 ## Store against memory
 
 `CompareWithStore` holds a channel's records against its memory after each save. A first version decoded the channel and encoded both, and
@@ -187,10 +197,6 @@ These replay at 6a3779b, but for the last. The causes are leads from reading the
 
 | Seed | What happens | Lead |
 | --- | --- | --- |
-| 740892 | **The hub keeps a forward of 16,116 sat.** Its payee returns 3 blocks after expiry and publishes a claim. The hub reads the preimage from the mempool and collects from the payer, and its own timeout, which leaves at the same instant, wins | The timeout was decided before the first look into the mempool was answered. Looking first would close this case, though not the race that any node has with a late payee |
-| 632702 | A payment of 4,949 sat goes from `unknown` to `succeeded`, though its HTLC came back and its invoice is `reversed` | Probably the same race, for the hub's own payment |
 | 619267 | The hub ends 2,308 sat short of the simulator's count. A peer had an old disk | None |
-| 718899 | A claim of 3,047 sat is taken back | Just above the rule's 3,000; it may be the rule |
-| 604832 | The hub forgets a funding that is still unmined at block 2,143 | Probably the rule, which counts its 2,016 blocks from the chain's tip and not from the hub's height |
 | 719933 | A settlement is still `drafting` after a minute of calm | Perhaps the next row's |
 | 412859 at ea45826 | The hub gave up a claim of 1,469 sat whose transaction stayed in the mempool, and handed its coin back. A settlement took that coin, died when the old claim was mined, and stayed `drafting` | A coin goes back to the wallet while a broadcast claim still spends it. What the settlement then waits for is unknown |
