@@ -53,7 +53,7 @@ func (c *Channel) newFunding() funding {
 // restoreFundings gives the commitments of a channel that was just loaded what the slow state holds for them.
 func (c *Channel) restoreFundings() {
 	c.firstFunding, c.Funding = *c.Funding, &c.firstFunding
-	c.commits.Restore(&c.Terms, (*host)(c), &c.Funding.Funding)
+	c.commits.Restore(&c.Terms, (*host)(c), &c.Funding.Funding, c.env.Store.Get, c.prefix(livePrefix))
 	for k, is := range c.candidates {
 		c.commits.AddCandidate(&k.Funding)
 		if is.dead {

@@ -1,6 +1,7 @@
 package onchain_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -29,6 +30,11 @@ func (w *town) revoke() []op.Commitment {
 // punished checks that the hub takes every output of the payee's revoked commitment but the anchors.
 func (w *town) punished(tx *wire.MsgTx) {
 	w.t.Helper()
+	w.punishedWith(tx, 2)
+}
+
+func (w *town) punishedWith(tx *wire.MsgTx, htlcs int) {
+	w.t.Helper()
 	w.Mine(5)
 	v := w.payee.Far.View()
 	require.Equal(w.t, op.ChannelClosed, v.Status)
@@ -46,8 +52,8 @@ func (w *town) punished(tx *wire.MsgTx) {
 			}
 		}
 	}
-	require.Len(w.t, tx.TxOut, 6)
-	require.Equal(w.t, 4, taken, "two balances and two HTLCs")
+	require.Len(w.t, tx.TxOut, 4+htlcs)
+	require.Equal(w.t, 2+htlcs, taken, "two balances and the HTLCs")
 }
 
 func TestHazard37RevokedCommitmentOnEachKindOfFunding(t *testing.T) {
@@ -197,4 +203,33 @@ func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
 	w.Advance(time.Second)
 	require.Empty(t, shard.Keys("H"))
 	w.balance(gains{hub: -707 * 400, payee: 707 * 400})
+}
+
+func TestEveryHTLCOfARowOfHistoryIsPunished(t *testing.T) {
+	t.Parallel()
+	const eachWay = 6
+	w := newTown(t)
+	var held []*rig.Payment
+	for range eachWay {
+		in, _ := w.hold(stake / 8)
+		held = append(held, in, w.payee.Hold(w.payer, (stake/16).Msat()))
+		w.Mine(7) // so that the expiries differ
+	}
+	cheat := w.payee.Commitments()[0].Tx
+	for _, p := range held {
+		p.Cancel()
+	}
+	w.Run()
+	require.Zero(t, w.payee.View().HTLCs)
+	shard, size := w.payee.Far.Shard(), 0
+	rows := shard.Keys(string(binary.BigEndian.AppendUint64([]byte("H"), uint64(w.payee.Far.Alias))))
+	for _, key := range rows {
+		size += len(shard.Committed(key))
+	}
+	require.Less(t, len(rows), eachWay)
+	require.Less(t, size, 2*eachWay*24, "20 bytes each, and little else")
+
+	w.hub.Crash()
+	w.force(cheat)
+	w.punishedWith(cheat, 2*eachWay)
 }

@@ -42,11 +42,11 @@ func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {
 	writes(a, "i", "g")
 	a.flush()
 	b.signAll()
-	writes(b, "j", "g", "s")
+	writes(b, "j", "s")
 	b.flush()
-	writes(a, "g", "s", "v")
+	writes(a, "s", "v")
 	a.flush()
-	writes(b, "g", "v")
+	writes(b, "v")
 
 	b.resolve(b.HTLCs()[0], true)
 	b.LogRemovals(b.sendUpdate)
@@ -55,8 +55,8 @@ func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {
 	writes(a, "k")
 	require.Less(t, len(a.store.records["k\x00"]), 48, "a preimage, and little else")
 	a.settle()
-	writes(a, "-i", "-k", "g", "s", "v")
-	writes(b, "-j", "-l", "g", "s", "v")
+	writes(a, "-i", "-k", "s", "v")
+	writes(b, "-j", "-l", "s", "v")
 }
 
 func TestARestartKeepsAPreimageThatWasNeverSigned(t *testing.T) {
@@ -142,7 +142,7 @@ func TestAPeerThatBreaksTheRulesIsRefused(t *testing.T) {
 
 func TestCompareNoticesEachRecord(t *testing.T) {
 	for want, change := range map[string]func(*State){
-		`"g"`: func(s *State) { s.ours++ },
+		`"s`:  func(s *State) { s.ours++ }, // the progress rides with the signatures
 		`"v`:  func(s *State) { s.remote.next[1]++ },
 		`"s"`: func(s *State) { s.sigs[0].Sigs.HTLCs[0][0]++ },
 		`"o"`: func(s *State) { s.sigs[0].TxID[0]++ },

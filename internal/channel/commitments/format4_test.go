@@ -17,6 +17,7 @@ func (n *node) downgrade() {
 		onions[h] = h.StoredOnion(func(key []byte) []byte { return old[string(key)] }, nil)
 	}
 	maps.DeleteFunc(old, func(key string, _ []byte) bool { return key != "o" && key != "s" })
+	old["s"] = codec.Marshal(&sigsRecord{list: n.sigs})
 
 	round := numbers(nil, uint64(n.ours), uint64(n.Folded().Theirs), uint64(n.rate), uint64(len(n.fees)))
 	for _, fee := range n.fees {

@@ -17,7 +17,7 @@ func (s *State) Read(key, value []byte) {
 	case ownAddKind, peerAddKind:
 		h := &HTLC{Incoming: kind == peerAddKind}
 		h.ID, _ = binary.Uvarint(key[1:])
-		codec.StoredIn(value, &addReader{h, s.acked.cut})
+		codec.StoredIn(value, (*addReader)(h))
 		s.add(h)
 	case ownEndKind, peerEndKind:
 		id, _ := binary.Uvarint(key[1:])
@@ -27,33 +27,59 @@ func (s *State) Read(key, value []byte) {
 			s.addSigs(Signatures{TxID: id})
 		}
 	case progressKind:
-		r := &s.saved.progress
-		codec.StoredIn(value, r)
-		s.progress, s.fees, s.remote, s.saved.revoked = r.progress, r.fees, r.first, r.acked.number
+		codec.StoredIn(value, &s.saved.progress)
 	case sigsKind:
-		for i, stored := range *codec.Stored[sigsRecord](value) {
-			s.sigs[i].Sigs = stored.Sigs
+		r := codec.Stored[sigsRecord](value)
+		for i := range r.list {
+			s.sigs[i].Sigs = r.list[i].Sigs
 		}
-		s.saved.sigs = s.sigsEdition()
-	case slotKind: // slots fill from the lowest
-		r := codec.Stored[slotRecord](value)
-		s.revocations.Slots = append(s.revocations.Slots, r.Slot)
-		if p := s.pointAfter(r.Number); p != nil && s.saved.old == nil {
-			*p = r.point
-		}
+		s.readRider(&r.rider)
+	case slotKind:
+		s.readSlot(codec.Stored[slotRecord](value))
 	default:
 		s.readFormat4(key, value)
 	}
 }
 
-// Restore completes a State that was Read. The caller then repeats AddCandidate and Waive, and calls Rewind.
-func (s *State) Restore(terms *Terms, host Host, current *Funding) {
-	s.terms, s.host, s.funding = terms, host, current
-	if s.saved.old != nil {
-		s.migrate()
+// readRider keeps the newest progress. At the same step that is the one with a key of its own, which is read first.
+func (s *State) readRider(r *rider) {
+	if r.present && r.step() > s.saved.progress.step() {
+		s.saved.progress = r.progressRecord
 	}
-	s.next, s.nextIDs, s.saved.next = s.signed(), s.signedIDs, s.signed()
+}
+
+// readSlot keeps the points that came with the two newest revocations.
+func (s *State) readSlot(r *slotRecord) {
+	s.revocations.Slots = append(s.revocations.Slots, r.Slot) // slots fill from the lowest
+	s.readRider(&r.rider)
+	switch {
+	case s.saved.old != nil:
+	case r.Number >= s.saved.revoked:
+		s.remote, s.saved.revoked = points{current: s.remote.next, next: r.point}, r.Number+1
+	case r.Number+2 == s.saved.revoked:
+		s.remote.current = r.point
+	}
+}
+
+// Restore completes a State that was Read, and gets the few onions that it may yet pass on. The caller then
+// repeats AddCandidate and Waive, and calls Rewind.
+func (s *State) Restore(terms *Terms, host Host, current *Funding, get func(key []byte) []byte, prefix []byte) {
+	s.terms, s.host, s.funding = terms, host, current
+	if r := &s.saved.progress; s.saved.old != nil {
+		s.migrate()
+	} else {
+		s.progress, s.fees = r.progress, r.fees
+		if r.acked.number < 2 {
+			s.remote = r.first
+		}
+	}
+	s.next, s.nextIDs, s.saved.next, s.saved.sigs = s.signed(), s.signedIDs, s.signed(), s.sigsEdition()
 	slices.SortFunc(s.htlcs, func(a, b *HTLC) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.addSeq, b.addSeq)) })
+	for _, h := range s.htlcs {
+		if !h.addedBy(s.acked.cut) {
+			h.Onion = h.StoredOnion(get, prefix)
+		}
+	}
 }
 
 // StoredOnion returns an HTLC's onion, which the store keeps for as long as the HTLC is listed. get reads a key.

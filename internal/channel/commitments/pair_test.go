@@ -160,7 +160,7 @@ func (n *node) load() *State {
 	for _, key := range slices.Sorted(maps.Keys(n.store.records)) {
 		s.Read([]byte(key), n.store.records[key])
 	}
-	s.Restore(&n.terms, n, n.open[0])
+	s.Restore(&n.terms, n, n.open[0], func(key []byte) []byte { return n.store.records[string(key)] }, nil)
 	for _, f := range n.open[1:] {
 		s.AddCandidate(f)
 	}

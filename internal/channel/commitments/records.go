@@ -14,7 +14,7 @@ import (
 
 // The kinds of record, which are the first bytes of their keys. Each is written by one kind of change.
 const (
-	progressKind = 'g'
+	progressKind = 'g' // or see rider
 
 	// The addition of an HTLC, ours or the peer's, goes on with its id. See addRecord.
 	ownAddKind  = 'i'
@@ -98,14 +98,31 @@ func (p *points) Walk(w *codec.Walker) {
 	w.Array(p.next[:])
 }
 
-// sigsRecord leaves out the txids, which seldom change.
-type sigsRecord []Signatures
+// rider is a progressRecord at the end of the signatures or the revocation that moved it, which spares it a key.
+type rider struct {
+	progressRecord
+	present bool
+}
 
-func (l *sigsRecord) Walk(w *codec.Walker) {
-	codec.List(w, l, func(s *Signatures, w *codec.Walker) {
+func (r *rider) Walk(w *codec.Walker) {
+	r.present = w.More(r.present)
+	if r.present {
+		r.progressRecord.Walk(w)
+	}
+}
+
+// sigsRecord leaves out the txids, which seldom change.
+type sigsRecord struct {
+	list  []Signatures
+	rider rider
+}
+
+func (r *sigsRecord) Walk(w *codec.Walker) {
+	codec.List(w, &r.list, func(s *Signatures, w *codec.Walker) {
 		w.Array(s.Sigs.Commit[:])
 		codec.List(w, &s.Sigs.HTLCs, func(sig *curve.Signature, w *codec.Walker) { w.Array(sig[:]) })
 	})
+	r.rider.Walk(w)
 }
 
 type txidsRecord []chainhash.Hash
@@ -119,6 +136,7 @@ func (l *txidsRecord) Walk(w *codec.Walker) {
 type slotRecord struct {
 	bolt3.Slot
 	point curve.Point
+	rider rider
 }
 
 func (r *slotRecord) Walk(w *codec.Walker) {
@@ -126,6 +144,7 @@ func (r *slotRecord) Walk(w *codec.Walker) {
 	w.Array(r.Secret[:])
 	if w.More(r.point != curve.Point{}) {
 		w.Array(r.point[:])
+		r.rider.Walk(w)
 	}
 }
 
@@ -158,25 +177,17 @@ func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	codec.Bytes(w, origin)
 }
 
-// addReader reads an addRecord, but leaves its onion in the store if acked holds the HTLC.
-type addReader struct {
-	h     *HTLC
-	acked cut
-}
+// addReader reads an addRecord, but leaves its onion in the store.
+type addReader HTLC
 
 // unsignedSeq is beyond the end of any log.
 const unsignedSeq = 1 << 63
 
-func (r *addReader) Walk(w *codec.Walker) {
-	h := r.h
+func (h *addReader) Walk(w *codec.Walker) {
 	(*addRecord)(h).walkToOnion(w, &h.Origin)
-	switch {
-	case h.saved.add == originOnly:
+	w.SkipRest()
+	if h.saved.add == originOnly {
 		h.addSeq, h.since = unsignedSeq+h.ID, unsignedSeq
-	case h.addedBy(r.acked):
-		w.SkipRest()
-	default:
-		codec.Bytes(w, &h.Onion)
 	}
 }
 

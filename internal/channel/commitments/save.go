@@ -20,6 +20,7 @@ type Writer struct {
 	prefix []byte
 	walker codec.Walker
 	slot   slotRecord
+	sigs   sigsRecord
 }
 
 func (w *Writer) key(kind byte) []byte { return append(w.prefix, kind) }
@@ -120,13 +121,27 @@ func (s *State) Save(w *Writer, store Store, prefix []byte) {
 	}
 	s.saved.stale, s.saved.next = nil, s.next
 	s.saveHTLCs(w)
-	if s.progressChanged() {
-		s.saved.progress = progressRecord{progress: s.progress, fees: s.feesBy(s.signed()), first: s.firstPoints()}
-		w.put(w.key(progressKind), &s.saved.progress)
+	s.saveProgress(w)
+}
+
+// saveProgress writes the progress with the signatures if those are new, or else with a new revocation, or else
+// by itself. Signatures always bring it, since those that they replace may have had the newest.
+func (s *State) saveProgress(w *Writer) {
+	was := &s.saved
+	moved, stepped := s.progressChanged(), s.step() > was.progress.step()
+	signed, revoked := was.sigs != s.sigsEdition(), was.revoked != s.acked.number
+	if moved {
+		was.progress = progressRecord{progress: s.progress, fees: s.feesBy(s.signed()), first: s.firstPoints()}
 	}
-	s.saveSigs(w)
-	if s.saved.revoked != s.acked.number {
-		s.saveRevocations(w)
+	rides := stepped && (signed || revoked)
+	if moved && !rides {
+		w.put(w.key(progressKind), &was.progress)
+	}
+	if signed {
+		s.saveSigs(w)
+	}
+	if revoked {
+		s.saveRevocations(w, !signed)
 	}
 }
 
@@ -177,9 +192,6 @@ func (s *State) sigsEdition() sigsEdition { return sigsEdition{s.held.number, s.
 
 func (s *State) saveSigs(w *Writer) {
 	was := &s.saved
-	if was.sigs == s.sigsEdition() {
-		return
-	}
 	if was.sigs.fundings != s.sigFundings {
 		var txids txidsRecord
 		for i := range s.sigs {
@@ -187,17 +199,18 @@ func (s *State) saveSigs(w *Writer) {
 		}
 		w.put(w.key(txidsKind), &txids)
 	}
-	w.put(w.key(sigsKind), (*sigsRecord)(&s.sigs))
+	w.sigs = sigsRecord{list: s.sigs, rider: rider{was.progress, true}}
+	w.put(w.key(sigsKind), &w.sigs)
 	was.sigs = s.sigsEdition()
 }
 
-func (s *State) saveRevocations(w *Writer) {
+func (s *State) saveRevocations(w *Writer, withProgress bool) {
 	for i := range s.revocations.Slots {
 		slot := &s.revocations.Slots[i]
 		if slot.Number < s.saved.revoked {
 			continue
 		}
-		w.slot = slotRecord{Slot: *slot}
+		w.slot = slotRecord{Slot: *slot, rider: rider{s.saved.progress, withProgress && slot.Number+1 == s.acked.number}}
 		if p := s.pointAfter(slot.Number); p != nil {
 			w.slot.point = *p
 		}

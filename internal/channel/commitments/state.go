@@ -78,6 +78,9 @@ type progress struct {
 	revokedLast bool
 }
 
+// step grows with each signature and revocation.
+func (p *progress) step() uint64 { return p.held.number + p.acked.number + p.latest.number }
+
 // points are the per-commitment points of one side's oldest unrevoked commitment, and of the next.
 type points struct{ current, next curve.Point }
 
