@@ -120,8 +120,8 @@ type Channel struct {
 	checking bool
 	reminder *reminder
 	unsaved  unsaved
-	// savedSlow is the digest of the slow state that the store has.
-	savedSlow uint64
+	// savedSlow is for the slow state and the splice that the store has.
+	savedSlow digests
 	events    []Event
 }
 

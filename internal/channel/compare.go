@@ -30,8 +30,10 @@ func (c *Channel) compareWithStore() error {
 		frozen, closer = codec.Marshal(c.resolver.frozen), c.resolver.closer.State()
 	}
 	switch store := c.env.Store; {
-	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(c.slowRecord())):
+	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&c.slowState)):
 		return errors.New(describeChange(&c.slowState, &loaded[0].slowState))
+	case !bytes.Equal(store.Get(c.key(spliceKind)), c.encodeSplice()):
+		return errors.New("its splice")
 	case !bytes.Equal(store.Get(c.key(frozenKind)), frozen):
 		return errors.New("its snapshot")
 	case !bytes.Equal(store.Get(c.key(closerKind)), closer):
@@ -47,5 +49,5 @@ func describeChange(a, b *slowState) string {
 			return "its " + field.Name
 		}
 	}
-	return "its splice"
+	return "its slow state"
 }

@@ -5,13 +5,14 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// spliceRecord is the splice as the slow state's record holds it. Its flags could say what no spliceState can,
+// spliceRecord is the splice as it is stored. Its flags could say what no spliceState can,
 // so nothing but this file reads them.
 type spliceRecord struct {
 	Candidates        []*candidateRecord `cbor:",omitzero"`
@@ -49,19 +50,22 @@ type partRecord struct {
 	Dropped              bool      `cbor:",omitzero"`
 }
 
-// slowRecord is what is stored under slowKind.
+// slowRecord is what is read from under slowKind. Only format 4 has the splice there.
 type slowRecord struct {
 	slowState
 	spliceRecord
 }
 
-func (c *Channel) slowRecord() *slowRecord {
-	r := &slowRecord{slowState: c.slowState}
-	c.splice.record(&r.spliceRecord)
-	return r
+// encodeSplice returns what is stored under spliceKind, or nil.
+func (c *Channel) encodeSplice() []byte {
+	if !c.storesSplice() {
+		return nil
+	}
+	var r spliceRecord
+	c.splice.record(&r)
+	return codec.Marshal(&r)
 }
 
-// channel is the reverse of slowRecord.
 func (r *slowRecord) channel(env *Env) *Channel {
 	c := &Channel{slowState: r.slowState, env: env}
 	c.splice, c.Opening.c = r.splice(c), c

@@ -94,7 +94,9 @@ func TestFormat4SplicesOpenAtEveryPhase(t *testing.T) {
 			require.NoError(t, err)
 			c := codec.Stored[slowRecord](data).channel(&Env{Coordinator: node == "hub"})
 			require.Equal(t, want, phases(c))
-			require.Equal(t, meaning(t, data), meaning(t, codec.Marshal(&c.slowRecord().spliceRecord)), "nothing is lost or added")
+			var again spliceRecord
+			c.splice.record(&again)
+			require.Equal(t, meaning(t, data), meaning(t, codec.Marshal(&again)), "nothing is lost or added")
 		})
 	}
 	require.GreaterOrEqual(t, count, 44)
@@ -110,7 +112,7 @@ func TestEveryHubPhaseIsStored(t *testing.T) {
 			s := newHubSplice(c)
 			s.Phase, s.Place, s.Step, s.Until = phase, at, letters.Call, time.Unix(1e9, 0).UTC()
 			c.splice = s
-			got := as[*hubSplice](codec.Stored[slowRecord](codec.Marshal(c.slowRecord())).channel(env))
+			got := codec.Stored[spliceRecord](c.encodeSplice()).splice(c).(*hubSplice)
 			require.Equal(t, []any{phase, at, s.Step, s.Until}, []any{got.Phase, got.Place, got.Step, got.Until})
 		}
 	}

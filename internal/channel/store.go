@@ -25,9 +25,10 @@ const (
 	fatePrefix    = 'f'
 )
 
-// The records of a channel that is not closed. Those of its commitments sort between the first two.
+// The records of a channel that is not closed. Those of its commitments sort after the first two.
 const (
 	slowKind   = 'b'
+	spliceKind = 'c'
 	frozenKind = 'x' // onchain.Snapshot
 	closerKind = 'y'
 )
@@ -38,14 +39,18 @@ type unsaved struct {
 	view bool
 }
 
-// digest sums up what slowRecord holds.
-func (c *Channel) digest() uint64 {
-	sum := c.env.digester.Digest(&c.slowState)
-	if c.part() != nil || c.splice.candidateCount() > 0 {
-		sum ^= c.env.digester.Digest(c.splice)
+// digests sum up what a channel's slow state and its splice hold. That of no splice is zero.
+type digests struct{ slow, splice uint64 }
+
+func (c *Channel) digest() digests {
+	d := digests{slow: c.env.digester.Digest(&c.slowState)}
+	if c.storesSplice() {
+		d.splice = c.env.digester.Digest(c.splice)
 	}
-	return sum
+	return d
 }
+
+func (c *Channel) storesSplice() bool { return c.part() != nil || c.splice.candidateCount() > 0 }
 
 func (c *Channel) slowChanged() bool { return c.digest() != c.savedSlow }
 
@@ -66,14 +71,21 @@ func (c *Channel) Save() (viewChanged bool) {
 		return false
 	}
 	u, store, digest := c.unsaved, c.env.Store, c.digest()
-	slowChanged := digest != c.savedSlow
+	was, slowChanged := c.savedSlow, digest != c.savedSlow
 	c.unsaved, c.savedSlow = unsaved{}, digest
 	if c.Gone() {
 		c.archive()
 		return u.view || slowChanged
 	}
-	if slowChanged {
-		store.Put(c.key(slowKind), codec.Marshal(c.slowRecord()))
+	if digest.slow != was.slow {
+		store.Put(c.key(slowKind), codec.Marshal(&c.slowState))
+	}
+	switch {
+	case digest.splice == was.splice:
+	case c.storesSplice():
+		store.Put(c.key(spliceKind), c.encodeSplice())
+	default:
+		store.Delete(c.key(spliceKind))
 	}
 	c.commits.Save(&c.env.writer, store, c.prefix(livePrefix))
 	if c.resolver != nil {
@@ -117,8 +129,13 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 		switch key[9] {
 		case slowKind: // sorts first
 			c = codec.Stored[slowRecord](value).channel(env)
-			c.savedSlow = c.digest()
+			if !c.storesSplice() { // else it is format 4's, and the next Save parts the two
+				c.savedSlow = c.digest()
+			}
 			channels = append(channels, c)
+		case spliceKind:
+			c.splice = codec.Stored[spliceRecord](value).splice(c)
+			c.savedSlow = c.digest()
 		case frozenKind: // sorts before the Closer's state
 			c.resolver = &resolver{c: c, frozen: codec.Stored[onchain.Snapshot](value)}
 			c.resolver.startCloser(nil)
