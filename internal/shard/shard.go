@@ -335,11 +335,10 @@ func (s *shard) wakeDue() {
 func (s *shard) save() {
 	for _, e := range s.touched {
 		e.isTouched = false
-		s.keepVigil(e)
 		if !e.isBackedUp {
 			s.backUp(e)
 		}
-		if e.Save() && e.Listed() {
+		if s.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)
 		}
 		if s.Saved != nil {

@@ -38,12 +38,21 @@ type vigils struct {
 	due     time.Time
 }
 
-// keepVigil comes before a channel is saved.
+// saveWatched saves a channel, and watches it afresh if it has HTLCs and has changed. It returns what Save does.
+func (s *shard) saveWatched(e *entry) (viewChanged bool) {
+	if !s.Coordinator || !e.HasHTLCs() {
+		return e.Save()
+	}
+	stirred := e.vigil.due.IsZero() || e.PaymentsChanged()
+	viewChanged = e.Save()
+	if stirred || viewChanged {
+		s.keepVigil(e)
+	}
+	return viewChanged
+}
+
 func (s *shard) keepVigil(e *entry) {
 	v, now := &e.vigil, s.shared.Now
-	if !s.Coordinator || !e.HasHTLCs() || !v.due.IsZero() && !e.Stirred() {
-		return
-	}
 	if v.due.IsZero() {
 		v.height, s.vigils.watched = math.MaxInt32, append(s.vigils.watched, e)
 	}
@@ -103,10 +112,11 @@ func (s *shard) look(e *entry) (next time.Time) {
 }
 
 // lookAgainBefore asks for a look when half the blocks to the deadline are gone, however fast they come.
+// After the deadline each block may be the peer's last chance.
 func (s *shard) lookAgainBefore(v *vigil, h channel.Unfinished) {
 	v.height = math.MaxInt32
-	if h.Left > 1 {
-		v.height = s.shared.Height + h.Left/2
+	if h.Threatens {
+		v.height = s.shared.Height + max(h.Left/2, 1)
 	}
 }
 
