@@ -193,10 +193,7 @@ has given up is no longer claimed (6a3779b). Seed 605140, where such claims held
 | 6460b29 | 20,000 | 4 |
 | 6a3779b | 20,300 | 3 |
 
-These replay at 6a3779b, but for the last. The causes are leads from reading the traces.
+Each of those is explained. Seeds 619267, 719933 and 412859 have [their own entry](coins-of-given-up-claims.md), and pass with 7857618 and 31ae7ab put on the commits that found them.
 
-| Seed | What happens | Lead |
-| --- | --- | --- |
-| 619267 | The hub ends 2,308 sat short of the simulator's count. A peer had an old disk | None |
-| 719933 | A settlement is still `drafting` after a minute of calm | Perhaps the next row's |
-| 412859 at ea45826 | The hub gave up a claim of 1,469 sat whose transaction stayed in the mempool, and handed its coin back. A settlement took that coin, died when the old claim was mined, and stayed `drafting` | A coin goes back to the wallet while a broadcast claim still spends it. What the settlement then waits for is unknown |
+619267 also showed a gap in the count of coins, which is left as it is. When a payee has an old disk, the count does not allow for a forward that the hub is priced out of claiming
+after a close, though the rule on payments does.
