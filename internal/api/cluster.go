@@ -55,6 +55,7 @@ func machineView(m *node.Machine) *pb.Machine {
 	return &pb.Machine{
 		Index: int32(m.Number), Address: m.Peer, MeshAddress: m.Mesh, Reachable: m.Reachable, Drained: m.Drained,
 		Holds: int32(m.Holds), Leads: int32(m.Leads), Unfit: text(m.Unfit),
+		Slow: text(string(m.Speed.Slow)), HandicapPercent: int32(m.Speed.Handicap), HandicapReason: text(m.Speed.Why),
 	}
 }
 

@@ -86,6 +86,10 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 	}
 	unfit := slices.DeleteFunc(slices.Clone(cluster.Machines), func(m *pb.Machine) bool { return m.Unfit == "" })
 	table(p, unfit, "", []any{"MACHINE", "UNFIT TO LEAD"}, func(m *pb.Machine) []any { return []any{m.Index, m.Unfit} })
+	slower := slices.DeleteFunc(slices.Clone(cluster.Machines), func(m *pb.Machine) bool { return m.HandicapPercent == 0 })
+	table(p, slower, "", []any{"MACHINE", "SLOW", "SHARE OF LEADS", "WHY"}, func(m *pb.Machine) []any {
+		return []any{m.Index, m.Slow, fmt.Sprintf("%d%%", 100-m.HandicapPercent), m.HandicapReason}
+	})
 	table(p, shown, "", []any{"GROUP", "LEADER", "MACHINES", "BEHIND", "ROLE HERE", "TERM", "APPLIED", "WAITING"}, func(g *pb.Group) []any {
 		var leader any = "none"
 		if g.Leader != nil {

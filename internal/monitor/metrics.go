@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica/balance"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
@@ -102,8 +103,15 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 				prometheus.Labels{"machine": strconv.Itoa(m.Number)}, count(m.Reachable))
 			gauge("spliced_machine_unfit", "1 if that machine says that it should not lead.",
 				prometheus.Labels{"machine": strconv.Itoa(m.Number)}, count(m.Unfit != ""))
+			for _, part := range balance.Parts {
+				gauge("spliced_machine_slow", "1 while that machine gives up its leads because that part of it is slow.",
+					prometheus.Labels{"machine": strconv.Itoa(m.Number), "part": string(part)}, count(m.Speed.Slow == part))
+			}
+			gauge("spliced_machine_handicap_percent", "How much of an even share of the leads that machine goes without.",
+				prometheus.Labels{"machine": strconv.Itoa(m.Number)}, m.Speed.Handicap)
 		}
 	}
+	collectLeads(to, s.node.Meter())
 	gauge("spliced_block_height", "The chain server's tip.", nil, int(s.node.Info().Height))
 	sight := s.node.Sight()
 	for _, kind := range chain.Blindnesses {
@@ -111,6 +119,15 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 			prometheus.Labels{"reason": string(kind)}, count(sight.Blind == kind))
 	}
 	collectForwards(to, s.node.ForwardedHere())
+}
+
+func collectLeads(to chan<- prometheus.Metric, m *core.Meter) {
+	counter := func(name, help string, value int64) {
+		to <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, float64(value))
+	}
+	counter("spliced_elections_total", "Leads that this machine won by an election.", m.Elections.Load())
+	counter("spliced_handovers_total", "Leads that this machine began to hand over.", m.Handovers.Load())
+	counter("spliced_slow_handovers_total", "Those of them that were because it is slower than the others.", m.SlowHandovers.Load())
 }
 
 func collectForwards(to chan<- prometheus.Metric, f meter.Forwards) {

@@ -6,6 +6,8 @@ import (
 
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/replica/balance"
+	"harborlane.example/spliced/internal/replica/core"
 )
 
 // Cluster is one machine's view of the replicas.
@@ -28,6 +30,8 @@ type Machine struct {
 	Holds, Leads int
 	// Unfit says why it should not lead, if it should not.
 	Unfit string
+	// Speed says whether it is slower than the others.
+	Speed balance.Verdict
 }
 
 // members lets this machine's settings overrule where peers are sent.
@@ -76,7 +80,7 @@ func (n *Node) Cluster() Cluster {
 	c.Groups = slices.DeleteFunc(host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.cfg.Tenant })
 	c.Unsettled = host.Unsettled(c.Groups)
 	for i, member := range n.members() {
-		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Held(c.Groups, i), Unfit: host.Unfit(i)}
+		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Held(c.Groups, i), Unfit: host.Unfit(i), Speed: host.Verdict(i)}
 		for _, g := range c.Groups {
 			if g.Leader == i {
 				m.Leads++
@@ -86,6 +90,9 @@ func (n *Node) Cluster() Cluster {
 	}
 	return c
 }
+
+// Meter counts this machine's elections and handovers.
+func (n *Node) Meter() *core.Meter { return n.cfg.Host.Meter() }
 
 // AddMachine gives a number to a machine that is yet to start. With both addresses of one that is
 // listed and not running, it returns that one's, so a repeat is safe and a lost machine can be made anew.

@@ -34,7 +34,7 @@ func (h *Host) flushLog() {
 			h.log.Shorten(h.cfg.SegmentBytes)
 		}
 		segment := h.log.Segment()
-		err := h.log.Flush()
+		err := h.fitness.flushes.time(h.log.Flush)
 		if h.log.Segment() != segment {
 			began = time.Now()
 			h.rotated.Ring()

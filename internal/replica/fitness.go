@@ -13,6 +13,8 @@ type fitness struct {
 	reason atomic.Pointer[string] // nil if none was given
 	// diskWait is what a cluster's machine last measured, in nanoseconds.
 	diskWait atomic.Int64
+	flushes  flushTimer
+	health   atomic.Pointer[health] // nil before the first round
 }
 
 // SetUnfit says why this machine cannot serve peers well, or with no reason that it can again. While it

@@ -19,7 +19,7 @@ const (
 	// rosterPacket begins no packet of a Core.
 	rosterPacket = 0
 	// roundEvery is how often a machine sends its roster to the others, and weighs the cluster.
-	roundEvery = 500 * time.Millisecond
+	roundEvery = balance.Round
 	// A drained machine that holds nothing is dialled only for this long after it was last heard.
 	drainedPatience = 10 * time.Second
 )
@@ -29,6 +29,7 @@ type gossip struct {
 	news   bell.Bell
 	door   atomic.Pointer[Door]
 	height atomic.Int32
+	born   time.Time
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
 
@@ -45,12 +46,18 @@ type report struct {
 	Unfit    string
 	Height   int32
 	DiskHung bool
+	Health   health
+	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
+	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
+	Sent   time.Duration
+	Echoes map[int]time.Duration
 }
 
 // hearsay is another machine's last report.
 type hearsay struct {
 	report
-	at time.Time
+	at        time.Time
+	roundTrip time.Duration // zero if it is not known
 }
 
 // Door is where a cluster machine's peers come in. Its methods must be quick.
@@ -69,14 +76,16 @@ func (h *Host) Attach(d Door) {
 	h.gossip.news.Ring()
 }
 
-// crowds returns each machine's connections. Nothing is known of one that cannot be reached.
-func (h *Host) crowds(machines int) []balance.Crowd {
-	all := make([]balance.Crowd, machines)
+// conditions returns what each machine says of itself. Nothing is known of one that cannot be reached.
+func (h *Host) conditions(machines int) []balance.Condition {
+	all := make([]balance.Condition, machines)
 	for machine := range all {
+		health := h.health(machine)
+		all[machine].Verdict, all[machine].Busy = health.Verdict, health.Vitals.Busy
 		if machine == h.cfg.Self {
-			all[machine] = h.crowd()
+			all[machine].Crowd = h.crowd()
 		} else if h.Linked(machine) {
-			all[machine] = h.heard(machine).Crowd
+			all[machine].Crowd = h.heard(machine).Crowd
 		}
 	}
 	return all
@@ -90,7 +99,7 @@ func (h *Host) crowd() (c balance.Crowd) {
 }
 
 func (h *Host) loadRoster() error {
-	h.gossip.news, h.gossip.heard = bell.New(), map[int]hearsay{}
+	h.gossip.news, h.gossip.heard, h.gossip.born = bell.New(), map[int]hearsay{}, time.Now()
 	if err := h.dir.Load(rosterFile, &h.gossip.roster); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -121,9 +130,13 @@ func (h *Host) receiveRoster(from int, body []byte) {
 		h.cfg.Log.Error("dropped a bad list of machines", "machine", from, "error", err)
 		return
 	}
+	heard := hearsay{report: theirs, at: time.Now()}
+	if echo, ok := theirs.Echoes[h.cfg.Self]; ok {
+		heard.roundTrip = max(heard.at.Sub(h.gossip.born)-echo, 0) // An echo of an earlier life is ahead.
+	}
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
-	h.gossip.heard[from] = (hearsay{theirs, time.Now()})
+	h.gossip.heard[from] = heard
 	if !h.gossip.roster.knows(theirs.Roster) {
 		h.gossip.news.Ring()
 	}
@@ -167,8 +180,22 @@ func (h *Host) spreadRoster() error {
 		return err
 	}
 	mine := report{Roster: h.roster(), Crowd: h.crowd(), Unfit: h.Unfit(h.cfg.Self), Height: h.gossip.height.Load(), DiskHung: h.DiskHung()}
+	mine.Health = h.health(h.cfg.Self)
+	mine.Sent, mine.Echoes = h.echoes()
 	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(mine)...)})
 	return nil
+}
+
+func (h *Host) echoes() (age time.Duration, echoes map[int]time.Duration) {
+	h.gossip.mu.Lock()
+	defer h.gossip.mu.Unlock()
+	echoes = map[int]time.Duration{}
+	for machine, theirs := range h.gossip.heard {
+		if held := time.Since(theirs.at); held < vitalsLife {
+			echoes[machine] = theirs.Sent + held
+		}
+	}
+	return time.Since(h.gossip.born), echoes
 }
 
 func (h *Host) broadcast(packets [][]byte) {

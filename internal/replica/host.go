@@ -48,6 +48,7 @@ type Host struct {
 	gossip  gossip
 	fitness fitness
 	pulses  pulses
+	meter   core.Meter
 
 	appended bell.Bell
 	rotated  bell.Bell
@@ -84,6 +85,7 @@ func Open(cfg Config) (*Host, error) {
 		h.running.Go(h.steer)
 		h.running.Go(h.watch)
 		h.running.Go(h.keepPulse)
+		h.running.Go(h.examine)
 	}
 	if !h.dir.Fresh {
 		h.rotated.Ring()
@@ -119,7 +121,7 @@ func (h *Host) open() (err error) {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Beat: beat,
-			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log,
+			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
@@ -157,14 +159,17 @@ func (h *Host) receive(from int, packet []byte) {
 }
 
 // worker gives all the groups that a cluster's machine is first in line for to one worker, so that a turn
-// of theirs takes one flush, and one packet to each machine. The next two ranks have a worker each. No
+// of theirs takes one flush, and one packet to each machine. The other ranks share two more. No
 // acknowledgement then waits for a Step, and a lead that moves here does not land on a worker that is
 // busy already.
 func (h *Host) worker(id GroupID) *worker {
 	if !h.cfg.clustered() {
 		return h.workers[int(id.Node)%len(h.workers)]
 	}
-	return h.workers[core.Rank(id, h.cfg.Self, h.cfg.machines())%len(h.workers)]
+	if rank := core.Rank(id, h.cfg.Self, h.cfg.machines()); rank > 0 {
+		return h.workers[1+(rank-1)%(len(h.workers)-1)]
+	}
+	return h.workers[0]
 }
 
 func (h *Host) stop(err error) {

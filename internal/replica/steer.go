@@ -13,8 +13,7 @@ import (
 // handOverPatience bounds a clean stop's wait for other machines to take its groups.
 const handOverPatience = 3 * time.Second
 
-// steer keeps this machine's list current. On the first machine that runs and is not drained, it also
-// evens out the cluster.
+// steer keeps this machine's list current. On the adviser, it also evens out the cluster.
 func (h *Host) steer() {
 	round := time.NewTicker(roundEvery)
 	defer round.Stop()
@@ -39,10 +38,11 @@ func (h *Host) steer() {
 func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	standings := seen.take(time.Now(), members, h.working)
 	seen.holdBack(standings, h.Unfit)
-	if slices.IndexFunc(standings, balance.Standing.Present) != h.cfg.Self {
+	conditions := h.conditions(len(members))
+	if balance.Adviser(standings, conditions) != h.cfg.Self {
 		return
 	}
-	for _, wish := range balance.Plan(standings, groups, h.crowds(len(members))...) {
+	for _, wish := range balance.Plan(standings, groups, conditions...) {
 		h.worker(wish.Group).Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
 	}
 }
@@ -51,10 +51,10 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 // nothing, any one machine can be stopped, and so can all that are drained.
 func (h *Host) Unsettled(groups []GroupStatus) string {
 	members := h.Members()
-	standings, crowds := make([]balance.Standing, len(members)), h.crowds(len(members))
-	if machine := slices.IndexFunc(crowds, balance.Crowd.Full); machine >= 0 {
+	standings, conditions := make([]balance.Standing, len(members)), h.conditions(len(members))
+	if machine := slices.IndexFunc(conditions, balance.Condition.Full); machine >= 0 {
 		return fmt.Sprintf("machine %d is full and refuses peers, with %d of %d connections; add a machine, or raise the limit on open files",
-			machine, crowds[machine].Open, crowds[machine].Most)
+			machine, conditions[machine].Open, conditions[machine].Most)
 	}
 	for machine, m := range members {
 		standings[machine] = balance.Ready
@@ -76,7 +76,7 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 		return "some groups are moving"
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
 		return "some replicas are behind"
-	case len(balance.Plan(standings, groups, crowds...)) > 0:
+	case len(balance.Plan(standings, groups, conditions...)) > 0:
 		return "the groups are not spread evenly yet"
 	}
 	return ""

@@ -10,7 +10,9 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica/balance"
 )
 
 func fullView(reason string) *view {
@@ -38,6 +40,15 @@ func TestASettlementShowsWhileAShardIsAway(t *testing.T) {
 	require.NoError(t, body.Execute(&html, v))
 	require.Contains(t, html.String(), "Settlement 1")
 	require.NotContains(t, html.String(), "Forwarded payments")
+}
+
+func TestThePageSaysWhichMachineIsSlowAndWhy(t *testing.T) {
+	v := fullView("")
+	v.Cluster.Machines = []node.Machine{{Number: 2, Reachable: true, Speed: balance.Verdict{Slow: balance.Disk, Handicap: 100, Why: "its disk flushes in 1s"}}}
+	var html strings.Builder
+	require.NoError(t, body.Execute(&html, v))
+	require.Contains(t, html.String(), "slow disk")
+	require.Contains(t, html.String(), "Machine 2 is given fewer leads: its disk flushes in 1s.")
 }
 
 func BenchmarkBodyOf300Members(b *testing.B) {

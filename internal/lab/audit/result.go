@@ -84,6 +84,8 @@ type Result struct {
 	Events      int `json:"events"`
 	Wakes       int `json:"wakes"`
 
+	Leads
+
 	Faults         int   `json:"faults"`
 	Reorgs         int   `json:"reorgs"`
 	Overrides      int   `json:"overrides"`
@@ -96,6 +98,15 @@ type Result struct {
 	Broadcasts []Broadcast `json:"broadcasts"`
 	Timeline   []Second    `json:"timeline"`
 }
+
+// Leads counts how groups changed their leaders. SlowMoves are among the Handovers.
+type Leads struct {
+	Elections int64 `json:"elections"`
+	Handovers int64 `json:"handovers"`
+	SlowMoves int64 `json:"moves_for_slowness"`
+}
+
+func leadsOf(c record.Counters) Leads { return Leads{c.Elections, c.Handovers, c.SlowHandovers} }
 
 // Sizes sums up the memory of some processes.
 type Sizes struct {
@@ -151,6 +162,7 @@ type Second struct {
 	HubHeap      int64 `json:"hub_heap_bytes"`
 	HubLiveHeap  int64 `json:"hub_live_heap_bytes"`
 	PeerCPU      int64 `json:"peer_cpu_us"`
+	Leads
 }
 
 // Millis is a time that is written in milliseconds, or as null if it is infinite.
@@ -207,7 +219,10 @@ func (a *auditor) measureUsage() {
 		cpu, written := usage[i].CPU-usage[i-1].CPU, usage[i].DiskBytes-usage[i-1].DiskBytes
 		wait, start := usage[i].Wait-usage[i-1].Wait, time.Duration(i-1)*time.Second
 		peerCPU := usage[i].PeerCPU - usage[i-1].PeerCPU
+		counted := usage[i].Plus(-1, usage[i-1].Counters)
+		r.Leads = leadsOf(usage[i].Plus(-1, usage[0].Counters))
 		if s := a.second(start); s != nil {
+			s.Leads = leadsOf(counted)
 			s.HubRSS, s.HubHeap, s.HubLiveHeap, s.PeerCPU = usage[i].RSS, usage[i].Heap, usage[i].LiveHeap, peerCPU.Microseconds()
 			s.HubCPU, s.HubWait, s.HubDiskBytes = cpu.Microseconds(), wait.Microseconds(), written
 		}
@@ -216,7 +231,6 @@ func (a *auditor) measureUsage() {
 		r.HubWaitSeconds += measured * wait.Seconds()
 		bytes += measured * float64(written)
 		peerSeconds += measured * peerCPU.Seconds()
-		counted := usage[i].Plus(-1, usage[i-1].Counters)
 		logged += measured * float64(counted.Logged)
 		allocations += measured * float64(counted.Allocations)
 		allocated += measured * float64(counted.Allocated)

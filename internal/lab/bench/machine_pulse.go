@@ -75,7 +75,7 @@ func (m *machine) watch(ctx context.Context, child *proc.Child) error {
 		m.unsent.Add(seen.Watched)
 		m.heap, m.leads = seen.Heap, seen.Settler
 		if err == nil {
-			m.counts = record.Counters{Logged: seen.Logged, Allocations: seen.Heap.Allocations, Allocated: seen.Heap.Allocated}
+			m.counts = seen.Counters
 		}
 	})
 	return err

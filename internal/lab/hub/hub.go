@@ -44,8 +44,8 @@ type Conditions struct {
 type Sight struct {
 	record.Watched
 	Heap gctuner.Heap
-	// Logged is the bytes of records since the process started.
-	Logged int64
+	// Counters count from the start of the process.
+	Counters record.Counters
 	// Settler says that it leads the control group, which drives settlements.
 	Settler bool
 }
@@ -161,12 +161,15 @@ func Register(s *proc.Server) {
 
 func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 	sight := Sight{Heap: gctuner.Read()}
+	sight.Counters.Allocations, sight.Counters.Allocated = sight.Heap.Allocations, sight.Heap.Allocated
 	if !c.Zero.IsZero() {
 		sight.Watched = m.watcher.Take(c)
 	}
 	if host := m.host.Load(); host != nil {
 		leader, ok := host.Leader(replica.GroupID{Index: group.Control})
-		sight.Settler, sight.Logged = ok && leader == host.Self(), host.Logged()
+		n, meter := &sight.Counters, host.Meter()
+		sight.Settler, n.Logged = ok && leader == host.Self(), host.Logged()
+		n.Elections, n.Handovers, n.SlowHandovers = meter.Elections.Load(), meter.Handovers.Load(), meter.SlowHandovers.Load()
 	}
 	return sight, nil
 }

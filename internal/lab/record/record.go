@@ -86,11 +86,17 @@ type Usage struct {
 }
 
 // Counters is what the hub has counted itself.
-type Counters struct{ Logged, Allocations, Allocated int64 }
+type Counters struct {
+	Logged, Allocations, Allocated      int64
+	Elections, Handovers, SlowHandovers int64
+}
 
 // Plus returns c with o added so many times.
 func (c Counters) Plus(times int64, o Counters) Counters {
-	return Counters{c.Logged + times*o.Logged, c.Allocations + times*o.Allocations, c.Allocated + times*o.Allocated}
+	return Counters{
+		c.Logged + times*o.Logged, c.Allocations + times*o.Allocations, c.Allocated + times*o.Allocated,
+		c.Elections + times*o.Elections, c.Handovers + times*o.Handovers, c.SlowHandovers + times*o.SlowHandovers,
+	}
 }
 
 // Memory is a process's resident bytes, and how many of them no other process shares.

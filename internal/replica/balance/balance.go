@@ -1,13 +1,12 @@
 // Package balance decides which replicas and leaders should move, from what any machine can see.
 //
-// It keeps nothing between rounds, and its wishes are only advice to each group's leader. So any
-// machine can run it, and two that do at once cost time at worst.
+// Each machine's Judge says how fast it is. Plan keeps nothing between rounds, and its wishes are only
+// advice to each group's leader. So any machine can run it, and two that do at once cost time at worst.
 package balance
 
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
@@ -29,14 +28,8 @@ const (
 // Present reports whether a machine takes replicas.
 func (s Standing) Present() bool { return s == Ready || s == Unfit }
 
-const (
-	// maxArrivals is how many groups a machine copies at once.
-	maxArrivals = 4
-	// A machine is hot if it leads hotLoad bytes of records a second, and hotRatio times what another
-	// does. A handover cuts the shard's connections, so a smaller difference is not worth one.
-	hotLoad  = 2 << 20
-	hotRatio = 2
-)
+// maxArrivals is how many groups a machine copies at once.
+const maxArrivals = 4
 
 // Crowd is a machine's connections, and the most that it can have. The zero Crowd has no limit.
 type Crowd struct{ Open, Most int }
@@ -44,13 +37,33 @@ type Crowd struct{ Open, Most int }
 // Full allows for the few places that peers have just left.
 func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
 
+// Condition is what a machine says of itself.
+type Condition struct {
+	Crowd
+	Verdict
+	// Busy is as in its Vitals.
+	Busy float64
+}
+
+// Adviser returns the machine that should run Plan: the first that is present, and not slow if any is not.
+func Adviser(standings []Standing, conditions []Condition) int {
+	for machine, standing := range standings {
+		if standing.Present() && conditions[machine].Slow == "" {
+			return machine
+		}
+	}
+	return slices.IndexFunc(standings, Standing.Present)
+}
+
 type machine struct {
 	Standing
-	Crowd
+	Condition
 	// replicas counts moves under way as done.
 	replicas, arrivals int
 	leads, load        int
 	shards             int // among its leads
+	// mates counts the groups that it shares, or has been wished to, by machine.
+	mates map[int]int
 }
 
 type planner struct {
@@ -63,11 +76,11 @@ type planner struct {
 }
 
 // Plan returns the next moves, which are none once the cluster is even. The groups are as one
-// machine sees them, and standings and any crowds have the machines by number.
-func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wish {
+// machine sees them, and standings and any conditions have the machines by number.
+func Plan(standings []Standing, groups []core.Status, conditions ...Condition) []core.Wish {
 	p := &planner{machines: make([]machine, len(standings))}
 	for i, standing := range standings {
-		p.machines[i].Standing = standing
+		p.machines[i] = machine{Standing: standing, mates: map[int]int{}}
 	}
 	for _, g := range groups {
 		if max(slices.Max(g.Membership.Members()), g.Leader) >= len(standings) {
@@ -75,14 +88,20 @@ func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wi
 		}
 		p.count(g)
 	}
-	p.countPeers(crowds)
+	p.countPeers(conditions)
 	for _, g := range slices.Clone(p.groups) {
 		p.evacuate(g)
 	}
 	for p.levelReplicas() {
 	}
+	for _, from := range p.slowest() {
+		p.relieve(from)
+	}
 	for from := range p.machines {
 		p.shedLead(from)
+	}
+	if len(p.wishes) == 0 && len(p.groups) == len(groups) {
+		p.spreadHeirs()
 	}
 	return p.wishes
 }
@@ -90,6 +109,7 @@ func Plan(standings []Standing, groups []core.Status, crowds ...Crowd) []core.Wi
 func (p *planner) count(g core.Status) {
 	for _, voter := range g.Membership.Goal() {
 		p.machines[voter].replicas++
+		p.machines[voter].meet(g.Membership.Goal(), voter)
 	}
 	if g.Membership.Moving() {
 		p.machines[g.Membership.In].arrivals++
@@ -105,35 +125,60 @@ func (p *planner) count(g core.Status) {
 	if !g.Membership.Moving() {
 		p.groups = append(p.groups, g)
 	} else if !g.Membership.Joint && !p.machines[g.Membership.In].Present() {
-		p.wish(g, core.CancelMove, g.Membership.Out, g.Membership.In)
+		p.wish(g, core.Wish{Kind: core.CancelMove, From: g.Membership.Out, To: g.Membership.In})
 	}
 }
 
+func (p *planner) present() (n int) {
+	for _, m := range p.machines {
+		if m.Present() {
+			n++
+		}
+	}
+	return n
+}
+
 // countPeers counts those who have yet to follow their shard as if they had.
-func (p *planner) countPeers(crowds []Crowd) {
+func (p *planner) countPeers(conditions []Condition) {
 	var open, shards int
-	for i, c := range crowds {
+	for i, c := range conditions {
 		open, shards = open+c.Open, shards+p.machines[i].shards
 	}
 	p.perShard = open / max(shards, 1)
-	for i, c := range crowds {
-		p.machines[i].Crowd = Crowd{max(c.Open, p.machines[i].shards*p.perShard), c.Most}
+	for i, c := range conditions {
+		c.Open = max(c.Open, p.machines[i].shards*p.perShard)
+		p.machines[i].Condition = c
 	}
 }
 
 // hasRoom reports whether a machine can lead another shard and not be full.
 func (p *planner) hasRoom(m machine) bool { return !Crowd{m.Open + p.perShard, m.Most}.Full() }
 
-func (p *planner) wish(g core.Status, kind core.WishKind, from, to int) {
-	p.wishes = append(p.wishes, core.Wish{Group: g.ID, Epoch: g.Membership.Epoch, Kind: kind, From: from, To: to})
+func (p *planner) wish(g core.Status, w core.Wish) {
+	w.Group, w.Epoch = g.ID, g.Membership.Epoch
+	p.wishes = append(p.wishes, w)
 	p.groups = slices.DeleteFunc(p.groups, func(other core.Status) bool { return other.ID == g.ID })
 }
 
 func (p *planner) moveReplica(g core.Status, from, to int) {
-	p.wish(g, core.MoveReplica, from, to)
+	p.wish(g, core.Wish{Kind: core.MoveReplica, From: from, To: to})
 	p.machines[from].replicas--
 	p.machines[to].replicas++
 	p.machines[to].arrivals++
+	p.machines[to].meet(g.Membership.Voters, from)
+}
+
+func (m machine) meet(voters [core.Replicas]int, but int) {
+	for _, voter := range voters {
+		if voter != but {
+			m.mates[voter]++
+		}
+	}
+}
+
+// familiarity is how many groups a machine shares already with those that it would join.
+func (m machine) familiarity(voters [core.Replicas]int, but int) int {
+	return m.mates[voters[0]] + m.mates[voters[1]] + m.mates[voters[2]] - m.mates[but]
 }
 
 // emptiest returns the ready machine with the fewest replicas outside a group, if it can copy now.
@@ -159,10 +204,11 @@ func (p *planner) evacuate(g core.Status) {
 	}
 }
 
-// levelReplicas makes the move that closes the widest gap, and reports whether there was one.
+// levelReplicas makes the move that closes the widest gap, and reports whether there was one. Of
+// equal moves it takes the one that gives a machine new mates, so that its work has many heirs.
 func (p *planner) levelReplicas() bool {
 	var best core.Status
-	var bestFrom, bestTo, bestScore int
+	var bestFrom, bestTo, bestScore, leastFamiliar int
 	for _, g := range p.groups {
 		to, ok := p.emptiest(g)
 		if !ok || len(g.Behind) > 0 {
@@ -176,8 +222,11 @@ func (p *planner) levelReplicas() bool {
 			} else if pinned(g) {
 				continue
 			}
-			if p.machines[from].Present() && gap > 1 && score > bestScore {
-				best, bestFrom, bestTo, bestScore = g, from, to, score
+			if !p.machines[from].Present() || gap <= 1 || score < bestScore {
+				continue
+			}
+			if familiar := p.machines[to].familiarity(g.Membership.Voters, from); score > bestScore || familiar < leastFamiliar {
+				best, bestFrom, bestTo, bestScore, leastFamiliar = g, from, to, score, familiar
 			}
 		}
 	}
@@ -185,55 +234,4 @@ func (p *planner) levelReplicas() bool {
 		p.moveReplica(best, bestFrom, bestTo)
 	}
 	return bestScore > 0
-}
-
-// pinned is for the control group, whose settlements have to regroup when its leader changes.
-func pinned(g core.Status) bool { return g.ID.Index == group.Control }
-
-// shedLead hands over one of a machine's groups, if another member should lead it.
-func (p *planner) shedLead(from int) {
-	var best core.Status
-	var bestTo int
-	var bestGain gain
-	for _, g := range p.groups {
-		if g.Leader != from || pinned(g) {
-			continue
-		}
-		for _, to := range g.Membership.Voters {
-			if p.machines[to].Standing != Ready || slices.Contains(g.Behind, to) || !p.hasRoom(p.machines[to]) {
-				continue
-			}
-			if gain := leadGain(p.machines[from], p.machines[to], g.Load); slices.Compare(gain[:], bestGain[:]) > 0 {
-				best, bestTo, bestGain = g, to, gain
-			}
-		}
-	}
-	if bestGain == (gain{}) {
-		return
-	}
-	p.wish(best, core.MoveLead, from, bestTo)
-	p.machines[from].leads--
-	p.machines[from].load -= best.Load
-	p.machines[bestTo].leads++
-	p.machines[bestTo].load += best.Load
-	p.machines[bestTo].Open += p.perShard
-}
-
-// gain ranks handovers: relief of a full machine first, then of a hot one, then evening out the count,
-// then the lightest.
-type gain [4]int
-
-// leadGain is zero for a handover that is not worth making. Neither kind undoes the other: relief
-// narrows a gap in load, and evening out never widens one that could matter.
-func leadGain(from, to machine, load int) gain {
-	gap := from.load - to.load
-	switch {
-	case from.Full():
-		return gain{1, 0, from.leads - to.leads, -load}
-	case from.load >= hotLoad && from.load >= hotRatio*to.load && load > from.load/1000 && load <= gap*3/4:
-		return gain{0, min(load, gap-load)}
-	case from.leads-to.leads > 1 && (load <= gap || to.load+load < hotLoad/2):
-		return gain{0, 0, from.leads - to.leads, -load}
-	}
-	return gain{}
 }

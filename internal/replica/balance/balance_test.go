@@ -22,8 +22,8 @@ type cluster struct {
 	perShard, room int
 }
 
-func (c *cluster) crowds() []balance.Crowd {
-	crowds := make([]balance.Crowd, len(c.standings))
+func (c *cluster) crowds() []balance.Condition {
+	crowds := make([]balance.Condition, len(c.standings))
 	for _, g := range c.groups[1:] {
 		crowds[g.Leader].Open = min(crowds[g.Leader].Open+c.perShard, c.room)
 	}
@@ -40,7 +40,8 @@ func newCluster(t *testing.T, machines, groups int) *cluster {
 	for g := range groups {
 		id := core.GroupID{Index: group.Index(g)}
 		membership := core.FirstMembership(id, machines)
-		c.groups = append(c.groups, core.Status{ID: id, Membership: membership, Leader: membership.Voters[0]})
+		home := membership.Home(id, machines)
+		c.groups = append(c.groups, core.Status{ID: id, Membership: membership, Home: home, Leader: home})
 	}
 	return c
 }
@@ -157,7 +158,7 @@ func TestReliefOfAHotMachineFillsNoOther(t *testing.T) {
 	c.groups[4].Load = 20 << 20
 	c.settle()
 	require.Equal(t, 12_000, c.crowds()[1].Open)
-	require.False(t, slices.ContainsFunc(c.crowds(), balance.Crowd.Full), "%v", c.crowds())
+	require.False(t, slices.ContainsFunc(c.crowds(), balance.Condition.Full), "%v", c.crowds())
 }
 
 func TestAFullMachineIsRelievedOnlyByOneWithRoom(t *testing.T) {
@@ -172,12 +173,13 @@ func TestAFullMachineIsRelievedOnlyByOneWithRoom(t *testing.T) {
 
 	c.standings[0] = balance.Ready
 	c.settle()
-	require.False(t, slices.ContainsFunc(c.crowds(), balance.Crowd.Full), "%v", c.crowds())
+	require.False(t, slices.ContainsFunc(c.crowds(), balance.Condition.Full), "%v", c.crowds())
 }
 
 func TestAMachineWithALowerLimitLeadsLess(t *testing.T) {
 	c := newCluster(t, 3, 10)
-	wishes := balance.Plan(c.standings, c.groups, balance.Crowd{Open: 768, Most: 768}, balance.Crowd{Open: 900, Most: 9000}, balance.Crowd{Open: 900, Most: 9000})
+	full, roomy := balance.Condition{Crowd: balance.Crowd{Open: 768, Most: 768}}, balance.Condition{Crowd: balance.Crowd{Open: 900, Most: 9000}}
+	wishes := balance.Plan(c.standings, c.groups, full, roomy, roomy)
 	require.Len(t, wishes, 1)
 	require.Equal(t, core.MoveLead, wishes[0].Kind)
 	require.Zero(t, wishes[0].From)

@@ -89,6 +89,8 @@ type Config struct {
 	DB      *store.DB
 	Outside Outside
 	Log     *slog.Logger
+	// Meter may be shared with other Cores, or left out.
+	Meter *Meter
 }
 
 // maxUnflushed is how much a Core may have waiting for the disk before it takes on no more.
@@ -131,7 +133,7 @@ type Core struct {
 // New makes a Core. Replay must see the whole log before anything else is called.
 func New(cfg Config) *Core {
 	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}, stopped: map[int]bool{}}
-	c.Threads = max(1, c.Threads)
+	c.Threads, c.Meter = max(1, c.Threads), cmp.Or(c.Meter, new(Meter))
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
 	c.life, c.known = c.lastCall, cfg.Machines
 	return c

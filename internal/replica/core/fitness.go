@@ -33,11 +33,12 @@ const (
 type condition struct {
 	Unfit    bool
 	DiskWait time.Duration
+	Slow     bool
 }
 
 // fitness is what a Core has been told about its own machine.
 type fitness struct {
-	unfit bool
+	unfit, slow bool
 	// unfitFor counts the ticks since it became so, and unsteady those until it counts as fit again.
 	unfitFor, unsteady int
 	diskWait           time.Duration
@@ -47,6 +48,10 @@ type fitness struct {
 
 // SetUnfit says whether something keeps this machine from serving peers, such as not seeing the chain.
 func (c *Core) SetUnfit(unfit bool) { c.fitness.unfit = unfit }
+
+// SetSlow says whether this machine should be the last of the fit ones to take a lead. It gives up none
+// for that, unless it is told to.
+func (c *Core) SetSlow(slow bool) { c.fitness.slow = slow }
 
 // SetDiskWait says for how long the disk's oldest unfinished operation has lasted, until the next call.
 func (c *Core) SetDiskWait(wait time.Duration) { c.fitness.diskWait = wait }
@@ -73,7 +78,7 @@ func (f *fitness) hung() bool { return f.diskWait >= HungAfter }
 func (f *fitness) ailing() bool { return f.hung() || f.unfitFor >= yieldTicks }
 
 func (f *fitness) condition() condition {
-	c := condition{Unfit: f.unfit || f.unsteady > 0}
+	c := condition{Unfit: f.unfit || f.unsteady > 0, Slow: f.slow}
 	if wait := max(f.longestWaits[0], f.longestWaits[1]); wait >= notableWait {
 		c.DiskWait = wait
 	}
@@ -84,6 +89,8 @@ func (f *fitness) condition() condition {
 func (f *fitness) reluctance() int {
 	if f.unfit || f.hung() {
 		return reluctantTicks
+	} else if f.slow {
+		return reluctantTicks / 2
 	}
 	return 0
 }
@@ -102,8 +109,10 @@ func (c condition) compare(other condition) int {
 	rank := func(c condition) int {
 		switch {
 		case c.DiskWait >= HungAfter:
-			return 2
+			return 3
 		case c.Unfit:
+			return 2
+		case c.Slow:
 			return 1
 		}
 		return 0

@@ -57,6 +57,25 @@ func TestBriefUnfitnessMovesNothing(t *testing.T) {
 	require.Equal(t, 3, w.seen["leaderships"])
 }
 
+func TestASlowMachineIsTheLastHeirAndTheMeterTellsHandoversFromElections(t *testing.T) {
+	for seed := range uint64(10) {
+		w := running(t, seed, 1)
+		meter := func(m int) *core.Meter { return w.machines[m].life.core.Meter }
+		w.machines[1].life.core.SetSlow(true)
+		w.machines[0].setUnfit(true)
+		require.True(t, w.run(3*time.Second, func() bool { return w.machines[2].leads() == 1 }), "seed %d", seed)
+		require.EqualValues(t, 1, meter(0).Handovers.Load())
+		require.Zero(t, meter(2).Elections.Load())
+
+		w.machines[0].setUnfit(false)
+		w.run(time.Second, nil)
+		w.machines[2].crash()
+		w.put(1)
+		require.EqualValues(t, 2, meter(0).Elections.Load(), "seed %d", seed)
+		require.Zero(t, meter(1).Elections.Load())
+	}
+}
+
 func TestAnUnfitMachineIsElectedOnlyIfNoFitOneCanBe(t *testing.T) {
 	for seed := range uint64(20) {
 		w := running(t, seed, 1)

@@ -54,6 +54,9 @@ func (r *replica) lead() {
 		r.leadership.begin()
 	} else {
 		r.leadership.since = r.raft.ticks
+		if !r.raft.invited {
+			r.core.Meter.Elections.Add(1)
+		}
 	}
 	r.follow(r.core.Self, r.term)
 }

@@ -29,18 +29,40 @@ type Membership struct {
 	sideline uint8
 }
 
+// place is how many groups come before this one, as they are dealt round the founders.
+func (id GroupID) place() uint64 { return uint64(id.Node) + uint64(id.Index) }
+
+// homeSeat is which of a group's voters leads it when all is well. A machine's groups take turns at being
+// shared with the two machines after it and the two before, so that four inherit its work.
+func homeSeat(id GroupID, machines int) int {
+	seats := []int{0, 2}
+	switch machines {
+	case Replicas:
+		return 0
+	case Replicas + 1:
+		seats = []int{0, 2, 1} // The second after is also the second before.
+	}
+	return seats[id.place()/uint64(machines)%uint64(len(seats))]
+}
+
+// Home returns the voter that is first in line to lead a group, in a cluster that began with so many machines.
+func (c Membership) Home(id GroupID, machines int) int { return c.Voters[homeSeat(id, machines)] }
+
 // Rank is a founding machine's place in line for a group. The first three hold it when the cluster
 // is new, and the first leads it.
 func Rank(id GroupID, machine, machines int) int {
-	first := int((uint64(id.Node) + uint64(id.Index)) % uint64(machines))
-	return (machine - first + machines) % machines
+	rank := (machine - int(id.place()%uint64(machines)) + machines) % machines
+	if rank < Replicas {
+		return (rank - homeSeat(id, machines) + Replicas) % Replicas
+	}
+	return rank
 }
 
-// FirstMembership is the one that a group has in a new cluster.
+// FirstMembership is the one that a group has in a new cluster. It is not stored, so it must never change.
 func FirstMembership(id GroupID, machines int) Membership {
 	c := Membership{In: Nobody, Out: Nobody}
 	for i := range c.Voters {
-		c.Voters[i] = (machines - Rank(id, 0, machines) + i) % machines
+		c.Voters[i] = int((id.place() + uint64(i)) % uint64(machines))
 	}
 	return c
 }

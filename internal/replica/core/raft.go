@@ -60,6 +60,8 @@ type raftGroup struct {
 
 	// retiring says that this machine is about to stop, and abdicated that it has offered the lead.
 	retiring, abdicated bool
+	// invited says that the last campaign was at a leader's request.
+	invited bool
 
 	news    notice    // the leader's last
 	horizon [2]uint64 // what was applied at the last two marks, the older first
@@ -163,6 +165,7 @@ func (s *raftGroup) mayLead() bool {
 }
 
 func (s *raftGroup) campaign() {
+	s.invited = false
 	s.check(s.node.Campaign())
 	s.rewind(preVoteTicks)
 }
@@ -224,6 +227,7 @@ func (s *raftGroup) onRaft(from int, body []byte) error {
 	if kind == raftpb.MsgTimeoutNow || kind == raftpb.MsgPreVote {
 		s.advance() // The append before it may sideline this machine, or lengthen its log.
 	}
+	s.invited = s.invited || kind == raftpb.MsgTimeoutNow
 	if s.node == nil || s.sidelines(from) && raft.IsResponseMsg(kind) {
 		return nil
 	}

@@ -184,7 +184,7 @@ func (s *raftGroup) decide() {
 
 // eager spreads the leaders when a cluster starts, and leaves a running group alone.
 func (s *raftGroup) eager(led bool) bool {
-	return !led && s.membership.Voters[0] == s.core.Self && !s.core.fitness.ailing()
+	return !led && s.membership.Home(s.id, s.core.Machines) == s.core.Self && !s.core.fitness.ailing()
 }
 
 func (s *raftGroup) tickOutside() {

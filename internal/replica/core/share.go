@@ -100,6 +100,8 @@ func (c *Core) stepAll(turn []*leadership) time.Duration {
 		events += s.weight
 	}
 	c.cost.add(took, events)
+	c.Meter.StepTime.Add(int64(took))
+	c.Meter.Events.Add(int64(events))
 	return took
 }
 

@@ -29,6 +29,8 @@ type Status struct {
 	Term, Applied, Last uint64
 	// Membership is the zero value on a single machine, which is machine 0 three times.
 	Membership Membership
+	// Home is the member that is first in line to lead.
+	Home int
 	// Behind has the members that do not keep up, and Load the bytes of records a second, by the
 	// leader's last word.
 	Behind []int
@@ -60,7 +62,7 @@ func (r *replica) status() Status {
 	}
 	s := r.raft
 	if s != nil {
-		status.Membership = s.membership
+		status.Membership, status.Home = s.membership, s.membership.Home(r.id, r.core.Machines)
 		if s.news.Term == r.leaderTerm {
 			status.Behind, status.Load = s.news.Behind, s.news.Load
 		} else {

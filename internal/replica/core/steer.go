@@ -27,6 +27,8 @@ type Wish struct {
 	Epoch    uint32
 	Kind     WishKind
 	From, To int
+	// Slow says that a lead is to move because From is slower than the others.
+	Slow bool
 }
 
 // Steer passes a wish to the group's leader. It may be lost.
@@ -61,6 +63,9 @@ func (s *raftGroup) grant(w *Wish) {
 		s.change(s.membership.cancelled())
 	case w.Kind == MoveLead && s.canInherit(w.To) && !s.conditionOf(w.To).Unfit:
 		s.handOver(w.To)
+		if w.Slow {
+			s.core.Meter.SlowHandovers.Add(1)
+		}
 	}
 }
 
@@ -144,6 +149,7 @@ func (s *raftGroup) handOver(heir int) {
 		return
 	}
 	s.core.Log.Info("handing over", "group", s.id, "to", heir)
+	s.core.Meter.Handovers.Add(1)
 	s.leadership.ready, s.leadership.handover = false, &handover{heir: heir, until: s.ticks + electionTicks}
 	s.offerLead()
 }

@@ -38,9 +38,15 @@ type Machine struct {
 	// Where the other machines reach it.
 	MeshAddress string `protobuf:"bytes,7,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
 	// Why it should not lead, or empty if it may. Its leads go to machines that are fit, if there are any.
-	Unfit         string `protobuf:"bytes,8,opt,name=unfit,proto3" json:"unfit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unfit string `protobuf:"bytes,8,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// "cpu", "disk" or "network" if that is so much slower than the other machines' that it gives up its leads.
+	Slow string `protobuf:"bytes,9,opt,name=slow,proto3" json:"slow,omitempty"`
+	// The percentage of an even share of the leads that it goes without, because it is slower or lately was.
+	HandicapPercent int32 `protobuf:"varint,10,opt,name=handicap_percent,json=handicapPercent,proto3" json:"handicap_percent,omitempty"`
+	// What was measured, if it has a handicap.
+	HandicapReason string `protobuf:"bytes,11,opt,name=handicap_reason,json=handicapReason,proto3" json:"handicap_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Machine) Reset() {
@@ -125,6 +131,27 @@ func (x *Machine) GetMeshAddress() string {
 func (x *Machine) GetUnfit() string {
 	if x != nil {
 		return x.Unfit
+	}
+	return ""
+}
+
+func (x *Machine) GetSlow() string {
+	if x != nil {
+		return x.Slow
+	}
+	return ""
+}
+
+func (x *Machine) GetHandicapPercent() int32 {
+	if x != nil {
+		return x.HandicapPercent
+	}
+	return 0
+}
+
+func (x *Machine) GetHandicapReason() string {
+	if x != nil {
+		return x.HandicapReason
 	}
 	return ""
 }
@@ -650,7 +677,7 @@ var File_spliced_v1_cluster_proto protoreflect.FileDescriptor
 const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/cluster.proto\x12\n" +
-	"spliced.v1\"\xd6\x01\n" +
+	"spliced.v1\"\xbe\x02\n" +
 	"\aMachine\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -659,7 +686,11 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\x05holds\x18\x05 \x01(\x05R\x05holds\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12!\n" +
 	"\fmesh_address\x18\a \x01(\tR\vmeshAddress\x12\x14\n" +
-	"\x05unfit\x18\b \x01(\tR\x05unfit\"\x8f\x02\n" +
+	"\x05unfit\x18\b \x01(\tR\x05unfit\x12\x12\n" +
+	"\x04slow\x18\t \x01(\tR\x04slow\x12)\n" +
+	"\x10handicap_percent\x18\n" +
+	" \x01(\x05R\x0fhandicapPercent\x12'\n" +
+	"\x0fhandicap_reason\x18\v \x01(\tR\x0ehandicapReason\"\x8f\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +

@@ -1,0 +1,100 @@
+package balance
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Round is how often a machine judges itself, and the cluster is weighed. Time here is counted in rounds,
+// so a process that was frozen has had only one bad one.
+const Round = 500 * time.Millisecond
+
+const (
+	second = int(time.Second / Round)
+	// A part is slow once slowRounds of the last judgedRounds have said so, and until none of them does.
+	slowRounds, judgedRounds = 6, 8
+	// It then gets no lead for leastProbation, doubled at each relapse, and its share grows back over rampRounds.
+	leastProbation = 30 * second
+	mostProbation  = 30 * 60 * second
+	rampRounds     = 30 * second
+)
+
+// Verdict is what a machine says of its own speed. The zero value is that it is as fast as the others.
+type Verdict struct {
+	// Slow is the part for which it must give up its leads, if any is.
+	Slow Part
+	// Wary says that it was slow lately, and is getting its leads back.
+	Wary bool
+	// Handicap is the percentage of an even share of the leads that it goes without.
+	Handicap int
+	// Why explains any other value than the zero one.
+	Why string
+}
+
+// Judge is a machine's memory of how it has compared with the others. Each judges only itself and tells
+// the rest, so that all agree.
+type Judge struct {
+	symptoms [judgedRounds]Part // the newest first
+	slow     Part
+	why      string
+	// wary counts the rounds until it has its whole share again.
+	wary      int
+	probation patience
+	speed     speed
+}
+
+// Observe takes a round's figures, and the latest of the other machines that can be reached.
+func (j *Judge) Observe(mine Vitals, others []Vitals) Verdict {
+	usual := usualOf(others)
+	part, why := mine.symptom(usual)
+	copy(j.symptoms[1:], j.symptoms[:])
+	j.symptoms[0] = part
+	j.probation.tick()
+	switch {
+	case part != "" && j.count(part) >= slowRounds:
+		if j.wary < rampRounds { // It had been trusted with leads.
+			j.probation.fail()
+		}
+		j.slow, j.why, j.wary = part, why, j.probation.rounds+rampRounds
+	case !slices.Contains(j.symptoms[:], j.slow):
+		j.slow = ""
+	}
+	if j.slow != "" {
+		j.probation.clean, j.speed.period = 0, period{}
+		return Verdict{Slow: j.slow, Handicap: 100, Why: j.why}
+	}
+	if j.wary > 0 {
+		j.wary--
+		return Verdict{
+			Wary: true, Handicap: max(j.speed.handicap, min(100*j.wary/rampRounds, 100)),
+			Why: fmt.Sprintf("it was slow (%s), and has its share of the leads again in %d s", j.why, j.wary/second),
+		}
+	}
+	j.speed.observe(mine, usual)
+	if j.speed.handicap > 0 {
+		return Verdict{Handicap: j.speed.handicap, Why: fmt.Sprintf("its processor has %d%% of the others' speed", 100-j.speed.handicap)}
+	}
+	return Verdict{}
+}
+
+func (j *Judge) count(part Part) (rounds int) {
+	for _, symptom := range j.symptoms {
+		if symptom == part {
+			rounds++
+		}
+	}
+	return rounds
+}
+
+// patience is a wait that doubles with each failure, until there has been none for twice the longest.
+type patience struct{ rounds, clean int }
+
+func (p *patience) tick() { p.clean++ }
+
+func (p *patience) fail() {
+	if p.clean > 2*mostProbation {
+		p.rounds = 0
+	}
+	p.rounds, p.clean = min(max(2*p.rounds, leastProbation), mostProbation), 0
+}

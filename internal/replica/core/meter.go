@@ -1,0 +1,14 @@
+package core
+
+import "sync/atomic"
+
+// Meter counts what a machine's Cores have done. It may be read from any goroutine.
+type Meter struct {
+	// StepTime is the nanoseconds that Steps took on all threads, for so many Events.
+	StepTime, Events atomic.Int64
+	// Elections counts the leads won by a campaign, and not handed over.
+	Elections atomic.Int64
+	// Handovers counts the leads that it began to hand over, and SlowHandovers those of them that were
+	// because this machine is slower than the others.
+	Handovers, SlowHandovers atomic.Int64
+}

@@ -1,0 +1,52 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/wan"
+	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/replica/balance"
+)
+
+func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
+	t.Parallel()
+	for part, slowDown := range map[balance.Part]func(*replica.Config){
+		balance.Disk: func(cfg *replica.Config) {
+			cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+					time.Sleep(400 * time.Millisecond)
+				}
+				return nil
+			}))
+		},
+		balance.Network: func(cfg *replica.Config) {
+			lag := new(wan.Lag)
+			lag.Set(120 * time.Millisecond)
+			cfg.Dial = lag.Dialer(cfg.Dial)
+		},
+	} {
+		t.Run(string(part), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 6, func(cfg *replica.Config) {
+				if cfg.Self == 0 { // which would otherwise be the adviser
+					slowDown(cfg)
+				}
+			})
+			c.allSettled()
+			eventually(t, "the others say why, and have its leads", func() bool {
+				c.fill(1, 0, 8)
+				return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
+			})
+			require.Contains(t, c.hosts[2].Verdict(0).Why, "on the others")
+			require.Positive(t, c.hosts[0].Meter().SlowHandovers.Load())
+			require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
+			c.check(1, 8)
+		})
+	}
+}
