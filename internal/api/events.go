@@ -17,11 +17,11 @@ func (s *service) SubscribeEvents(ctx context.Context, r *pb.SubscribeEventsRequ
 		return p.err
 	}
 	return s.node.SubscribeEvents(ctx, watch, func(events []node.Event, cursor []byte) error {
-		return stream.Send(&pb.SubscribeEventsResponse{Events: each(events, eventView), Cursor: tokenText.EncodeToString(cursor)})
+		return stream.Send(&pb.SubscribeEventsResponse{Events: each(events, s.eventView), Cursor: tokenText.EncodeToString(cursor)})
 	})
 }
 
-func eventView(e *node.Event) *pb.Event {
+func (s *service) eventView(e *node.Event) *pb.Event {
 	view := &pb.Event{At: timestamp(e.At)}
 	switch b := e.Body.(type) {
 	case *op.Channel:
@@ -38,6 +38,10 @@ func eventView(e *node.Event) *pb.Event {
 		view.Subject = &pb.Event_Resized{Resized: &pb.Resized{
 			Channel: b.Channel.String(), NodeId: b.Peer.String(), Txid: txid(b.TxID), CapacitySat: int64(b.Capacity),
 			LocalChangeSat: int64(b.LocalDelta), RemoteChangeSat: int64(b.RemoteDelta),
+		}}
+	case *op.Deposit:
+		view.Subject = &pb.Event_Deposit{Deposit: &pb.Deposit{
+			Outpoint: b.OutPoint.String(), Address: s.walletAddress(b.Script), AmountSat: int64(b.Amount), BlockHeight: b.Height,
 		}}
 	case *op.Wake:
 		view.Subject = &pb.Event_Wake{Wake: wakeView(b)}

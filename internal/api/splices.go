@@ -28,8 +28,10 @@ var spliceModes = map[pb.SpliceMode]op.SpliceMode{
 }
 
 func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice {
+	out, isOut := r.(*pb.SpliceOutRequest)
+	all := isOut && out.GetAll()
 	// A negative amount would turn the splice round.
-	if r.GetAmountSat() < 1 {
+	if r.GetAmountSat() < 1 && !all {
 		p.fail("amount_sat", "must be at least 1")
 	}
 	mode, ok := spliceModes[r.GetMode()]
@@ -38,7 +40,7 @@ func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice 
 	}
 	return &op.RequestSplice{
 		Key: r.GetIdempotencyKey(), Amount: ln.Sat(r.GetAmountSat()), FeeLimit: ln.Sat(r.GetFeeLimitSat()),
-		FeeRate: p.feeRate(r.GetFeeRateSatPerVbyte()), Mode: mode, Channel: p.channel(ctx, r.GetChannel()),
+		FeeRate: p.feeRate(r.GetFeeRateSatPerVbyte()), Mode: mode, Channel: p.channel(ctx, r.GetChannel()), All: all,
 	}
 }
 

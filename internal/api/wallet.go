@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
@@ -16,11 +17,15 @@ func (s *service) NewAddress(ctx context.Context, _ *pb.NewAddressRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	_, addresses, _, err := txscript.ExtractPkScriptAddrs(answer.Script, s.node.Params())
+	return &pb.NewAddressResponse{Address: s.walletAddress(answer.Script)}, nil
+}
+
+func (s *service) walletAddress(script []byte) string {
+	_, addresses, _, err := txscript.ExtractPkScriptAddrs(script, s.node.Params())
 	if err != nil || len(addresses) != 1 {
-		return nil, fmt.Errorf("the wallet's script %x has no address", answer.Script)
+		panic(fmt.Sprintf("the wallet's script %x has no address", script))
 	}
-	return &pb.NewAddressResponse{Address: addresses[0].EncodeAddress()}, nil
+	return addresses[0].EncodeAddress()
 }
 
 func (s *service) GetWallet(ctx context.Context, _ *pb.GetWalletRequest) (*pb.GetWalletResponse, error) {
@@ -35,8 +40,29 @@ func (s *service) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.With
 	p := s.parser()
 	request := &op.Withdraw{
 		Key: p.key(r.IdempotencyKey), Script: p.script(r.Address), Amount: ln.Sat(r.AmountSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte),
+		All: r.All,
 	}
 	return ask(ctx, p, s.node.Withdraw, request, func(w *op.Withdrawn) *pb.WithdrawResponse {
-		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee)}
+		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee), AmountSat: int64(w.Amount)}
+	})
+}
+
+func (s *service) ListTransactions(ctx context.Context, r *pb.ListTransactionsRequest) (*pb.ListTransactionsResponse, error) {
+	txs, next, err := onePage(ctx, s.parser(), r, s.node.Transactions, func(tx *op.WalletTx) *pb.Transaction {
+		return &pb.Transaction{
+			Txid: txid(tx.TxID), BlockHeight: tx.Height, ConfirmedAt: timestamp(tx.At),
+			SpentSat: int64(tx.Spent), ReceivedSat: int64(tx.Received), FeeSat: int64(tx.Fee),
+		}
+	})
+	return &pb.ListTransactionsResponse{Transactions: txs, NextPageToken: next}, err
+}
+
+func (s *service) BumpTransaction(ctx context.Context, r *pb.BumpTransactionRequest) (*pb.BumpTransactionResponse, error) {
+	p := s.parser()
+	request := &op.BumpTx{FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	p.hex("txid", r.Txid, request.TxID[:])
+	slices.Reverse(request.TxID[:]) // a txid is written backwards
+	return ask(ctx, p, s.node.BumpTx, request, func(b *op.Bumped) *pb.BumpTransactionResponse {
+		return &pb.BumpTransactionResponse{Txid: txid(b.TxID), FeeSat: int64(b.Fee)}
 	})
 }

@@ -74,3 +74,11 @@ func (a *amounts) limit(text string) string {
 	}
 	return text
 }
+
+// satOrAll also takes the word "all".
+func (a *amounts) satOrAll(name, text string) (amount int64, all bool) {
+	if text == "all" {
+		return 0, true
+	}
+	return a.sat(name, text), false
+}

@@ -95,7 +95,7 @@ func (a *app) root() *cobra.Command {
 		commands []*cobra.Command
 	}{
 		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.balanceCommand(), a.eventsCommand(), a.exportCommand()}},
-		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.withdrawCommand()}},
+		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.transactionsCommand(), a.withdrawCommand(), a.bumpCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
 			a.channelCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),

@@ -72,6 +72,8 @@ func eventCells(e *pb.Event) []any {
 		return []any{"invoice", s.Invoice.PaymentHash, s.Invoice.Status, msat(s.Invoice.ReceivedMsat)}
 	case *pb.Event_Payment:
 		return []any{"payment", s.Payment.PaymentHash, s.Payment.Status, msat(s.Payment.AmountMsat)}
+	case *pb.Event_Deposit:
+		return []any{"deposit", s.Deposit.Address, sat(s.Deposit.AmountSat), s.Deposit.Outpoint}
 	case *pb.Event_Wake:
 		return []any{"wake", s.Wake.NodeId, msat(s.Wake.AmountMsat), "until", s.Wake.Until, s.Wake.Reason}
 	}

@@ -84,8 +84,9 @@ func (f *spliceFlags) in(parse *amounts, key string, args []string) *pb.SpliceIn
 }
 
 func (f *spliceFlags) out(parse *amounts, key string, args []string) *pb.SpliceOutRequest {
+	amount, all := parse.satOrAll("AMOUNT", args[1])
 	return &pb.SpliceOutRequest{
-		IdempotencyKey: key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Address: optional(args[2:]),
+		IdempotencyKey: key, Channel: args[0], AmountSat: amount, All: all, Address: optional(args[2:]),
 		Mode: f.mode, FeeLimitSat: parse.sat("--fee-limit", parse.limit(f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
 	}
 }
@@ -102,7 +103,7 @@ func (a *app) spliceInCommand() *cobra.Command {
 }
 
 func (a *app) spliceOutCommand() *cobra.Command {
-	c := a.keyed(command("out CHANNEL AMOUNT [ADDRESS]", "Pay on chain from a channel, which also pays the fee; with no address, to our wallet"))
+	c := a.keyed(command("out CHANNEL AMOUNT [ADDRESS]", "Pay on chain from a channel, which also pays the fee; with no address, to our wallet. AMOUNT may be all"))
 	flags := addSpliceFlags(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.SpliceOutResponse, error) {

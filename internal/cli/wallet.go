@@ -54,16 +54,48 @@ func showWalletBalance(p *page, w *pb.WalletBalance) {
 }
 
 func (a *app) withdrawCommand() *cobra.Command {
-	c := a.keyed(command("withdraw ADDRESS AMOUNT", "Pay from the on-chain wallet"))
+	c := a.keyed(command("withdraw ADDRESS AMOUNT", "Pay from the on-chain wallet. AMOUNT may be all"))
 	rate := addFeeRate(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.WithdrawResponse, error) {
 			var parse amounts
-			request := &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: parse.sat("AMOUNT", args[1]), FeeRateSatPerVbyte: *rate}
+			amount, all := parse.satOrAll("AMOUNT", args[1])
+			request := &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: amount, All: all, FeeRateSatPerVbyte: *rate}
 			return send(ctx, parse, node.Withdraw, request)
 		},
 		func(p *page, r *pb.WithdrawResponse) {
 			p.field("Transaction", r.Txid)
+			p.field("Amount", sat(r.AmountSat))
 			p.field("Fee", sat(r.FeeSat))
+		})
+}
+
+func (a *app) transactionsCommand() *cobra.Command {
+	return remote(a, command("transactions", "List the on-chain wallet's transactions, oldest first"),
+		func(ctx context.Context, node api.Client, _ []string) (*pb.ListTransactionsResponse, error) {
+			request := &pb.ListTransactionsRequest{}
+			return allPages(ctx, node.ListTransactions, request, &request.PageToken)
+		},
+		func(p *page, r *pb.ListTransactionsResponse) {
+			table(p, r.Transactions, "No transactions.", []any{"BLOCK", "TRANSACTION", "AMOUNT", "FEE"}, func(tx *pb.Transaction) []any {
+				var block any = tx.BlockHeight
+				if tx.BlockHeight == 0 {
+					block = "unconfirmed"
+				}
+				return []any{block, tx.Txid, change(tx.ReceivedSat - tx.SpentSat), sat(tx.FeeSat)}
+			})
+		})
+}
+
+func (a *app) bumpCommand() *cobra.Command {
+	c := command("bump TXID", "Raise the fee of an unconfirmed withdrawal or opening")
+	rate := addFeeRate(c)
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, args []string) (*pb.BumpTransactionResponse, error) {
+			return node.BumpTransaction(ctx, &pb.BumpTransactionRequest{Txid: args[0], FeeRateSatPerVbyte: *rate})
+		},
+		func(p *page, r *pb.BumpTransactionResponse) {
+			p.field("Paid for by", r.Txid)
+			p.field("Its fee", sat(r.FeeSat))
 		})
 }

@@ -87,7 +87,7 @@ func (f *Feed) Call(call *group.Call) bool {
 		if r.Table == op.ForwardTable {
 			f.fileForwards()
 		}
-		call.Reply(f.rows(r))
+		call.Reply(f.Rows(r))
 	default:
 		return false
 	}

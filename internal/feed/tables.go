@@ -75,7 +75,8 @@ func (f *Feed) Truncate(value any) {
 	}
 }
 
-func (f *Feed) rows(r *op.ListRows) *op.Rows {
+// Rows reads a page of a table.
+func (f *Feed) Rows(r *op.ListRows) *op.Rows {
 	answer, prefix := &op.Rows{}, prefixOf(r.Table)
 	f.env.Scan(prefix, slices.Concat(prefix, r.After, []byte{0}), func(key, value []byte) bool {
 		answer.More = len(answer.Rows) == r.Limit

@@ -46,7 +46,7 @@ func (n *Node) price(ctx context.Context, q *op.QuoteSplice) (*op.SpliceQuote, e
 
 // checkCoins refuses a new splice-in that the wallet cannot fund, which its channel cannot know.
 func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {
-	if r.Amount < 0 {
+	if r.Amount <= 0 {
 		return nil
 	}
 	_, refusal := n.price(ctx, &op.QuoteSplice{Request: *r, Admit: true})
@@ -61,8 +61,8 @@ func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {
 }
 
 func checkSplice(r *op.RequestSplice) error {
-	size := max(r.Amount, -r.Amount)
-	if err := cmp.Or(checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
+	size := max(r.Amount, -r.Amount, leastOfAll(r.All))
+	if err := cmp.Or(checkAll(r.All, r.Amount), checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
 		return err
 	}
 	switch {

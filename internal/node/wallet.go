@@ -5,7 +5,9 @@ import (
 	"context"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // NewAddress returns an unused script of the on-chain wallet.
@@ -21,11 +23,47 @@ func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, erro
 // Withdraw pays from the on-chain wallet.
 func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdrawn, error) {
 	r := *request
-	if err := cmp.Or(checkOutput(r.Script, r.Amount), settleFeeRate(&r.FeeRate, false)); err != nil {
+	if err := cmp.Or(checkAll(r.All, r.Amount), checkOutput(r.Script, cmp.Or(r.Amount, leastOfAll(r.All))), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
 	return call[op.Withdrawn](ctx, n, group.Control, &r)
+}
+
+func checkAll(all bool, amount ln.Sat) error {
+	if all && amount != 0 {
+		return op.BadField("amount_sat", "must be left out with all")
+	}
+	return nil
+}
+
+// leastOfAll stands in for an amount that is not known yet, and is above every dust limit.
+func leastOfAll(all bool) ln.Sat {
+	if all {
+		return splice.MinOutput
+	}
+	return 0
+}
+
+// Transactions lists the wallet's transactions in the chain's order, and then the unconfirmed ones.
+func (n *Node) Transactions(ctx context.Context, p Page) (*Listing[op.WalletTx], error) {
+	if p.Size < 1 {
+		return nil, op.BadField("page_size", "must be at least 1")
+	}
+	rows, err := call[op.Rows](ctx, n, group.Control, &op.ListWalletTxs{After: p.After, Limit: p.Size})
+	if err != nil {
+		return nil, err
+	}
+	return merge[op.WalletTx]([]*op.Rows{rows}, p.Size), nil
+}
+
+// BumpTx brings an unconfirmed withdrawal or opening up to a fee rate.
+func (n *Node) BumpTx(ctx context.Context, request *op.BumpTx) (*op.Bumped, error) {
+	r := *request
+	if err := settleFeeRate(&r.FeeRate, false); err != nil {
+		return nil, err
+	}
+	return call[op.Bumped](ctx, n, group.Control, &r)
 }

@@ -18,7 +18,7 @@ type Events struct{ Events []Event }
 // Event is a stored change.
 type Event struct {
 	At time.Time
-	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment or *Wake.
+	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment, *Wake or *Deposit.
 	Body []byte
 }
 

@@ -38,6 +38,8 @@ type RequestSplice struct {
 	// FeeRate, for SpliceNow, is the market's if zero.
 	FeeRate ln.FeeRate
 	Mode    SpliceMode
+	// All splices out the most that the channel can pay, in place of an Amount.
+	All bool `cbor:",omitzero"`
 }
 
 // QuoteSplice asks a channel's shard to check a request, and answers with a PriceSplice.

@@ -69,6 +69,21 @@ type Bumped struct {
 	Fee  ln.Sat
 }
 
+// ListWalletTxs asks the control group for Rows of WalletTx: the WalletTable's, and then the unconfirmed ones.
+type ListWalletTxs struct {
+	After []byte
+	Limit int
+}
+
+// Deposit is the event that a coin on an address from NewAddress has three confirmations.
+type Deposit struct {
+	OutPoint wire.OutPoint
+	Script   []byte
+	Amount   ln.Sat
+	Height   int32
+}
+
 func init() {
-	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{}, &BumpTx{}, &Bumped{})
+	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{}, &BumpTx{}, &Bumped{},
+		&ListWalletTxs{}, &Deposit{})
 }

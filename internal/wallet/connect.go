@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -102,7 +103,9 @@ func (w *Wallet) addCoin(b *chain.Block, o wire.OutPoint) {
 	out := tx.TxOut[o.Index]
 	a := w.scripts[string(out.PkScript)]
 	c := w.coins[o]
-	if c == nil {
+	if c != nil {
+		w.young = slices.DeleteFunc(w.young, func(other *coin) bool { return other == c })
+	} else {
 		c = &coin{Coin: Coin{o, ln.Sat(out.Value), a.path, a.key}, Coinbase: tx.Index == 0, BigParent: len(tx.Stripped()) > maxPrevTx}
 		w.coins[o], c.Owner = c, w.held[o]
 		delete(w.held, o)
@@ -146,6 +149,11 @@ func (w *Wallet) ripen() (changed bool) {
 		}
 		branch := w.branch(c.Path.Change)
 		branch.Used = max(branch.Used, c.Path.Index+1)
+		if !c.Path.Change && !c.Announced {
+			c.Announced = true
+			w.saveCoin(c)
+			w.Feed.Add(&op.Deposit{OutPoint: c.OutPoint, Script: bolt3.KeyOutput(c.Key), Amount: c.Amount, Height: c.Height})
+		}
 		changed = true
 		return true
 	})

@@ -1,11 +1,15 @@
 package wallet
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -23,16 +27,21 @@ func (w *Wallet) file(b *chain.Block) {
 	}
 	slices.SortFunc(txs, func(a, b *chain.Tx) int { return a.Index - b.Index })
 	for _, tx := range slices.Compact(txs) {
-		w.Feed.File(w.describe(tx, b.Height))
+		row := w.describe(tx.ID, tx.MsgTx, map[wire.OutPoint]ln.Sat{})
+		row.Height, row.Index, row.At = b.Height, tx.Index, w.env.Now()
+		w.Feed.File(row)
 	}
 }
 
-func (w *Wallet) describe(tx *chain.Tx, height int32) *op.WalletTx {
-	row := &op.WalletTx{TxID: tx.ID, Height: height, Index: tx.Index, At: w.env.Now()}
+// describe is given the wallet's outputs that no block has yet, and adds the transaction's to them.
+func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.OutPoint]ln.Sat) *op.WalletTx {
+	row := &op.WalletTx{TxID: id}
 	own := true
 	for _, in := range tx.TxIn {
 		if c := w.coins[in.PreviousOutPoint]; c != nil {
 			row.Spent += c.Amount
+		} else if amount, ours := unmined[in.PreviousOutPoint]; ours {
+			row.Spent += amount
 		} else if own {
 			own, row.Parent = false, in.PreviousOutPoint.Hash
 		}
@@ -40,14 +49,35 @@ func (w *Wallet) describe(tx *chain.Tx, height int32) *op.WalletTx {
 	fee := row.Spent
 	for n, out := range tx.TxOut {
 		fee -= ln.Sat(out.Value)
-		if c := w.coins[wire.OutPoint{Hash: tx.ID, Index: uint32(n)}]; c != nil {
-			row.Received, row.Script = row.Received+c.Amount, out.PkScript
+		if w.scripts[string(out.PkScript)] != nil {
+			row.Received, row.Script = row.Received+ln.Sat(out.Value), out.PkScript
+			unmined[wire.OutPoint{Hash: id, Index: uint32(n)}] = ln.Sat(out.Value)
 		}
 	}
 	if own {
 		row.Fee = fee
 	}
 	return row
+}
+
+// transactions gives both kinds in one answer, so that a block cannot hide one from a page.
+func (w *Wallet) transactions(r *op.ListWalletTxs) *op.Rows {
+	page := w.Feed.Rows(&op.ListRows{Table: op.WalletTable, After: r.After, Limit: r.Limit})
+	w.lookAhead()
+	unmined := map[wire.OutPoint]ln.Sat{}
+	for _, p := range w.expected() {
+		// No height begins with that byte.
+		row, key := w.describe(p.id, p.tx, unmined), binary.BigEndian.AppendUint64([]byte{0xff}, p.Order)
+		if row.Spent+row.Received == 0 || bytes.Compare(key, r.After) <= 0 {
+			continue
+		}
+		if len(page.Rows) == r.Limit {
+			page.More = true
+			break
+		}
+		page.Rows = append(page.Rows, op.Row{Key: key, Value: codec.Marshal(row)})
+	}
+	return page
 }
 
 func (w *Wallet) books() *op.WalletBooks {

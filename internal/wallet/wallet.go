@@ -52,6 +52,8 @@ type coin struct {
 	Owner      string
 	// Claimant is the channel whose claims it pays for, if that is what Owner holds it for.
 	Claimant ln.ShortID `cbor:",omitzero"`
+	// Announced says that its Deposit has been raised.
+	Announced bool `cbor:",omitzero"`
 }
 
 func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }
@@ -243,6 +245,8 @@ func (w *Wallet) Call(call *group.Call) bool {
 		call.Reply(w.books())
 	case *op.Withdraw:
 		call.Reply(answer(w.withdraw(request)))
+	case *op.ListWalletTxs:
+		call.Reply(w.transactions(request))
 	case *op.BumpTx:
 		call.Reply(answer(w.bump(request)))
 	default:

@@ -730,8 +730,10 @@ type WithdrawRequest struct {
 	Address            string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	AmountSat          int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,4,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In place of amount_sat: every free coin, less the fee. The anchor reserve stays.
+	All           bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WithdrawRequest) Reset() {
@@ -792,10 +794,18 @@ func (x *WithdrawRequest) GetFeeRateSatPerVbyte() float64 {
 	return 0
 }
 
+func (x *WithdrawRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type WithdrawResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Txid          string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
 	FeeSat        int64                  `protobuf:"varint,2,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	AmountSat     int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +854,223 @@ func (x *WithdrawResponse) GetFeeSat() int64 {
 	return 0
 }
 
+func (x *WithdrawResponse) GetAmountSat() int64 {
+	if x != nil {
+		return x.AmountSat
+	}
+	return 0
+}
+
+type ListTransactionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTransactionsRequest) Reset() {
+	*x = ListTransactionsRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTransactionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTransactionsRequest) ProtoMessage() {}
+
+func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
+func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListTransactionsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListTransactionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListTransactionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTransactionsResponse) Reset() {
+	*x = ListTransactionsResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTransactionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTransactionsResponse) ProtoMessage() {}
+
+func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
+func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ListTransactionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type BumpTransactionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txid  string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
+	// The market's if zero.
+	FeeRateSatPerVbyte float64 `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *BumpTransactionRequest) Reset() {
+	*x = BumpTransactionRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BumpTransactionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BumpTransactionRequest) ProtoMessage() {}
+
+func (x *BumpTransactionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BumpTransactionRequest.ProtoReflect.Descriptor instead.
+func (*BumpTransactionRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BumpTransactionRequest) GetTxid() string {
+	if x != nil {
+		return x.Txid
+	}
+	return ""
+}
+
+func (x *BumpTransactionRequest) GetFeeRateSatPerVbyte() float64 {
+	if x != nil {
+		return x.FeeRateSatPerVbyte
+	}
+	return 0
+}
+
+type BumpTransactionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A child of the transaction. A withdrawal of everything has no change, so it is replaced and pays that much less.
+	Txid          string `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
+	FeeSat        int64  `protobuf:"varint,2,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BumpTransactionResponse) Reset() {
+	*x = BumpTransactionResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BumpTransactionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BumpTransactionResponse) ProtoMessage() {}
+
+func (x *BumpTransactionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BumpTransactionResponse.ProtoReflect.Descriptor instead.
+func (*BumpTransactionResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BumpTransactionResponse) GetTxid() string {
+	if x != nil {
+		return x.Txid
+	}
+	return ""
+}
+
+func (x *BumpTransactionResponse) GetFeeSat() int64 {
+	if x != nil {
+		return x.FeeSat
+	}
+	return 0
+}
+
 type OpenChannelsRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	IdempotencyKey     string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -855,7 +1082,7 @@ type OpenChannelsRequest struct {
 
 func (x *OpenChannelsRequest) Reset() {
 	*x = OpenChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1094,7 @@ func (x *OpenChannelsRequest) String() string {
 func (*OpenChannelsRequest) ProtoMessage() {}
 
 func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1107,7 @@ func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsRequest.ProtoReflect.Descriptor instead.
 func (*OpenChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenChannelsRequest) GetIdempotencyKey() string {
@@ -916,7 +1143,7 @@ type NewChannel struct {
 
 func (x *NewChannel) Reset() {
 	*x = NewChannel{}
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1155,7 @@ func (x *NewChannel) String() string {
 func (*NewChannel) ProtoMessage() {}
 
 func (x *NewChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1168,7 @@ func (x *NewChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChannel.ProtoReflect.Descriptor instead.
 func (*NewChannel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewChannel) GetNodeId() string {
@@ -977,7 +1204,7 @@ type OpenChannelsResponse struct {
 
 func (x *OpenChannelsResponse) Reset() {
 	*x = OpenChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1216,7 @@ func (x *OpenChannelsResponse) String() string {
 func (*OpenChannelsResponse) ProtoMessage() {}
 
 func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1229,7 @@ func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsResponse.ProtoReflect.Descriptor instead.
 func (*OpenChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenChannelsResponse) GetTxid() string {
@@ -1040,7 +1267,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1279,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1292,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListChannelsRequest) GetNodeId() string {
@@ -1100,7 +1327,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1339,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1352,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -1151,7 +1378,7 @@ type GetChannelRequest struct {
 
 func (x *GetChannelRequest) Reset() {
 	*x = GetChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1390,7 @@ func (x *GetChannelRequest) String() string {
 func (*GetChannelRequest) ProtoMessage() {}
 
 func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1403,7 @@ func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetChannelRequest) GetChannel() string {
@@ -1195,7 +1422,7 @@ type GetChannelResponse struct {
 
 func (x *GetChannelResponse) Reset() {
 	*x = GetChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1434,7 @@ func (x *GetChannelResponse) String() string {
 func (*GetChannelResponse) ProtoMessage() {}
 
 func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1447,7 @@ func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetChannelResponse) GetChannel() *Channel {
@@ -1241,7 +1468,7 @@ type CloseChannelRequest struct {
 
 func (x *CloseChannelRequest) Reset() {
 	*x = CloseChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1480,7 @@ func (x *CloseChannelRequest) String() string {
 func (*CloseChannelRequest) ProtoMessage() {}
 
 func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1493,7 @@ func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelRequest.ProtoReflect.Descriptor instead.
 func (*CloseChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseChannelRequest) GetChannel() string {
@@ -1292,7 +1519,7 @@ type CloseChannelResponse struct {
 
 func (x *CloseChannelResponse) Reset() {
 	*x = CloseChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1531,7 @@ func (x *CloseChannelResponse) String() string {
 func (*CloseChannelResponse) ProtoMessage() {}
 
 func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1544,7 @@ func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelResponse.ProtoReflect.Descriptor instead.
 func (*CloseChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CloseChannelResponse) GetChannel() *Channel {
@@ -1342,7 +1569,7 @@ type CreateInvoiceRequest struct {
 
 func (x *CreateInvoiceRequest) Reset() {
 	*x = CreateInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1581,7 @@ func (x *CreateInvoiceRequest) String() string {
 func (*CreateInvoiceRequest) ProtoMessage() {}
 
 func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1594,7 @@ func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateInvoiceRequest) GetAmountMsat() int64 {
@@ -1407,7 +1634,7 @@ type CreateInvoiceResponse struct {
 
 func (x *CreateInvoiceResponse) Reset() {
 	*x = CreateInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1646,7 @@ func (x *CreateInvoiceResponse) String() string {
 func (*CreateInvoiceResponse) ProtoMessage() {}
 
 func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1659,7 @@ func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
@@ -1451,7 +1678,7 @@ type SettleInvoiceRequest struct {
 
 func (x *SettleInvoiceRequest) Reset() {
 	*x = SettleInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1690,7 @@ func (x *SettleInvoiceRequest) String() string {
 func (*SettleInvoiceRequest) ProtoMessage() {}
 
 func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1703,7 @@ func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SettleInvoiceRequest) GetPreimage() string {
@@ -1495,7 +1722,7 @@ type SettleInvoiceResponse struct {
 
 func (x *SettleInvoiceResponse) Reset() {
 	*x = SettleInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1734,7 @@ func (x *SettleInvoiceResponse) String() string {
 func (*SettleInvoiceResponse) ProtoMessage() {}
 
 func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1747,7 @@ func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SettleInvoiceResponse) GetInvoice() *Invoice {
@@ -1539,7 +1766,7 @@ type CancelInvoiceRequest struct {
 
 func (x *CancelInvoiceRequest) Reset() {
 	*x = CancelInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1778,7 @@ func (x *CancelInvoiceRequest) String() string {
 func (*CancelInvoiceRequest) ProtoMessage() {}
 
 func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1791,7 @@ func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelInvoiceRequest) GetPaymentHash() string {
@@ -1583,7 +1810,7 @@ type CancelInvoiceResponse struct {
 
 func (x *CancelInvoiceResponse) Reset() {
 	*x = CancelInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1822,7 @@ func (x *CancelInvoiceResponse) String() string {
 func (*CancelInvoiceResponse) ProtoMessage() {}
 
 func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1835,7 @@ func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
@@ -1627,7 +1854,7 @@ type GetInvoiceRequest struct {
 
 func (x *GetInvoiceRequest) Reset() {
 	*x = GetInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1866,7 @@ func (x *GetInvoiceRequest) String() string {
 func (*GetInvoiceRequest) ProtoMessage() {}
 
 func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1879,7 @@ func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*GetInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetInvoiceRequest) GetPaymentHash() string {
@@ -1671,7 +1898,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1910,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1923,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -1722,7 +1949,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1961,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1974,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -1794,7 +2021,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2033,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2046,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -1845,7 +2072,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2084,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2097,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -1924,7 +2151,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2163,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2176,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -1971,7 +2198,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2210,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2223,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -2022,7 +2249,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2261,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2274,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -2072,7 +2299,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2311,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2324,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -2151,7 +2378,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2390,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2403,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -2196,14 +2423,16 @@ type SpliceOutRequest struct {
 	FeeRateSatPerVbyte float64    `protobuf:"fixed64,5,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	Mode               SpliceMode `protobuf:"varint,6,opt,name=mode,proto3,enum=spliced.v1.SpliceMode" json:"mode,omitempty"`
 	// A segwit address. One of our own wallet if empty.
-	Address       string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	// In place of amount_sat: the most that the channel can pay now, after its reserve and the fee.
+	All           bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2444,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2457,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -2280,6 +2509,13 @@ func (x *SpliceOutRequest) GetAddress() string {
 	return ""
 }
 
+func (x *SpliceOutRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type SpliceOutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
@@ -2289,7 +2525,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2537,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2550,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -2336,7 +2572,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2584,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2597,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -2387,7 +2623,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2635,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2648,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -2434,7 +2670,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2682,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2695,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -2492,7 +2728,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2740,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2753,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -2539,7 +2775,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2787,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2800,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -2598,7 +2834,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2846,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2859,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -2652,7 +2888,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2900,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2913,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -2713,7 +2949,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2961,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2974,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -2769,7 +3005,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +3017,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +3030,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -2834,7 +3070,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3082,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3095,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -2880,7 +3116,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3128,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3141,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -2943,7 +3179,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3191,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3204,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -3009,7 +3245,7 @@ type ListSpliceRequestsRequest struct {
 
 func (x *ListSpliceRequestsRequest) Reset() {
 	*x = ListSpliceRequestsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3257,7 @@ func (x *ListSpliceRequestsRequest) String() string {
 func (*ListSpliceRequestsRequest) ProtoMessage() {}
 
 func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3270,7 @@ func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListSpliceRequestsRequest) GetPageSize() int32 {
@@ -3061,7 +3297,7 @@ type ListSpliceRequestsResponse struct {
 
 func (x *ListSpliceRequestsResponse) Reset() {
 	*x = ListSpliceRequestsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3309,7 @@ func (x *ListSpliceRequestsResponse) String() string {
 func (*ListSpliceRequestsResponse) ProtoMessage() {}
 
 func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3322,7 @@ func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListSpliceRequestsResponse) GetRequests() []*SpliceRequest {
@@ -3112,7 +3348,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3360,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3373,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3156,7 +3392,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3404,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3417,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3201,7 +3437,7 @@ type ListInvoicesRequest struct {
 
 func (x *ListInvoicesRequest) Reset() {
 	*x = ListInvoicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3449,7 @@ func (x *ListInvoicesRequest) String() string {
 func (*ListInvoicesRequest) ProtoMessage() {}
 
 func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3462,7 @@ func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListInvoicesRequest) GetPageSize() int32 {
@@ -3253,7 +3489,7 @@ type ListInvoicesResponse struct {
 
 func (x *ListInvoicesResponse) Reset() {
 	*x = ListInvoicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3501,7 @@ func (x *ListInvoicesResponse) String() string {
 func (*ListInvoicesResponse) ProtoMessage() {}
 
 func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3514,7 @@ func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
@@ -3305,7 +3541,7 @@ type ListPaymentsRequest struct {
 
 func (x *ListPaymentsRequest) Reset() {
 	*x = ListPaymentsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3553,7 @@ func (x *ListPaymentsRequest) String() string {
 func (*ListPaymentsRequest) ProtoMessage() {}
 
 func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3566,7 @@ func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListPaymentsRequest) GetPageSize() int32 {
@@ -3357,7 +3593,7 @@ type ListPaymentsResponse struct {
 
 func (x *ListPaymentsResponse) Reset() {
 	*x = ListPaymentsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3605,7 @@ func (x *ListPaymentsResponse) String() string {
 func (*ListPaymentsResponse) ProtoMessage() {}
 
 func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3618,7 @@ func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListPaymentsResponse) GetPayments() []*Payment {
@@ -3412,7 +3648,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3660,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3673,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -3496,7 +3732,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3744,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3757,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -3564,7 +3800,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3812,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3825,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -3618,7 +3854,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3866,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3879,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -3706,14 +3942,30 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x11GetWalletResponse\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x123\n" +
 	"\abalance\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\abalance\x12&\n" +
-	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\xa7\x01\n" +
+	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\xb9\x01\n" +
 	"\x0fWithdrawRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x122\n" +
-	"\x16fee_rate_sat_per_vbyte\x18\x04 \x01(\x01R\x12feeRateSatPerVbyte\"?\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x04 \x01(\x01R\x12feeRateSatPerVbyte\x12\x10\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\"^\n" +
 	"\x10WithdrawResponse\x12\x12\n" +
+	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
+	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1d\n" +
+	"\n" +
+	"amount_sat\x18\x03 \x01(\x03R\tamountSat\"U\n" +
+	"\x17ListTransactionsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x7f\n" +
+	"\x18ListTransactionsResponse\x12;\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x17.spliced.v1.TransactionR\ftransactions\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"`\n" +
+	"\x16BumpTransactionRequest\x12\x12\n" +
+	"\x04txid\x18\x01 \x01(\tR\x04txid\x122\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"F\n" +
+	"\x17BumpTransactionResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xa6\x01\n" +
 	"\x13OpenChannelsRequest\x12'\n" +
@@ -3799,7 +4051,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x05 \x01(\x01R\x12feeRateSatPerVbyte\x12*\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\">\n" +
 	"\x10SpliceInResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\x92\x02\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xa4\x02\n" +
 	"\x10SpliceOutRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -3808,7 +4060,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rfee_limit_sat\x18\x04 \x01(\x03R\vfeeLimitSat\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x05 \x01(\x01R\x12feeRateSatPerVbyte\x12*\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12\x18\n" +
-	"\aaddress\x18\a \x01(\tR\aaddress\"?\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\x12\x10\n" +
+	"\x03all\x18\b \x01(\bR\x03all\"?\n" +
 	"\x11SpliceOutResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"N\n" +
 	"\x13CancelSpliceRequest\x12\x18\n" +
@@ -3900,7 +4153,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\x98\x18\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xd3\x19\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -3919,7 +4172,9 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"NewAddress\x12\x1d.spliced.v1.NewAddressRequest\x1a\x1e.spliced.v1.NewAddressResponse\x12H\n" +
 	"\tGetWallet\x12\x1c.spliced.v1.GetWalletRequest\x1a\x1d.spliced.v1.GetWalletResponse\x12E\n" +
-	"\bWithdraw\x12\x1b.spliced.v1.WithdrawRequest\x1a\x1c.spliced.v1.WithdrawResponse\x12Q\n" +
+	"\bWithdraw\x12\x1b.spliced.v1.WithdrawRequest\x1a\x1c.spliced.v1.WithdrawResponse\x12]\n" +
+	"\x10ListTransactions\x12#.spliced.v1.ListTransactionsRequest\x1a$.spliced.v1.ListTransactionsResponse\x12Z\n" +
+	"\x0fBumpTransaction\x12\".spliced.v1.BumpTransactionRequest\x1a#.spliced.v1.BumpTransactionResponse\x12Q\n" +
 	"\fOpenChannels\x12\x1f.spliced.v1.OpenChannelsRequest\x1a .spliced.v1.OpenChannelsResponse\x12Q\n" +
 	"\fListChannels\x12\x1f.spliced.v1.ListChannelsRequest\x1a .spliced.v1.ListChannelsResponse\x12K\n" +
 	"\n" +
@@ -3962,7 +4217,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
@@ -3980,201 +4235,211 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetWalletResponse)(nil),          // 13: spliced.v1.GetWalletResponse
 	(*WithdrawRequest)(nil),            // 14: spliced.v1.WithdrawRequest
 	(*WithdrawResponse)(nil),           // 15: spliced.v1.WithdrawResponse
-	(*OpenChannelsRequest)(nil),        // 16: spliced.v1.OpenChannelsRequest
-	(*NewChannel)(nil),                 // 17: spliced.v1.NewChannel
-	(*OpenChannelsResponse)(nil),       // 18: spliced.v1.OpenChannelsResponse
-	(*ListChannelsRequest)(nil),        // 19: spliced.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),       // 20: spliced.v1.ListChannelsResponse
-	(*GetChannelRequest)(nil),          // 21: spliced.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),         // 22: spliced.v1.GetChannelResponse
-	(*CloseChannelRequest)(nil),        // 23: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),       // 24: spliced.v1.CloseChannelResponse
-	(*CreateInvoiceRequest)(nil),       // 25: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),      // 26: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),       // 27: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),      // 28: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),       // 29: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),      // 30: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),          // 31: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),         // 32: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),          // 33: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),         // 34: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),             // 35: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),            // 36: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),          // 37: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),         // 38: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),            // 39: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),           // 40: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),           // 41: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),          // 42: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),        // 43: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),       // 44: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),          // 45: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),         // 46: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),         // 47: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),        // 48: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),       // 49: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),      // 50: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),      // 51: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),     // 52: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),     // 53: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil),    // 54: spliced.v1.ListSettlementsResponse
-	(*ListSpliceRequestsRequest)(nil),  // 55: spliced.v1.ListSpliceRequestsRequest
-	(*ListSpliceRequestsResponse)(nil), // 56: spliced.v1.ListSpliceRequestsResponse
-	(*GetSettlementRequest)(nil),       // 57: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),      // 58: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),        // 59: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),       // 60: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),        // 61: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),       // 62: spliced.v1.ListPaymentsResponse
-	(*QuoteSpliceRequest)(nil),         // 63: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 64: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 65: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 66: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 67: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 68: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 69: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 70: spliced.v1.Peer
-	(*Coin)(nil),                       // 71: spliced.v1.Coin
-	(*Channel)(nil),                    // 72: spliced.v1.Channel
-	(*Invoice)(nil),                    // 73: spliced.v1.Invoice
-	(*Payment)(nil),                    // 74: spliced.v1.Payment
-	(*Hint)(nil),                       // 75: spliced.v1.Hint
-	(SpliceMode)(0),                    // 76: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 77: spliced.v1.Splice
-	(*Settlement)(nil),                 // 78: spliced.v1.Settlement
-	(*timestamppb.Timestamp)(nil),      // 79: google.protobuf.Timestamp
-	(*SpliceRequest)(nil),              // 80: spliced.v1.SpliceRequest
-	(*Event)(nil),                      // 81: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 82: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 83: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 84: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),     // 85: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),         // 86: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 87: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 88: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 89: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 90: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),        // 91: spliced.v1.ExportBooksResponse
+	(*ListTransactionsRequest)(nil),    // 16: spliced.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil),   // 17: spliced.v1.ListTransactionsResponse
+	(*BumpTransactionRequest)(nil),     // 18: spliced.v1.BumpTransactionRequest
+	(*BumpTransactionResponse)(nil),    // 19: spliced.v1.BumpTransactionResponse
+	(*OpenChannelsRequest)(nil),        // 20: spliced.v1.OpenChannelsRequest
+	(*NewChannel)(nil),                 // 21: spliced.v1.NewChannel
+	(*OpenChannelsResponse)(nil),       // 22: spliced.v1.OpenChannelsResponse
+	(*ListChannelsRequest)(nil),        // 23: spliced.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),       // 24: spliced.v1.ListChannelsResponse
+	(*GetChannelRequest)(nil),          // 25: spliced.v1.GetChannelRequest
+	(*GetChannelResponse)(nil),         // 26: spliced.v1.GetChannelResponse
+	(*CloseChannelRequest)(nil),        // 27: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),       // 28: spliced.v1.CloseChannelResponse
+	(*CreateInvoiceRequest)(nil),       // 29: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),      // 30: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),       // 31: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),      // 32: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),       // 33: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),      // 34: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),          // 35: spliced.v1.GetInvoiceRequest
+	(*GetInvoiceResponse)(nil),         // 36: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),          // 37: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),         // 38: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),             // 39: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),            // 40: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),          // 41: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),         // 42: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),            // 43: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),           // 44: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),           // 45: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),          // 46: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),        // 47: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),       // 48: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),          // 49: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),         // 50: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),         // 51: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),        // 52: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),       // 53: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),      // 54: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),      // 55: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),     // 56: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),     // 57: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),    // 58: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),  // 59: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil), // 60: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),       // 61: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),      // 62: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),        // 63: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),       // 64: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),        // 65: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),       // 66: spliced.v1.ListPaymentsResponse
+	(*QuoteSpliceRequest)(nil),         // 67: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 68: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 69: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 70: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 71: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 72: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 73: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 74: spliced.v1.Peer
+	(*Coin)(nil),                       // 75: spliced.v1.Coin
+	(*Transaction)(nil),                // 76: spliced.v1.Transaction
+	(*Channel)(nil),                    // 77: spliced.v1.Channel
+	(*Invoice)(nil),                    // 78: spliced.v1.Invoice
+	(*Payment)(nil),                    // 79: spliced.v1.Payment
+	(*Hint)(nil),                       // 80: spliced.v1.Hint
+	(SpliceMode)(0),                    // 81: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 82: spliced.v1.Splice
+	(*Settlement)(nil),                 // 83: spliced.v1.Settlement
+	(*timestamppb.Timestamp)(nil),      // 84: google.protobuf.Timestamp
+	(*SpliceRequest)(nil),              // 85: spliced.v1.SpliceRequest
+	(*Event)(nil),                      // 86: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 87: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 88: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 89: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 90: spliced.v1.OverrideRestartRequest
+	(*ExportBooksRequest)(nil),         // 91: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 92: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 93: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 94: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 95: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),        // 96: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	67, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	68, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	69, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	70, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	69, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	71, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	17, // 6: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	72, // 7: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	72, // 8: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	72, // 9: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	73, // 10: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	73, // 11: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	73, // 12: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	73, // 13: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	74, // 14: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	75, // 15: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	74, // 16: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	74, // 17: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	76, // 18: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	77, // 19: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	76, // 20: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	77, // 21: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	77, // 22: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	72, // 23: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	77, // 24: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	78, // 25: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	78, // 26: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	78, // 27: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	79, // 28: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	80, // 29: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	78, // 30: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	73, // 31: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	74, // 32: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	39, // 33: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	41, // 34: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	81, // 35: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,  // 36: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	82, // 37: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	83, // 38: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	84, // 39: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	85, // 40: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,  // 41: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	65, // 42: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	86, // 43: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,  // 44: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,  // 45: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,  // 46: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10, // 47: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12, // 48: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14, // 49: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16, // 50: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	19, // 51: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	21, // 52: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	23, // 53: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	25, // 54: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	27, // 55: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	29, // 56: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	31, // 57: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	59, // 58: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	33, // 59: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	35, // 60: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	37, // 61: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	61, // 62: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	63, // 63: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	39, // 64: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	41, // 65: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	43, // 66: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	45, // 67: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	47, // 68: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	49, // 69: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	51, // 70: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	53, // 71: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	57, // 72: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	55, // 73: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,  // 74: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	87, // 75: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	88, // 76: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	89, // 77: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	90, // 78: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,  // 79: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	66, // 80: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	91, // 81: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,  // 82: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,  // 83: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,  // 84: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11, // 85: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13, // 86: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15, // 87: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	18, // 88: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	20, // 89: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	22, // 90: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	24, // 91: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	26, // 92: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	28, // 93: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	30, // 94: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	32, // 95: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	60, // 96: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	34, // 97: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	36, // 98: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	38, // 99: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	62, // 100: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	64, // 101: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	40, // 102: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	42, // 103: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	44, // 104: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	46, // 105: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	48, // 106: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	50, // 107: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	52, // 108: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	54, // 109: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	58, // 110: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	56, // 111: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	74, // [74:112] is the sub-list for method output_type
-	36, // [36:74] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	71, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	72, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	73, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	74, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	73, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	75, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	76, // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	21, // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
+	77, // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	77, // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	77, // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	78, // 11: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	78, // 12: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	78, // 13: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	78, // 14: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	79, // 15: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	80, // 16: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	79, // 17: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	79, // 18: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	81, // 19: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	82, // 20: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	81, // 21: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	82, // 22: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	82, // 23: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	77, // 24: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	82, // 25: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	83, // 26: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	83, // 27: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	83, // 28: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	84, // 29: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	85, // 30: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	83, // 31: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	78, // 32: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	79, // 33: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	43, // 34: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	45, // 35: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	86, // 36: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,  // 37: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	87, // 38: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	88, // 39: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	89, // 40: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	90, // 41: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,  // 42: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	69, // 43: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	91, // 44: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,  // 45: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,  // 46: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,  // 47: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10, // 48: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12, // 49: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14, // 50: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16, // 51: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	18, // 52: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	20, // 53: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	23, // 54: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	25, // 55: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	27, // 56: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29, // 57: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	31, // 58: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	33, // 59: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	35, // 60: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	63, // 61: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	37, // 62: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	39, // 63: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	41, // 64: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	65, // 65: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	67, // 66: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	43, // 67: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	45, // 68: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	47, // 69: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	49, // 70: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	51, // 71: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	53, // 72: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	55, // 73: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	57, // 74: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	61, // 75: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	59, // 76: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,  // 77: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	92, // 78: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	93, // 79: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	94, // 80: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	95, // 81: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,  // 82: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	70, // 83: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	96, // 84: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,  // 85: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,  // 86: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,  // 87: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11, // 88: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13, // 89: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15, // 90: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	17, // 91: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	19, // 92: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	22, // 93: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	24, // 94: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	26, // 95: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	28, // 96: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30, // 97: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	32, // 98: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	34, // 99: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	36, // 100: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	64, // 101: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	38, // 102: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	40, // 103: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	42, // 104: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	66, // 105: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	68, // 106: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	44, // 107: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	46, // 108: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	48, // 109: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	50, // 110: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	52, // 111: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	54, // 112: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	56, // 113: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	58, // 114: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	62, // 115: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	60, // 116: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	77, // [77:117] is the sub-list for method output_type
+	37, // [37:77] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -4185,7 +4450,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[63].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[67].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -4195,7 +4460,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   67,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

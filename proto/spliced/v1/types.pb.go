@@ -788,6 +788,165 @@ func (x *Coin) GetReservedBy() string {
 	return ""
 }
 
+// Transaction is one that pays or spends coins of the wallet.
+type Transaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txid  string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
+	// Zero while it is unconfirmed.
+	BlockHeight int32 `protobuf:"varint,2,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
+	// When the node saw it in a block.
+	ConfirmedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=confirmed_at,json=confirmedAt,proto3" json:"confirmed_at,omitempty"`
+	// The wallet's coins that it spends, and those that it makes, change included.
+	SpentSat    int64 `protobuf:"varint,4,opt,name=spent_sat,json=spentSat,proto3" json:"spent_sat,omitempty"`
+	ReceivedSat int64 `protobuf:"varint,5,opt,name=received_sat,json=receivedSat,proto3" json:"received_sat,omitempty"`
+	// Zero unless all its inputs are the wallet's.
+	FeeSat        int64 `protobuf:"varint,6,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transaction) Reset() {
+	*x = Transaction{}
+	mi := &file_spliced_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transaction) ProtoMessage() {}
+
+func (x *Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
+func (*Transaction) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Transaction) GetTxid() string {
+	if x != nil {
+		return x.Txid
+	}
+	return ""
+}
+
+func (x *Transaction) GetBlockHeight() int32 {
+	if x != nil {
+		return x.BlockHeight
+	}
+	return 0
+}
+
+func (x *Transaction) GetConfirmedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ConfirmedAt
+	}
+	return nil
+}
+
+func (x *Transaction) GetSpentSat() int64 {
+	if x != nil {
+		return x.SpentSat
+	}
+	return 0
+}
+
+func (x *Transaction) GetReceivedSat() int64 {
+	if x != nil {
+		return x.ReceivedSat
+	}
+	return 0
+}
+
+func (x *Transaction) GetFeeSat() int64 {
+	if x != nil {
+		return x.FeeSat
+	}
+	return 0
+}
+
+// Deposit says that a payment to an address from NewAddress has three confirmations.
+type Deposit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// TXID:INDEX.
+	Outpoint      string `protobuf:"bytes,1,opt,name=outpoint,proto3" json:"outpoint,omitempty"`
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	AmountSat     int64  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	BlockHeight   int32  `protobuf:"varint,4,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_spliced_v1_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Deposit) GetOutpoint() string {
+	if x != nil {
+		return x.Outpoint
+	}
+	return ""
+}
+
+func (x *Deposit) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Deposit) GetAmountSat() int64 {
+	if x != nil {
+		return x.AmountSat
+	}
+	return 0
+}
+
+func (x *Deposit) GetBlockHeight() int32 {
+	if x != nil {
+		return x.BlockHeight
+	}
+	return 0
+}
+
 // Peer is a node that we are connected to, dial, or share a channel with.
 type Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +960,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_spliced_v1_types_proto_msgTypes[4]
+	mi := &file_spliced_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +972,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[4]
+	mi := &file_spliced_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +985,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Peer) GetNodeId() string {
@@ -869,7 +1028,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_spliced_v1_types_proto_msgTypes[5]
+	mi := &file_spliced_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1040,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[5]
+	mi := &file_spliced_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1053,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Policy) GetBaseFeeMsat() int64 {
@@ -931,7 +1090,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_spliced_v1_types_proto_msgTypes[6]
+	mi := &file_spliced_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1102,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[6]
+	mi := &file_spliced_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1115,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hint) GetNodeId() string {
@@ -1032,7 +1191,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_spliced_v1_types_proto_msgTypes[7]
+	mi := &file_spliced_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1203,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[7]
+	mi := &file_spliced_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1216,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Channel) GetAlias() string {
@@ -1280,7 +1439,7 @@ type SpliceRequest struct {
 
 func (x *SpliceRequest) Reset() {
 	*x = SpliceRequest{}
-	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1451,7 @@ func (x *SpliceRequest) String() string {
 func (*SpliceRequest) ProtoMessage() {}
 
 func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[8]
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1464,7 @@ func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceRequest.ProtoReflect.Descriptor instead.
 func (*SpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpliceRequest) GetChannel() string {
@@ -1400,7 +1559,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_spliced_v1_types_proto_msgTypes[9]
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1571,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[9]
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1584,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Candidate) GetFundingOutpoint() string {
@@ -1519,7 +1678,7 @@ type Invoice struct {
 
 func (x *Invoice) Reset() {
 	*x = Invoice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1690,7 @@ func (x *Invoice) String() string {
 func (*Invoice) ProtoMessage() {}
 
 func (x *Invoice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1703,7 @@ func (x *Invoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invoice.ProtoReflect.Descriptor instead.
 func (*Invoice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Invoice) GetText() string {
@@ -1638,7 +1797,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1809,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1822,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Payment) GetIdempotencyKey() string {
@@ -1758,7 +1917,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1929,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1942,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Splice) GetIdempotencyKey() string {
@@ -1875,7 +2034,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2046,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2059,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settlement) GetSettlementId() uint64 {
@@ -1993,7 +2152,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2164,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2177,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetChannel() string {
@@ -2062,7 +2221,7 @@ type SettlementTransaction struct {
 
 func (x *SettlementTransaction) Reset() {
 	*x = SettlementTransaction{}
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2233,7 @@ func (x *SettlementTransaction) String() string {
 func (*SettlementTransaction) ProtoMessage() {}
 
 func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2246,7 @@ func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementTransaction.ProtoReflect.Descriptor instead.
 func (*SettlementTransaction) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettlementTransaction) GetTxid() string {
@@ -2168,6 +2327,7 @@ type Event struct {
 	//	*Event_Payment
 	//	*Event_Resized
 	//	*Event_Wake
+	//	*Event_Deposit
 	Subject       isEvent_Subject `protobuf_oneof:"subject"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2175,7 +2335,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2347,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2360,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetAt() *timestamppb.Timestamp {
@@ -2280,6 +2440,15 @@ func (x *Event) GetWake() *Wake {
 	return nil
 }
 
+func (x *Event) GetDeposit() *Deposit {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Deposit); ok {
+			return x.Deposit
+		}
+	}
+	return nil
+}
+
 type isEvent_Subject interface {
 	isEvent_Subject()
 }
@@ -2312,6 +2481,10 @@ type Event_Wake struct {
 	Wake *Wake `protobuf:"bytes,8,opt,name=wake,proto3,oneof"`
 }
 
+type Event_Deposit struct {
+	Deposit *Deposit `protobuf:"bytes,12,opt,name=deposit,proto3,oneof"`
+}
+
 func (*Event_Channel) isEvent_Subject() {}
 
 func (*Event_Splice) isEvent_Subject() {}
@@ -2325,6 +2498,8 @@ func (*Event_Payment) isEvent_Subject() {}
 func (*Event_Resized) isEvent_Subject() {}
 
 func (*Event_Wake) isEvent_Subject() {}
+
+func (*Event_Deposit) isEvent_Subject() {}
 
 // Resized says that a splice has locked, whichever end asked for it.
 type Resized struct {
@@ -2341,7 +2516,7 @@ type Resized struct {
 
 func (x *Resized) Reset() {
 	*x = Resized{}
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2528,7 @@ func (x *Resized) String() string {
 func (*Resized) ProtoMessage() {}
 
 func (x *Resized) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2541,7 @@ func (x *Resized) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resized.ProtoReflect.Descriptor instead.
 func (*Resized) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resized) GetChannel() string {
@@ -2430,7 +2605,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_spliced_v1_types_proto_msgTypes[18]
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2617,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[18]
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2630,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Wake) GetNodeId() string {
@@ -2544,7 +2719,20 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"amount_sat\x18\x02 \x01(\x03R\tamountSat\x12$\n" +
 	"\rconfirmations\x18\x03 \x01(\x05R\rconfirmations\x12\x1f\n" +
 	"\vreserved_by\x18\x04 \x01(\tR\n" +
-	"reservedBy\"w\n" +
+	"reservedBy\"\xdc\x01\n" +
+	"\vTransaction\x12\x12\n" +
+	"\x04txid\x18\x01 \x01(\tR\x04txid\x12!\n" +
+	"\fblock_height\x18\x02 \x01(\x05R\vblockHeight\x12=\n" +
+	"\fconfirmed_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vconfirmedAt\x12\x1b\n" +
+	"\tspent_sat\x18\x04 \x01(\x03R\bspentSat\x12!\n" +
+	"\freceived_sat\x18\x05 \x01(\x03R\vreceivedSat\x12\x17\n" +
+	"\afee_sat\x18\x06 \x01(\x03R\x06feeSat\"\x81\x01\n" +
+	"\aDeposit\x12\x1a\n" +
+	"\boutpoint\x18\x01 \x01(\tR\boutpoint\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12!\n" +
+	"\fblock_height\x18\x04 \x01(\x05R\vblockHeight\"w\n" +
 	"\x04Peer\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1c\n" +
@@ -2692,7 +2880,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
 	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\x12\x1e\n" +
-	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\x92\x03\n" +
+	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xc3\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
 	"\achannel\x18\x02 \x01(\v2\x13.spliced.v1.ChannelH\x00R\achannel\x12,\n" +
@@ -2703,7 +2891,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\ainvoice\x18\x05 \x01(\v2\x13.spliced.v1.InvoiceH\x00R\ainvoice\x12/\n" +
 	"\apayment\x18\x06 \x01(\v2\x13.spliced.v1.PaymentH\x00R\apayment\x12/\n" +
 	"\aresized\x18\a \x01(\v2\x13.spliced.v1.ResizedH\x00R\aresized\x12&\n" +
-	"\x04wake\x18\b \x01(\v2\x10.spliced.v1.WakeH\x00R\x04wakeB\t\n" +
+	"\x04wake\x18\b \x01(\v2\x10.spliced.v1.WakeH\x00R\x04wake\x12/\n" +
+	"\adeposit\x18\f \x01(\v2\x13.spliced.v1.DepositH\x00R\adepositB\t\n" +
 	"\asubject\"\xc9\x01\n" +
 	"\aResized\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
@@ -2785,7 +2974,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -2798,59 +2987,63 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*ChannelBalance)(nil),        // 8: spliced.v1.ChannelBalance
 	(*WalletBalance)(nil),         // 9: spliced.v1.WalletBalance
 	(*Coin)(nil),                  // 10: spliced.v1.Coin
-	(*Peer)(nil),                  // 11: spliced.v1.Peer
-	(*Policy)(nil),                // 12: spliced.v1.Policy
-	(*Hint)(nil),                  // 13: spliced.v1.Hint
-	(*Channel)(nil),               // 14: spliced.v1.Channel
-	(*SpliceRequest)(nil),         // 15: spliced.v1.SpliceRequest
-	(*Candidate)(nil),             // 16: spliced.v1.Candidate
-	(*Invoice)(nil),               // 17: spliced.v1.Invoice
-	(*Payment)(nil),               // 18: spliced.v1.Payment
-	(*Splice)(nil),                // 19: spliced.v1.Splice
-	(*Settlement)(nil),            // 20: spliced.v1.Settlement
-	(*Member)(nil),                // 21: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 22: spliced.v1.SettlementTransaction
-	(*Event)(nil),                 // 23: spliced.v1.Event
-	(*Resized)(nil),               // 24: spliced.v1.Resized
-	(*Wake)(nil),                  // 25: spliced.v1.Wake
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Transaction)(nil),           // 11: spliced.v1.Transaction
+	(*Deposit)(nil),               // 12: spliced.v1.Deposit
+	(*Peer)(nil),                  // 13: spliced.v1.Peer
+	(*Policy)(nil),                // 14: spliced.v1.Policy
+	(*Hint)(nil),                  // 15: spliced.v1.Hint
+	(*Channel)(nil),               // 16: spliced.v1.Channel
+	(*SpliceRequest)(nil),         // 17: spliced.v1.SpliceRequest
+	(*Candidate)(nil),             // 18: spliced.v1.Candidate
+	(*Invoice)(nil),               // 19: spliced.v1.Invoice
+	(*Payment)(nil),               // 20: spliced.v1.Payment
+	(*Splice)(nil),                // 21: spliced.v1.Splice
+	(*Settlement)(nil),            // 22: spliced.v1.Settlement
+	(*Member)(nil),                // 23: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 24: spliced.v1.SettlementTransaction
+	(*Event)(nil),                 // 25: spliced.v1.Event
+	(*Resized)(nil),               // 26: spliced.v1.Resized
+	(*Wake)(nil),                  // 27: spliced.v1.Wake
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	12, // 0: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
-	0,  // 1: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	16, // 2: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
-	13, // 3: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	26, // 4: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
-	4,  // 5: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	26, // 6: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
-	1,  // 7: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	26, // 8: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	26, // 9: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 10: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 11: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	26, // 12: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 13: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	26, // 14: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 15: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	21, // 16: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	22, // 17: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	26, // 18: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	26, // 19: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	26, // 20: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	14, // 21: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	19, // 22: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	20, // 23: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	17, // 24: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	18, // 25: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	24, // 26: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	25, // 27: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	26, // 28: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 29: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 0: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
+	14, // 1: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
+	0,  // 2: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
+	18, // 3: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	15, // 4: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
+	28, // 5: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	4,  // 6: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	28, // 7: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 8: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	28, // 9: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	28, // 10: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 11: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 12: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	28, // 13: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 14: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	28, // 15: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 16: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	23, // 17: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	24, // 18: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	28, // 19: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	28, // 20: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	28, // 21: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	16, // 22: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	21, // 23: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	22, // 24: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	19, // 25: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	20, // 26: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	26, // 27: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	27, // 28: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	12, // 29: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	28, // 30: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 31: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -2858,7 +3051,7 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
-	file_spliced_v1_types_proto_msgTypes[16].OneofWrappers = []any{
+	file_spliced_v1_types_proto_msgTypes[18].OneofWrappers = []any{
 		(*Event_Channel)(nil),
 		(*Event_Splice)(nil),
 		(*Event_Settlement)(nil),
@@ -2866,6 +3059,7 @@ func file_spliced_v1_types_proto_init() {
 		(*Event_Payment)(nil),
 		(*Event_Resized)(nil),
 		(*Event_Wake)(nil),
+		(*Event_Deposit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2873,7 +3067,7 @@ func file_spliced_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,12 @@ const (
 	NodeServiceGetWalletProcedure = "/spliced.v1.NodeService/GetWallet"
 	// NodeServiceWithdrawProcedure is the fully-qualified name of the NodeService's Withdraw RPC.
 	NodeServiceWithdrawProcedure = "/spliced.v1.NodeService/Withdraw"
+	// NodeServiceListTransactionsProcedure is the fully-qualified name of the NodeService's
+	// ListTransactions RPC.
+	NodeServiceListTransactionsProcedure = "/spliced.v1.NodeService/ListTransactions"
+	// NodeServiceBumpTransactionProcedure is the fully-qualified name of the NodeService's
+	// BumpTransaction RPC.
+	NodeServiceBumpTransactionProcedure = "/spliced.v1.NodeService/BumpTransaction"
 	// NodeServiceOpenChannelsProcedure is the fully-qualified name of the NodeService's OpenChannels
 	// RPC.
 	NodeServiceOpenChannelsProcedure = "/spliced.v1.NodeService/OpenChannels"
@@ -159,6 +165,10 @@ type NodeServiceClient interface {
 	GetWallet(context.Context, *v1.GetWalletRequest) (*v1.GetWalletResponse, error)
 	// Withdraw pays from the on-chain wallet.
 	Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error)
+	// ListTransactions lists what has paid or spent the wallet's coins, in the chain's order, and then what is unconfirmed.
+	ListTransactions(context.Context, *v1.ListTransactionsRequest) (*v1.ListTransactionsResponse, error)
+	// BumpTransaction brings an unconfirmed withdrawal or opening up to a fee rate. It is safe to repeat.
+	BumpTransaction(context.Context, *v1.BumpTransactionRequest) (*v1.BumpTransactionResponse, error)
 	// OpenChannels funds channels to connected peers with one transaction. All open, or none does.
 	OpenChannels(context.Context, *v1.OpenChannelsRequest) (*v1.OpenChannelsResponse, error)
 	// ListChannels lists in order of alias, a page at a time.
@@ -298,6 +308,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceWithdrawProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Withdraw")),
+			connect.WithClientOptions(opts...),
+		),
+		listTransactions: connect.NewClient[v1.ListTransactionsRequest, v1.ListTransactionsResponse](
+			httpClient,
+			baseURL+NodeServiceListTransactionsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListTransactions")),
+			connect.WithClientOptions(opts...),
+		),
+		bumpTransaction: connect.NewClient[v1.BumpTransactionRequest, v1.BumpTransactionResponse](
+			httpClient,
+			baseURL+NodeServiceBumpTransactionProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("BumpTransaction")),
 			connect.WithClientOptions(opts...),
 		),
 		openChannels: connect.NewClient[v1.OpenChannelsRequest, v1.OpenChannelsResponse](
@@ -463,6 +485,8 @@ type nodeServiceClient struct {
 	newAddress         *connect.Client[v1.NewAddressRequest, v1.NewAddressResponse]
 	getWallet          *connect.Client[v1.GetWalletRequest, v1.GetWalletResponse]
 	withdraw           *connect.Client[v1.WithdrawRequest, v1.WithdrawResponse]
+	listTransactions   *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
+	bumpTransaction    *connect.Client[v1.BumpTransactionRequest, v1.BumpTransactionResponse]
 	openChannels       *connect.Client[v1.OpenChannelsRequest, v1.OpenChannelsResponse]
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 	getChannel         *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
@@ -601,6 +625,24 @@ func (c *nodeServiceClient) GetWallet(ctx context.Context, req *v1.GetWalletRequ
 // Withdraw calls spliced.v1.NodeService.Withdraw.
 func (c *nodeServiceClient) Withdraw(ctx context.Context, req *v1.WithdrawRequest) (*v1.WithdrawResponse, error) {
 	response, err := c.withdraw.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTransactions calls spliced.v1.NodeService.ListTransactions.
+func (c *nodeServiceClient) ListTransactions(ctx context.Context, req *v1.ListTransactionsRequest) (*v1.ListTransactionsResponse, error) {
+	response, err := c.listTransactions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BumpTransaction calls spliced.v1.NodeService.BumpTransaction.
+func (c *nodeServiceClient) BumpTransaction(ctx context.Context, req *v1.BumpTransactionRequest) (*v1.BumpTransactionResponse, error) {
+	response, err := c.bumpTransaction.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -853,6 +895,10 @@ type NodeServiceHandler interface {
 	GetWallet(context.Context, *v1.GetWalletRequest) (*v1.GetWalletResponse, error)
 	// Withdraw pays from the on-chain wallet.
 	Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error)
+	// ListTransactions lists what has paid or spent the wallet's coins, in the chain's order, and then what is unconfirmed.
+	ListTransactions(context.Context, *v1.ListTransactionsRequest) (*v1.ListTransactionsResponse, error)
+	// BumpTransaction brings an unconfirmed withdrawal or opening up to a fee rate. It is safe to repeat.
+	BumpTransaction(context.Context, *v1.BumpTransactionRequest) (*v1.BumpTransactionResponse, error)
 	// OpenChannels funds channels to connected peers with one transaction. All open, or none does.
 	OpenChannels(context.Context, *v1.OpenChannelsRequest) (*v1.OpenChannelsResponse, error)
 	// ListChannels lists in order of alias, a page at a time.
@@ -988,6 +1034,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceWithdrawProcedure,
 		svc.Withdraw,
 		connect.WithSchema(nodeServiceMethods.ByName("Withdraw")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListTransactionsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListTransactionsProcedure,
+		svc.ListTransactions,
+		connect.WithSchema(nodeServiceMethods.ByName("ListTransactions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceBumpTransactionHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceBumpTransactionProcedure,
+		svc.BumpTransaction,
+		connect.WithSchema(nodeServiceMethods.ByName("BumpTransaction")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceOpenChannelsHandler := connect.NewUnaryHandlerSimple(
@@ -1164,6 +1222,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetWalletHandler.ServeHTTP(w, r)
 		case NodeServiceWithdrawProcedure:
 			nodeServiceWithdrawHandler.ServeHTTP(w, r)
+		case NodeServiceListTransactionsProcedure:
+			nodeServiceListTransactionsHandler.ServeHTTP(w, r)
+		case NodeServiceBumpTransactionProcedure:
+			nodeServiceBumpTransactionHandler.ServeHTTP(w, r)
 		case NodeServiceOpenChannelsProcedure:
 			nodeServiceOpenChannelsHandler.ServeHTTP(w, r)
 		case NodeServiceListChannelsProcedure:
@@ -1275,6 +1337,14 @@ func (UnimplementedNodeServiceHandler) GetWallet(context.Context, *v1.GetWalletR
 
 func (UnimplementedNodeServiceHandler) Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.Withdraw is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListTransactions(context.Context, *v1.ListTransactionsRequest) (*v1.ListTransactionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListTransactions is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) BumpTransaction(context.Context, *v1.BumpTransactionRequest) (*v1.BumpTransactionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.BumpTransaction is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) OpenChannels(context.Context, *v1.OpenChannelsRequest) (*v1.OpenChannelsResponse, error) {

@@ -1,0 +1,32 @@
+package channel
+
+import (
+	"cmp"
+	"sort"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// Sized gives a request for everything its amount: the most that we could splice out at the present fee, if
+// every payment of ours in flight succeeds. With too little it asks for the least, which admission refuses.
+func (c *Channel) Sized(request *op.RequestSplice) *op.RequestSplice {
+	if !request.All {
+		return request
+	}
+	r := *request
+	r.All, r.Amount = false, -splice.MinOutput
+	if c.Status() != op.ChannelOpen {
+		return &r
+	}
+	p := c.price(&r)
+	fee := leastFee(*p)
+	fee = min(fee, cmp.Or(r.FeeLimit, fee))
+	most := sort.Search(int(c.Funding.Capacity), func(amount int) bool {
+		delta := -ln.Sat(amount+1) - fee
+		return cmp.Or(c.checkOwnDelta(delta, c.commits.Newest(), p.Quote.InSettlement), c.couldAfford(delta+fee, fee, p.Quote.InSettlement)) != nil
+	})
+	r.Amount = -max(ln.Sat(most), splice.MinOutput)
+	return &r
+}
