@@ -422,5 +422,16 @@ func (l *life) withdraw() {
 	require.Equal(l, sent.Txid, clitest.Answer[pb.WithdrawResponse](l.bob.Machine, args...).Txid, "a repeat sends nothing")
 	l.bob.wallet -= 200_000 + l.Broadcast(sent.Txid)
 	l.alice.wallet += 200_000
+	l.bob.wallet -= l.Broadcast(clitest.Answer[pb.BumpTransactionResponse](l.bob.Machine, "bump", sent.Txid, "--sat-per-vbyte", "40").Txid)
+
+	rest := clitest.Answer[pb.WithdrawResponse](l.bob.Machine, "withdraw", l.alice.Text("address"), "all")
+	require.Equal(l, l.bob.wallet, rest.AmountSat+l.Broadcast(rest.Txid))
+	var held int64
+	for _, tx := range clitest.Answer[pb.ListTransactionsResponse](l.bob.Machine, "transactions").Transactions {
+		held += tx.ReceivedSat - tx.SpentSat
+		require.Equal(l, tx.BlockHeight == 0, tx.ConfirmedAt == nil)
+	}
+	require.Zero(l, held)
+	l.alice.wallet, l.bob.wallet = l.alice.wallet+rest.AmountSat, 0
 	l.confirm()
 }

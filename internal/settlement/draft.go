@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -18,10 +17,9 @@ import (
 const (
 	// minCoin is the least change that the hub keeps, so that it always has an output to bump with.
 	minCoin ln.Sat = 10_000
-	// The hub's change is split while its wallet has fewer than poolSize coins of poolCoin or more,
+	// The hub's change is split while its wallet has fewer than poolSize coins of wallet.PoolCoin or more,
 	// so that several settlements can be open at once.
-	poolSize        = 4
-	poolCoin ln.Sat = 1_000_000
+	poolSize = 4
 
 	// hubRoom is kept free for the hub's own inputs and outputs, and for long counts.
 	hubRoom ln.Weight = 16_000
@@ -55,9 +53,8 @@ func (s *settlement) draft() {
 	}
 	if s.Change == nil {
 		// Only once, because a view of the wallet reads every input of every open settlement.
-		view := s.c.Wallet.View()
-		s.Change, s.PoolShort = s.c.Wallet.NewScript(true), s.poolShort(view.Coins)
-		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(view.Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
+		s.Change, s.PoolShort = s.c.Wallet.NewScript(true), s.c.Wallet.PoolShort(poolSize, s.owner())
+		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(s.c.Wallet.View().Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
 	}
 	d, short := s.build(present)
 	if short > 0 && len(s.Coins) < 3*splice.MaxCoins && s.reserve(short+short/4, splice.MaxCoins) == nil {
@@ -112,7 +109,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		paid += m.Part.Member.Fee + m.Part.Hub.Fee
 	}
 
-	pieces := max(1, min(s.PoolShort, int(wallet.Sum(s.Coins)/(4*poolCoin))))
+	pieces := max(1, min(s.PoolShort, int(wallet.Sum(s.Coins)/(4*wallet.PoolCoin))))
 	for range s.Anchors {
 		tx.AddTxOut(wire.NewTxOut(int64(s.AnchorCoin), s.Change))
 	}
@@ -135,16 +132,6 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		change -= piece
 	}
 	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: rate, Fee: fee, HubFee: fee - paid, Weight: weight, tx: tx}, 0
-}
-
-func (s *settlement) poolShort(coins []op.Coin) int {
-	missing := poolSize
-	for _, coin := range coins {
-		if coin.Amount >= poolCoin && coin.ReservedBy != s.owner() {
-			missing--
-		}
-	}
-	return missing
 }
 
 // spend starts a transaction with coins of the hub's.

@@ -1,0 +1,58 @@
+package control_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestTransactionsAreListedInPages(t *testing.T) {
+	w := rig.New(t, 1)
+	n := w.Node("n", rig.Options{})
+	w.Fund([]*rig.Node{n}, rig.Coin)
+	type row struct {
+		mined       bool
+		change, fee ln.Sat
+	}
+	want := []row{{true, rig.Coin, 0}}
+	for i := range 3 {
+		sent := rig.Ask[op.Withdrawn](n, &op.Withdraw{Key: w.Key(), Script: chaintest.Anyone, Amount: 10_000})
+		want = append(want, row{i == 0, -10_000 - sent.Fee, sent.Fee})
+		if i == 0 {
+			w.Mine(1)
+		}
+	}
+	for limit := 1; limit <= 5; limit++ {
+		var got []row
+		for request, more := (op.ListWalletTxs{Limit: limit}), true; more; {
+			page := rig.Ask[op.Rows](n, &request)
+			require.LessOrEqual(t, len(page.Rows), limit)
+			for _, r := range page.Rows {
+				tx := codec.Stored[op.WalletTx](r.Value)
+				got, request.After = append(got, row{tx.Height != 0, tx.Received - tx.Spent, tx.Fee}), r.Key
+			}
+			more = page.More
+		}
+		require.Equal(t, want, got)
+	}
+}
+
+func TestADepositIsAnnouncedOnce(t *testing.T) {
+	w := rig.New(t, 1)
+	n := w.Node("n", rig.Options{})
+	events := func() uint64 { return rig.Ask[op.EventSpan](n, &op.GetEventSpan{}).Next }
+	w.Fund([]*rig.Node{n}, rig.Coin)
+	require.EqualValues(t, 1, events())
+	require.NoError(t, w.Chain.Reorg(w.Now(), 3))
+	w.Mine(3)
+	n.Crash()
+	rig.Ask[op.Withdrawn](n, &op.Withdraw{Key: w.Key(), Script: chaintest.Anyone, Amount: 10_000})
+	w.Mine(6)
+	require.EqualValues(t, 1, events(), "neither a reorg, a restart nor change is a deposit")
+}
