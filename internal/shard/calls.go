@@ -47,13 +47,13 @@ func (s *shard) call(call *group.Call) {
 			call.Reply(done)
 			return
 		}
-		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(r) })
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(e.Sized(r)) })
 	case *op.QuoteSplice:
 		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) {
 			if r.Admit {
-				return e.Admit(&r.Request)
+				return e.Admit(e.Sized(&r.Request))
 			}
-			return e.Quote(&r.Request)
+			return e.Quote(e.Sized(&r.Request))
 		})
 	case *op.CancelSplice:
 		// A repeat gets the same answer, whatever has become of the channel.
