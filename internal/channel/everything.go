@@ -27,6 +27,10 @@ func (c *Channel) Sized(request *op.RequestSplice) *op.RequestSplice {
 		delta := -ln.Sat(amount+1) - fee
 		return cmp.Or(c.checkOwnDelta(delta, c.commits.Newest(), p.Quote.InSettlement), c.couldAfford(delta+fee, fee, p.Quote.InSettlement)) != nil
 	})
-	r.Amount = -max(ln.Sat(most), splice.MinOutput)
+	if ln.Sat(most) < splice.MinOutput {
+		r.FeeLimit = cmp.Or(r.FeeLimit, fee) // so that the refusal blames the balance
+	} else {
+		r.Amount = -ln.Sat(most)
+	}
 	return &r
 }
