@@ -17,8 +17,10 @@ const (
 	// The pause before a retry starts at firstRetry, grows by half, and is jittered by 0.5 to 1.25.
 	firstRetry = 200 * time.Millisecond
 	lastRetry  = 3 * time.Second
-	// preferredFailures stops the pause growing, at about a second, for a peer that is mid-splice.
+	// preferredFailures stops the pause growing, at about a second, for a peer that is mid-splice, and for
+	// a hub of several machines until it has been tried restartFailures times: that is likely to be restarting.
 	preferredFailures = 4
+	restartFailures   = 30
 	// firstDialTimeout moves on from a frozen machine quickly. Later tries allow longer, up to
 	// Limits.Handshake, so that a slow path or a busy hub still gets through.
 	firstDialTimeout = 3 * time.Second
@@ -65,6 +67,9 @@ func (m *Manager) Keep(peer ln.NodeID, addrs []string) {
 		m.kept[peer] = k
 		m.running.Go(func() { k.run(ctx) })
 	} else {
+		if !slices.Equal(k.addrs, addrs) {
+			k.heirs = nil // The user's new addresses overrule the hub's old word.
+		}
 		k.urged.Ring()
 	}
 	k.addrs, k.wanted = slices.Clone(addrs), time.Now()
@@ -129,7 +134,7 @@ func (k *keeper) run(ctx context.Context) {
 
 // pause is shorter for a preferred peer, so that it is among the first to find a hub that is back.
 func (k *keeper) pause(failures int) time.Duration {
-	if k.m.admission.prefers(k.peer) {
+	if k.m.admission.prefers(k.peer) || failures < restartFailures && k.knowsHeirs() {
 		failures = min(failures, preferredFailures)
 	}
 	return retryPause(failures)
@@ -152,12 +157,22 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 	timeout := min(firstDialTimeout+time.Duration(failures)*time.Second, k.m.cfg.Limits.Handshake)
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == k.shunned })
 	k.shunned = ""
+	began := time.Now()
 	// Only the first pass is wary. After it the hub may be in a storm, which more handshakes would feed.
 	s, err := k.pass(ctx, dialPlan{addrs: addrs, timeout: timeout, wary: failures == 0})
-	if s == nil && err != nil {
-		k.remember("")
+	// After a pass that was quick, the order has cost nothing. A hub that is restarting as a whole will
+	// most likely serve us where it did before.
+	if s == nil && err != nil && time.Since(began) >= k.m.cfg.Limits.LeaderWait {
+		k.startElsewhere()
 	}
 	return s, err
+}
+
+// startElsewhere keeps a machine that hangs from holding up every pass.
+func (k *keeper) startElsewhere() {
+	k.m.mu.Lock()
+	defer k.m.mu.Unlock()
+	k.last, k.heirs = "", rotate(k.heirs)
 }
 
 // dialPlan describes one pass over a peer's addresses.

@@ -1,7 +1,10 @@
 package peer
 
 import (
+	"context"
+	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -107,4 +110,17 @@ func TestBadHeirsEndTheLink(t *testing.T) {
 	s := newSuccession(t, neverInDoubt)
 	s.far.Send(&lnwire.Heirs{Addrs: []string{"no port"}})
 	require.Same(t, s.near, next[Down](s.phone).Link)
+}
+
+func TestARestartingHubIsTriedOftenAndWhereItServed(t *testing.T) {
+	t.Parallel()
+	phone := start(t, phoneKey, limited(Limits{LeaderWait: time.Hour}), func(c *Config) {
+		c.Dial = func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	})
+	k := &keeper{m: phone.Manager, peer: id(hubKey), last: "a.invalid:1", heirs: []string{"b.invalid:1", "c.invalid:1"}}
+	_, err := k.connect(t.Context(), 1)
+	require.Error(t, err)
+	require.Equal(t, []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}, k.known())
+	require.Less(t, k.pause(restartFailures-1), lastRetry/2)
+	require.GreaterOrEqual(t, k.pause(restartFailures), lastRetry/2)
 }
