@@ -162,3 +162,18 @@ func FuzzHello(f *testing.F) {
 		}
 	})
 }
+
+func TestAPulseIsSentOnlyOnAnIdleLink(t *testing.T) {
+	m := pair(t)
+	m[1].Send(0, [][]byte{[]byte("first")})
+	require.Equal(t, "first\x01", string(<-m[0].received))
+	m[1].Pulse(0, time.Hour)
+	m[1].Send(0, [][]byte{[]byte("second")})
+	require.Equal(t, "second\x01", string(<-m[0].received))
+	m[1].Pulse(0, 0)
+	require.Equal(t, "\x01", string(<-m[0].received))
+
+	require.False(t, m[0].HungUp(1))
+	m[1].Close()
+	require.Eventually(t, func() bool { return m[0].HungUp(1) }, time.Minute, time.Millisecond)
+}
