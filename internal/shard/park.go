@@ -71,8 +71,20 @@ func (s *shard) loadParked() {
 		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); len(choices) > 0 {
 			r = choices[0].remote
 		}
+		// The last leader's clock may have been far ahead of ours.
+		if latest := s.holdEnds(); p.until.After(latest) {
+			p.until = latest
+		}
 		s.addParked(p, r)
 	}
+}
+
+// holdEnds is for a hold that begins now.
+func (s *shard) holdEnds() time.Time {
+	if s.HoldFor <= 0 {
+		return s.shared.Now.Add(leastHold)
+	}
+	return s.shared.Now.Add(s.HoldFor)
 }
 
 // park stores a payment, unless that would make more than most for its channel.
@@ -126,10 +138,7 @@ func (s *shard) hold(e *entry, o htlc.Offer) bool {
 	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) {
 		return false
 	}
-	until := s.shared.Now.Add(s.HoldFor)
-	if s.HoldFor <= 0 {
-		until = s.shared.Now.Add(leastHold)
-	}
+	until := s.holdEnds()
 	if !s.park(e.remote, o, until, maxParkedOnChannel) {
 		return false
 	}

@@ -72,3 +72,13 @@ func TestTheWaitForASleepingPhoneIsBounded(t *testing.T) {
 	w.Advance(time.Second)
 	rig.Equal(w, "forwards", len(rig.Sent[*lnwire.UpdateAddHTLC](b.Far.Out)), 0)
 }
+
+func TestALeaderWhoseClockIsBehindHoldsAPaymentNoLonger(t *testing.T) {
+	w, hub, a, b := asleep(t)
+	p := a.Pay(b, some)
+	w.Advance(time.Second)
+	w.Sim.Skip(-time.Hour)
+	hub.Failover(b.Far.Shard())
+	w.Advance(holdFor + time.Second)
+	p.Fails(op.PeerOffline)
+}
