@@ -34,6 +34,7 @@ var corners = []corner{
 	{name: "closes-amid-splices", often: []string{"closes", "splices", "bumps", "reorg", "double-spend", "cheat"}},
 	{name: "openings", often: []string{"opens", "opens", "closes", "crash", "disconnect", "reorg", "market"}},
 	{name: "sidelines", slow: true, often: []string{"hub-disk", "partition", "isolate", "freeze", "crash"}},
+	{name: "clocks", often: []string{"clock-jump", "clock-jump", "crash", "isolate", "suspend"}},
 	{name: "swarm"},
 }
 
