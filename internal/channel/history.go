@@ -21,7 +21,8 @@ func historyKey(alias ln.ShortID, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(aliasKey(historyPrefix, alias), number)
 }
 
-// The byte after a key's number says who offered the HTLC that the row is named for, and in which format it is.
+// The byte after a key's number says who offered the row's HTLCs, and in which format it is. Format 4 had a
+// row for each, and went on with its id.
 const (
 	oldOfferedRow = iota
 	oldReceivedRow
@@ -29,25 +30,31 @@ const (
 	receivedRow
 )
 
-// pastRow is what punishing a revoked commitment needs to know of the HTLCs that left it together: the parts of
+// pastRow is what punishing a revoked commitment needs to know of HTLCs that left it together: the parts of
 // their scripts that differ. The amounts are in the commitment itself.
 type pastRow struct {
+	offered bool // the key says
 	// age is how many commitments before the row's the first could hold one of them.
-	age               uint64
-	offered, received []onchain.PastHTLC
+	age   uint64
+	htlcs []onchain.PastHTLC
 }
 
 func (r *pastRow) Walk(w *codec.Walker) {
 	codec.Number(w, &r.age)
-	var last uint32
-	codec.List(w, &r.offered, func(h *onchain.PastHTLC, w *codec.Walker) {
+	var expiry uint32
+	for i := 0; w.More(i < len(r.htlcs)); i++ {
+		if w.Reading() {
+			r.htlcs = append(r.htlcs, onchain.PastHTLC{Offered: r.offered})
+		}
+		h := &r.htlcs[i]
 		w.Array(h.ShortHash[:])
-		change := h.Expiry ^ last // one byte, for expiries that are close
-		codec.Number(w, &change)
-		last ^= change
-		h.Offered, h.Expiry = true, last
-	})
-	codec.List(w, &r.received, func(h *onchain.PastHTLC, w *codec.Walker) { w.Array(h.ShortHash[:]) })
+		if r.offered {
+			change := h.Expiry ^ expiry // one byte, for expiries that are close
+			codec.Number(w, &change)
+			expiry ^= change
+			h.Expiry = expiry
+		}
+	}
 }
 
 // oldPastRow is format 4's, of one HTLC.
@@ -63,31 +70,23 @@ func (r *oldPastRow) Walk(w *codec.Walker) {
 	codec.Number(w, &r.since)
 }
 
-// remember keeps the HTLCs that have left the peer's commitments, for punishing those that held them.
+// remember keeps the HTLCs that have left the peer's commitments, for punishing those that held them. Each
+// direction has one list at most for a number: ours go with the peer's revocation, and its own with the next signature.
 func (c *Channel) remember(list []*commitments.HTLC) {
 	row, number := &c.env.past, c.commits.AckedNumber()
-	*row = pastRow{offered: row.offered[:0], received: row.received[:0]}
-	for _, h := range list {
-		if c.Remote.Trims(h.Amount) {
-			continue
+	for _, kind := range [...]byte{offeredRow, receivedRow} {
+		*row = pastRow{offered: kind == offeredRow, htlcs: row.htlcs[:0]}
+		for _, h := range list {
+			if h.Incoming != row.offered && !c.Remote.Trims(h.Amount) {
+				row.htlcs = append(row.htlcs, onchain.PastHTLC{ShortHash: hashes.RIPEMD160(h.Hash), Expiry: h.Expiry})
+				row.age = max(row.age, number-h.Since())
+			}
 		}
-		past := onchain.PastHTLC{ShortHash: hashes.RIPEMD160(h.Hash), Expiry: h.Expiry}
-		if h.Incoming {
-			row.received = append(row.received, past)
-		} else {
-			row.offered = append(row.offered, past)
+		if len(row.htlcs) > 0 {
+			key := binary.BigEndian.AppendUint64(c.prefix(historyPrefix), number)
+			c.env.Store.Create(append(key, kind), c.env.record.Flatten(row))
 		}
-		row.age = max(row.age, number-h.Since())
 	}
-	if len(row.offered)+len(row.received) == 0 {
-		return
-	}
-	kind := byte(offeredRow)
-	if list[0].Incoming {
-		kind = receivedRow
-	}
-	key := append(binary.BigEndian.AppendUint64(c.prefix(historyPrefix), number), kind)
-	c.env.Store.Create(binary.AppendUvarint(key, list[0].ID), c.env.record.Flatten(row))
 }
 
 // readPast returns a row's HTLCs, and the first commitment that could hold one. name is its key after the alias.
@@ -96,8 +95,9 @@ func readPast(name, value []byte) (list []onchain.PastHTLC, since uint64) {
 		r := codec.Stored[oldPastRow](value)
 		return []onchain.PastHTLC{{Offered: kind == oldOfferedRow, ShortHash: hashes.RIPEMD160(r.hash), Expiry: r.expiry}}, r.since
 	}
-	r := codec.Stored[pastRow](value)
-	return append(r.offered, r.received...), binary.BigEndian.Uint64(name) - r.age
+	r := pastRow{offered: name[8] == offeredRow}
+	codec.StoredIn(value, &r)
+	return r.htlcs, binary.BigEndian.Uint64(name) - r.age
 }
 
 // past lists the finished HTLCs that the peer's commitment with that number may have held.

@@ -17,7 +17,7 @@ import (
 // First bytes of keys. All but the TxWatcher's go on with the channel's alias.
 const (
 	livePrefix    = 'c' // then one of the kinds below
-	historyPrefix = 'H' // then the last commitment that could hold some HTLCs, and the name of the first: pastRow
+	historyPrefix = 'H' // then the last commitment that could hold some HTLCs, and who offered them: pastRow
 	requestPrefix = 'r' // then the idempotency key: a finished op.Splice
 	closedPrefix  = 'z' // op.Channel
 	chorePrefix   = 'D' // chore

@@ -227,7 +227,7 @@ func TestEveryHTLCOfARowOfHistoryIsPunished(t *testing.T) {
 		size += len(shard.Committed(key))
 	}
 	require.Less(t, len(rows), eachWay)
-	require.Less(t, size, 2*eachWay*24, "20 bytes each, and little else")
+	require.Less(t, size, 2*eachWay*22, "20 bytes each, and little else")
 
 	w.hub.Crash()
 	w.force(cheat)

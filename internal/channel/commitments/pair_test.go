@@ -42,6 +42,8 @@ type node struct {
 
 	// heard counts what the Host was told of each payment, as "committed", "paid", "failed" or "withdrawn".
 	heard map[ln.Hash][]string
+	// removedAt is the AckedNumber of the last removals in each direction.
+	removedAt [2]uint64
 	// preimages are those of the payments that this end has offered.
 	preimages map[ln.Hash]ln.Preimage
 }
@@ -59,7 +61,11 @@ func (n *node) Committed(h *HTLC, _ bool) {
 }
 
 func (n *node) Removed(list []*HTLC) {
+	last := &n.removedAt[bit(list[0].Incoming)]
+	require.Greater(n.t, n.AckedNumber(), *last, "a second list would overwrite the penalty history of the first")
+	*last = n.AckedNumber()
 	for _, h := range list {
+		require.Equal(n.t, list[0].Incoming, h.Incoming)
 		if h.Outcome().Preimage != nil {
 			n.hear(h, "paid")
 		} else {

@@ -43,6 +43,7 @@ type Host interface {
 	// Committed says that an incoming HTLC is irrevocable. overDust says that it is dust beyond MaxDustExposure.
 	Committed(h *HTLC, overDust bool)
 	// Removed says that some HTLCs are in no unrevoked commitment any more. It must not keep the list.
+	// For one AckedNumber it is told of each direction once at most.
 	Removed(list []*HTLC)
 	// Withdrawn says that Rewind has taken back an HTLC of ours, which we never signed. After a restart it has only
 	// its ID, Origin and Preimage.
