@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/control"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 const (
@@ -170,7 +175,7 @@ func TestPeersThatNeverSignSpoilNobodyElse(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t)
 	var honest []*user
-	for range 12 {
+	for range 30 {
 		bad, good := c.connect(), c.connect()
 		bad.wire.From(bad.Node).HoldAt(lnwire.TypeFundingSigned)
 		honest = append(honest, good)
@@ -179,6 +184,7 @@ func TestPeersThatNeverSignSpoilNobodyElse(t *testing.T) {
 	}
 	c.pass(30 * time.Second)
 	c.served(honest)
+	c.Must(!slices.ContainsFunc(honest, func(u *user) bool { return u.waited > 30*time.Second }), "none waited for the stream to end")
 	rig.Equal(c.World, "channels", len(c.hub.Channels()), len(honest))
 }
 
@@ -233,4 +239,31 @@ func TestAStuckFundingIsBumpedAndKeepsItsTxID(t *testing.T) {
 	c.Chain.SetFeeRate(20 * c.Chain.FeeRate())
 	c.Mine(3)
 	c.served(c.users)
+}
+
+func TestChannelsWhoseFundingIsDoubleSpentAreDropped(t *testing.T) {
+	c := newCrowd(t)
+	for range 3 {
+		c.ask(c.connect())
+		c.pass(time.Second)
+	}
+	c.hub.Call(&op.Close{Channel: c.users[1].opened.Channels[0], Force: true})
+	c.hub.Crash()
+	c.Heal()
+
+	var key curve.Point
+	batch := curve.NewBatch()
+	batch.Public(c.hub.Ring.Wallet(false, 0), &key)
+	batch.Wait()
+	coin := wallet.Coin{OutPoint: c.hub.Broadcast[0].TxIn[0].PreviousOutPoint, Amount: bigCoin, Key: key}
+	rival := chaintest.Spend([]wire.OutPoint{coin.OutPoint}, int64(bigCoin)/2)
+	rival.TxIn[0].Witness = wallet.Sign(batch, c.hub.Ring, bolt3.NewHasher(rival), 0, coin)
+	c.Must(c.Chain.Force(rival) == nil, "the rival can be mined")
+	c.Mine(2)
+	rig.Equal(c.World, "channels while a reorg could save them", len(c.hub.Channels()), 3)
+	c.Mine(1)
+	for _, n := range []*rig.Node{c.hub, c.users[0].Node, c.users[2].Node} {
+		c.Must(!slices.ContainsFunc(n.Channels(), func(ch op.Channel) bool { return ch.Status != op.ChannelClosed }), n.Name+" has no channel", n.Channels())
+	}
+	rig.Equal(c.World, "coins", len(c.hub.Wallet().Coins), 0)
 }

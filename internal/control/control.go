@@ -72,7 +72,7 @@ func Start(cfg Config) group.Start {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
-		c.wallet.Pool = cfg.Pool
+		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Resume(c.blocks.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -143,12 +145,35 @@ func (c *control) publish(f *funding) {
 	_, room := c.wallet.Room()
 	c.nextFunding = c.env.Now().Add(max(minGap, horizon/time.Duration(max(room, 4))))
 	id, channels := f.tx.TxHash(), 0
+	var unused []letters.Abandon
 	for _, o := range f.opens {
 		channels += len(o.aliases)
+		// A shard's own channel may be in use before it is mined, and so cannot simply be dropped.
+		if o.Asker == nil {
+			unused = append(unused, o.abandonment("another transaction has spent the funding's coins")...)
+		}
 	}
+	c.env.Put(publishedKey(id), codec.Marshal(&unused))
 	for _, o := range f.opens {
 		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
 		f.fee, channels = f.fee-share, channels-len(o.aliases)
 		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases})
 	}
+}
+
+// publishedKey holds, until a funding is final, the letters that drop its channels.
+func publishedKey(id chainhash.Hash) []byte { return append([]byte("Op"), id[:]...) }
+
+// decided drops the channels of a funding that has lost a coin: to an older copy of this node, or another
+// wallet with its seed.
+func (c *control) decided(id chainhash.Hash, mined bool) {
+	data := c.env.Get(publishedKey(id))
+	if data == nil {
+		return
+	}
+	if !mined {
+		c.Log.Error("a funding transaction can never be mined, since another has spent its coins", "txid", id)
+		c.dropChannels(*codec.Stored[[]letters.Abandon](data))
+	}
+	c.env.Delete(publishedKey(id))
 }

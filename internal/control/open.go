@@ -112,6 +112,9 @@ func (c *control) propose(o *open) {
 func (c *control) opening(m *letters.Opening) {
 	i := slices.IndexFunc(c.opens, func(o *open) bool { return o.ID == m.Ticket.Open })
 	if i < 0 {
+		if m.Failure != nil {
+			c.wallet.Release(channelOwner(m.Channel, true)) // it may have been force-closed before it was dropped
+		}
 		return
 	}
 	o := c.opens[i]
@@ -128,8 +131,19 @@ func (c *control) opening(m *letters.Opening) {
 // abandon ends a try. BOLT 2 has no way to give a channel another funding, so the next begins afresh.
 func (c *control) abandon(o *open) {
 	c.env.Delete(o.key())
+	c.dropChannels(o.abandonment("the funding transaction was abandoned"))
+}
+
+func (o *open) abandonment(reason string) (all []letters.Abandon) {
 	for i, ch := range o.Request.Channels {
-		c.tell(c.shardOf(ch.Peer), &letters.Abandon{Ticket: letters.Ticket{Open: o.ID, Index: i}, Peer: ch.Peer, Reason: "the funding transaction was abandoned"})
+		all = append(all, letters.Abandon{Ticket: letters.Ticket{Open: o.ID, Index: i}, Peer: ch.Peer, Reason: reason})
+	}
+	return all
+}
+
+func (c *control) dropChannels(all []letters.Abandon) {
+	for _, m := range all {
+		c.tell(c.shardOf(m.Peer), &m)
 	}
 }
 

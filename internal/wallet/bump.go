@@ -125,7 +125,7 @@ func (w *Wallet) budget(l lineage) (budget ln.Sat) {
 func (w *Wallet) raise(l lineage, rate ln.FeeRate, budget ln.Sat) (*published, *op.Error) {
 	d := w.newDraft(rate)
 	var coins []Coin
-	var script []byte
+	script := anyKeyScript
 	var replaced ln.Sat
 	switch {
 	case len(l.outputs) > 0 && len(l.members) < relayFamily:
@@ -135,7 +135,6 @@ func (w *Wallet) raise(l lineage, rate ln.FeeRate, budget ln.Sat) (*published, *
 			more, _ := w.pick(Need{Amount: short, FeeRate: rate}) // without them it is refused below
 			coins = append(coins, plain(more)...)
 		}
-		script = bolt3.KeyOutput(coins[0].Key)
 	case l.last.Own.Sweep && w.held[wire.OutPoint{Hash: l.last.id}] == "":
 		coins, script, replaced = l.last.Own.Coins, l.last.tx.TxOut[0].PkScript, l.last.Own.Fee
 	default:
@@ -149,6 +148,9 @@ func (w *Wallet) raise(l lineage, rate ln.FeeRate, budget ln.Sat) (*published, *
 		return nil, op.Errorf(op.InsufficientFunds, "the bump needs %d sat, which is more than the wallet has free", added)
 	case added > budget:
 		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is too much to spend unasked", added)
+	}
+	if replaced == 0 {
+		script = w.NewScript(true)
 	}
 	d.tx.AddTxOut(wire.NewTxOut(int64(amount), script))
 	w.send(d.tx, coins, own{Sweep: true})

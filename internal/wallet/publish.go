@@ -104,7 +104,11 @@ func (w *Wallet) drop(id chainhash.Hash) {
 	if i < 0 {
 		return
 	}
-	for _, in := range w.published[i].tx.TxIn {
+	p := w.published[i]
+	if p.Own != nil {
+		w.Decided(id, p.Fate.ConfirmedAt != 0)
+	}
+	for _, in := range p.tx.TxIn {
 		parent := in.PreviousOutPoint.Hash
 		w.spends[parent]--
 		if w.spends[parent] == 0 {

@@ -97,6 +97,8 @@ type Wallet struct {
 	AnchorReserve ln.Sat
 	// Pool is how many coins to keep, so that many transactions can be open at once. It may be set after Load.
 	Pool int
+	// Decided hears that a transaction from Send is final, or can never be mined. It may be set after Load.
+	Decided func(id chainhash.Hash, mined bool)
 	// Feed keeps its mined transactions. It may be set after Load.
 	Feed *feed.Feed
 
@@ -122,7 +124,7 @@ type Wallet struct {
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
 func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
-		Log: slog.New(slog.DiscardHandler), env: env, ring: ring, source: source,
+		Log: slog.New(slog.DiscardHandler), Decided: func(chainhash.Hash, bool) {}, env: env, ring: ring, source: source,
 		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
 	}
 	if data := env.Get([]byte(stateKey)); data != nil {

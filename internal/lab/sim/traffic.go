@@ -107,6 +107,7 @@ var traffic = []fault{
 	{"miners", 6 * time.Second, (*world).pickWinner},
 	{"market", 15 * time.Second, (*world).moveMarket},
 	{"opens", 25 * time.Second, (*world).openAnother},
+	{"opens", 40 * time.Second, (*world).openBurst},
 	{"closes", 60 * time.Second, func(w *world) { w.closeAny(false) }},
 	{"closes", 150 * time.Second, func(w *world) { w.closeAny(true) }},
 }
