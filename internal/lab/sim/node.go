@@ -41,6 +41,7 @@ type node struct {
 	settleEvery     time.Duration
 	settleWait      time.Duration
 	anchorReserve   ln.Sat
+	pool            int
 	maxMembers      int
 	latency         time.Duration // one way, to the hub
 	sluggish        time.Duration // the longest that an input waits for a turn
@@ -87,6 +88,7 @@ func (w *world) nodeByID(id ln.NodeID) *node {
 func (w *world) populate() {
 	w.hub = w.addNode("hub", 3, 2+w.rand.IntN(2))
 	w.hub.settleEvery, w.hub.maxMembers = pick(w, 0, 0, 9*time.Second), pick(w, 0, 0, 2)
+	w.hub.pool = control.HubPool
 	w.hub.settleWait = pick(w, 0, 20*time.Second, 20*time.Second)
 	w.hub.holdFor = 10 * time.Second * time.Duration(w.hub.ring.NodeID()[1]%3)
 	// Waiting out a delay is much of a run's cost, and a long storm ends in many.
@@ -129,7 +131,7 @@ func (l *life) app(index group.Index) group.Start {
 	if index == group.Control {
 		return control.Start(control.Config{
 			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, SettleEvery: l.settleEvery,
-			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Birth: l.birth, Observer: l.observe, Log: log,
+			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Birth: l.birth, Observer: l.observe, Log: log,
 		})
 	}
 	return shard.Start(shard.Config{
