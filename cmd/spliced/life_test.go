@@ -63,6 +63,7 @@ func TestChannelsFromOpenToClose(t *testing.T) {
 		{"restart one machine while another is gone", l.override},
 		{"close", l.close},
 		{"withdraw", l.withdraw},
+		{"bump, and send everything", l.emptyWallet},
 		{"history", l.history},
 		{"export", l.export},
 	} {
@@ -422,6 +423,12 @@ func (l *life) withdraw() {
 	require.Equal(l, sent.Txid, clitest.Answer[pb.WithdrawResponse](l.bob.Machine, args...).Txid, "a repeat sends nothing")
 	l.bob.wallet -= 200_000 + l.Broadcast(sent.Txid)
 	l.alice.wallet += 200_000
+	l.confirm()
+}
+
+func (l *life) emptyWallet() {
+	sent := clitest.Answer[pb.WithdrawResponse](l.bob.Machine, "withdraw", l.alice.Text("address"), "50000sat")
+	l.bob.wallet -= 50_000 + l.Broadcast(sent.Txid)
 	l.bob.wallet -= l.Broadcast(clitest.Answer[pb.BumpTransactionResponse](l.bob.Machine, "bump", sent.Txid, "--sat-per-vbyte", "40").Txid)
 
 	rest := clitest.Answer[pb.WithdrawResponse](l.bob.Machine, "withdraw", l.alice.Text("address"), "all")
@@ -432,6 +439,6 @@ func (l *life) withdraw() {
 		require.Equal(l, tx.BlockHeight == 0, tx.ConfirmedAt == nil)
 	}
 	require.Zero(l, held)
-	l.alice.wallet, l.bob.wallet = l.alice.wallet+rest.AmountSat, 0
+	l.alice.wallet, l.bob.wallet = l.alice.wallet+50_000+rest.AmountSat, 0
 	l.confirm()
 }
