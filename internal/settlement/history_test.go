@@ -32,11 +32,11 @@ func TestAForwardLogsNoEvent(t *testing.T) {
 		}
 		return n
 	}
-	rig.Equal(h.World, "events of two channels that opened", logged(), 4)
+	rig.Equal(h.World, "events of five deposits, and two channels that opened", logged(), 5+4)
 	h.phones[0].Pay(h.phones[1], some).Succeeds()
 	h.hub.Crash()
 	h.Heal()
-	rig.Equal(h.World, "events after a forward and a restart", logged(), 4)
+	rig.Equal(h.World, "events after a forward and a restart", logged(), 5+4)
 }
 
 func TestSettlementsPage(t *testing.T) {
