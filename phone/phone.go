@@ -1,8 +1,8 @@
 // Package phone runs a Lightning node inside a wallet's own process. It opens no port.
 //
 // A [Phone] has every method of the node's API, with the requests and answers of package
-// [harborlane.example/spliced/proto/spliced/v1], and adds waits for a channel to open and for a splice
-// to lock. The program in the folder example uses them in order.
+// [harborlane.example/spliced/proto/spliced/v1], and adds waits for a channel to open, an invoice to be
+// paid and a splice to lock. The program in the folder example uses them in order.
 package phone
 
 import (

@@ -104,3 +104,52 @@ func next[T any](t *testing.T, events *connect.ServerStreamForClient[pb.Subscrib
 		}
 	}
 }
+
+func TestANewPhoneIsPaid(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*clitest.Patience)
+	defer cancel()
+	w, door := clitest.NewWorld(t), clitest.FreeAddrs(1)
+	hub := w.InitNode("hub", 1, "--hub", "--shards", "2", "--listen", door, "--sell-liquidity")[0]
+	clitest.Start(hub)
+	hub.Fund(10_000_000)
+	w.Mine(3, hub)
+	dir := filepath.Join(w.Root, "phone")
+	require.NoError(t, phone.Create(dir, phone.Chain{URL: w.Server.URL, User: w.Server.User, Password: w.Server.Password}))
+	p, err := phone.Start(ctx, dir, nil)
+	require.NoError(t, err)
+	defer p.Close()
+	_, err = p.ConnectPeer(ctx, &pb.ConnectPeerRequest{NodeId: hub.ID, Addresses: []string{door}})
+	require.NoError(t, err)
+
+	request := &pb.CreateInvoiceRequest{AmountMsat: 300_000_000, ExpirySeconds: 86_400}
+	made, err := p.CreateInvoice(ctx, request)
+	require.NoError(t, err)
+	require.Contains(t, made.Warning, "cannot be paid")
+	quote, err := p.QuoteChannel(ctx, &pb.QuoteChannelRequest{AmountMsat: request.AmountMsat})
+	require.NoError(t, err)
+	require.EqualValues(t, 3_000_000, quote.OpeningFeeMsat)
+	request.BuyChannel = &pb.BuyChannel{OpeningFeeLimitMsat: quote.OpeningFeeMsat}
+	_, err = p.CreateInvoice(ctx, request)
+	require.Equal(t, "trust_unconfirmed", phone.Failure(err).Field)
+	request.BuyChannel.TrustUnconfirmed = true
+	made, err = p.CreateInvoice(ctx, request)
+	require.NoError(t, err)
+	require.Empty(t, made.Warning)
+	require.Less(t, made.Invoice.ExpiresAt.Seconds-made.Invoice.CreatedAt.Seconds, int64(7200))
+
+	hub.Text("pay", made.Invoice.Text)
+	paid, err := p.WaitPaid(ctx, made.Invoice.PaymentHash)
+	require.NoError(t, err)
+	require.EqualValues(t, 297_000_000, paid.ReceivedMsat)
+	w.Until("the balance shows the money as unconfirmed", func() bool {
+		balance, err := p.GetBalance(ctx, &pb.GetBalanceRequest{})
+		return err == nil && balance.Channels.UnconfirmedMsat == paid.ReceivedMsat
+	})
+	require.Regexp(t, `opening_fee,.*,3000000,`, hub.Text("export"))
+
+	request.AmountMsat = 100_000_000
+	w.Until("an invoice that the channel can receive buys nothing", func() bool {
+		made, err := p.CreateInvoice(ctx, request)
+		return err == nil && made.Invoice.OpeningFeeMsat == 0
+	})
+}

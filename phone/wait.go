@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborlane.example/spliced/internal/api"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -28,6 +29,20 @@ func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, erro
 			return nil, fmt.Errorf("channel %s will not open: %s", channel, c.CloseReason)
 		}
 		return nil, nil
+	})
+}
+
+// WaitPaid waits until an invoice is paid. It fails if the invoice expires, is cancelled or is taken back.
+func (p *Phone) WaitPaid(ctx context.Context, paymentHash string) (*pb.Invoice, error) {
+	return await(ctx, func() (*pb.Invoice, error) {
+		answer, err := p.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: paymentHash})
+		switch status := answer.GetInvoice().GetStatus(); {
+		case err != nil || status == pb.InvoiceStatus_INVOICE_STATUS_OPEN || status == pb.InvoiceStatus_INVOICE_STATUS_HELD:
+			return nil, err
+		case status != pb.InvoiceStatus_INVOICE_STATUS_PAID:
+			return nil, fmt.Errorf("invoice %s is %s", paymentHash, api.StatusName(status))
+		}
+		return answer.Invoice, nil
 	})
 }
 

@@ -62,6 +62,7 @@ func TestTheManualWorksAsWritten(t *testing.T) {
 
 	t.Run("walkthrough", func(t *testing.T) {
 		output := follow(t, bin, "walkthrough.md", t.TempDir())
+		require.Regexp(t, `(?s)Opening fee +2000sat.*unconfirmed, on trust +48000sat.* wake .* settlement`, output)
 		require.Regexp(t, `(?m)^[0-9a-f]{64} .* 20 sat/vB`, output)
 		locked := regexp.MustCompile(`locked +-100000sat +853sat +([0-9a-f]{64})`).FindStringSubmatch(output)
 		require.NotNil(t, locked, output)

@@ -43,6 +43,10 @@ func (s *service) eventView(e *node.Event) *pb.Event {
 		view.Subject = &pb.Event_Deposit{Deposit: &pb.Deposit{
 			Outpoint: b.OutPoint.String(), Address: s.walletAddress(b.Script), AmountSat: int64(b.Amount), BlockHeight: b.Height,
 		}}
+	case *op.Shortfall:
+		view.Subject = &pb.Event_Shortfall{Shortfall: &pb.Shortfall{
+			NodeId: b.Peer.String(), Channel: b.Channel.String(), AmountMsat: int64(b.Amount), Reason: text(b.Reason), Unreported: int64(b.Unreported),
+		}}
 	case *op.Wake:
 		view.Subject = &pb.Event_Wake{Wake: wakeView(b)}
 	}

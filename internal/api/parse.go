@@ -61,6 +61,14 @@ func (p *parser) nodeID(field, value string) (id ln.NodeID) {
 	return id
 }
 
+// hub reads a node id that may be left out.
+func (p *parser) hub(value string) (id ln.NodeID) {
+	if value == "" {
+		return id
+	}
+	return p.nodeID("node_id", value)
+}
+
 func (p *parser) hash(value string) (hash ln.Hash) {
 	p.hex("payment_hash", value, hash[:])
 	return hash

@@ -18,8 +18,20 @@ func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest)
 	if r.PaymentHash != "" {
 		request.Hold = new(p.hash(r.PaymentHash))
 	}
-	invoice, err := ask(ctx, p, s.node.CreateInvoice, request, invoiceView)
-	return &pb.CreateInvoiceResponse{Invoice: invoice}, err
+	if b := r.BuyChannel; b != nil {
+		request.Buy = &node.Purchase{Peer: p.hub(b.NodeId), Token: b.Token, FeeLimit: ln.Msat(b.OpeningFeeLimitMsat), TrustUnconfirmed: b.TrustUnconfirmed}
+	}
+	return ask(ctx, p, s.node.CreateInvoice, request, func(i *op.Invoice) *pb.CreateInvoiceResponse {
+		return &pb.CreateInvoiceResponse{Invoice: invoiceView(i), Warning: i.Warning}
+	})
+}
+
+func (s *service) QuoteChannel(ctx context.Context, r *pb.QuoteChannelRequest) (*pb.QuoteChannelResponse, error) {
+	p := s.parser()
+	request := &op.OrderChannel{Peer: p.hub(r.NodeId), Token: r.Token, Amount: ln.Msat(r.AmountMsat)}
+	return ask(ctx, p, s.node.OrderChannel, request, func(o *op.ChannelOrder) *pb.QuoteChannelResponse {
+		return &pb.QuoteChannelResponse{NodeId: o.Peer.String(), OpeningFeeMsat: int64(o.Fee)}
+	})
 }
 
 func (s *service) SettleInvoice(ctx context.Context, r *pb.SettleInvoiceRequest) (*pb.SettleInvoiceResponse, error) {

@@ -26,7 +26,7 @@ func (s *service) GetBalance(ctx context.Context, _ *pb.GetBalanceRequest) (*pb.
 			LocalMsat: int64(b.Local), SpendableMsat: int64(b.Spendable), ReceivableMsat: int64(b.Receivable),
 			InFlightMsat: int64(b.InFlight), PendingInSat: int64(b.PendingIn), PendingOutSat: int64(b.PendingOut),
 			QueuedInSat: int64(b.QueuedIn), QueuedOutSat: int64(b.QueuedOut),
-			OpeningMsat: int64(b.Opening), ClosingMsat: int64(b.Closing),
+			OpeningMsat: int64(b.Opening), ClosingMsat: int64(b.Closing), UnconfirmedMsat: int64(b.Unconfirmed),
 		},
 	}, nil
 }

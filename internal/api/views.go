@@ -107,6 +107,7 @@ func channelView(c *op.Channel) *pb.Channel {
 		CommitmentFeeRateSatPerVbyte: c.CommitFeeRate.SatPerVByte(), Candidates: each(c.Candidates, candidateView),
 		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason), RecoveringSat: int64(c.Recovering), Alarm: text(c.Alarm),
 		NextSettlementAt: timestamp(c.NextSettlement), Needed: c.Needed, QueuedSat: int64(c.Queued),
+		Unconfirmed: c.Unconfirmed, OwedMsat: int64(c.Owed),
 	}
 	if c.Hint.Channel != 0 {
 		view.Hint = &pb.Hint{NodeId: c.Hint.Node.String(), Alias: c.Hint.Channel.String(), Policy: policyView(c.Hint.Policy)}
@@ -127,7 +128,7 @@ func invoiceView(i *op.Invoice) *pb.Invoice {
 	return &pb.Invoice{
 		Text: i.Text, PaymentHash: i.Hash.String(), Status: status[pb.InvoiceStatus](i.Status),
 		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), ReversedMsat: int64(i.Reversed), Description: text(i.Description),
-		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires),
+		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires), OpeningFeeMsat: int64(i.OpeningFee),
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	Payment       Kind = "payment"
 	Receipt       Kind = "receipt"
 	Forwarding    Kind = "forwarding"
+	OpeningFee    Kind = "opening_fee"
 	Loss          Kind = "loss"
 	Gain          Kind = "gain"
 	Unknown       Kind = "unknown"

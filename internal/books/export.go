@@ -93,6 +93,9 @@ func (x *export) payments() {
 			}
 			x.enter(e)
 		})
+		eachRow(x, group.Shard(i), op.FeeTable, func(f *op.OpeningFee) {
+			x.enter(Entry{At: f.At, Kind: OpeningFee, Channel: f.Channel, Reference: f.Hash.String(), Sums: Sums{Channels: f.Amount, Amount: f.Amount}})
+		})
 		eachRow(x, group.Shard(i), op.InvoiceTable, func(inv *op.Invoice) {
 			if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed { // what went back is a Loss
 				x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: Sums{Channels: inv.Received, Amount: inv.Received}})

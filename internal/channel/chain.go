@@ -37,11 +37,14 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		return true
 	}
 	c.extendAsking()
-	if c.Opening.ReadySent {
+	if c.Opening.ReadySent && !c.Unconfirmed() {
 		c.checkFunding(b)
 	} else {
 		c.Opening.findFunding(b)
 		c.Funding.ConfirmedAt = c.Opening.Height
+	}
+	if c.Opening.ZeroConf != nil {
+		c.followZeroConf()
 	}
 	if c.Stage < onChain && !c.Unfunded() && c.spentIn(b) {
 		c.freeze()
@@ -97,7 +100,9 @@ func (c *Channel) checkFunding(b *chain.Block) {
 
 // uprooted reports whether a deep reorg has taken the funding out of the chain. Until it is back,
 // the balances may never be paid out, so no new payment goes either way.
-func (c *Channel) uprooted() bool { return c.Opening.ReadySent && c.Funding.ConfirmedAt == 0 }
+func (c *Channel) uprooted() bool {
+	return c.Funding.ConfirmedAt == 0 && c.Opening.ReadySent && !c.Unconfirmed()
+}
 
 // forgetRetired drops a replaced funding that no reorg will bring back, with the history that only it needed.
 func (c *Channel) forgetRetired(height int32) {

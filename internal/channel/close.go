@@ -58,7 +58,7 @@ func (c *Channel) advanceClosing() {
 		r.finish(op.SpliceFailed, "the channel is closing")
 	}
 	// Until it is mined, a peer's funding is only a claim, and could name a coin of our own wallet.
-	if c.splice.candidateCount() > 0 || !c.Opener && c.Unfunded() || !c.haveScript() {
+	if c.splice.candidateCount() > 0 || !c.Opener && c.Opening.Height == 0 || !c.haveScript() {
 		return
 	}
 	if c.Online() && !c.pause.Paused() {

@@ -75,6 +75,8 @@ type (
 	Resized op.Resized
 	// Loss is for the books.
 	Loss op.Loss
+	// FeeKept is for the books too.
+	FeeKept op.OpeningFee
 )
 
 func (*Committed) event()     {}
@@ -97,6 +99,7 @@ func (*Paused) event()        {}
 func (*SpliceChanged) event() {}
 func (*Resized) event()       {}
 func (*Loss) event()          {}
+func (*FeeKept) event()       {}
 func (*CameBack) event()      {}
 func (*Tell) event()          {}
 func (*Broadcast) event()     {}

@@ -34,6 +34,10 @@ func (g *negotiator) obstacle(replace bool) error {
 	switch open := c.splice.candidateCount(); {
 	case c.Closing.Wanted && (!replace || c.session.close.shutdown.has(byPeer)):
 		return errors.New("the channel is closing")
+	case c.Unconfirmed():
+		return errors.New("the channel's funding is not confirmed yet")
+	case replace && c.Opening.ZeroConf != nil && c.peerMovesReserves():
+		return errors.New("BOLT 2 allows no replacement on a zero-conf channel")
 	case c.part() != nil:
 		return errors.New("the channel is in a settlement")
 	case replace != (open > 0):

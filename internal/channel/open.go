@@ -32,6 +32,8 @@ type opening struct {
 	Depth               uint32
 	ShortID             ln.ShortID
 	ReadySent, ReadyGot bool
+	// ZeroConf is set if the channel's type has option_zeroconf.
+	ZeroConf *zeroConf `cbor:",omitzero"`
 	// Aliased says that the channel's type has option_scid_alias.
 	Aliased bool
 	// GivenUp, if not empty, is why the channel closes as soon as its funding is mined.
@@ -74,8 +76,11 @@ func (o *opening) terms(kind lnwire.Features) (lnwire.ChannelTerms, lnwire.Chann
 }
 
 // channelType is the one kind of channel that we make, named by alias only if the peer can do that.
-func channelType(peer *lnwire.Init) lnwire.Features {
-	if peer.Has(lnwire.ScidAlias) {
+func (o *opening) channelType() lnwire.Features {
+	if o.ZeroConf != nil {
+		return lnwire.AnchorChannel().Require(lnwire.ScidAlias, lnwire.ZeroConf)
+	}
+	if o.c.session.conn.Init.Has(lnwire.ScidAlias) {
 		return lnwire.AnchorChannel().Require(lnwire.ScidAlias)
 	}
 	return lnwire.AnchorChannel()
@@ -85,7 +90,7 @@ func channelType(peer *lnwire.Init) lnwire.Features {
 func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 	c := o.c
 	switch {
-	case t.ChannelType == nil || !t.ChannelType.Equal(lnwire.AnchorChannel()) && !t.ChannelType.Equal(channelType(c.session.conn.Init)):
+	case t.ChannelType == nil || !t.ChannelType.Equal(lnwire.AnchorChannel()) && !t.ChannelType.Equal(o.channelType()):
 		return errors.New("channel_type must be anchors with zero-fee HTLC transactions")
 	case t.DustLimit < dustLimit || t.DustLimit > maxDustLimit:
 		return fmt.Errorf("dust_limit_satoshis must be from %d to %d", dustLimit, maxDustLimit)
@@ -137,6 +142,8 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 		return nil, err
 	case !conn.Init.Has(lnwire.Anchors):
 		return nil, errors.New("the peer does not support anchor channels")
+	case n.ZeroConf && !conn.Init.Has(lnwire.ZeroConf):
+		return nil, errors.New("the peer does not support zero-conf channels")
 	case n.Capacity >= smallChannel && !conn.Init.Has(lnwire.LargeChannels):
 		return nil, fmt.Errorf("the peer takes no channel of %d sat or more", smallChannel)
 	}
@@ -144,17 +151,24 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
 	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, c.SharesFee)
+	if n.ZeroConf {
+		c.Opening.ZeroConf = new(zeroConf)
+	}
 	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate}
-	m.ChannelTerms, m.ChannelKeys = c.Opening.terms(channelType(conn.Init))
+	m.ChannelTerms, m.ChannelKeys = c.Opening.terms(c.Opening.channelType())
 	c.send(m)
 	return c, nil
 }
 
-// Accept answers a peer's proposal, or says why not.
-func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.OpenChannel) (*Channel, error) {
+// Accept answers a peer's proposal, or says why not. ordered says that we have bought a channel from that
+// peer, and trust it to fund one.
+func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.OpenChannel, ordered bool) (*Channel, error) {
+	zero := m.ChannelType != nil && m.ChannelType.Has(lnwire.ZeroConf)
 	switch err := checkFunds(m.Funding, m.Push, m.FeeRate); {
 	case m.Chain != env.Chain:
 		return nil, errors.New("that is not our chain")
+	case zero && !ordered:
+		return nil, errors.New("channel_type has option_zeroconf, and we have ordered no channel from this peer")
 	case m.Flags&1 != 0:
 		return nil, errors.New("we take only private channels")
 	case m.FeeRate < ln.MinFeeRate || m.FeeRate > env.maxCommitRateOf(conn.Init):
@@ -164,10 +178,13 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	case err != nil:
 		return nil, err
 	}
-	if err := env.Accept.checkOpen(peer, m.Funding); err != nil {
+	if err := env.Accept.checkOpen(peer, m.Funding); err != nil && !zero {
 		return nil, err
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
+	if zero {
+		c.Opening.ZeroConf, c.Opening.Depth = new(zeroConf), 0
+	}
 	if err := c.Opening.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return nil, err
 	}
@@ -186,8 +203,11 @@ func (c *Channel) Named(id ln.ChannelID) bool {
 // Stored reports whether the channel has got far enough to be listed.
 func (c *Channel) Stored() bool { return c.Stage >= confirming }
 
-// Unfunded reports whether the channel's funding has yet to be mined.
-func (c *Channel) Unfunded() bool { return c.Opening.Height == 0 }
+// Unfunded reports whether the channel's funding has yet to be mined, and is not taken on trust.
+func (c *Channel) Unfunded() bool {
+	o := &c.Opening
+	return o.Height == 0 && (!o.ReadySent || !o.ReadyGot || o.ZeroConf == nil)
+}
 
 // receive refuses the channel, not the connection, when the peer's terms or signature are bad.
 func (o *opening) receive(m lnwire.Message) error {
@@ -221,7 +241,10 @@ func (o *opening) receiveAccept(m *lnwire.AcceptChannel) error {
 	if m.MinimumDepth > maxDepth {
 		return fmt.Errorf("minimum_depth must be at most %d", maxDepth)
 	}
-	if m.ChannelType != nil && !m.ChannelType.Equal(channelType(c.session.conn.Init)) {
+	if o.ZeroConf != nil && m.MinimumDepth != 0 {
+		return errors.New("minimum_depth must be 0 with option_zeroconf")
+	}
+	if m.ChannelType != nil && !m.ChannelType.Equal(o.channelType()) {
 		return errors.New("channel_type is not the one that we proposed")
 	}
 	if err := o.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
@@ -296,7 +319,7 @@ func (o *opening) findFunding(b *chain.Block) {
 			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
 		}
 	}
-	if o.Height == 0 && !c.Opener && b.Height > o.Since+forgetAfter {
+	if c.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter {
 		c.Abandon("the funding transaction did not confirm")
 	}
 }
@@ -305,7 +328,7 @@ func (o *opening) advance() {
 	c := o.c
 	if o.GivenUp != "" {
 		c.failIfFunded(o.GivenUp)
-	} else if c.Online() && !o.ReadySent && chain.Depth(o.Height, c.env.Height) >= int(o.Depth) {
+	} else if c.Online() && !o.ReadySent && o.mayBeReady() {
 		o.ReadySent = true
 		o.sendReady()
 		o.activate()

@@ -85,6 +85,8 @@ func (c *Channel) cannotJoin() string {
 	switch {
 	case c.Status() != op.ChannelOpen:
 		return "it is closing"
+	case c.Unconfirmed():
+		return "its funding is not confirmed yet"
 	case c.splice.candidateCount() > 0 || c.pause.Paused():
 		return "it has another splice open"
 	}

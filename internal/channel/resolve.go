@@ -82,7 +82,7 @@ func (r *resolver) advance() (wake time.Time) {
 	}
 	for _, o := range act.Outcomes {
 		if h := c.commits.Find(false, o.ID); h != nil && o.Preimage != nil {
-			h.Preimage = o.Preimage
+			c.claimed(h, o.Preimage)
 		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: r.outcome(o)})
 	}
@@ -237,6 +237,8 @@ func (c *Channel) alarm() string {
 	switch {
 	case c.uprooted() && c.Closing.Progress.Kind == onchain.Unspent:
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
+	case c.fundingOverdue():
+		return "the channel is in use, and its funding transaction has not been mined"
 	case c.LostHTLCs() > 0:
 		return c.lostHTLCsAlarm()
 	case c.Closing.Progress.NeedsCoins:

@@ -35,6 +35,8 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.PeerOffline, "the payment for channel %v has waited through a restart, and lacks its onion", c.Alias)
 	case c.uprooted():
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
+	case c.Unpaid() && o.ExtraFee == 0:
+		return op.Errorf(op.InsufficientFunds, "channel %v has not been paid for", c.Alias)
 	case c.pause.Paused():
 		return op.Errorf(op.Paused, "channel %v is paused for a splice", c.Alias)
 	case len(o.Onion) == lnwire.ShortOnionSize && !c.session.conn.Init.Has(lnwire.Settlements):
@@ -46,7 +48,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	if err := c.canOffer(o.Amount, &room); err != nil {
 		return err
 	}
-	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send)}
+	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
 	c.session.traffic.note(c.env.Now)
 	c.sendAdd(c.commits.Offer(add, o.Origin))
 	return nil
@@ -54,7 +56,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 
 func (c *Channel) sendAdd(h *commitments.HTLC) {
 	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
-		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees,
+		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees, ExtraFee: h.ExtraFee,
 	}})
 	if h.Onion == nil {
 		m.Onion = htlc.LostOnion
@@ -125,7 +127,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 		return errors.New("HTLC expiry is not a block height")
 	}
 	c.session.traffic.note(c.env.Now)
-	return c.commits.ReceiveAdd(m.HTLC, commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees})
+	return c.commits.ReceiveAdd(m.HTLC, commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, ExtraFee: m.ExtraFee})
 }
 
 func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
@@ -138,7 +140,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 		return fmt.Errorf("wrong preimage for HTLC %d", id)
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
-		h.Preimage = o.Preimage
+		c.claimed(h, o.Preimage)
 		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o}))
 	}
 	if err := c.mayUpdate(); err != nil {
@@ -151,6 +153,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
 	c.raise(c.env.slabs.committed.New(Committed{
 		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
+		ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener,
 		Refuse: overDust || c.session.close.shutdown.has(byUs) || c.uprooted() || c.unenforceable(h),
 	}))
 }

@@ -13,7 +13,10 @@ func (c *Channel) View() *op.Channel {
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(),
-		Needed: c.needed(), PeerSplice: c.peerSplice(),
+		Needed: c.needed(), PeerSplice: c.peerSplice(), Unconfirmed: c.Unconfirmed() && !c.Closed(),
+	}
+	if c.Unpaid() {
+		v.Owed = c.Opening.ZeroConf.Owed
 	}
 	now := c.commits.Newest()
 	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
@@ -28,6 +31,9 @@ func (c *Channel) View() *op.Channel {
 		v.NextSettlement = c.nextSettlement()
 		r := c.room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
+		if c.Unpaid() {
+			v.Spendable = 0
+		}
 	}
 	if v.Status == op.ChannelClosing || v.Status == op.ChannelForceClosing {
 		v.Recovering = c.recovering()

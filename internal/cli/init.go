@@ -27,7 +27,7 @@ var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 
 // plan is what init was asked for.
 type plan struct {
-	hub               bool
+	hub, sell         bool
 	machines          int
 	shards            int
 	api, listen, mesh []string
@@ -59,6 +59,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.passwordFile, "chain-password-file", "", "a `file` that holds that user's password")
 	flags.StringVar(&p.chain.Fees, "chain-fees", p.chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
 	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
+	flags.BoolVar(&p.sell, "sell-liquidity", false, "have a hub sell channels and inbound capacity, at the prices in its settings")
 	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
 	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default 1)")
 	c.RunE = func(*cobra.Command, []string) error { return a.initialize(&p) }
@@ -162,6 +163,8 @@ func (p *plan) base() (*config.Config, error) {
 		return nil, op.BadField("--mesh", "is only for several --machines")
 	case !p.hub && p.settleEvery != "":
 		return nil, op.BadField("--settle-every", "is only for a --hub")
+	case !p.hub && p.sell:
+		return nil, op.BadField("--sell-liquidity", "is only for a --hub")
 	case p.restore == "" && p.restoreHeight != 0:
 		return nil, op.BadField("--restore-height", "is only for --restore")
 	}
@@ -177,6 +180,7 @@ func (p *plan) base() (*config.Config, error) {
 	}
 	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
+	c.Liquidity.Sell = p.sell
 	if p.restore != "" {
 		c.Wallet.RestoreHeight = cmp.Or(p.restoreHeight, 1)
 	}

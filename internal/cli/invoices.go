@@ -15,6 +15,7 @@ import (
 func (a *app) invoiceCommand() *cobra.Command {
 	return parent("invoice", "Ask to be paid",
 		a.listInvoicesCommand(),
+		a.quoteChannelCommand(),
 		a.newInvoiceCommand(command("create [AMOUNT]", "Make an invoice; with no amount, the payer chooses"), false),
 		a.newInvoiceCommand(command("hold PAYMENT_HASH [AMOUNT]", "Make an invoice whose payment waits to be settled or cancelled"), true),
 		remote(a, command("settle PREIMAGE", "Accept a held payment"),
@@ -35,6 +36,10 @@ func (a *app) invoiceCommand() *cobra.Command {
 func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 	description := c.Flags().StringP("description", "m", "", "what the payment is for")
 	expiry := c.Flags().Duration("expiry", node.DefaultExpiry, "how long the invoice can be paid")
+	buy := &pb.BuyChannel{}
+	feeLimit := c.Flags().String("buy-channel", "", "if no channel can receive the amount, buy one from the hub for at most this `fee`")
+	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, "use that channel at once; until it confirms, the hub could take the payment back")
+	addHubFlags(c, &buy.NodeId, &buy.Token)
 	return remote(a, c,
 		func(ctx context.Context, client api.Client, args []string) (*pb.CreateInvoiceResponse, error) {
 			if *expiry < time.Second || *expiry > node.MaxExpiry {
@@ -46,8 +51,38 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 			}
 			var parse amounts
 			request.AmountMsat = parse.msat("AMOUNT", optional(args))
+			if *feeLimit != "" {
+				buy.OpeningFeeLimitMsat, request.BuyChannel = parse.msat("--buy-channel", *feeLimit), buy
+			}
 			return send(ctx, parse, client.CreateInvoice, request)
-		}, showInvoice)
+		},
+		func(p *page, answer *pb.CreateInvoiceResponse) {
+			showInvoice(p, answer)
+			if answer.Warning != "" {
+				p.field("Warning", answer.Warning)
+			}
+		})
+}
+
+func addHubFlags(c *cobra.Command, id, token *string) {
+	c.Flags().StringVar(id, "hub", "", "the `id` of the hub to buy from, if the node dials several peers")
+	c.Flags().StringVar(token, "hub-token", "", "the `text` that the hub asks of its buyers, if any")
+}
+
+func (a *app) quoteChannelCommand() *cobra.Command {
+	c := command("quote AMOUNT", "Ask what the hub would keep of a payment to open a channel for it")
+	request := &pb.QuoteChannelRequest{}
+	addHubFlags(c, &request.NodeId, &request.Token)
+	return remote(a, c,
+		func(ctx context.Context, client api.Client, args []string) (*pb.QuoteChannelResponse, error) {
+			var parse amounts
+			request.AmountMsat = parse.msat("AMOUNT", args[0])
+			return send(ctx, parse, client.QuoteChannel, request)
+		},
+		func(p *page, quote *pb.QuoteChannelResponse) {
+			p.field("Hub", quote.NodeId)
+			p.field("Opening fee", msat(quote.OpeningFeeMsat))
+		})
 }
 
 func optional(args []string) string {
@@ -67,6 +102,9 @@ func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 	p.field("Payment hash", i.PaymentHash)
 	p.field("Status", i.Status)
 	p.field("Amount", amount)
+	if i.OpeningFeeMsat != 0 {
+		p.field("Opening fee", msat(i.OpeningFeeMsat))
+	}
 	p.field("Received", msat(i.ReceivedMsat))
 	if i.ReversedMsat != 0 {
 		p.field("Taken back", msat(i.ReversedMsat))

@@ -46,6 +46,9 @@ func (a *app) balanceCommand() *cobra.Command {
 			p.row("In channels", msat(c.GetLocalMsat()))
 			p.row("  spendable", msat(c.GetSpendableMsat()))
 			p.row("  receivable", msat(c.GetReceivableMsat()))
+			if c.GetUnconfirmedMsat() != 0 {
+				p.row("  unconfirmed, on trust", msat(c.GetUnconfirmedMsat()))
+			}
 			p.row("Pending", "")
 			p.row("  payments in flight", msat(c.GetInFlightMsat()))
 			p.row("  splicing in", sat(c.GetPendingInSat()))

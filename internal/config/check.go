@@ -45,6 +45,7 @@ func (c *Config) Check() error {
 		c.Forwarding.checkHold(),
 		c.Accept.check(),
 		c.Settlement.check(),
+		c.Liquidity.check(c.Role),
 		c.checkCluster(),
 	)
 }

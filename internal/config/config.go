@@ -44,6 +44,7 @@ type Config struct {
 	Forwarding Forwarding `toml:"forwarding"`
 	Accept     Accept     `toml:"accept"`
 	Settlement Settlement `toml:"settlement"`
+	Liquidity  Liquidity  `toml:"liquidity"`
 	Cluster    Cluster    `toml:"cluster"`
 }
 
@@ -114,6 +115,7 @@ func Default(role Role) *Config {
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
+		Liquidity:  Liquidity{MinFeeMsat: 2_000_000, FeePPM: 10_000, MaxAmountSat: 2_000_000, SpareSat: 200_000, MaxUnpaid: 480},
 	}
 	if role == Hub {
 		c.Shards, c.Peer.Listen = 48, "127.0.0.1:9735"

@@ -31,6 +31,8 @@ func Place(value any) (op.Table, []byte) {
 		return op.ForwardTable, oldestFirst(v.Hour)
 	case *op.Loss:
 		return op.LossTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC), number(uint64(v.Amount)))
+	case *op.OpeningFee:
+		return op.FeeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC))
 	case *op.ChannelBooks:
 		return op.ClosedTable, number(uint64(v.Channel))
 	case *op.WalletTx:

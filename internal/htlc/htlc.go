@@ -17,6 +17,8 @@ type Offer struct {
 	Hash    ln.Hash
 	Expiry  uint32
 	Onion   []byte
+	// ExtraFee is what we keep of the amount in the onion. Amount is without it.
+	ExtraFee ln.Msat `cbor:",omitzero"`
 	// Origin is handed back with the Outcome: whole, or as ToStore cut it.
 	Origin []byte
 }
@@ -31,6 +33,10 @@ type Incoming struct {
 	Onion   []byte
 	// Refuse has it failed as temporary: it is over the dust cap, or the channel is closing.
 	Refuse bool
+	// OnTrust says that the peer could yet withhold the channel's funding, so it must not be forwarded.
+	OnTrust bool
+	// ExtraFee is what the peer says that it has kept of the amount in the onion.
+	ExtraFee ln.Msat
 }
 
 // Outcome is how an HTLC ended. Only one of Preimage, Reason, Malformed and Local is set.

@@ -8,8 +8,11 @@ import (
 // Walk implements codec.Flat.
 func (o *Offer) Walk(w *codec.Walker) {
 	codec.Number(w, &o.Channel)
-	named := o.Peer != ln.NodeID{}
-	w.Flags(&named)
+	named, deducted := o.Peer != ln.NodeID{}, o.ExtraFee != 0
+	w.Flags(&named, &deducted)
+	if deducted {
+		codec.Number(w, &o.ExtraFee)
+	}
 	if named {
 		w.Array(o.Peer[:])
 	}

@@ -61,7 +61,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return sw.arrive(from, in, p)
 	case p.Channel == nil:
 		return &onion.Failure{Code: onion.InvalidPayload}
-	case in.Amount-p.Amount < sw.cfg.Policy.Fee(p.Amount):
+	case in.Amount-p.Amount < sw.cfg.Policy.Fee(p.Amount) && (in.Amount < p.Amount || !p.Channel.IsOrder()): // an order's payee pays
 		return &onion.Failure{Code: onion.FeeInsufficient, Amount: uint64(in.Amount)}
 	case int64(in.Expiry)-int64(p.Expiry) < int64(sw.cfg.Policy.ExpiryDelta):
 		return &onion.Failure{Code: onion.IncorrectExpiry, Height: p.Expiry}
@@ -73,7 +73,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return &onion.Failure{Code: onion.AmountBelowMinimum}
 	case *p.Channel == 0:
 		return &onion.Failure{Code: onion.UnknownNextPeer}
-	case in.Refuse:
+	case in.Refuse || in.OnTrust:
 		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
 	}
 	if refusal := sw.forward(from, in, layer, p); refusal != nil {

@@ -26,6 +26,7 @@ type invoice struct {
 	Secret           [32]byte
 	Amount, Received ln.Msat
 	Reversed         ln.Msat
+	OpeningFee       ln.Msat
 	FinalDelta       uint32
 	Status           op.InvoiceStatus
 	Keysend          bool
@@ -39,6 +40,7 @@ func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
 		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: inv.Reversed, Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
+		OpeningFee: inv.OpeningFee,
 	}
 }
 
@@ -46,7 +48,7 @@ func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 	inv := &invoice{
 		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
 		FinalDelta: cmp.Or(add.FinalDelta, sw.cfg.FinalDelta, DefaultFinalDelta), Created: sw.env.Now(), Expires: add.Expires,
-		Description: add.Description, Text: add.Text,
+		Description: add.Description, Text: add.Text, OpeningFee: add.OpeningFee,
 	}
 	switch {
 	case inv.Preimage != nil && inv.Preimage.Hash() != inv.Hash:

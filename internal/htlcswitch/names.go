@@ -20,7 +20,13 @@ func nameKey(place ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64([]byte(namePrefix), uint64(place))
 }
 
-func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index { return sw.shardOf(nameKey(place)) }
+// shardOfPlace also takes the id of an order, which is no alias either.
+func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index {
+	if shard, ok := place.OrderShard(); ok && shard < sw.cfg.Shards {
+		return group.Shard(shard)
+	}
+	return sw.shardOf(nameKey(place))
+}
 
 // Name lets payments reach a channel by the place of one of its fundings in the chain.
 func (sw *Switch) Name(place, alias ln.ShortID) {
@@ -28,6 +34,9 @@ func (sw *Switch) Name(place, alias ln.ShortID) {
 }
 
 func (sw *Switch) offerByPlace(o htlc.Offer) *op.Error {
+	if o.Channel.IsOrder() {
+		return sw.channels.HoldForOrder(o)
+	}
 	n := load[naming](sw.env, nameKey(o.Channel))
 	if n == nil {
 		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)

@@ -88,6 +88,10 @@ func (*testShard) Blind() string { return "" }
 
 func (s *testShard) Height() int32 { return s.node.net.height }
 
+func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
+	return op.Errorf(op.NotFound, "there is no such order")
+}
+
 func (s *testShard) Bars(ln.ShortID, ln.NodeID) *op.Error { return nil }
 func (s *testShard) Recalled(*htlc.Recalled)              {}
 func (s *testShard) Stop()                                {}

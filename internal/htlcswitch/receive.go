@@ -57,6 +57,14 @@ func (s *set) sum() (stated, received ln.Msat) {
 	return stated, received
 }
 
+// kept is what the last hop has taken from the parts.
+func (s *set) kept() (fee ln.Msat) {
+	for _, p := range s.Parts {
+		fee += max(0, p.Stated-p.Amount)
+	}
+	return fee
+}
+
 func (s *set) complete() bool {
 	stated, _ := s.sum()
 	return stated >= s.Parts[0].Total
@@ -81,7 +89,7 @@ func (sw *Switch) loadSets() {
 func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payload) *onion.Failure {
 	to := sw.shardOf(in.Hash[:])
 	switch {
-	case in.Amount < payload.Amount:
+	case in.Amount+in.ExtraFee < payload.Amount:
 		return &onion.Failure{Code: onion.FinalIncorrectAmount, Amount: uint64(in.Amount)}
 	case in.Expiry < payload.Expiry:
 		return &onion.Failure{Code: onion.FinalIncorrectExpiry, Height: in.Expiry}
@@ -117,7 +125,7 @@ func (sw *Switch) receive(p *part) {
 	}
 	s.Parts = append(s.Parts, p)
 	switch complete := s.complete(); {
-	case p.Total != s.Parts[0].Total || len(s.Parts) > maxParts:
+	case p.Total != s.Parts[0].Total || len(s.Parts) > maxParts || s.kept() > inv.OpeningFee:
 		sw.giveBack(s, (*part).rejection)
 		return
 	case complete && inv.Preimage != nil:

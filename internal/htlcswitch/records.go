@@ -50,8 +50,11 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.Received)
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
-	reversed := inv.Reversed != 0
-	w.Flags(&inv.Keysend, &reversed)
+	reversed, buys := inv.Reversed != 0, inv.OpeningFee != 0
+	w.Flags(&inv.Keysend, &reversed, &buys)
+	if buys {
+		codec.Number(w, &inv.OpeningFee)
+	}
 	if reversed {
 		codec.Number(w, &inv.Reversed)
 	}

@@ -48,6 +48,8 @@ type Channels interface {
 	// Offer refuses with NotFound, Paused, PeerOffline, Busy (slots or the dust cap),
 	// InsufficientFunds, Invalid (below the peer's minimum), Unsupported (a short onion) or Rejected (closing).
 	Offer(htlc.Offer) *op.Error
+	// HoldForOrder is Offer for an HTLC that names an order of this shard, and no channel.
+	HoldForOrder(htlc.Offer) *op.Error
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
 	Bars(channel ln.ShortID, peer ln.NodeID) *op.Error

@@ -65,6 +65,18 @@ func (s ShortID) Shard() (shard int, ok bool) {
 	return shard, shard >= 0 && shard < MaxShards
 }
 
+// NewOrderID makes the id by which a payment names a channel that is yet to be opened. It is no alias, and names its shard too.
+func NewOrderID(shard int, random uint64) ShortID { return NewAlias(MaxShards+shard, random) }
+
+// OrderShard returns the shard that the id of an order names.
+func (s ShortID) OrderShard() (shard int, ok bool) { return (s - MaxShards<<40).Shard() }
+
+// IsOrder reports whether it has the form of an order's id.
+func (s ShortID) IsOrder() bool {
+	_, ok := s.OrderShard()
+	return ok
+}
+
 // ParseShortID reads what String writes, in either case and with spaces around it.
 func ParseShortID(value string) (ShortID, bool) {
 	parts := strings.SplitN(strings.ToLower(strings.TrimSpace(value)), "x", 3)

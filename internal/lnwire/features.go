@@ -19,6 +19,7 @@ const (
 	ProvideStorage  Feature = 42
 	ChannelType     Feature = 44
 	ScidAlias       Feature = 46
+	ZeroConf        Feature = 50
 	Keysend         Feature = 54
 	Splice          Feature = 62
 	// Settlements is our extension: shared splice transactions, short onions, and redirection to a shard's leader.
@@ -31,6 +32,8 @@ const (
 	Lingering Feature = 314
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
+	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
+	SupportsLSPS Feature = 728
 )
 
 // Features is a big-endian bit field. Its methods never modify it.
@@ -40,7 +43,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

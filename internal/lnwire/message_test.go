@@ -56,6 +56,8 @@ func samples() (all []Message) {
 			add.Onion = bytes.Repeat([]byte{7}, OnionSize)
 		case *UpdateAddShort:
 			add.Onion = bytes.Repeat([]byte{7}, ShortOnionSize)
+		case *LSPS:
+			add.Extra = nil // all of it is JSON
 		}
 		all = append(all, m)
 	}

@@ -44,6 +44,7 @@ const (
 	TypeUpdateFailMalformedHTLC Type = 135
 	TypeChannelReestablish      Type = 136
 	TypeChannelUpdate           Type = 258
+	TypeLSPS                    Type = 37913
 	TypeRedirect                Type = 41001
 	TypeRelay                   Type = 41003
 	TypeSpliceRequest           Type = 41005
@@ -114,6 +115,7 @@ var kinds = map[Type]struct {
 	TypeUpdateFailMalformedHTLC: {"update_fail_malformed_htlc", func() Message { return new(UpdateFailMalformedHTLC) }},
 	TypeChannelReestablish:      {"channel_reestablish", func() Message { return new(ChannelReestablish) }},
 	TypeChannelUpdate:           {"channel_update", func() Message { return new(ChannelUpdate) }},
+	TypeLSPS:                    {"lsps0_message", func() Message { return new(LSPS) }},
 	TypeRedirect:                {"redirect", func() Message { return new(Redirect) }},
 	TypeRelay:                   {"relay", func() Message { return new(Relay) }},
 	TypeSpliceRequest:           {"splice_request", func() Message { return new(SpliceRequest) }},

@@ -22,6 +22,8 @@ type UpdateAddHTLC struct {
 	Expiry uint32
 	Onion  []byte
 	Fees   ClaimFees // our extension
+	// ExtraFee is what the sender has kept of the amount in the onion.
+	ExtraFee ln.Msat
 	Extension
 }
 
@@ -40,6 +42,7 @@ func (m *UpdateAddHTLC) withOnion(c *Coder, size int) {
 	c.U32(&m.Expiry)
 	c.Sized(&m.Onion, size)
 	m.Fees.code(c)
+	codeExtraFee(c, &m.ExtraFee)
 }
 
 // UpdateFulfillHTLC claims an HTLC.

@@ -143,7 +143,7 @@ func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
-		cfg.SettleWait = c.Settlement.Wait()
+		cfg.SettleWait, cfg.Sell = c.Settlement.Wait(), c.Liquidity.Terms()
 	}
 	return cfg
 }

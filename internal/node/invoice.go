@@ -34,6 +34,8 @@ type NewInvoice struct {
 	// Hold, if set, is the hash of a preimage that the caller keeps. The payment then waits for
 	// SettleInvoice or CancelInvoice.
 	Hold *ln.Hash
+	// Buy may be nil.
+	Buy *Purchase
 }
 
 // CreateInvoice stores an invoice and returns it with its text.
@@ -45,7 +47,7 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	if err := checkInvoice(r.Amount, r.Description); err != nil {
 		return nil, err
 	}
-	hints, err := n.hints(ctx)
+	hints, receivable, err := n.hints(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -58,43 +60,54 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
 		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
+	add := &op.AddInvoice{Amount: inv.Amount, Description: inv.Description, FinalDelta: inv.FinalDelta}
+	var warning string
+	if r.Buy != nil {
+		if add.OpeningFee, err = n.buyFor(ctx, &inv, r.Buy, receivable); err != nil {
+			return nil, err
+		}
+	} else if !n.cfg.Coordinator {
+		warning = unpayable(r.Amount, receivable)
+	}
 	rand.Read(inv.Secret[:])
-	var preimage *ln.Preimage
 	if r.Hold != nil {
 		inv.Hash = *r.Hold
 	} else {
-		preimage = new(ln.Preimage)
-		rand.Read(preimage[:])
-		inv.Hash = preimage.Hash()
+		add.Preimage = new(ln.Preimage)
+		rand.Read(add.Preimage[:])
+		inv.Hash = add.Preimage.Hash()
 	}
 	text, err := inv.Encode(n.ring.NodeKey())
 	if err != nil {
 		return nil, op.Errorf(op.Invalid, "cannot write this invoice: %v", err)
 	}
-	return n.AddInvoice(ctx, &op.AddInvoice{
-		Hash: inv.Hash, Preimage: preimage, Secret: inv.Secret, Amount: inv.Amount, Description: inv.Description,
-		Expires: inv.Expires(), FinalDelta: inv.FinalDelta, Text: text,
-	})
-}
-
-// hints names the channels that can receive the most. A hub gives none: its payers are its peers,
-// and its channels are its customers.
-func (n *Node) hints(ctx context.Context) ([][]ln.Hop, error) {
-	if n.cfg.Coordinator {
-		return nil, nil
-	}
-	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	add.Hash, add.Secret, add.Expires, add.Text = inv.Hash, inv.Secret, inv.Expires(), text
+	stored, err := n.AddInvoice(ctx, add)
 	if err != nil {
 		return nil, err
 	}
+	answer := *stored
+	answer.Warning = warning
+	return &answer, nil
+}
+
+// hints names the channels that can receive the most, and says how much the first can. A hub gives none: its
+// payers are its peers, and its channels are its customers.
+func (n *Node) hints(ctx context.Context) (hints [][]ln.Hop, receivable ln.Msat, err error) {
+	if n.cfg.Coordinator {
+		return nil, 0, nil
+	}
+	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	if err != nil {
+		return nil, 0, err
+	}
 	slices.SortStableFunc(channels, func(a, b op.Channel) int { return cmp.Compare(b.Receivable, a.Receivable) })
-	var hints [][]ln.Hop
 	for _, c := range channels {
 		if c.Status == op.ChannelOpen && c.Hint.Channel != 0 && len(hints) < invoiceHints {
-			hints = append(hints, []ln.Hop{c.Hint})
+			hints, receivable = append(hints, []ln.Hop{c.Hint}), max(receivable, c.Receivable)
 		}
 	}
-	return hints, nil
+	return hints, receivable, nil
 }
 
 func checkInvoice(amount ln.Msat, description string) error {

@@ -23,6 +23,7 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
@@ -57,6 +58,8 @@ type Config struct {
 	// Fees is what a hub spends on settlements, and Accept which of its peers' requests the node takes.
 	Fees   settlement.Fees
 	Accept channel.Acceptance
+	// Sell, if set, has a hub sell channels and inbound capacity.
+	Sell *lsps.Terms
 	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
 	Policy ln.Policy
 	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
@@ -150,7 +153,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall:      n.peers.Recall,
+		Recall: n.peers.Recall, Sell: cfg.Sell,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,

@@ -49,6 +49,8 @@ type NewChannel struct {
 	Peer     ln.NodeID
 	Capacity ln.Sat
 	Push     ln.Msat
+	// ZeroConf proposes a channel for an order, which is used before it confirms.
+	ZeroConf bool `cbor:",omitzero"`
 }
 
 // Opened lists the channels in the order of the request.
@@ -104,6 +106,10 @@ type Channel struct {
 	// Online means connected and reestablished. Synced means that, in addition, every commitment
 	// signed before this connection has been acknowledged.
 	Online, Synced, Paused bool
+	// Unconfirmed says that it may be used before its funding is 3 blocks deep, and that is not so yet.
+	Unconfirmed bool `cbor:",omitzero"`
+	// Owed is the opening fee that the peer has yet to pay.
+	Owed ln.Msat `cbor:",omitzero"`
 
 	Funding  wire.OutPoint
 	Capacity ln.Sat

@@ -15,6 +15,7 @@ import (
 //   - *Resized, when a splice locks
 //   - *Pause, when one ends
 //   - *Wake, when something begins to wait for a peer that is offline or silent
+//   - *Shortfall, for some of the forwards that lack capacity
 type Observer func(event any)
 
 // Pause is a time in which one end of a channel took no new payments because of a splice.

@@ -18,7 +18,7 @@ type Events struct{ Events []Event }
 // Event is a stored change.
 type Event struct {
 	At time.Time
-	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment, *Wake or *Deposit.
+	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment, *Wake, *Deposit or *Shortfall.
 	Body []byte
 }
 
@@ -40,6 +40,7 @@ const (
 	ResizeTable  Table = 'r' // Resized, oldest first
 	ForwardTable Table = 'f' // Forwards, oldest first
 	LossTable    Table = 'l' // Loss, oldest first
+	FeeTable     Table = 'o' // OpeningFee, oldest first
 	ClosedTable  Table = 'c' // ChannelBooks of the archived channels, by alias
 	WalletTable  Table = 'w' // WalletTx, in the chain's order; the control group's alone
 )

@@ -86,6 +86,8 @@ type AddInvoice struct {
 	FinalDelta  uint32
 	// Text is the BOLT 11 form, if one was made.
 	Text string
+	// OpeningFee is how much of the payment the last hop may keep.
+	OpeningFee ln.Msat `cbor:",omitzero"`
 }
 
 // SettleInvoice accepts a held payment, and answers with the Invoice.
@@ -124,6 +126,10 @@ type Invoice struct {
 	Text string
 	// Reversed is the part of Received that went back.
 	Reversed ln.Msat `cbor:",omitempty"`
+	// OpeningFee is how much of the payment the hub may keep for a channel.
+	OpeningFee ln.Msat `cbor:",omitempty"`
+	// Warning says why it cannot be paid now. Only a new one has it, and it is not stored.
+	Warning string `cbor:"-"`
 }
 
 func init() {

@@ -9,6 +9,8 @@ type GetTotals struct{}
 type Totals struct {
 	// Local is our share of the open channels. Spendable is the part of it that payments can use.
 	Local, Spendable, Receivable ln.Msat
+	// Unconfirmed is the part of Local that a peer could take back, by never funding its channel.
+	Unconfirmed ln.Msat `cbor:",omitzero"`
 	// InFlight is held by unfinished payments, in either direction.
 	InFlight ln.Msat
 	// PendingIn and PendingOut are what splices will add to and take from Local when they lock.
@@ -28,6 +30,9 @@ func (t *Totals) Count(c *Channel) {
 		t.Opening += c.Local
 	case ChannelOpen:
 		t.Local += c.Local
+		if c.Unconfirmed && !c.Opener {
+			t.Unconfirmed += c.Local
+		}
 		t.Spendable += c.Spendable
 		t.Receivable += c.Receivable
 		t.PendingIn += max(c.Pending, 0)
@@ -46,6 +51,7 @@ func (t *Totals) Count(c *Channel) {
 // Add adds the totals of other channels.
 func (t *Totals) Add(o *Totals) {
 	t.Local += o.Local
+	t.Unconfirmed += o.Unconfirmed
 	t.Spendable += o.Spendable
 	t.Receivable += o.Receivable
 	t.InFlight += o.InFlight

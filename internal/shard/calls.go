@@ -22,6 +22,8 @@ func (s *shard) call(call *group.Call) {
 	case *op.Disconnect:
 		s.disconnect(r.Peer)
 		call.Reply(&op.Done{})
+	case *op.OrderChannel:
+		s.inquire(r, call)
 	case *op.ListPeers:
 		call.Reply(s.listPeers())
 	case *op.ListChannels:
@@ -32,9 +34,12 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(s.meter.Read(r, s.env.Now()))
 	case *op.Close:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
-			if r.Force {
+			switch promised := e.PromisedFor(); {
+			case r.Force:
 				e.ForceClose()
-			} else {
+			case promised > 0 && !e.Closing.Wanted:
+				return nil, op.Errorf(op.Conflict, "the peer has bought this channel, and was promised it for %d more blocks", promised)
+			default:
 				e.Close()
 			}
 			return e.View(), nil

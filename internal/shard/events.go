@@ -60,6 +60,8 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.wake(e, op.Wake(*ev))
 	case *channel.Loss:
 		s.feed.File((*op.Loss)(ev))
+	case *channel.FeeKept:
+		s.feed.File((*op.OpeningFee)(ev))
 	case *channel.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
 		s.tell((*letters.Report)(ev))
@@ -164,6 +166,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		if refusal == nil || err.Code.Retryable() {
 			refusal = err
 		}
+	}
+	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
+		(*shard)(l).shortfall(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
 	}
 	if refusal.Code == op.PeerOffline && ((*shard)(l).awaitReconnection(choices[0].remote, o) || (*shard)(l).hold(choices[0], o)) {
 		return nil

@@ -34,6 +34,8 @@ func (s *shard) letter(from group.Index, body any) {
 				}
 			}
 		}
+	case *letters.ChannelOpened:
+		s.channelOpened(m)
 	case *letters.Granted:
 		if e := s.use(m.Channel); e != nil {
 			e.Granted(&m.Grant)

@@ -46,6 +46,8 @@ type remote struct {
 	parked []*parked
 	// allowed is what it lets us send, and advised what we let it.
 	allowed, advised advice
+	// fellShort is when the last Shortfall about it was reported.
+	fellShort time.Time
 }
 
 // connecting is a Connect that waits.

@@ -114,6 +114,9 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		return nil
 	case *lnwire.ChannelReestablish:
 		r.custody.known = true
+	case *lnwire.LSPS:
+		s.receiveLSPS(r, m.JSON)
+		return nil
 	case *lnwire.AskHeight:
 		s.tellHeight(r)
 		return nil
@@ -169,7 +172,7 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 		r.refuse(m.ID, why)
 		return nil
 	}
-	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m); err != nil {
+	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m, s.shared.Now.Before(s.trustedUntil(r.id))); err != nil {
 		r.refuse(m.ID, err.Error())
 	} else {
 		s.adopt(c)

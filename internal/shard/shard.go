@@ -25,6 +25,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
@@ -55,6 +56,8 @@ type Config struct {
 	Alone  bool
 	Policy ln.Policy
 	Accept channel.Acceptance
+	// Sell, if set, has a hub sell channels and inbound capacity.
+	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.
 	HoldFor time.Duration
 	// Deadlines are what the node leaves itself in new channels and invoices.
@@ -110,19 +113,22 @@ type shard struct {
 	// the gate, and is discarded with it if leadership ends.
 	leaving    []peer.Link
 	connecting []*connecting
+	inquiries  []*inquiry
 	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
 	waiting, told int
 	// splicing counts the channels that are mid-splice.
 	splicing int
 
-	lot      lot
-	vigils   vigils
-	intake   intake
-	lateness lateness
-	load     load
-	tour     tour
-	survey   survey
-	search   *search
+	lot        lot
+	vigils     vigils
+	intake     intake
+	lateness   lateness
+	load       load
+	tour       tour
+	survey     survey
+	search     *search
+	orders     orderBook
+	shortfalls shortfalls
 }
 
 // entry is a channel with the shard's notes on it.
@@ -146,6 +152,7 @@ func Start(cfg Config) group.Start {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cfg.Birth),
 			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(), intake: newIntake(),
+			shortfalls: newShortfalls(),
 		}
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
@@ -173,6 +180,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch.Resume()
 		s.loadParked()
+		s.loadOrders()
 		s.recallOnions()
 		s.startSearch()
 		return s
@@ -230,7 +238,8 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if caughtUp {
 		s.releaseParked(s.ready)
 		s.expireParked()
-		wake = group.Sooner(s.htlcSwitch.Tick(), s.tickConnecting())
+		s.tickOrders()
+		wake = group.Sooner(s.htlcSwitch.Tick(), group.Sooner(s.tickConnecting(), s.tickInquiries()))
 	}
 	wake = group.Sooner(wake, s.tickSight(caughtUp))
 	s.htlcSwitch.PeelAgain()
@@ -242,6 +251,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if caughtUp {
 		s.lookIn()
 		wake = group.Sooner(wake, group.Sooner(s.lot.due(), s.vigils.due))
+		wake = group.Sooner(wake, s.orders.due())
 	}
 	s.feed.Flush()
 	if s.Coordinator {

@@ -15,6 +15,8 @@ type Add struct {
 	Hash   ln.Hash
 	Expiry uint32
 	Fees   lnwire.ClaimFees
+	// ExtraFee is what the offerer has kept of the amount in the onion.
+	ExtraFee ln.Msat
 	// Onion stays in memory until the Save after it has been forwarded or acknowledged. See StoredOnion.
 	// A restart loses that of a forward of ours.
 	Onion []byte

@@ -167,7 +167,11 @@ func (h *addRecord) Walk(w *codec.Walker) {
 func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.saved.add == whole
 	success, timeout = success && signed, timeout && signed
-	w.Flags(&success, &timeout, &signed)
+	deducted := h.ExtraFee != 0
+	w.Flags(&success, &timeout, &signed, &deducted)
+	if deducted {
+		codec.Number(w, &h.ExtraFee)
+	}
 	h.saved.add = originOnly
 	if signed {
 		h.saved.add = whole

@@ -19,6 +19,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/shard"
@@ -38,6 +39,7 @@ type Options struct {
 	HoldFor     time.Duration
 	Fees        settlement.Fees
 	Accept      channel.Acceptance
+	Sell        *lsps.Terms
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
@@ -112,9 +114,9 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
-		SettleEvery: o.SettleEvery,
-		Recall:      func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
-		Learn:       func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
+		SettleEvery: o.SettleEvery, Sell: o.Sell,
+		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
+		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Deadlines: o.Deadlines,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {

@@ -48,6 +48,8 @@ const (
 	EntryKind_ENTRY_KIND_GAIN EntryKind = 13
 	// Coins that were spent in a state that the node has lost.
 	EntryKind_ENTRY_KIND_UNKNOWN EntryKind = 14
+	// What a hub kept of a payment to an invoice that had ordered a channel.
+	EntryKind_ENTRY_KIND_OPENING_FEE EntryKind = 15
 )
 
 // Enum value maps for EntryKind.
@@ -68,6 +70,7 @@ var (
 		12: "ENTRY_KIND_LOSS",
 		13: "ENTRY_KIND_GAIN",
 		14: "ENTRY_KIND_UNKNOWN",
+		15: "ENTRY_KIND_OPENING_FEE",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED":    0,
@@ -85,6 +88,7 @@ var (
 		"ENTRY_KIND_LOSS":           12,
 		"ENTRY_KIND_GAIN":           13,
 		"ENTRY_KIND_UNKNOWN":        14,
+		"ENTRY_KIND_OPENING_FEE":    15,
 	}
 )
 
@@ -448,7 +452,7 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"walletMsat\x12#\n" +
 	"\rchannels_msat\x18\x03 \x01(\x03R\fchannelsMsat\x124\n" +
 	"\x16wallet_difference_msat\x18\x04 \x01(\x03R\x14walletDifferenceMsat\x128\n" +
-	"\x18channels_difference_msat\x18\x05 \x01(\x03R\x16channelsDifferenceMsat*\xf8\x02\n" +
+	"\x18channels_difference_msat\x18\x05 \x01(\x03R\x16channelsDifferenceMsat*\x94\x03\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -465,7 +469,8 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x15ENTRY_KIND_FORWARDING\x10\v\x12\x13\n" +
 	"\x0fENTRY_KIND_LOSS\x10\f\x12\x13\n" +
 	"\x0fENTRY_KIND_GAIN\x10\r\x12\x16\n" +
-	"\x12ENTRY_KIND_UNKNOWN\x10\x0eB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x12ENTRY_KIND_UNKNOWN\x10\x0e\x12\x1a\n" +
+	"\x16ENTRY_KIND_OPENING_FEE\x10\x0fB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_books_proto_rawDescOnce sync.Once

@@ -1554,6 +1554,192 @@ func (x *CloseChannelResponse) GetChannel() *Channel {
 	return nil
 }
 
+type QuoteChannelRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AmountMsat int64                  `protobuf:"varint,1,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// The hub. It may be empty if the node dials only one peer.
+	NodeId string `protobuf:"bytes,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The hub's liquidity.token, if it has one.
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteChannelRequest) Reset() {
+	*x = QuoteChannelRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteChannelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteChannelRequest) ProtoMessage() {}
+
+func (x *QuoteChannelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteChannelRequest.ProtoReflect.Descriptor instead.
+func (*QuoteChannelRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *QuoteChannelRequest) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *QuoteChannelRequest) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *QuoteChannelRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type QuoteChannelResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NodeId         string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	OpeningFeeMsat int64                  `protobuf:"varint,2,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *QuoteChannelResponse) Reset() {
+	*x = QuoteChannelResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteChannelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteChannelResponse) ProtoMessage() {}
+
+func (x *QuoteChannelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteChannelResponse.ProtoReflect.Descriptor instead.
+func (*QuoteChannelResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *QuoteChannelResponse) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *QuoteChannelResponse) GetOpeningFeeMsat() int64 {
+	if x != nil {
+		return x.OpeningFeeMsat
+	}
+	return 0
+}
+
+// BuyChannel has the hub open a channel when the invoice is paid, and keep a fee from that payment.
+type BuyChannel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. A higher fee refuses the invoice.
+	OpeningFeeLimitMsat int64 `protobuf:"varint,1,opt,name=opening_fee_limit_msat,json=openingFeeLimitMsat,proto3" json:"opening_fee_limit_msat,omitempty"`
+	// Must be true. The channel is used at once, and until it confirms the hub could take back what it holds.
+	TrustUnconfirmed bool `protobuf:"varint,2,opt,name=trust_unconfirmed,json=trustUnconfirmed,proto3" json:"trust_unconfirmed,omitempty"`
+	// As in QuoteChannelRequest.
+	NodeId        string `protobuf:"bytes,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Token         string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuyChannel) Reset() {
+	*x = BuyChannel{}
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuyChannel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuyChannel) ProtoMessage() {}
+
+func (x *BuyChannel) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuyChannel.ProtoReflect.Descriptor instead.
+func (*BuyChannel) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *BuyChannel) GetOpeningFeeLimitMsat() int64 {
+	if x != nil {
+		return x.OpeningFeeLimitMsat
+	}
+	return 0
+}
+
+func (x *BuyChannel) GetTrustUnconfirmed() bool {
+	if x != nil {
+		return x.TrustUnconfirmed
+	}
+	return false
+}
+
+func (x *BuyChannel) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *BuyChannel) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type CreateInvoiceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero lets the payer choose.
@@ -1562,14 +1748,17 @@ type CreateInvoiceRequest struct {
 	// An hour if zero.
 	ExpirySeconds uint32 `protobuf:"varint,3,opt,name=expiry_seconds,json=expirySeconds,proto3" json:"expiry_seconds,omitempty"`
 	// If set, the caller keeps the preimage, and the payment is held until settled or cancelled.
-	PaymentHash   string `protobuf:"bytes,4,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	PaymentHash string `protobuf:"bytes,4,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	// Nothing is bought if a channel can receive the amount. Otherwise the invoice expires with the hub's
+	// price, if that is sooner.
+	BuyChannel    *BuyChannel `protobuf:"bytes,5,opt,name=buy_channel,json=buyChannel,proto3" json:"buy_channel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateInvoiceRequest) Reset() {
 	*x = CreateInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1770,7 @@ func (x *CreateInvoiceRequest) String() string {
 func (*CreateInvoiceRequest) ProtoMessage() {}
 
 func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1783,7 @@ func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateInvoiceRequest) GetAmountMsat() int64 {
@@ -1625,16 +1814,25 @@ func (x *CreateInvoiceRequest) GetPaymentHash() string {
 	return ""
 }
 
+func (x *CreateInvoiceRequest) GetBuyChannel() *BuyChannel {
+	if x != nil {
+		return x.BuyChannel
+	}
+	return nil
+}
+
 type CreateInvoiceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Invoice       *Invoice               `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Invoice *Invoice               `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	// Why the invoice cannot be paid now, or empty.
+	Warning       string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateInvoiceResponse) Reset() {
 	*x = CreateInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1844,7 @@ func (x *CreateInvoiceResponse) String() string {
 func (*CreateInvoiceResponse) ProtoMessage() {}
 
 func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1857,7 @@ func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
@@ -1667,6 +1865,13 @@ func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
 		return x.Invoice
 	}
 	return nil
+}
+
+func (x *CreateInvoiceResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type SettleInvoiceRequest struct {
@@ -1678,7 +1883,7 @@ type SettleInvoiceRequest struct {
 
 func (x *SettleInvoiceRequest) Reset() {
 	*x = SettleInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1895,7 @@ func (x *SettleInvoiceRequest) String() string {
 func (*SettleInvoiceRequest) ProtoMessage() {}
 
 func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1908,7 @@ func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SettleInvoiceRequest) GetPreimage() string {
@@ -1722,7 +1927,7 @@ type SettleInvoiceResponse struct {
 
 func (x *SettleInvoiceResponse) Reset() {
 	*x = SettleInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1939,7 @@ func (x *SettleInvoiceResponse) String() string {
 func (*SettleInvoiceResponse) ProtoMessage() {}
 
 func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1952,7 @@ func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SettleInvoiceResponse) GetInvoice() *Invoice {
@@ -1766,7 +1971,7 @@ type CancelInvoiceRequest struct {
 
 func (x *CancelInvoiceRequest) Reset() {
 	*x = CancelInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1983,7 @@ func (x *CancelInvoiceRequest) String() string {
 func (*CancelInvoiceRequest) ProtoMessage() {}
 
 func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1996,7 @@ func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CancelInvoiceRequest) GetPaymentHash() string {
@@ -1810,7 +2015,7 @@ type CancelInvoiceResponse struct {
 
 func (x *CancelInvoiceResponse) Reset() {
 	*x = CancelInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2027,7 @@ func (x *CancelInvoiceResponse) String() string {
 func (*CancelInvoiceResponse) ProtoMessage() {}
 
 func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2040,7 @@ func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
@@ -1854,7 +2059,7 @@ type GetInvoiceRequest struct {
 
 func (x *GetInvoiceRequest) Reset() {
 	*x = GetInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2071,7 @@ func (x *GetInvoiceRequest) String() string {
 func (*GetInvoiceRequest) ProtoMessage() {}
 
 func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2084,7 @@ func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*GetInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetInvoiceRequest) GetPaymentHash() string {
@@ -1898,7 +2103,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2115,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2128,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -1949,7 +2154,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2166,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2179,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -2021,7 +2226,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2238,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2251,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -2072,7 +2277,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2289,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2302,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -2151,7 +2356,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2368,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2381,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -2198,7 +2403,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2415,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2428,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -2249,7 +2454,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2466,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2479,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -2299,7 +2504,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2516,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2529,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -2378,7 +2583,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2595,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2608,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -2432,7 +2637,7 @@ type SpliceOutRequest struct {
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2649,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2662,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -2525,7 +2730,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2742,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2755,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -2572,7 +2777,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2789,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2802,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -2623,7 +2828,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2840,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2853,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -2670,7 +2875,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2887,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2900,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -2728,7 +2933,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2945,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2958,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -2775,7 +2980,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2992,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3005,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -2834,7 +3039,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3051,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3064,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -2888,7 +3093,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3105,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3118,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -2949,7 +3154,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3166,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3179,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -3005,7 +3210,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3222,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3235,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -3070,7 +3275,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3287,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3300,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -3116,7 +3321,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3333,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3346,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -3179,7 +3384,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3396,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3409,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -3245,7 +3450,7 @@ type ListSpliceRequestsRequest struct {
 
 func (x *ListSpliceRequestsRequest) Reset() {
 	*x = ListSpliceRequestsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3462,7 @@ func (x *ListSpliceRequestsRequest) String() string {
 func (*ListSpliceRequestsRequest) ProtoMessage() {}
 
 func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3475,7 @@ func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListSpliceRequestsRequest) GetPageSize() int32 {
@@ -3297,7 +3502,7 @@ type ListSpliceRequestsResponse struct {
 
 func (x *ListSpliceRequestsResponse) Reset() {
 	*x = ListSpliceRequestsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3514,7 @@ func (x *ListSpliceRequestsResponse) String() string {
 func (*ListSpliceRequestsResponse) ProtoMessage() {}
 
 func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3527,7 @@ func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListSpliceRequestsResponse) GetRequests() []*SpliceRequest {
@@ -3348,7 +3553,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3565,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3578,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3392,7 +3597,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3609,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3622,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3437,7 +3642,7 @@ type ListInvoicesRequest struct {
 
 func (x *ListInvoicesRequest) Reset() {
 	*x = ListInvoicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3654,7 @@ func (x *ListInvoicesRequest) String() string {
 func (*ListInvoicesRequest) ProtoMessage() {}
 
 func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3667,7 @@ func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListInvoicesRequest) GetPageSize() int32 {
@@ -3489,7 +3694,7 @@ type ListInvoicesResponse struct {
 
 func (x *ListInvoicesResponse) Reset() {
 	*x = ListInvoicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3706,7 @@ func (x *ListInvoicesResponse) String() string {
 func (*ListInvoicesResponse) ProtoMessage() {}
 
 func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3719,7 @@ func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
@@ -3541,7 +3746,7 @@ type ListPaymentsRequest struct {
 
 func (x *ListPaymentsRequest) Reset() {
 	*x = ListPaymentsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3758,7 @@ func (x *ListPaymentsRequest) String() string {
 func (*ListPaymentsRequest) ProtoMessage() {}
 
 func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3771,7 @@ func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListPaymentsRequest) GetPageSize() int32 {
@@ -3593,7 +3798,7 @@ type ListPaymentsResponse struct {
 
 func (x *ListPaymentsResponse) Reset() {
 	*x = ListPaymentsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3810,7 @@ func (x *ListPaymentsResponse) String() string {
 func (*ListPaymentsResponse) ProtoMessage() {}
 
 func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3823,7 @@ func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListPaymentsResponse) GetPayments() []*Payment {
@@ -3648,7 +3853,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3865,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3878,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -3732,7 +3937,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3949,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3962,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -3800,7 +4005,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +4017,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +4030,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -3854,7 +4059,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4071,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4084,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -3997,15 +4202,32 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"E\n" +
 	"\x14CloseChannelResponse\x12-\n" +
-	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"\xa3\x01\n" +
+	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"e\n" +
+	"\x13QuoteChannelRequest\x12\x1f\n" +
+	"\vamount_msat\x18\x01 \x01(\x03R\n" +
+	"amountMsat\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"Y\n" +
+	"\x14QuoteChannelResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12(\n" +
+	"\x10opening_fee_msat\x18\x02 \x01(\x03R\x0eopeningFeeMsat\"\x9d\x01\n" +
+	"\n" +
+	"BuyChannel\x123\n" +
+	"\x16opening_fee_limit_msat\x18\x01 \x01(\x03R\x13openingFeeLimitMsat\x12+\n" +
+	"\x11trust_unconfirmed\x18\x02 \x01(\bR\x10trustUnconfirmed\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\tR\x06nodeId\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"\xdc\x01\n" +
 	"\x14CreateInvoiceRequest\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12%\n" +
 	"\x0eexpiry_seconds\x18\x03 \x01(\rR\rexpirySeconds\x12!\n" +
-	"\fpayment_hash\x18\x04 \x01(\tR\vpaymentHash\"F\n" +
+	"\fpayment_hash\x18\x04 \x01(\tR\vpaymentHash\x127\n" +
+	"\vbuy_channel\x18\x05 \x01(\v2\x16.spliced.v1.BuyChannelR\n" +
+	"buyChannel\"`\n" +
 	"\x15CreateInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"2\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\x12\x18\n" +
+	"\awarning\x18\x02 \x01(\tR\awarning\"2\n" +
 	"\x14SettleInvoiceRequest\x12\x1a\n" +
 	"\bpreimage\x18\x01 \x01(\tR\bpreimage\"F\n" +
 	"\x15SettleInvoiceResponse\x12-\n" +
@@ -4153,7 +4375,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xd3\x19\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xa6\x1a\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -4179,7 +4401,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fListChannels\x12\x1f.spliced.v1.ListChannelsRequest\x1a .spliced.v1.ListChannelsResponse\x12K\n" +
 	"\n" +
 	"GetChannel\x12\x1d.spliced.v1.GetChannelRequest\x1a\x1e.spliced.v1.GetChannelResponse\x12Q\n" +
-	"\fCloseChannel\x12\x1f.spliced.v1.CloseChannelRequest\x1a .spliced.v1.CloseChannelResponse\x12T\n" +
+	"\fCloseChannel\x12\x1f.spliced.v1.CloseChannelRequest\x1a .spliced.v1.CloseChannelResponse\x12Q\n" +
+	"\fQuoteChannel\x12\x1f.spliced.v1.QuoteChannelRequest\x1a .spliced.v1.QuoteChannelResponse\x12T\n" +
 	"\rCreateInvoice\x12 .spliced.v1.CreateInvoiceRequest\x1a!.spliced.v1.CreateInvoiceResponse\x12T\n" +
 	"\rSettleInvoice\x12 .spliced.v1.SettleInvoiceRequest\x1a!.spliced.v1.SettleInvoiceResponse\x12T\n" +
 	"\rCancelInvoice\x12 .spliced.v1.CancelInvoiceRequest\x1a!.spliced.v1.CancelInvoiceResponse\x12K\n" +
@@ -4217,7 +4440,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
@@ -4248,198 +4471,204 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetChannelResponse)(nil),         // 26: spliced.v1.GetChannelResponse
 	(*CloseChannelRequest)(nil),        // 27: spliced.v1.CloseChannelRequest
 	(*CloseChannelResponse)(nil),       // 28: spliced.v1.CloseChannelResponse
-	(*CreateInvoiceRequest)(nil),       // 29: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),      // 30: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),       // 31: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),      // 32: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),       // 33: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),      // 34: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),          // 35: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),         // 36: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),          // 37: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),         // 38: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),             // 39: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),            // 40: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),          // 41: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),         // 42: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),            // 43: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),           // 44: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),           // 45: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),          // 46: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),        // 47: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),       // 48: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),          // 49: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),         // 50: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),         // 51: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),        // 52: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),       // 53: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),      // 54: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),      // 55: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),     // 56: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),     // 57: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil),    // 58: spliced.v1.ListSettlementsResponse
-	(*ListSpliceRequestsRequest)(nil),  // 59: spliced.v1.ListSpliceRequestsRequest
-	(*ListSpliceRequestsResponse)(nil), // 60: spliced.v1.ListSpliceRequestsResponse
-	(*GetSettlementRequest)(nil),       // 61: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),      // 62: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),        // 63: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),       // 64: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),        // 65: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),       // 66: spliced.v1.ListPaymentsResponse
-	(*QuoteSpliceRequest)(nil),         // 67: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 68: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 69: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 70: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 71: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 72: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 73: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 74: spliced.v1.Peer
-	(*Coin)(nil),                       // 75: spliced.v1.Coin
-	(*Transaction)(nil),                // 76: spliced.v1.Transaction
-	(*Channel)(nil),                    // 77: spliced.v1.Channel
-	(*Invoice)(nil),                    // 78: spliced.v1.Invoice
-	(*Payment)(nil),                    // 79: spliced.v1.Payment
-	(*Hint)(nil),                       // 80: spliced.v1.Hint
-	(SpliceMode)(0),                    // 81: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 82: spliced.v1.Splice
-	(*Settlement)(nil),                 // 83: spliced.v1.Settlement
-	(*timestamppb.Timestamp)(nil),      // 84: google.protobuf.Timestamp
-	(*SpliceRequest)(nil),              // 85: spliced.v1.SpliceRequest
-	(*Event)(nil),                      // 86: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 87: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 88: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 89: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),     // 90: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),         // 91: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 92: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 93: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 94: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 95: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),        // 96: spliced.v1.ExportBooksResponse
+	(*QuoteChannelRequest)(nil),        // 29: spliced.v1.QuoteChannelRequest
+	(*QuoteChannelResponse)(nil),       // 30: spliced.v1.QuoteChannelResponse
+	(*BuyChannel)(nil),                 // 31: spliced.v1.BuyChannel
+	(*CreateInvoiceRequest)(nil),       // 32: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),      // 33: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),       // 34: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),      // 35: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),       // 36: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),      // 37: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),          // 38: spliced.v1.GetInvoiceRequest
+	(*GetInvoiceResponse)(nil),         // 39: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),          // 40: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),         // 41: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),             // 42: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),            // 43: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),          // 44: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),         // 45: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),            // 46: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),           // 47: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),           // 48: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),          // 49: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),        // 50: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),       // 51: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),          // 52: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),         // 53: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),         // 54: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),        // 55: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),       // 56: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),      // 57: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),      // 58: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),     // 59: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),     // 60: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),    // 61: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),  // 62: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil), // 63: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),       // 64: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),      // 65: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),        // 66: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),       // 67: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),        // 68: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),       // 69: spliced.v1.ListPaymentsResponse
+	(*QuoteSpliceRequest)(nil),         // 70: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 71: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 72: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 73: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 74: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 75: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 76: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 77: spliced.v1.Peer
+	(*Coin)(nil),                       // 78: spliced.v1.Coin
+	(*Transaction)(nil),                // 79: spliced.v1.Transaction
+	(*Channel)(nil),                    // 80: spliced.v1.Channel
+	(*Invoice)(nil),                    // 81: spliced.v1.Invoice
+	(*Payment)(nil),                    // 82: spliced.v1.Payment
+	(*Hint)(nil),                       // 83: spliced.v1.Hint
+	(SpliceMode)(0),                    // 84: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 85: spliced.v1.Splice
+	(*Settlement)(nil),                 // 86: spliced.v1.Settlement
+	(*timestamppb.Timestamp)(nil),      // 87: google.protobuf.Timestamp
+	(*SpliceRequest)(nil),              // 88: spliced.v1.SpliceRequest
+	(*Event)(nil),                      // 89: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 90: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 91: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 92: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 93: spliced.v1.OverrideRestartRequest
+	(*ExportBooksRequest)(nil),         // 94: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 95: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 96: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 97: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 98: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),        // 99: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	71, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	72, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	73, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	74, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	73, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	75, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	76, // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	74, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	75, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	76, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	77, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	76, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	78, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	79, // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
 	21, // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	77, // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	77, // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	77, // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	78, // 11: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	78, // 12: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	78, // 13: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	78, // 14: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	79, // 15: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	80, // 16: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	79, // 17: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	79, // 18: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	81, // 19: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	82, // 20: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	81, // 21: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	82, // 22: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	82, // 23: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	77, // 24: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	82, // 25: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	83, // 26: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	83, // 27: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	83, // 28: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	84, // 29: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	85, // 30: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	83, // 31: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	78, // 32: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	79, // 33: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	43, // 34: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	45, // 35: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	86, // 36: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,  // 37: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	87, // 38: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	88, // 39: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	89, // 40: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	90, // 41: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,  // 42: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	69, // 43: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	91, // 44: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,  // 45: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,  // 46: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,  // 47: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10, // 48: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12, // 49: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14, // 50: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16, // 51: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	18, // 52: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	20, // 53: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	23, // 54: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	25, // 55: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	27, // 56: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29, // 57: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	31, // 58: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	33, // 59: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	35, // 60: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	63, // 61: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	37, // 62: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	39, // 63: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	41, // 64: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	65, // 65: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	67, // 66: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	43, // 67: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	45, // 68: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	47, // 69: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	49, // 70: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	51, // 71: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	53, // 72: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	55, // 73: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	57, // 74: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	61, // 75: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	59, // 76: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,  // 77: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	92, // 78: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	93, // 79: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	94, // 80: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	95, // 81: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,  // 82: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	70, // 83: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	96, // 84: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,  // 85: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,  // 86: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,  // 87: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11, // 88: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13, // 89: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15, // 90: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	17, // 91: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	19, // 92: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	22, // 93: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	24, // 94: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	26, // 95: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	28, // 96: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30, // 97: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	32, // 98: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	34, // 99: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	36, // 100: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	64, // 101: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	38, // 102: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	40, // 103: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	42, // 104: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	66, // 105: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	68, // 106: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	44, // 107: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	46, // 108: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	48, // 109: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	50, // 110: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	52, // 111: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	54, // 112: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	56, // 113: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	58, // 114: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	62, // 115: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	60, // 116: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	77, // [77:117] is the sub-list for method output_type
-	37, // [37:77] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	80, // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	80, // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	80, // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	31, // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
+	81, // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	81, // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	81, // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	81, // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	82, // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	83, // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	82, // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	82, // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	84, // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	85, // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	84, // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	85, // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	85, // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	80, // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	85, // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	86, // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	86, // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	86, // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	87, // 30: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	88, // 31: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	86, // 32: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	81, // 33: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	82, // 34: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	46, // 35: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	48, // 36: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	89, // 37: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,  // 38: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	90, // 39: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	91, // 40: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	92, // 41: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	93, // 42: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,  // 43: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	72, // 44: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	94, // 45: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,  // 46: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,  // 47: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,  // 48: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10, // 49: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12, // 50: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14, // 51: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16, // 52: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	18, // 53: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	20, // 54: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	23, // 55: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	25, // 56: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	27, // 57: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29, // 58: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	32, // 59: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	34, // 60: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	36, // 61: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	38, // 62: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	66, // 63: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	40, // 64: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	42, // 65: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	44, // 66: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	68, // 67: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	70, // 68: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	46, // 69: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	48, // 70: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	50, // 71: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	52, // 72: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	54, // 73: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	56, // 74: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	58, // 75: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	60, // 76: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	64, // 77: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	62, // 78: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,  // 79: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	95, // 80: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	96, // 81: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	97, // 82: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	98, // 83: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,  // 84: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	73, // 85: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	99, // 86: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,  // 87: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,  // 88: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,  // 89: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11, // 90: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13, // 91: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15, // 92: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	17, // 93: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	19, // 94: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	22, // 95: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	24, // 96: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	26, // 97: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	28, // 98: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30, // 99: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	33, // 100: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	35, // 101: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	37, // 102: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	39, // 103: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	67, // 104: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	41, // 105: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	43, // 106: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	45, // 107: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	69, // 108: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	71, // 109: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	47, // 110: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	49, // 111: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	51, // 112: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	53, // 113: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	55, // 114: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	57, // 115: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	59, // 116: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	61, // 117: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	65, // 118: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	63, // 119: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	79, // [79:120] is the sub-list for method output_type
+	38, // [38:79] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -4450,7 +4679,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[67].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[70].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -4460,7 +4689,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

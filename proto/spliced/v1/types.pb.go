@@ -539,10 +539,13 @@ type ChannelBalance struct {
 	// Our share of the channels that are closing.
 	ClosingMsat int64 `protobuf:"varint,8,opt,name=closing_msat,json=closingMsat,proto3" json:"closing_msat,omitempty"`
 	// What splice requests that have no candidate yet will add to, and take from, local_msat.
-	QueuedInSat   int64 `protobuf:"varint,9,opt,name=queued_in_sat,json=queuedInSat,proto3" json:"queued_in_sat,omitempty"`
-	QueuedOutSat  int64 `protobuf:"varint,10,opt,name=queued_out_sat,json=queuedOutSat,proto3" json:"queued_out_sat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueuedInSat  int64 `protobuf:"varint,9,opt,name=queued_in_sat,json=queuedInSat,proto3" json:"queued_in_sat,omitempty"`
+	QueuedOutSat int64 `protobuf:"varint,10,opt,name=queued_out_sat,json=queuedOutSat,proto3" json:"queued_out_sat,omitempty"`
+	// The part of local_msat that is in channels whose funding has fewer than 3 confirmations. It can be
+	// spent, and the peer that opened them could still take it back.
+	UnconfirmedMsat int64 `protobuf:"varint,11,opt,name=unconfirmed_msat,json=unconfirmedMsat,proto3" json:"unconfirmed_msat,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChannelBalance) Reset() {
@@ -641,6 +644,13 @@ func (x *ChannelBalance) GetQueuedInSat() int64 {
 func (x *ChannelBalance) GetQueuedOutSat() int64 {
 	if x != nil {
 		return x.QueuedOutSat
+	}
+	return 0
+}
+
+func (x *ChannelBalance) GetUnconfirmedMsat() int64 {
+	if x != nil {
+		return x.UnconfirmedMsat
 	}
 	return 0
 }
@@ -1184,7 +1194,11 @@ type Channel struct {
 	Needed bool `protobuf:"varint,27,opt,name=needed,proto3" json:"needed,omitempty"`
 	// What our splice request will add to local_msat, while it has no candidate yet. Negative for a
 	// splice-out, whose amount and likely fee are already left out of spendable_msat.
-	QueuedSat     int64 `protobuf:"varint,28,opt,name=queued_sat,json=queuedSat,proto3" json:"queued_sat,omitempty"`
+	QueuedSat int64 `protobuf:"varint,28,opt,name=queued_sat,json=queuedSat,proto3" json:"queued_sat,omitempty"`
+	// Whether it was opened for a first payment, and its funding has yet to get 3 confirmations.
+	Unconfirmed bool `protobuf:"varint,29,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// On a hub, the opening fee that the peer has yet to pay. Until then the channel carries nothing else.
+	OwedMsat      int64 `protobuf:"varint,30,opt,name=owed_msat,json=owedMsat,proto3" json:"owed_msat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1425,20 @@ func (x *Channel) GetNeeded() bool {
 func (x *Channel) GetQueuedSat() int64 {
 	if x != nil {
 		return x.QueuedSat
+	}
+	return 0
+}
+
+func (x *Channel) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Channel) GetOwedMsat() int64 {
+	if x != nil {
+		return x.OwedMsat
 	}
 	return 0
 }
@@ -1671,9 +1699,11 @@ type Invoice struct {
 	CreatedAt    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	ExpiresAt    *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The part of received_msat that went back.
-	ReversedMsat  int64 `protobuf:"varint,10,opt,name=reversed_msat,json=reversedMsat,proto3" json:"reversed_msat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReversedMsat int64 `protobuf:"varint,10,opt,name=reversed_msat,json=reversedMsat,proto3" json:"reversed_msat,omitempty"`
+	// The most that the hub may keep of the payment, for opening a channel.
+	OpeningFeeMsat int64 `protobuf:"varint,11,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Invoice) Reset() {
@@ -1772,6 +1802,13 @@ func (x *Invoice) GetExpiresAt() *timestamppb.Timestamp {
 func (x *Invoice) GetReversedMsat() int64 {
 	if x != nil {
 		return x.ReversedMsat
+	}
+	return 0
+}
+
+func (x *Invoice) GetOpeningFeeMsat() int64 {
+	if x != nil {
+		return x.OpeningFeeMsat
 	}
 	return 0
 }
@@ -2328,6 +2365,7 @@ type Event struct {
 	//	*Event_Resized
 	//	*Event_Wake
 	//	*Event_Deposit
+	//	*Event_Shortfall
 	Subject       isEvent_Subject `protobuf_oneof:"subject"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2449,6 +2487,15 @@ func (x *Event) GetDeposit() *Deposit {
 	return nil
 }
 
+func (x *Event) GetShortfall() *Shortfall {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Shortfall); ok {
+			return x.Shortfall
+		}
+	}
+	return nil
+}
+
 type isEvent_Subject interface {
 	isEvent_Subject()
 }
@@ -2485,6 +2532,10 @@ type Event_Deposit struct {
 	Deposit *Deposit `protobuf:"bytes,12,opt,name=deposit,proto3,oneof"`
 }
 
+type Event_Shortfall struct {
+	Shortfall *Shortfall `protobuf:"bytes,13,opt,name=shortfall,proto3,oneof"`
+}
+
 func (*Event_Channel) isEvent_Subject() {}
 
 func (*Event_Splice) isEvent_Subject() {}
@@ -2500,6 +2551,8 @@ func (*Event_Resized) isEvent_Subject() {}
 func (*Event_Wake) isEvent_Subject() {}
 
 func (*Event_Deposit) isEvent_Subject() {}
+
+func (*Event_Shortfall) isEvent_Subject() {}
 
 // Resized says that a splice has locked, whichever end asked for it.
 type Resized struct {
@@ -2586,6 +2639,86 @@ func (x *Resized) GetRemoteChangeSat() int64 {
 	return 0
 }
 
+// Shortfall says that a forward failed for lack of capacity toward a peer. A shard reports one in 10 s on
+// average, and one in 10 minutes for each peer.
+type Shortfall struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// An alias, or the id of an order whose channel could not be opened.
+	Channel    string `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	AmountMsat int64  `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	Reason     string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// How many others its shard has left out since the last.
+	Unreported    int64 `protobuf:"varint,5,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortfall) Reset() {
+	*x = Shortfall{}
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortfall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortfall) ProtoMessage() {}
+
+func (x *Shortfall) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
+func (*Shortfall) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Shortfall) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Shortfall) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Shortfall) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *Shortfall) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Shortfall) GetUnreported() int64 {
+	if x != nil {
+		return x.Unreported
+	}
+	return 0
+}
+
 // Wake asks for a peer's app to be started: something waits for it, and it is offline or silent.
 type Wake struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2605,7 +2738,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	mi := &file_spliced_v1_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2750,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	mi := &file_spliced_v1_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2763,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Wake) GetNodeId() string {
@@ -2693,7 +2826,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x04 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\"\x83\x03\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\"\xae\x03\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +
 	"local_msat\x18\x01 \x01(\x03R\tlocalMsat\x12%\n" +
@@ -2706,7 +2839,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\fclosing_msat\x18\b \x01(\x03R\vclosingMsat\x12\"\n" +
 	"\rqueued_in_sat\x18\t \x01(\x03R\vqueuedInSat\x12$\n" +
 	"\x0equeued_out_sat\x18\n" +
-	" \x01(\x03R\fqueuedOutSat\"\xa6\x01\n" +
+	" \x01(\x03R\fqueuedOutSat\x12)\n" +
+	"\x10unconfirmed_msat\x18\v \x01(\x03R\x0funconfirmedMsat\"\xa6\x01\n" +
 	"\rWalletBalance\x12#\n" +
 	"\rspendable_sat\x18\x01 \x01(\x03R\fspendableSat\x12\x1f\n" +
 	"\vpending_sat\x18\x02 \x01(\x03R\n" +
@@ -2745,7 +2879,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xa9\b\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xe8\b\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -2782,7 +2916,9 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x12next_settlement_at\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x10nextSettlementAt\x12\x16\n" +
 	"\x06needed\x18\x1b \x01(\bR\x06needed\x12\x1d\n" +
 	"\n" +
-	"queued_sat\x18\x1c \x01(\x03R\tqueuedSat\"\xe4\x02\n" +
+	"queued_sat\x18\x1c \x01(\x03R\tqueuedSat\x12 \n" +
+	"\vunconfirmed\x18\x1d \x01(\bR\vunconfirmed\x12\x1b\n" +
+	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\"\xe4\x02\n" +
 	"\rSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x120\n" +
@@ -2808,7 +2944,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\tlock_sent\x18\b \x01(\bR\blockSent\x12#\n" +
 	"\rlock_received\x18\t \x01(\bR\flockReceived\x12\x12\n" +
 	"\x04dead\x18\n" +
-	" \x01(\bR\x04dead\"\x90\x03\n" +
+	" \x01(\bR\x04dead\"\xba\x03\n" +
 	"\aInvoice\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x121\n" +
@@ -2823,7 +2959,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12#\n" +
 	"\rreversed_msat\x18\n" +
-	" \x01(\x03R\freversedMsat\"\xfd\x02\n" +
+	" \x01(\x03R\freversedMsat\x12(\n" +
+	"\x10opening_fee_msat\x18\v \x01(\x03R\x0eopeningFeeMsat\"\xfd\x02\n" +
 	"\aPayment\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x17\n" +
@@ -2880,7 +3017,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
 	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\x12\x1e\n" +
-	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xc3\x03\n" +
+	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xfa\x03\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
 	"\achannel\x18\x02 \x01(\v2\x13.spliced.v1.ChannelH\x00R\achannel\x12,\n" +
@@ -2892,7 +3029,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\apayment\x18\x06 \x01(\v2\x13.spliced.v1.PaymentH\x00R\apayment\x12/\n" +
 	"\aresized\x18\a \x01(\v2\x13.spliced.v1.ResizedH\x00R\aresized\x12&\n" +
 	"\x04wake\x18\b \x01(\v2\x10.spliced.v1.WakeH\x00R\x04wake\x12/\n" +
-	"\adeposit\x18\f \x01(\v2\x13.spliced.v1.DepositH\x00R\adepositB\t\n" +
+	"\adeposit\x18\f \x01(\v2\x13.spliced.v1.DepositH\x00R\adeposit\x125\n" +
+	"\tshortfall\x18\r \x01(\v2\x15.spliced.v1.ShortfallH\x00R\tshortfallB\t\n" +
 	"\asubject\"\xc9\x01\n" +
 	"\aResized\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
@@ -2900,7 +3038,16 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04txid\x18\x03 \x01(\tR\x04txid\x12!\n" +
 	"\fcapacity_sat\x18\x04 \x01(\x03R\vcapacitySat\x12(\n" +
 	"\x10local_change_sat\x18\x05 \x01(\x03R\x0elocalChangeSat\x12*\n" +
-	"\x11remote_change_sat\x18\x06 \x01(\x03R\x0fremoteChangeSat\"\x84\x02\n" +
+	"\x11remote_change_sat\x18\x06 \x01(\x03R\x0fremoteChangeSat\"\x97\x01\n" +
+	"\tShortfall\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1f\n" +
+	"\vamount_msat\x18\x03 \x01(\x03R\n" +
+	"amountMsat\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1e\n" +
+	"\n" +
+	"unreported\x18\x05 \x01(\x03R\n" +
+	"unreported\"\x84\x02\n" +
 	"\x04Wake\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12!\n" +
@@ -2974,7 +3121,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -3003,47 +3150,49 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*SettlementTransaction)(nil), // 24: spliced.v1.SettlementTransaction
 	(*Event)(nil),                 // 25: spliced.v1.Event
 	(*Resized)(nil),               // 26: spliced.v1.Resized
-	(*Wake)(nil),                  // 27: spliced.v1.Wake
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*Shortfall)(nil),             // 27: spliced.v1.Shortfall
+	(*Wake)(nil),                  // 28: spliced.v1.Wake
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	28, // 0: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
+	29, // 0: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
 	14, // 1: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 2: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
 	18, // 3: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
 	15, // 4: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	28, // 5: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	29, // 5: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
 	4,  // 6: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	28, // 7: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	29, // 7: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 8: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	28, // 9: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	28, // 10: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	29, // 9: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	29, // 10: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 11: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
 	7,  // 12: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	28, // 13: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	29, // 13: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
 	4,  // 14: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	28, // 15: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	29, // 15: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
 	5,  // 16: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
 	23, // 17: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
 	24, // 18: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	28, // 19: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	28, // 20: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	28, // 21: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	29, // 19: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	29, // 20: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	29, // 21: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
 	16, // 22: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
 	21, // 23: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
 	22, // 24: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
 	19, // 25: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
 	20, // 26: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
 	26, // 27: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	27, // 28: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	28, // 28: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
 	12, // 29: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	28, // 30: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 31: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	27, // 30: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	29, // 31: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 32: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -3060,6 +3209,7 @@ func file_spliced_v1_types_proto_init() {
 		(*Event_Resized)(nil),
 		(*Event_Wake)(nil),
 		(*Event_Deposit)(nil),
+		(*Event_Shortfall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3067,7 +3217,7 @@ func file_spliced_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,6 +82,9 @@ const (
 	// NodeServiceCloseChannelProcedure is the fully-qualified name of the NodeService's CloseChannel
 	// RPC.
 	NodeServiceCloseChannelProcedure = "/spliced.v1.NodeService/CloseChannel"
+	// NodeServiceQuoteChannelProcedure is the fully-qualified name of the NodeService's QuoteChannel
+	// RPC.
+	NodeServiceQuoteChannelProcedure = "/spliced.v1.NodeService/QuoteChannel"
 	// NodeServiceCreateInvoiceProcedure is the fully-qualified name of the NodeService's CreateInvoice
 	// RPC.
 	NodeServiceCreateInvoiceProcedure = "/spliced.v1.NodeService/CreateInvoice"
@@ -176,6 +179,8 @@ type NodeServiceClient interface {
 	GetChannel(context.Context, *v1.GetChannelRequest) (*v1.GetChannelResponse, error)
 	// CloseChannel answers once closing has begun.
 	CloseChannel(context.Context, *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error)
+	// QuoteChannel asks the hub what it would keep of a payment to open a channel for it.
+	QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error)
 	CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error)
 	// SettleInvoice accepts a held payment.
 	SettleInvoice(context.Context, *v1.SettleInvoiceRequest) (*v1.SettleInvoiceResponse, error)
@@ -346,6 +351,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("CloseChannel")),
 			connect.WithClientOptions(opts...),
 		),
+		quoteChannel: connect.NewClient[v1.QuoteChannelRequest, v1.QuoteChannelResponse](
+			httpClient,
+			baseURL+NodeServiceQuoteChannelProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("QuoteChannel")),
+			connect.WithClientOptions(opts...),
+		),
 		createInvoice: connect.NewClient[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse](
 			httpClient,
 			baseURL+NodeServiceCreateInvoiceProcedure,
@@ -491,6 +502,7 @@ type nodeServiceClient struct {
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 	getChannel         *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
 	closeChannel       *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
+	quoteChannel       *connect.Client[v1.QuoteChannelRequest, v1.QuoteChannelResponse]
 	createInvoice      *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
 	settleInvoice      *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
 	cancelInvoice      *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
@@ -679,6 +691,15 @@ func (c *nodeServiceClient) GetChannel(ctx context.Context, req *v1.GetChannelRe
 // CloseChannel calls spliced.v1.NodeService.CloseChannel.
 func (c *nodeServiceClient) CloseChannel(ctx context.Context, req *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error) {
 	response, err := c.closeChannel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// QuoteChannel calls spliced.v1.NodeService.QuoteChannel.
+func (c *nodeServiceClient) QuoteChannel(ctx context.Context, req *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error) {
+	response, err := c.quoteChannel.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -906,6 +927,8 @@ type NodeServiceHandler interface {
 	GetChannel(context.Context, *v1.GetChannelRequest) (*v1.GetChannelResponse, error)
 	// CloseChannel answers once closing has begun.
 	CloseChannel(context.Context, *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error)
+	// QuoteChannel asks the hub what it would keep of a payment to open a channel for it.
+	QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error)
 	CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error)
 	// SettleInvoice accepts a held payment.
 	SettleInvoice(context.Context, *v1.SettleInvoiceRequest) (*v1.SettleInvoiceResponse, error)
@@ -1072,6 +1095,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("CloseChannel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceQuoteChannelHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceQuoteChannelProcedure,
+		svc.QuoteChannel,
+		connect.WithSchema(nodeServiceMethods.ByName("QuoteChannel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceCreateInvoiceHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceCreateInvoiceProcedure,
 		svc.CreateInvoice,
@@ -1234,6 +1263,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetChannelHandler.ServeHTTP(w, r)
 		case NodeServiceCloseChannelProcedure:
 			nodeServiceCloseChannelHandler.ServeHTTP(w, r)
+		case NodeServiceQuoteChannelProcedure:
+			nodeServiceQuoteChannelHandler.ServeHTTP(w, r)
 		case NodeServiceCreateInvoiceProcedure:
 			nodeServiceCreateInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceSettleInvoiceProcedure:
@@ -1361,6 +1392,10 @@ func (UnimplementedNodeServiceHandler) GetChannel(context.Context, *v1.GetChanne
 
 func (UnimplementedNodeServiceHandler) CloseChannel(context.Context, *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CloseChannel is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.QuoteChannel is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error) {

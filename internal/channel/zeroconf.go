@@ -1,0 +1,95 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
+)
+
+// This file is the channel that a hub opens for a first payment: it is in use before its funding is mined, as
+// BOLT 2's option_zeroconf allows, and that payment pays for it. See journal/first-payment.md.
+
+const (
+	// A channel that is still not paid for after unpaidFor blocks is closed, and after twice that by force.
+	unpaidFor = 144
+	// overdueAfter blocks without its funding, a channel in use raises an alarm.
+	overdueAfter = 12
+)
+
+// zeroConf is kept by a channel of that type.
+type zeroConf struct {
+	// Deep says that the funding has been as deep as any other channel's must be.
+	Deep bool `cbor:",omitzero"`
+	// Owed is what the peer has yet to pay us for the channel, under Order. Until the opener has set
+	// that, it may abandon the funding.
+	Owed  ln.Msat    `cbor:",omitzero"`
+	Order ln.ShortID `cbor:",omitzero"`
+}
+
+// Unconfirmed reports whether the channel rests on the opener's word that its funding will be mined.
+func (c *Channel) Unconfirmed() bool { return c.Opening.ZeroConf != nil && !c.Opening.ZeroConf.Deep }
+
+// mayBeReady reports whether we can send channel_ready.
+func (o *opening) mayBeReady() bool {
+	if z := o.ZeroConf; z != nil {
+		return z.Order != 0 || !o.c.Opener
+	}
+	return chain.Depth(o.Height, o.c.env.Height) >= int(o.Depth)
+}
+
+// Sell gives a zero-conf channel of ours to an order, for a fee. The ExtraFee of each HTLC that is claimed goes
+// toward that. The funding must have been published, and an Unpaid channel may be sold again.
+func (c *Channel) Sell(order ln.ShortID, fee ln.Msat) {
+	z := c.Opening.ZeroConf
+	z.Order, z.Owed = order, fee
+}
+
+// Unpaid reports whether we opened the channel for a fee that we have not had. It then carries only HTLCs
+// that pay it, and the peer is not told our policy, so that its invoices do not name the channel.
+func (c *Channel) Unpaid() bool { return c.Opening.ZeroConf != nil && c.Opening.ZeroConf.Owed > 0 }
+
+// Offering reports whether an HTLC of ours is unfinished.
+func (c *Channel) Offering() bool {
+	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return !h.Incoming })
+}
+
+// PromisedFor returns for how many more blocks we have promised not to close the channel.
+func (c *Channel) PromisedFor() int {
+	if z := c.Opening.ZeroConf; z == nil || z.Order == 0 || z.Owed > 0 {
+		return 0
+	}
+	return max(0, lsps.Lifetime-chain.Depth(c.Opening.Height, c.env.Height))
+}
+
+// claimed notes the preimage of an HTLC of ours.
+func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
+	if h.ExtraFee != 0 && h.Preimage == nil {
+		c.raise(&FeeKept{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.ExtraFee, At: c.env.Now})
+		if c.Unpaid() {
+			c.Opening.ZeroConf.Owed -= min(h.ExtraFee, c.Opening.ZeroConf.Owed)
+		}
+	}
+	h.Preimage = preimage
+}
+
+// followZeroConf takes in a block, after the funding has been looked for in it.
+func (c *Channel) followZeroConf() {
+	if c.env.final(c.Opening.Height) {
+		c.Opening.ZeroConf.Deep = true
+	}
+	const reason = "the channel was never paid for"
+	switch age := c.env.Height - c.Opening.Since; {
+	case !c.Unpaid() || c.Stage >= onChain || c.Offering():
+	case age >= 2*unpaidFor:
+		c.fail(reason)
+	case age >= unpaidFor && !c.Closing.Wanted:
+		c.wantClose(reason)
+	}
+}
+
+func (c *Channel) fundingOverdue() bool {
+	return c.Unconfirmed() && c.Opening.Height == 0 && !c.Unfunded() && c.env.Height >= c.Opening.Since+overdueAfter
+}

@@ -1,0 +1,75 @@
+package lsps
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"time"
+
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+)
+
+const (
+	// quoteLasts is a little over an invoice's usual hour, which must end first.
+	quoteLasts = 70 * time.Minute
+	// Lifetime is the MinLifetime of our quotes, a week.
+	Lifetime = 1008
+	// MaxToken keeps a request within what a hub reads.
+	MaxToken = 256
+	// maxDelay is the most that any channel of ours allows.
+	maxDelay = 2016
+)
+
+// Terms are what a hub sells channels and inbound capacity for.
+type Terms struct {
+	// The fee is FeePPM of the payment, or of the capacity, and at least MinFee.
+	MinFee ln.Msat
+	FeePPM uint32
+	// MaxPayment is the largest first payment, and the most capacity that one request buys.
+	MaxPayment ln.Msat
+	// Spare is what a new channel can receive after its first payment.
+	Spare ln.Sat
+	// MaxUnpaid bounds the channels that are opened and not paid for.
+	MaxUnpaid int
+	// Token, if set, must come with each request for a quote.
+	Token string
+}
+
+// Menu answers GetInfo. Nil Terms sell nothing.
+func (t *Terms) Menu(ring *keys.Ring, buyer ln.NodeID, token string, now time.Time) (*Menu, *Error) {
+	if t == nil {
+		return &Menu{Quotes: []Quote{}}, nil
+	}
+	given, wanted := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(t.Token))
+	if subtle.ConstantTimeCompare(given[:], wanted[:]) != 1 {
+		return nil, &Error{Code: BadToken, Message: "unrecognized_or_stale_token"}
+	}
+	q := Quote{
+		MinFee: Amount(t.MinFee), FeePPM: t.FeePPM, ValidUntil: now.Add(quoteLasts).UTC().Format(timeLayout),
+		MinLifetime: Lifetime, MaxDelay: maxDelay, MinPayment: Amount(t.MinFee + 1), MaxPayment: Amount(t.MaxPayment),
+	}
+	q.Promise = q.promise(ring, buyer)
+	return &Menu{Quotes: []Quote{q}}, nil
+}
+
+// promise covers the buyer too, so that a quote cannot stand in for the token.
+func (q *Quote) promise(ring *keys.Ring, buyer ln.NodeID) string {
+	bare := *q
+	bare.Promise = ""
+	mac := ring.Secret("lsps2/promise", buyer[:], encode(bare))
+	return hex.EncodeToString(mac[:])
+}
+
+// Check is the seller's check of a purchase.
+func (p *BuyParams) Check(ring *keys.Ring, buyer ln.NodeID, now time.Time) *Error {
+	q := &p.Quote
+	if subtle.ConstantTimeCompare([]byte(q.Promise), []byte(q.promise(ring, buyer))) != 1 || !now.Before(q.Expires()) {
+		return &Error{Code: BadQuote, Message: "invalid_opening_fee_params"}
+	}
+	if p.Amount == nil {
+		return nil
+	}
+	_, err := q.Fee(p.Amount.Msat())
+	return err
+}

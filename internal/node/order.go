@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/op"
+)
+
+// openingBlocks may be found while the channel is opened.
+const openingBlocks = 2
+
+// Purchase lets an invoice buy a channel, if those that the node has cannot receive it.
+type Purchase struct {
+	// Peer may be zero if the node dials only one.
+	Peer  ln.NodeID
+	Token string
+	// FeeLimit is the most that the peer may keep of the payment.
+	FeeLimit ln.Msat
+	// TrustUnconfirmed must be set. Until the channel confirms, its opener can take back all that it has paid.
+	TrustUnconfirmed bool
+}
+
+func (p *Purchase) check(amount ln.Msat) error {
+	if !p.TrustUnconfirmed {
+		return op.BadField("trust_unconfirmed", "must be set to buy a channel: until that confirms, the hub could take the payment back")
+	}
+	return cmp.Or(checkAmount("amount_msat", amount, 1), checkAmount("opening_fee_limit_msat", p.FeeLimit, 1))
+}
+
+// buyFor orders a channel for an invoice that is more than can be received, and returns its fee.
+func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, p *Purchase, receivable ln.Msat) (ln.Msat, error) {
+	if err := p.check(inv.Amount); err != nil || inv.Amount <= receivable {
+		return 0, err
+	}
+	order, err := n.OrderChannel(ctx, &op.OrderChannel{Peer: p.Peer, Token: p.Token, Amount: inv.Amount, FeeLimit: p.FeeLimit})
+	if err != nil {
+		return 0, err
+	}
+	inv.Hints = [][]ln.Hop{{order.Hint}}
+	inv.Expiry = min(inv.Expiry, order.Expires.Sub(inv.Created).Truncate(time.Second))
+	inv.FinalDelta += openingBlocks
+	return order.Fee, nil
+}
+
+// OrderChannel asks a peer for its price, and with a FeeLimit places the order. A zero Peer means the one that we dial.
+func (n *Node) OrderChannel(ctx context.Context, request *op.OrderChannel) (*op.ChannelOrder, error) {
+	r := *request
+	if len(r.Token) > lsps.MaxToken {
+		return nil, op.BadField("token", "is longer than %d bytes", lsps.MaxToken)
+	}
+	if r.Peer == (ln.NodeID{}) {
+		var err error
+		if r.Peer, err = n.onlyDialled(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(n.checkPeer("node_id", r.Peer), checkAmount("amount_msat", r.Amount, 1)); err != nil {
+		return nil, err
+	}
+	return call[op.ChannelOrder](ctx, n, n.shardOf(r.Peer[:]), &r)
+}
+
+func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
+	answers, err := callShards[op.Peers](ctx, n, &op.ListPeers{})
+	if err != nil {
+		return ln.NodeID{}, err
+	}
+	var dialled []ln.NodeID
+	for _, a := range answers {
+		for _, p := range a.Peers {
+			if len(p.Addrs) > 0 {
+				dialled = append(dialled, p.ID)
+			}
+		}
+	}
+	if len(dialled) != 1 {
+		return ln.NodeID{}, op.BadField("node_id", "must name the hub, since the node dials %d peers", len(dialled))
+	}
+	return dialled[0], nil
+}
+
+// unpayable says why an invoice cannot be paid over channels of which the best receives that much, or returns "".
+func unpayable(amount, receivable ln.Msat) string {
+	switch {
+	case receivable == 0:
+		return "no channel can receive anything, so this invoice cannot be paid yet"
+	case receivable < amount:
+		return fmt.Sprintf("no channel can receive more than %d msat, so this invoice cannot be paid yet", receivable)
+	}
+	return ""
+}

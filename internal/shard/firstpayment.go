@@ -1,0 +1,207 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// This file takes a payment from an order to the order's peer. Each review looks only at what is stored and
+// at the peer's channels, so a new leader goes on from anywhere. See journal/first-payment.md.
+
+const (
+	// reopenAfter paces the tries at one order's channel.
+	reopenAfter = time.Second
+	// fundingMargin and a fiftieth of the rest pay for our reserve and the commitment's fee.
+	fundingMargin ln.Sat = 30_000
+	leastCapacity ln.Sat = 100_000
+)
+
+// firstPayment is the parts of one hash that add up to an order's amount.
+type firstPayment struct {
+	hash       ln.Hash
+	amount     ln.Msat
+	parts      int
+	until      time.Time
+	openingFee ln.Msat
+}
+
+func (f *firstPayment) has(p *orderPart) bool { return p.Hash == f.hash }
+
+// complete returns nil while every payment lacks a part.
+func (o *order) complete() *firstPayment {
+	for _, first := range o.Parts {
+		f := &firstPayment{hash: first.Hash, until: first.Until}
+		for _, p := range o.Parts {
+			if f.has(&p) {
+				f.amount, f.parts = f.amount+p.Amount, f.parts+1
+			}
+		}
+		if f.amount >= o.Amount {
+			return f
+		}
+	}
+	return nil
+}
+
+// unpaidRoom is how many more channels the shard may open before one is paid for.
+func (s *shard) unpaidRoom() int {
+	if s.Sell == nil {
+		return 0
+	}
+	room := (s.Sell.MaxUnpaid+s.Shards-1)/s.Shards - len(s.orders.opening)
+	for _, e := range s.channels {
+		if e.Unpaid() { // closing ones too, or a peer could make room by closing
+			room--
+		}
+	}
+	return room
+}
+
+func (s *shard) pursue(o *order, room *int) {
+	now, tip := s.shared.Now, int64(s.blocks.Tip())
+	if o.Opening == 0 && !o.Opened && !now.Before(o.Quote.Expires()) {
+		s.refuseParts(o, errNoChannel, func(*orderPart) bool { return true })
+	}
+	f := o.complete()
+	if f != nil && *room <= 0 && !now.Before(f.until) && o.Opening == 0 && !o.Opened {
+		s.shortfall(o.Peer, o.ID, f.amount, "too many new channels have not been paid for")
+	}
+	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
+	s.refuseParts(o, errAbsent(o.ID), func(p *orderPart) bool {
+		return !now.Before(p.Until) || int64(p.Expiry)-tip < htlcswitch.MinFinalDelta
+	})
+	f = o.complete()
+	if f == nil || s.blocks.Blind() != "" {
+		return
+	}
+	fee, err := o.Quote.Fee(cmp.Or(o.Amount, f.amount))
+	if err != nil || f.amount > 2*o.Quote.MaxPayment.Msat() || f.amount-fee < ln.Msat(f.parts) {
+		s.refuseParts(o, errNoChannel, f.has)
+		return
+	}
+	f.openingFee = fee
+	r := s.peers[o.Peer]
+	switch paid, unpaid := r.channelsFor(o, f.amount); {
+	case paid != nil:
+		s.deliver(o, f, paid, min(fee, s.Policy.Fee(f.amount)))
+	case s.orders.opening[o.Peer]:
+	case unpaid == nil && o.Opened:
+		s.refuseParts(o, errNoChannel, f.has)
+	case !s.rouse(r, o, f):
+	case unpaid != nil:
+		if unpaid.Online() && unpaid.Status() != op.ChannelOpening && !unpaid.Offering() {
+			s.resell(unpaid, o, fee)
+			s.deliver(o, f, unpaid, fee)
+		}
+	case *room > 0 && !now.Before(o.retryAt):
+		*room--
+		s.openFor(o, f)
+	}
+}
+
+// resell has an order pay for a channel. If that was opened for another, the other may have a new one.
+func (s *shard) resell(e *entry, o *order, fee ln.Msat) {
+	if before := s.orders.byID[e.Opening.ZeroConf.Order]; before != nil {
+		before.Opened = false
+		s.saveOrder(before)
+	}
+	o.Opened = true
+	s.saveOrder(o)
+	e.Sell(o.ID, fee)
+	s.touch(e)
+}
+
+// channelsFor returns a channel that can carry an amount, and one that could if the order paid for it. It
+// takes a nil remote.
+func (r *remote) channelsFor(o *order, amount ln.Msat) (paid, unpaid *entry) {
+	if r == nil {
+		return nil, nil
+	}
+	for _, e := range r.channels {
+		switch {
+		case e.Closing.Wanted || !e.Stored() || e.Gone():
+		case e.Unpaid():
+			if e.Opening.ZeroConf.Order == o.ID || !o.Opened && e.Funding.Capacity >= capacityFor(amount.Sat()) {
+				unpaid = e
+			}
+		case e.View().Spendable >= amount:
+			paid = e
+		}
+	}
+	return paid, unpaid
+}
+
+// rouse reports whether an order's peer is running, and has it woken if it is not.
+func (s *shard) rouse(r *remote, o *order, f *firstPayment) bool {
+	if r != nil && r.link != nil {
+		if s.heardLately(r) {
+			return true
+		}
+		s.probe(r)
+		if !s.silent(r) {
+			return false
+		}
+	}
+	if !o.woken {
+		o.woken = true
+		s.report(&op.Wake{Reason: op.WakePayment, Peer: o.Peer, Channel: o.ID, Hash: f.hash, Amount: f.amount, Until: f.until})
+	}
+	return false
+}
+
+// capacityFor is the size of a channel over which we can send that much.
+func capacityFor(amount ln.Sat) ln.Sat { return max(amount+amount/50+fundingMargin, leastCapacity) }
+
+func (s *shard) openFor(o *order, f *firstPayment) {
+	m := &letters.OpenChannel{Channel: op.NewChannel{Peer: o.Peer, Capacity: capacityFor(f.amount.Sat() + s.Sell.Spare), ZeroConf: true}}
+	binary.BigEndian.PutUint64(m.Tag[:], uint64(o.ID))
+	s.tell(m)
+	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
+	s.saveOrder(o)
+}
+
+// channelOpened takes the control group's one answer to openFor.
+func (s *shard) channelOpened(m *letters.ChannelOpened) {
+	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
+	fee, all := o.Opening, func(*orderPart) bool { return true }
+	delete(s.orders.opening, o.Peer)
+	o.Opening, o.Opened, o.retryAt = 0, m.Failure == nil, s.shared.Now.Add(reopenAfter)
+	s.saveOrder(o)
+	switch {
+	case m.Failure == nil:
+		if e := s.use(m.Channel); e != nil {
+			e.Sell(o.ID, fee)
+		}
+	case m.Failure.Code.Retryable():
+	case m.Failure.Code == op.InsufficientFunds:
+		if f := o.complete(); f != nil {
+			s.shortfall(o.Peer, o.ID, f.amount, "the wallet cannot fund a channel: "+m.Failure.Message)
+		}
+		s.refuseParts(o, op.Errorf(op.Unavailable, "the wallet cannot fund a channel"), all)
+	default:
+		s.Log.Warn("could not open a channel for a first payment", "peer", o.Peer, "reason", m.Failure.Message)
+		s.refuseParts(o, errNoChannel, all)
+	}
+}
+
+// deliver offers a payment less a fee. Each part pays some of it, since an unpaid channel takes no other.
+func (s *shard) deliver(o *order, f *firstPayment, e *entry, fee ln.Msat) {
+	parts := s.takeParts(o, f.has)
+	if !e.Unpaid() && !htlc.IsForward(parts[0].Origin) {
+		fee = 0
+	}
+	for i := range parts {
+		p, later := &parts[i], ln.Msat(len(parts)-1-i)
+		p.ExtraFee = max(0, min(p.Amount-1, fee-later))
+		fee -= p.ExtraFee
+		p.Channel, p.Amount = e.Alias, p.Amount-p.ExtraFee
+		s.htlcSwitch.Offer(p)
+	}
+}
