@@ -13,10 +13,13 @@ import (
 )
 
 func (l *life) subscribe(cursor string) *connect.ServerStreamForClient[pb.SubscribeEventsResponse] {
-	m := l.anyHub()
+	return l.follow(l.anyHub(), &pb.SubscribeEventsRequest{Cursor: cursor})
+}
+
+func (l *life) follow(m *clitest.Machine, request *pb.SubscribeEventsRequest) *connect.ServerStreamForClient[pb.SubscribeEventsResponse] {
 	cfg, err := config.Dir(m.Dir).Config()
 	require.NoError(l, err)
-	stream, err := api.NewClient("http://"+cfg.API.Listen, m.Read("token"), nil).SubscribeEvents(l.Context(), &pb.SubscribeEventsRequest{Cursor: cursor})
+	stream, err := api.NewClient("http://"+cfg.API.Listen, m.Read("token"), nil).SubscribeEvents(l.Context(), request)
 	require.NoError(l, err)
 	require.True(l, stream.Receive(), stream.Err())
 	return stream

@@ -61,6 +61,7 @@ func TestChannelsFromOpenToClose(t *testing.T) {
 		{"settlement on the timer", l.timedSettlement},
 		{"lose a machine and its disk", l.loseMachine},
 		{"restart one machine while another is gone", l.override},
+		{"quote a splice-out of everything", l.quoteEverything},
 		{"close", l.close},
 		{"withdraw", l.withdraw},
 		{"bump, and send everything", l.emptyWallet},
@@ -423,22 +424,5 @@ func (l *life) withdraw() {
 	require.Equal(l, sent.Txid, clitest.Answer[pb.WithdrawResponse](l.bob.Machine, args...).Txid, "a repeat sends nothing")
 	l.bob.wallet -= 200_000 + l.Broadcast(sent.Txid)
 	l.alice.wallet += 200_000
-	l.confirm()
-}
-
-func (l *life) emptyWallet() {
-	sent := clitest.Answer[pb.WithdrawResponse](l.bob.Machine, "withdraw", l.alice.Text("address"), "50000sat")
-	l.bob.wallet -= 50_000 + l.Broadcast(sent.Txid)
-	l.bob.wallet -= l.Broadcast(clitest.Answer[pb.BumpTransactionResponse](l.bob.Machine, "bump", sent.Txid, "--sat-per-vbyte", "40").Txid)
-
-	rest := clitest.Answer[pb.WithdrawResponse](l.bob.Machine, "withdraw", l.alice.Text("address"), "all")
-	require.Equal(l, l.bob.wallet, rest.AmountSat+l.Broadcast(rest.Txid))
-	var held int64
-	for _, tx := range clitest.Answer[pb.ListTransactionsResponse](l.bob.Machine, "transactions").Transactions {
-		held += tx.ReceivedSat - tx.SpentSat
-		require.Equal(l, tx.BlockHeight == 0, tx.ConfirmedAt == nil)
-	}
-	require.Zero(l, held)
-	l.alice.wallet, l.bob.wallet = l.alice.wallet+50_000+rest.AmountSat, 0
 	l.confirm()
 }
