@@ -47,7 +47,7 @@ type Judge struct {
 // Observe takes a round's figures, and the latest of the other machines that can be reached.
 func (j *Judge) Observe(mine Vitals, others []Vitals) Verdict {
 	usual := usualOf(others)
-	part, why := mine.symptom(usual)
+	part, why := mine.symptom(usual, j.wary > 0)
 	copy(j.symptoms[1:], j.symptoms[:])
 	j.symptoms[0] = part
 	j.probation.tick()
@@ -64,6 +64,7 @@ func (j *Judge) Observe(mine Vitals, others []Vitals) Verdict {
 		j.probation.clean, j.speed.period = 0, period{}
 		return Verdict{Slow: j.slow, Handicap: 100, Why: j.why}
 	}
+	j.speed.observe(mine, usual)
 	if j.wary > 0 {
 		j.wary--
 		return Verdict{
@@ -71,7 +72,6 @@ func (j *Judge) Observe(mine Vitals, others []Vitals) Verdict {
 			Why: fmt.Sprintf("it was slow (%s), and has its share of the leads again in %d s", j.why, j.wary/second),
 		}
 	}
-	j.speed.observe(mine, usual)
 	if j.speed.handicap > 0 {
 		return Verdict{Handicap: j.speed.handicap, Why: fmt.Sprintf("its processor has %d%% of the others' speed", 100-j.speed.handicap)}
 	}

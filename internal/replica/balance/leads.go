@@ -85,12 +85,12 @@ func (p *planner) slowest() (slow []int) {
 }
 
 // relieve takes leads from a slow machine, the busiest first, to those that have the fewest for their speed.
-// One that is full of work already would serve them no better.
+// One that is full of work already would serve them no better, unless the slow one is fuller still.
 func (p *planner) relieve(from int) {
 	for range reliefs {
 		best, ok := p.bestMove(from, func(g core.Status, to int) gain {
-			heir := p.machines[to]
-			if heir.Busy >= roomyBusy && p.machines[from].Slow != CPU {
+			slow, heir := p.machines[from], p.machines[to]
+			if heir.Busy >= roomyBusy && (slow.Slow != CPU || heir.Busy >= slow.Busy) {
 				return gain{}
 			}
 			if heir.Wary { // It has passed every test since, and must not leave the others all the work.

@@ -245,6 +245,26 @@ func TestAFarMachineKeepsItsLeadsIfTheOthersAreFull(t *testing.T) {
 	require.Zero(t, w.moves)
 }
 
+func TestASlowProcessorKeepsWhatTheOthersHaveNoRoomFor(t *testing.T) {
+	w := newWard(t, 0, 3)
+	w.busy, w.hardware[1] = 0.45, hardware{speed: 0.4, stall: 8 * time.Millisecond, flush: sound.flush}
+	w.run(time.Minute)
+	require.Equal(t, balance.CPU, w.conditions[1].Slow)
+	require.InDelta(t, 6, w.leadsOf(1), 4)
+}
+
+func TestAMachineThatIsJustAtALimitStaysOut(t *testing.T) {
+	eachWard(t, func(t *testing.T, w *ward, victim int) {
+		w.hardware[victim].delay = 21 * time.Millisecond
+		w.run(10 * time.Second)
+		moves := w.moves
+		w.hardware[victim].delay = 15 * time.Millisecond
+		w.run(2 * time.Minute)
+		require.Zero(t, w.leadsOf(victim))
+		require.Equal(t, moves, w.moves)
+	})
+}
+
 func TestASlowMachineDoesNotAdvise(t *testing.T) {
 	standings := []balance.Standing{balance.Absent, balance.Ready, balance.Ready}
 	slow := balance.Condition{Verdict: balance.Verdict{Slow: balance.CPU}}
@@ -274,5 +294,28 @@ func TestAMachinesWorkHasFourHeirs(t *testing.T) {
 			require.Equal(t, min(machines-1, 4), founded.heirsOf(m), "machine %d of %d", m, machines)
 			require.GreaterOrEqual(t, grown.heirsOf(m), 3, "machine %d of %d, grown from three", m, machines)
 		}
+	}
+}
+
+func TestAHubOfClosedTriosSpreadsItself(t *testing.T) {
+	c := newCluster(t, 12, 48)
+	for i := range c.groups {
+		g, first := &c.groups[i], i%12/3*3
+		g.Membership.Voters, g.Leader = [core.Replicas]int{first, first + 1, first + 2}, i%12
+	}
+	c.settle()
+	for m := range c.standings {
+		require.GreaterOrEqual(t, c.heirsOf(m), 3, "machine %d", m)
+	}
+	require.Zero(t, c.spread(replicas))
+	require.Zero(t, c.granted[core.MoveLead], "no peer has to reconnect")
+	require.LessOrEqual(t, c.granted[core.MoveReplica], 2*len(c.standings))
+}
+
+func TestSmallBatchesEarnNoHandicap(t *testing.T) {
+	loaded, light := balance.Vitals{EventCost: 50 * time.Microsecond, Busy: 0.4}, balance.Vitals{EventCost: 120 * time.Microsecond, Busy: 0.2}
+	var judge balance.Judge
+	for range 200 {
+		require.Zero(t, judge.Observe(light, []balance.Vitals{loaded, loaded}))
 	}
 }

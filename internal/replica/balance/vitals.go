@@ -49,9 +49,13 @@ const (
 	starvedRatio = 2
 )
 
-// symptom returns the part that is slow beside what is usual, and says by how much.
-func (v Vitals) symptom(usual Vitals) (part Part, why string) {
+// symptom returns the part that is slow beside what is usual, and says by how much. A machine that is
+// suspect is held to half of each limit, or one that is just at a limit would come and go.
+func (v Vitals) symptom(usual Vitals, suspect bool) (part Part, why string) {
 	exceeds := func(mine, usual, least time.Duration) bool {
+		if suspect {
+			least /= 2
+		}
 		return usual > 0 && mine >= max(least, slowRatio*usual)
 	}
 	against := func(part Part, what string, mine, usual time.Duration) (Part, string) {
