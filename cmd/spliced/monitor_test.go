@@ -161,6 +161,9 @@ func TestProbesAndPageWithoutAMajority(t *testing.T) {
 	w.Until("all is well", func() bool {
 		return probe("/readyz") == 200 && metric(hub[0], reachable) == 1 && pageHas("Forwarded payments", "None yet")
 	})
+	_, scraped := get(hub[0], "/metrics", readOnly)
+	require.Contains(t, scraped, `spliced_machine_slow{machine="2",part="disk"}`)
+	require.Positive(t, metric(hub[0], "spliced_elections_total")+metric(hub[1], "spliced_elections_total")+metric(hub[2], "spliced_elections_total"))
 
 	hub[1].Kill()
 	hub[2].Kill()
