@@ -327,6 +327,13 @@ func (l *life) leads(index group.Index) bool {
 	return ok && machine == l.number
 }
 
+// replaced reports whether another machine leads a group in a later term.
+func (l *life) replaced(index group.Index) bool {
+	return slices.ContainsFunc(l.machines, func(m *machine) bool {
+		return m.life != nil && m.life.leads(index) && m.life.terms[index] > l.terms[index]
+	})
+}
+
 // whole reports whether the machine is up, and has caught up in every group.
 func (m *machine) whole() bool {
 	return m.life != nil && !slices.ContainsFunc(m.life.core.Status(), func(s core.Status) bool { return s.Reason != "" })
