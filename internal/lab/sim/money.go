@@ -72,6 +72,8 @@ func (w *world) countMoney() {
 			due[c.ends[0].node] -= c.proposal.Push
 			due[c.ends[1].node] += c.proposal.Push
 			c.chargeClose(due)
+		} else if opener := c.ends[0].node; c.funded && w.beaten(c.first) && opener.sound() && w.counts["double spends"] == 0 {
+			w.fail("%v published the funding of %v, and spent its coin elsewhere", opener, c)
 		}
 	}
 	for height := int32(simchain.StartHeight); height <= w.chain.Tip().Height; height++ {
