@@ -135,7 +135,7 @@ func (w *Wallet) raise(l lineage, rate ln.FeeRate, budget ln.Sat) (*published, *
 			more, _ := w.pick(Need{Amount: short, FeeRate: rate}) // without them it is refused below
 			coins = append(coins, plain(more)...)
 		}
-	case l.last.Own.Sweep && w.held[wire.OutPoint{Hash: l.last.id}] == "":
+	case l.last.Own.Sweep && !w.isHeld(wire.OutPoint{Hash: l.last.id}):
 		coins, script, replaced = l.last.Own.Coins, l.last.tx.TxOut[0].PkScript, l.last.Own.Fee
 	default:
 		return nil, op.Errorf(op.Rejected, "no child can be added to %v: it has no free change, or too many unconfirmed relatives", l.last.id)

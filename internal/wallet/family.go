@@ -159,6 +159,12 @@ func (w *Wallet) hold(owner string, c *coin) {
 	w.saveCoin(c)
 }
 
+// isHeld asks in both places, since change that a reorg has taken out of its block stays a coin.
+func (w *Wallet) isHeld(at wire.OutPoint) bool {
+	c := w.coins[at]
+	return w.held[at] != "" || c != nil && c.Owner != ""
+}
+
 func (w *Wallet) releaseChange(owner string) {
 	maps.DeleteFunc(w.held, func(_ wire.OutPoint, holder string) bool { return holder == owner })
 }
