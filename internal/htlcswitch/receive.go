@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
@@ -78,6 +79,8 @@ func (s *set) due(height int32) bool {
 func (sw *Switch) loadSets() {
 	sw.env.Scan([]byte(setPrefix), nil, func(_, value []byte) bool {
 		s := codec.Stored[set](value)
+		// The last leader's clock may have been far ahead of ours.
+		s.Deadline = group.Sooner(s.Deadline, sw.env.Now().Add(setTimeout))
 		sw.sets[s.hash()] = s
 		sw.incomplete = append(sw.incomplete, s)
 		return true

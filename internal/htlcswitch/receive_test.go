@@ -223,3 +223,13 @@ func TestAPartThatACloseHasLostGivesBackItsWholePayment(t *testing.T) {
 		expect(t, []any{first, second, verdict(answer), hub.invoiceOf(pay.Hash).Status}, want)
 	}
 }
+
+func TestALeaderWhoseClockIsBehindWaitsNoLongerForASet(t *testing.T) {
+	n, hub, a, _ := twoPhones(t)
+	pay, _ := hub.bill(nil)
+	first := sendPart(a.far, pay, 400_000)
+	n.Skip(-time.Hour)
+	restart(hub)
+	n.pass(setTimeout)
+	expect(t, first, "mpp_timeout")
+}
