@@ -57,8 +57,9 @@ func (w *world) drawCorner() {
 	}
 	extras := w.rand.IntN(3)
 	if w.corner.often == nil {
-		w.corner.long, w.corner.late, w.corner.small, extras = w.oneIn(2), w.oneIn(2), w.oneIn(3), extras+3
+		w.corner.long, w.corner.late, extras = w.oneIn(2), w.oneIn(2), extras+3
 	}
+	w.corner.small = w.corner.small || w.oneIn(3)
 	for range extras {
 		if extra := pick(w, slices.Concat(faults, longFaults, traffic)...).name; !w.dwellsOn(extra) {
 			w.corner.often = append(slices.Clip(w.corner.often), extra)
