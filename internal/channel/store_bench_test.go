@@ -30,7 +30,7 @@ func BenchmarkLoad(b *testing.B) {
 		}
 		b.Run(fmt.Sprintf("%d HTLCs/failover", htlcs), load)
 		checkpoint := g.Freeze([]byte{1})
-		require.NoError(b, db.Save([]*store.Checkpoint{checkpoint}))
+		require.NoError(b, checkpoint.Save())
 		require.NoError(b, db.Sync())
 		checkpoint.Release()
 		b.Run(fmt.Sprintf("%d HTLCs/restart", htlcs), load)

@@ -39,7 +39,7 @@ func Keep(most int64) {
 				debug.SetGCPercent(set)
 			}
 			// The runtime would wait for its next collection, which can be two minutes off, and then take more.
-			if !oversized(heap, set) {
+			if !oversized(heap, set) || busy(heap, recent) {
 				needed = now
 			} else if now.Sub(needed) >= spareFor {
 				debug.FreeOSMemory()
@@ -57,6 +57,10 @@ func oversized(heap Heap, percent int) bool {
 	goal := heap.Live + heap.Live*int64(percent)/100
 	return heap.Held-goal > max(goal/2, leastSpare)
 }
+
+// busy reports whether the process would allocate all that it holds within about half a minute. Its heap
+// swings with the checkpoints, and what it gave back it would soon fault in again.
+func busy(heap Heap, recent int64) bool { return 6*recent > heap.Held }
 
 func percent(bytes, live int64) int { return int(max(100, 100*bytes/max(live, leastLive))) }
 

@@ -23,6 +23,11 @@ func TestWhatABurstLeftIsGivenBack(t *testing.T) {
 	require.False(t, oversized(Heap{Live: 10 << 20, Held: 60 << 20}, 100), "it is not worth a collection")
 }
 
+func TestABusyProcessKeepsWhatItHolds(t *testing.T) {
+	require.True(t, busy(Heap{Held: 1 << 30}, 200<<20))
+	require.False(t, busy(Heap{Held: 1 << 30}, 20<<20))
+}
+
 func TestReadSeesWhatIsKept(t *testing.T) {
 	kept := make([]byte, 64<<20)
 	runtime.GC()

@@ -52,14 +52,32 @@ func (h *Host) runJobs() {
 			if err := job(); err != nil {
 				return err
 			}
+			h.chores.Add(-1)
 		}
 		return nil
 	})
 }
 
+// saving says where the log was when a checkpoint began.
+type saving struct {
+	segment uint64
+	logged  int64
+}
+
+// urgency has a checkpoint done well before the next is due, and at once if other work waits behind it.
+func (h *Host) urgency() float64 {
+	s := h.saving.Load()
+	if s == nil || h.chores.Load() > 1 || h.log.Segment() != s.segment || h.stopped() {
+		return 1
+	}
+	return float64(h.log.Logged()-s.logged) / (0.75 * float64(h.cfg.SegmentBytes))
+}
+
 // checkpoint moves what the closed segments hold into the DB, and then deletes them.
 func (h *Host) checkpoint() error {
 	segment := h.log.Segment()
+	h.saving.Store(&saving{segment, h.log.Logged()})
+	defer h.saving.Store(nil)
 	for _, w := range h.workers {
 		saved := bell.New()
 		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.Ring) }))
@@ -69,6 +87,8 @@ func (h *Host) checkpoint() error {
 			return nil
 		}
 	}
+	h.chores.Add(1)
+	defer h.chores.Add(-1)
 	if err := h.db.SetLogStart(segment); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,10 @@ type Host struct {
 	appended bell.Bell
 	rotated  bell.Bell
 	jobs     mailbox[func() error]
+	// chores counts the jobs that wait or run, and a checkpoint's Sync.
+	chores atomic.Int32
+	// saving is the checkpoint under way, if there is one.
+	saving atomic.Pointer[saving]
 
 	running  sync.WaitGroup
 	once     sync.Once
@@ -75,6 +80,7 @@ func Open(cfg Config) (*Host, error) {
 		}
 		return nil, errors.Join(h.explain(err), h.closeFiles())
 	}
+	h.db.Pace(h.urgency)
 	for _, w := range h.workers {
 		h.running.Go(w.run)
 	}

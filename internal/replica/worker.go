@@ -127,7 +127,10 @@ func (w *worker) Append(records [][]byte, flushed func()) {
 	w.appended.Ring()
 }
 
-func (w *worker) Background(job func() error) { w.jobs.put(job) }
+func (w *worker) Background(job func() error) {
+	w.chores.Add(1)
+	w.jobs.put(job)
+}
 
 func (w *worker) Send(machine int, packets [][]byte) { w.mesh.Send(machine, packets) }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -29,6 +30,10 @@ type DB struct {
 	once   sync.Once
 	err    error
 	broken chan struct{}
+
+	checkpointUrgency atomic.Pointer[Urgency]
+	// sublevels is how many of pebble's level 0 waited for compaction at the last Sync.
+	sublevels atomic.Int32
 }
 
 // Open opens or creates the DB, with a block cache that may grow to cacheBytes.
@@ -39,7 +44,7 @@ func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
 func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error) {
 	db := &DB{dir: dir, broken: make(chan struct{})}
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 pacedFS{fs, db},
 		ReadOnly:           readOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -111,10 +116,19 @@ func (db *DB) Err() error {
 }
 
 // Sync makes everything that has been saved durable.
-func (db *DB) Sync() error { return db.await(db.pebble.Flush) }
+func (db *DB) Sync() error {
+	return db.await(func() error {
+		err := db.pebble.Flush()
+		db.sublevels.Store(db.pebble.Metrics().Levels[0].Sublevels)
+		return err
+	})
+}
 
 // Close drops what has been saved since the last Sync. A broken DB is left as it is.
-func (db *DB) Close() error { return db.await(db.pebble.Close) }
+func (db *DB) Close() error {
+	db.checkpointUrgency.Store(nil) // Pebble waits for its compactions.
+	return db.await(db.pebble.Close)
+}
 
 func (db *DB) get(key []byte) []byte {
 	value, closer, err := db.pebble.Get(key)

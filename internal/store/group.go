@@ -93,6 +93,7 @@ func (g *Group) Get(key []byte) []byte {
 
 // Checkpoint is what a group had applied when it was frozen, and pebble does not have.
 type Checkpoint struct {
+	db    *DB
 	group *Group
 	space
 	table func() *table
@@ -107,23 +108,24 @@ func (g *Group) Freeze(mark []byte) *Checkpoint {
 		t.index(0)
 		return &t
 	})
-	return &Checkpoint{g, g.space, g.frozen, mark}
+	return &Checkpoint{g.db, g, g.space, g.frozen, mark}
 }
 
-// Save writes checkpoints into pebble, from any goroutine. They are durable after the next Sync.
-func (db *DB) Save(checkpoints []*Checkpoint) error {
-	// Only a group's keys and its mark need go together, and pebble reuses a batch that is small.
-	for _, c := range checkpoints {
-		if err := db.write(c.fill); err != nil {
-			return err
-		}
-	}
-	return db.Err()
-}
+// Save writes a checkpoint into pebble, from any goroutine. It is durable after the next Sync.
+func (c *Checkpoint) Save() error { return c.db.write(c.fill) }
+
+// cellsPerPause is about a tenth of a slice.
+const cellsPerPause = 1024
 
 func (c *Checkpoint) fill(b *pebble.Batch) (err error) {
+	pacer := c.db.newPacer(false)
+	table := c.table() // A leader's read may be waiting for this, so it does not pause.
+	pacer.pause()
 	var key []byte
-	for _, cell := range c.table().sorted(nil, nil) {
+	for i, cell := range table.sorted(nil, nil) {
+		if i%cellsPerPause == 0 {
+			pacer.pause()
+		}
 		key = c.key(key[:0], cell.key)
 		if cell.value != nil {
 			err = errors.Join(err, b.Set(key, cell.value, nil))

@@ -41,7 +41,7 @@ func record(pairs ...string) (r []byte) {
 
 func checkpoint(t testing.TB, g *Group, mark string) {
 	c := g.Freeze([]byte(mark))
-	require.NoError(t, g.db.Save([]*Checkpoint{c}))
+	require.NoError(t, c.Save())
 	require.NoError(t, g.db.Sync())
 	c.Release()
 }
@@ -93,7 +93,7 @@ func TestLayersReadAsOneMap(t *testing.T) {
 					continue
 				}
 				if frozen != nil {
-					require.NoError(t, db.Save([]*Checkpoint{frozen}))
+					require.NoError(t, frozen.Save())
 					frozen.Release()
 				}
 				frozen = g.Freeze(nil)

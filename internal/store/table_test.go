@@ -93,7 +93,7 @@ func TestAGroupCanBeReadWhileItsCheckpointIsSaved(t *testing.T) {
 		require.NoError(t, g.Apply(record(fmt.Sprint(i), "value")))
 	}
 	c, saved := g.Freeze(nil), make(chan error)
-	go func() { saved <- g.db.Save([]*Checkpoint{c}) }()
+	go func() { saved <- c.Save() }()
 	require.Len(t, scan(NewDraft(g), "", ""), 10_000)
 	require.NoError(t, <-saved)
 }

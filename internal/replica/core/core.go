@@ -279,10 +279,16 @@ func (c *Core) Checkpoint(saved func()) {
 		checkpoints[i], r.changed = r.data.Freeze(r.mark()), false
 	}
 	c.changed = nil
-	c.background(func() error { return c.DB.Save(checkpoints) }, func() {
-		for _, checkpoint := range checkpoints {
-			checkpoint.Release()
+	outside := c.Outside
+	c.background(func() error {
+		// Each group gives its memory back as soon as it can, since the next segment is filling meanwhile.
+		for i, checkpoint := range checkpoints {
+			if err := checkpoint.Save(); err != nil {
+				return err
+			}
+			checkpoints[i] = nil
+			outside.Resume(Do(func(*Core) { checkpoint.Release() }))
 		}
-		saved()
-	})
+		return nil
+	}, saved)
 }
