@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,10 +16,6 @@ const (
 	beatEvery = 50 * time.Millisecond
 	// pulseAfter is a little over the time between heartbeats.
 	pulseAfter = 110 * time.Millisecond
-	// A machine is missed after missedBeats without a packet, which allows TCP to repeat a lost one.
-	// From lastBeat on, Raft's own timers have taken over.
-	missedBeats = 6
-	lastBeat    = 30
 	// Peers are not sent to a machine that has been silent for mateSuspectAfter, if it keeps a pulse
 	// with this one. Of the others it hears only the leaders' notices, which take over twice as long.
 	mateSuspectAfter = 200 * time.Millisecond
@@ -59,49 +56,38 @@ func (p *pulses) mates() []int {
 	return nil
 }
 
-// keepPulse counts its own beats and not the time, so that a stall of this machine is not taken for
-// the silence of the others.
 func (h *Host) keepPulse() {
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
-	quiet, last := map[int]int{}, time.Now()
+	judge, last := newSilences(), time.Now()
 	for {
 		select {
 		case <-ticker.C:
 		case <-h.stopping:
 			return
 		}
-		now := time.Now()
-		h.beat(quiet, now.Sub(last))
-		last = now
+		mates := h.pulses.mates()
+		for _, machine := range mates {
+			h.mesh.Pulse(machine, pulseAfter)
+		}
+		if judge.uneasy(mates) {
+			runtime.Gosched() // The mesh's readers may be waiting for a thread, and the wait shows how busy this machine is.
+		}
+		sinceLast := time.Since(last)
+		last = last.Add(sinceLast)
+		judge.beat(sinceLast)
+		var silent map[int]int
+		for _, machine := range mates {
+			if beats := judge.missed(machine, h.mesh.Silence(machine) < sinceLast, h.mesh.HungUp(machine)); beats > 0 {
+				if silent == nil {
+					silent = map[int]int{}
+				}
+				silent[machine] = beats
+				h.tellCores(func(c *core.Core) { c.Miss(machine) })
+			}
+		}
+		h.noteSilent(silent)
 	}
-}
-
-// beat counts in quiet for how many beats each mate has been.
-func (h *Host) beat(quiet map[int]int, sinceLast time.Duration) {
-	var silent map[int]int
-	for _, machine := range h.pulses.mates() {
-		h.mesh.Pulse(machine, pulseAfter)
-		beats := quiet[machine] + 1
-		if h.mesh.HungUp(machine) {
-			beats = max(beats, missedBeats)
-		} else if h.mesh.Silence(machine) < sinceLast {
-			beats = 0
-		}
-		quiet[machine] = beats
-		if beats < missedBeats || beats > lastBeat {
-			continue
-		}
-		if beats == missedBeats {
-			h.cfg.Log.Info("a machine has no pulse", "machine", machine)
-		}
-		if silent == nil {
-			silent = map[int]int{}
-		}
-		silent[machine] = beats
-		h.tellCores(func(c *core.Core) { c.Miss(machine) })
-	}
-	h.noteSilent(silent)
 }
 
 func (h *Host) noteSilent(silent map[int]int) {
@@ -111,6 +97,11 @@ func (h *Host) noteSilent(silent map[int]int) {
 	}
 	if len(before)+len(silent) == 0 {
 		return
+	}
+	for machine := range silent {
+		if before[machine] == 0 {
+			h.cfg.Log.Info("a machine has no pulse", "machine", machine)
+		}
 	}
 	h.pulses.silent.Store(&silent)
 	if door := h.gossip.door.Load(); door != nil && len(silent) != len(before) {
