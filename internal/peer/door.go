@@ -89,7 +89,9 @@ func (m *Manager) identify(v *visitor) (err error) {
 	if err := v.socket.SetDeadline(v.began.Add(m.cfg.Limits.Handshake)); err != nil {
 		return err
 	}
-	v.Conn, err = m.identity.Respond(v.socket)
+	paced := &handshaking{v.socket, m.turnstile}
+	v.Conn, err = m.identity.Respond(paced)
+	paced.turnstile = nil
 	if err != nil {
 		return err
 	}

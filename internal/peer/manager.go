@@ -41,6 +41,7 @@ type Manager struct {
 	identity   *noise.Identity
 	ourInit    *lnwire.Init
 	handshakes *handshakes
+	turnstile  turnstile
 	admission  *admission
 	expected   expectations
 	addresses  atomic.Pointer[lnwire.Addresses]
@@ -73,6 +74,7 @@ func NewManager(cfg Config) *Manager {
 		identity:   noise.NewIdentity(cfg.Key),
 		ourInit:    initFor(&cfg),
 		handshakes: newHandshakes(cfg.Limits),
+		turnstile:  make(turnstile, turnstileWidth),
 		admission:  newAdmission(cfg.Limits),
 		crowded:    rate.Sometimes{Interval: time.Minute},
 		sockets:    map[net.Conn]struct{}{},

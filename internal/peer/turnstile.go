@@ -1,0 +1,34 @@
+package peer
+
+import (
+	"io"
+	"runtime"
+)
+
+// turnstileWidth handshakes take a few milliseconds.
+const turnstileWidth = 32
+
+// turnstile keeps a storm of handshakes out of the runtime's queue. That is served in order, so a
+// thousand of them would hold up the machine's pulse, its pongs and its payments until all were done.
+type turnstile chan struct{}
+
+// pass returns after all other goroutines that were ready have run. Only a few wait for that at a time.
+func (t turnstile) pass() {
+	t <- struct{}{}
+	runtime.Gosched()
+	<-t
+}
+
+// handshaking is a socket whose input goes through a turnstile, for as long as it has one.
+type handshaking struct {
+	io.ReadWriter
+	turnstile turnstile
+}
+
+func (h *handshaking) Read(p []byte) (int, error) {
+	n, err := h.ReadWriter.Read(p)
+	if err == nil && h.turnstile != nil {
+		h.turnstile.pass()
+	}
+	return n, err
+}
