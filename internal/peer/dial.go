@@ -38,6 +38,7 @@ type keeper struct {
 	peer   ln.NodeID
 	cancel context.CancelFunc
 	urged  bell.Bell
+	needed bell.Bell // a payment has come to be expected
 
 	// Guarded by m.mu.
 	addrs  []string
@@ -60,7 +61,7 @@ func (m *Manager) Keep(peer ln.NodeID, addrs []string) {
 	k := m.kept[peer]
 	if k == nil {
 		ctx, cancel := context.WithCancel(m.ctx)
-		k = &keeper{m: m, peer: peer, cancel: cancel, urged: bell.New()}
+		k = &keeper{m: m, peer: peer, cancel: cancel, urged: bell.New(), needed: bell.New()}
 		if p := m.parted; p != nil && p.peer == peer && slices.Equal(p.addrs, addrs) {
 			k.last, k.heirs = p.last, p.heirs
 		}
@@ -119,6 +120,9 @@ func (k *keeper) run(ctx context.Context) {
 			// A link that ends at once is a failure too, or a peer that hangs up would be hammered.
 			if time.Since(linked) > lastRetry {
 				failures = 0
+				if s.sentAway == nil && k.knowsHeirs() {
+					k.standBack(ctx, s)
+				}
 				if s.sentAway != nil || k.knowsHeirs() {
 					failures-- // the next pass is the first
 					continue

@@ -29,7 +29,8 @@ type wariness struct {
 	lagAt     time.Time
 
 	// A signature is the one message whose answer is certain, so its absence is noticed soonest.
-	signed        time.Time     // when one was sent that is not revoked yet, or zero
+	signed        time.Time // when one was sent that is not revoked yet, or zero
+	lastSigned    time.Time
 	revocationDue time.Time     // zero once a ping has asked after it
 	revokesIn     time.Duration // about the slowest lately
 }
@@ -59,7 +60,7 @@ func (s *session) expectRevocation(messages []lnwire.Message) {
 	if w == nil || !slices.ContainsFunc(messages, func(m lnwire.Message) bool { return m.Type() == lnwire.TypeCommitmentSigned }) {
 		return
 	}
-	w.signed = s.life.sent
+	w.signed, w.lastSigned = s.life.sent, s.life.sent
 	if w.revocationDue.IsZero() {
 		w.revocationDue = w.signed.Add(w.revokesIn + s.slack())
 		s.checkBy(w.revocationDue)
@@ -157,6 +158,9 @@ func (k *keeper) resolve(ctx, doubt context.Context, s *session) *session {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(doubt, cancel)()
+	if s.toldOfCutOff() {
+		k.standBack(ctx, s)
+	}
 	for pause := k.m.cfg.Limits.Doubt; doubt.Err() == nil && !s.ending(); pause *= 2 {
 		if next := k.askOthers(ctx, s.conn.addr); next != nil {
 			k.m.cfg.Log.Info("left a hub's silent machine", "peer", k.peer, "from", s.conn.addr, "to", next.conn.addr)

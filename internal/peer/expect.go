@@ -24,7 +24,8 @@ func (m *Manager) Expect(payment ln.Hash, coming bool) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for peer := range m.kept {
+	for peer, k := range m.kept {
+		k.needed.Ring()
 		if s := m.links[peer]; s != nil && s.life.wary != nil {
 			s.mu.Lock()
 			if s.life.timer != nil && s.reason == nil {

@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -123,4 +125,30 @@ func TestARestartingHubIsTriedOftenAndWhereItServed(t *testing.T) {
 	require.Equal(t, []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}, k.known())
 	require.Less(t, k.pause(restartFailures-1), lastRetry/2)
 	require.GreaterOrEqual(t, k.pause(restartFailures), lastRetry/2)
+}
+
+func TestOnlyAnIdlePeerStandsBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := NewManager(Config{Key: secret(phoneKey)})
+		k := &keeper{m: m, peer: id(hubKey), needed: bell.New()}
+		m.kept[k.peer] = k
+		s := &session{m: m, dialled: true, life: liveness{heard: time.Now(), wary: newWariness(0)}}
+		wait := func() time.Duration {
+			began := time.Now()
+			k.standBack(t.Context(), s)
+			return time.Since(began)
+		}
+		time.AfterFunc(time.Millisecond, func() { m.Expect(ln.Hash{1}, true) })
+		require.Equal(t, time.Millisecond, wait(), "until a payment is expected")
+		m.Expect(ln.Hash{1}, false)
+		m.Expect(ln.Hash{2}, true)
+		require.Zero(t, wait())
+		m.Expect(ln.Hash{2}, false)
+		require.GreaterOrEqual(t, wait(), leastStandBack)
+		s.life.wary.lastSigned = time.Now()
+		require.Zero(t, wait(), "in use")
+		time.Sleep(time.Minute)
+		require.Zero(t, wait(), "just woken")
+	})
 }
