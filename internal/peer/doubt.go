@@ -75,14 +75,16 @@ func (s *session) doubtInTime(now time.Time) {
 	}
 	// Twice what the hub has lately added to the round trip is allowed for.
 	due := s.life.pinged.Add(2*w.recentLag() - w.roundTrip + s.slack())
-	if !w.revocationDue.IsZero() {
-		if now.Before(w.revocationDue) {
-			s.checkBy(w.revocationDue)
-		} else {
-			// With two answers missing, the dial begins a round trip early. That is TCP's, so a pong that
-			// is on time still calls it off before it has cost the hub a handshake.
-			due = due.Add(-w.roundTrip)
-		}
+	switch {
+	case w.revocationDue.IsZero() && !s.m.expected.any():
+		due = s.life.pinged.Add(s.patience()) // Nobody is waiting.
+	case w.revocationDue.IsZero():
+	case now.Before(w.revocationDue):
+		s.checkBy(w.revocationDue)
+	default:
+		// With two answers missing, the dial begins a round trip early. That is TCP's, so a pong that
+		// is on time still calls it off before it has cost the hub a handshake.
+		due = due.Add(-w.roundTrip)
 	}
 	if due.After(now) {
 		s.checkBy(due)
