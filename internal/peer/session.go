@@ -113,6 +113,7 @@ func (s *session) awaitAdmission() *ticket {
 
 // finish follows the last read.
 func (s *session) finish(reason error) {
+	s.m.turnstile.pass()
 	s.end(reason, linger)
 	s.m.cfg.Deliver(s.peer, &Down{Link: s})
 	s.dismantle()

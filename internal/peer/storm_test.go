@@ -2,6 +2,9 @@ package peer
 
 import (
 	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -191,4 +194,23 @@ func TestOnlyARelayMakesItsSourceOurOwn(t *testing.T) {
 		require.Empty(t, m.handshakes.held)
 		m.handshakes.mu.Unlock()
 	}
+}
+
+func TestAStormLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const storm = 20 * turnstileWidth
+	gate := make(turnstile, turnstileWidth)
+	var passed atomic.Int32
+	var all sync.WaitGroup
+	for range storm {
+		all.Go(func() {
+			gate.pass()
+			passed.Add(1)
+		})
+	}
+	for before := int32(0); before < storm; before = passed.Load() {
+		runtime.Gosched()
+		require.Less(t, passed.Load()-before, int32(storm/4))
+	}
+	all.Wait()
 }

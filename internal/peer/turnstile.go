@@ -8,7 +8,7 @@ import (
 // turnstileWidth handshakes take a few milliseconds.
 const turnstileWidth = 32
 
-// turnstile keeps a storm of handshakes out of the runtime's queue. That is served in order, so a
+// turnstile keeps a storm of handshakes or hang-ups out of the runtime's queue. That is served in order, so a
 // thousand of them would hold up the machine's pulse, its pongs and its payments until all were done.
 type turnstile chan struct{}
 
