@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/socket"
 )
 
 // Machines that share a group keep each other's pulse. Any packet is one, and Raft's heartbeats are
@@ -75,7 +76,7 @@ func (h *Host) keepPulse() {
 		}
 		sinceLast := time.Since(last)
 		last = last.Add(sinceLast)
-		judge.beat(sinceLast)
+		judge.beat(max(sinceLast-beatEvery, socket.Lag()))
 		var silent map[int]int
 		for _, machine := range mates {
 			if beats := judge.missed(machine, h.mesh.Silence(machine) < sinceLast, h.mesh.HungUp(machine)); beats > 0 {

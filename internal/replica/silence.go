@@ -18,11 +18,11 @@ const (
 
 // silences decides when a mate has been quiet for too long. It counts its own beats and not the time, so
 // that a stall of this machine is not taken for the silence of the others. And it allows for twice the
-// longest recent delay, of the mate or of its own beats: an election is the last thing that an overloaded
+// longest recent delay, of the mate or of this machine: an election is the last thing that an overloaded
 // hub needs.
 type silences struct {
 	beats  int
-	strain int // by how many beats its own have lately been late
+	strain int // by how many beats this machine has lately been late
 	mates  map[int]*silence
 }
 
@@ -41,8 +41,8 @@ func (all *silences) uneasy(machines []int) bool {
 	})
 }
 
-// beat comes before each round of missed.
-func (all *silences) beat(sinceLast time.Duration) {
+// beat comes before each round of missed, with how late this machine is in waking or in reading its sockets.
+func (all *silences) beat(late time.Duration) {
 	all.beats++
 	if all.beats%easeBeats == 0 {
 		all.strain = max(0, all.strain-1)
@@ -50,7 +50,7 @@ func (all *silences) beat(sinceLast time.Duration) {
 			s.strain = max(0, s.strain-1)
 		}
 	}
-	all.strain = max(all.strain, min(int(sinceLast/beatEvery)-1, mostStrain))
+	all.strain = max(all.strain, min(int(late/beatEvery), mostStrain))
 }
 
 // missed takes what a machine has done since the last beat. It returns for how many beats it has been

@@ -10,7 +10,7 @@ func TestAMachineIsMissedLaterAfterADelay(t *testing.T) {
 	all := newSilences()
 	pass := func(beats int, heard bool) (firstMissed int) {
 		for range beats {
-			all.beat(beatEvery)
+			all.beat(0)
 			if quiet := all.missed(1, heard, false); firstMissed == 0 {
 				firstMissed = quiet
 			}

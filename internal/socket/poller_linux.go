@@ -50,6 +50,8 @@ type poller struct {
 
 	mu      sync.Mutex
 	sockets map[int32]*tcp
+	// behindSince is when it began to serve sockets without having caught up, and otherwise zero.
+	behindSince time.Time
 
 	// Its goroutine's own.
 	pace   pace
@@ -127,8 +129,12 @@ func (p *poller) ring(events uint32) {
 func (p *poller) serve() (busy bool) {
 	for {
 		events := p.collect()
-		busy = p.pace.busy(time.Now())
+		now := time.Now()
+		busy = p.pace.busy(now)
 		p.mu.Lock()
+		if p.behindSince.IsZero() {
+			p.behindSince = now
+		}
 		for i, e := range events {
 			p.ready[i] = p.sockets[e.Fd]
 		}
@@ -141,9 +147,26 @@ func (p *poller) serve() (busy bool) {
 			}
 		}
 		if len(events) < maxEvents {
+			p.mu.Lock()
+			p.behindSince = time.Time{}
+			p.mu.Unlock()
 			return busy
 		}
 	}
+}
+
+// Lag returns for how long input may have been waiting for a poller that is serving other sockets.
+func Lag() (longest time.Duration) {
+	pollers.Lock()
+	defer pollers.Unlock()
+	for _, p := range pollers.all {
+		p.mu.Lock()
+		if !p.behindSince.IsZero() {
+			longest = max(longest, time.Since(p.behindSince))
+		}
+		p.mu.Unlock()
+	}
+	return longest
 }
 
 // collect does not wait, so no signal can interrupt it.
