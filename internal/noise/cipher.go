@@ -17,10 +17,10 @@ const (
 
 // cipherState is a key, its count of uses, and the chain that the next key comes from.
 type cipherState struct {
-	chain [32]byte
 	key   [32]byte
-	aead  cipher.AEAD
-	uses  uint64
+	uses  uint32
+	chain [32]byte
+	aead  cipher.AEAD // nil until the library is needed
 	nonce [chacha20poly1305.NonceSize]byte
 }
 
@@ -31,24 +31,32 @@ func split(chain [32]byte, secret []byte) (first, second [32]byte) {
 	return first, hashes.HMAC(key[:], first[:], []byte{2})
 }
 
-func (s *cipherState) reset(chain, key [32]byte) {
-	aead, err := chacha20poly1305.New(key[:])
-	if err != nil {
-		panic(err) // only for a key of another length
-	}
-	*s = cipherState{chain: chain, key: key, aead: aead}
-}
+func (s *cipherState) reset(chain, key [32]byte) { *s = cipherState{chain: chain, key: key} }
 
 // mix moves on to a key that depends on secret.
 func (s *cipherState) mix(secret [32]byte) { s.reset(split(s.chain, secret[:])) }
 
-// advance sets the nonce for one use.
-func (s *cipherState) advance() {
+// take returns the first of so many nonces. A frame takes two, so it never spans a change of key.
+func (s *cipherState) take(uses uint32) (nonce uint32) {
 	if s.uses == usesPerKey {
 		s.mix(s.key)
 	}
-	binary.LittleEndian.PutUint64(s.nonce[4:], s.uses)
-	s.uses++
+	s.uses += uses
+	return s.uses - uses
+}
+
+// advance readies the library for one use.
+func (s *cipherState) advance() {
+	nonce := s.take(1)
+	binary.LittleEndian.PutUint32(s.nonce[4:], nonce)
+	if s.aead != nil {
+		return
+	}
+	var err error
+	s.aead, err = chacha20poly1305.New(s.key[:])
+	if err != nil {
+		panic(err) // only for a key of another length
+	}
 }
 
 func (s *cipherState) seal(dst, plain, associated []byte) []byte {

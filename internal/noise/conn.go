@@ -2,7 +2,6 @@ package noise
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -41,6 +40,7 @@ type Conn struct {
 	lent    *[maxFrame]byte // replaces idle while a message is incomplete
 	unread  []byte          // within idle or lent
 	frame   int             // the next frame's size, or 0 until its header is decrypted
+	opened  bool            // its message is decrypted too
 	err     error
 }
 
@@ -74,9 +74,7 @@ func (c *Conn) WriteThrough(socket io.Writer, messages [][]byte) error {
 			}
 			out = out[:0]
 		}
-		length := binary.BigEndian.AppendUint16(out, uint16(len(m)))[len(out):]
-		out = c.send.seal(out, length, nil)
-		out = c.send.seal(out, m, nil)
+		out = c.send.sealFrame(out, m)
 	}
 	_, err := socket.Write(out)
 	return err
@@ -85,11 +83,7 @@ func (c *Conn) WriteThrough(socket io.Writer, messages [][]byte) error {
 // Ready reports whether Read would return without waiting for the socket.
 func (c *Conn) Ready() bool {
 	if c.err == nil && c.frame == 0 && len(c.unread) >= headerSize {
-		var length []byte
-		length, c.err = c.receive.open(c.unread[:0], c.unread[:headerSize], nil)
-		if c.err == nil {
-			c.frame = headerSize + int(binary.BigEndian.Uint16(length)) + tagSize
-		}
+		c.frame, c.opened, c.err = c.receive.openHeader(c.unread)
 	}
 	return c.err != nil || c.frame > 0 && len(c.unread) >= c.frame
 }
@@ -108,9 +102,11 @@ func (c *Conn) Next() ([]byte, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	var message []byte
 	sealed := c.unread[headerSize:c.frame]
-	message, c.err = c.receive.open(sealed[:0], sealed, nil)
+	message := sealed[:len(sealed)-tagSize]
+	if !c.opened {
+		message, c.err = c.receive.open(sealed[:0], sealed, nil)
+	}
 	c.unread, c.frame = c.unread[c.frame:], 0
 	return message, c.err
 }
