@@ -21,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
 	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/socket"
 )
 
 // hubQuorum keeps any one peer from blinding a hub. A phone has only its hub to ask.
@@ -157,7 +158,7 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 	}
 	if c.Peer.Listen != "" {
 		var err error
-		cfg.Listener, err = net.Listen("tcp", c.Peer.Listen)
+		cfg.Listener, err = socket.Listen(c.Peer.Listen)
 		if err != nil {
 			return nil, fmt.Errorf("peer.listen: %w", err)
 		}

@@ -59,6 +59,10 @@ func (c *Conn) Write(messages [][]byte) error { return c.WriteThrough(c.socket, 
 
 // WriteThrough is Write for a caller that brings the bytes to the socket itself.
 func (c *Conn) WriteThrough(socket io.Writer, messages [][]byte) error {
+	return c.writeAfter(socket, nil, messages)
+}
+
+func (c *Conn) writeAfter(socket io.Writer, prefix []byte, messages [][]byte) error {
 	for _, m := range messages {
 		if len(m) > MaxMessage {
 			return ErrTooLong
@@ -66,7 +70,7 @@ func (c *Conn) WriteThrough(socket io.Writer, messages [][]byte) error {
 	}
 	buf := frames.Get().(*[maxFrame]byte)
 	defer frames.Put(buf)
-	out := buf[:0]
+	out := append(buf[:0], prefix...)
 	for _, m := range messages {
 		if len(out)+headerSize+len(m)+tagSize > maxFrame {
 			if _, err := socket.Write(out); err != nil {

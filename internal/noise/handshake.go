@@ -33,8 +33,9 @@ func NewIdentity(secret curve.Scalar) *Identity { return &Identity{secret, curve
 func (id *Identity) Public() curve.Point { return id.public }
 
 // Initiate shakes hands as the side that dialled. It succeeds only if the other side holds remote.
-func (id *Identity) Initiate(socket io.ReadWriter, remote curve.Point) (*Conn, error) {
-	return id.initiate(socket, remote, curve.NewSecret(rand.Reader))
+// The first messages, if any, share a write with the last act.
+func (id *Identity) Initiate(socket io.ReadWriter, remote curve.Point, first ...[]byte) (*Conn, error) {
+	return id.initiate(socket, remote, curve.NewSecret(rand.Reader), first...)
 }
 
 // Respond shakes hands as the side that accepted.
@@ -42,29 +43,50 @@ func (id *Identity) Respond(socket io.ReadWriter) (*Conn, error) {
 	return id.respond(socket, curve.NewSecret(rand.Reader))
 }
 
-func (id *Identity) initiate(socket io.ReadWriter, remote curve.Point, ephemeral curve.Scalar) (*Conn, error) {
+// Each side goes to the curve twice, with all that it can compute by then, since a batch of three costs
+// no more than one of one.
+
+func (id *Identity) initiate(socket io.ReadWriter, remote curve.Point, ephemeral curve.Scalar, first ...[]byte) (*Conn, error) {
 	h := newHandshake(socket, remote)
-	if err := h.sendEphemeral(ephemeral, remote); err != nil {
+	defer clear(h.shared[:])
+	compute(false, func(b *curve.Batch) {
+		b.Public(ephemeral, &h.ephemeral)
+		b.ECDH(remote, ephemeral, &h.shared[actOne])
+	})
+	if err := h.sendEphemeral(actOne); err != nil {
 		return nil, fmt.Errorf("handshake act one: %w", err)
 	}
-	theirs, err := h.receiveEphemeral(ephemeral)
+	err := h.receiveEphemeral(actTwo, func(b *curve.Batch, theirs curve.Point) {
+		b.ECDH(theirs, ephemeral, &h.shared[actTwo])
+		b.ECDH(theirs, id.secret, &h.shared[actThree])
+	})
 	if err != nil {
 		return nil, fmt.Errorf("handshake act two: %w", err)
 	}
-	if err := h.prove(h.encrypt(h.newAct(), id.public[:]), id.secret, theirs); err != nil {
+	last, err := h.prove(actThree, h.encrypt(h.newAct(), id.public[:]))
+	if err != nil {
 		return nil, fmt.Errorf("handshake act three: %w", err)
 	}
 	send, receive := split(h.chain, nil)
-	return newConn(socket, remote, h.chain, send, receive), nil
+	c := newConn(socket, remote, h.chain, send, receive)
+	if err := c.writeAfter(socket, last, first); err != nil {
+		return nil, fmt.Errorf("handshake act three: %w", err)
+	}
+	return c, nil
 }
 
 func (id *Identity) respond(socket io.ReadWriter, ephemeral curve.Scalar) (*Conn, error) {
 	h := newHandshake(socket, id.public)
-	theirs, err := h.receiveEphemeral(id.secret)
+	defer clear(h.shared[:])
+	err := h.receiveEphemeral(actOne, func(b *curve.Batch, theirs curve.Point) {
+		b.ECDH(theirs, id.secret, &h.shared[actOne])
+		b.Public(ephemeral, &h.ephemeral)
+		b.ECDH(theirs, ephemeral, &h.shared[actTwo])
+	})
 	if err != nil {
 		return nil, fmt.Errorf("handshake act one: %w", err)
 	}
-	if err := h.sendEphemeral(ephemeral, theirs); err != nil {
+	if err := h.sendEphemeral(actTwo); err != nil {
 		return nil, fmt.Errorf("handshake act two: %w", err)
 	}
 	remote, err := h.receiveStatic(ephemeral)
@@ -75,13 +97,21 @@ func (id *Identity) respond(socket io.ReadWriter, ephemeral curve.Scalar) (*Conn
 	return newConn(socket, remote, h.chain, send, receive), nil
 }
 
+type act int
+
+const (
+	actOne act = iota
+	actTwo
+	actThree
+)
+
 // handshake is what both sides accumulate over the three acts.
 type handshake struct {
 	cipherState
 	socket     io.ReadWriter
 	transcript [32]byte
 	// What a batch or a socket writes to must be on the heap, so it is here.
-	shared    [32]byte
+	shared    [3][32]byte // by act
 	ephemeral curve.Point
 	act       [1 + pointSize + 2*tagSize]byte
 }
@@ -113,28 +143,27 @@ func (h *handshake) decrypt(sealed []byte) ([]byte, error) {
 	return plain, err
 }
 
-func (h *handshake) agree(ours curve.Scalar, theirs curve.Point) error {
-	defer clear(h.shared[:])
-	compute(func(b *curve.Batch) { b.ECDH(theirs, ours, &h.shared) })
-	if h.shared == [32]byte{} {
+// agree mixes in an act's shared secret.
+func (h *handshake) agree(a act) error {
+	defer clear(h.shared[a][:])
+	if h.shared[a] == [32]byte{} {
 		return errors.New("invalid key for ECDH")
 	}
-	h.mix(h.shared)
+	h.mix(h.shared[a])
 	return nil
 }
 
-// prove ends an act with a tag that only a holder of ours could make, and sends it.
-func (h *handshake) prove(act []byte, ours curve.Scalar, theirs curve.Point) error {
-	if err := h.agree(ours, theirs); err != nil {
-		return err
+// prove ends an act with a tag that only a holder of its shared secret could make.
+func (h *handshake) prove(a act, body []byte) ([]byte, error) {
+	if err := h.agree(a); err != nil {
+		return nil, err
 	}
-	_, err := h.socket.Write(h.encrypt(act, nil))
-	return err
+	return h.encrypt(body, nil), nil
 }
 
 // check is the other end of prove.
-func (h *handshake) check(tag []byte, ours curve.Scalar, theirs curve.Point) error {
-	if err := h.agree(ours, theirs); err != nil {
+func (h *handshake) check(a act, tag []byte) error {
+	if err := h.agree(a); err != nil {
 		return err
 	}
 	_, err := h.decrypt(tag)
@@ -153,19 +182,25 @@ func (h *handshake) readAct(size int) (body, tag []byte, err error) {
 	return act[1 : 1+size], act[1+size:], nil
 }
 
-func (h *handshake) sendEphemeral(ephemeral curve.Scalar, theirs curve.Point) error {
-	compute(func(b *curve.Batch) { b.Public(ephemeral, &h.ephemeral) })
+func (h *handshake) sendEphemeral(a act) error {
 	h.absorb(h.ephemeral[:])
-	return h.prove(append(h.newAct(), h.ephemeral[:]...), ephemeral, theirs)
+	whole, err := h.prove(a, append(h.newAct(), h.ephemeral[:]...))
+	if err != nil {
+		return err
+	}
+	_, err = h.socket.Write(whole)
+	return err
 }
 
-func (h *handshake) receiveEphemeral(ours curve.Scalar) (curve.Point, error) {
+// receiveEphemeral has use queue the operations that the other side's key allows.
+func (h *handshake) receiveEphemeral(a act, use func(*curve.Batch, curve.Point)) error {
 	key, tag, err := h.readAct(pointSize)
 	if err != nil {
-		return curve.Point{}, err
+		return err
 	}
 	h.absorb(key)
-	return curve.Point(key), h.check(tag, ours, curve.Point(key))
+	compute(a == actOne, func(b *curve.Batch) { use(b, curve.Point(key)) })
+	return h.check(a, tag)
 }
 
 func (h *handshake) receiveStatic(ephemeral curve.Scalar) (curve.Point, error) {
@@ -177,5 +212,6 @@ func (h *handshake) receiveStatic(ephemeral curve.Scalar) (curve.Point, error) {
 	if err != nil {
 		return curve.Point{}, err
 	}
-	return curve.Point(key), h.check(tag, ephemeral, curve.Point(key))
+	compute(true, func(b *curve.Batch) { b.ECDH(curve.Point(key), ephemeral, &h.shared[actThree]) })
+	return curve.Point(key), h.check(actThree, tag)
 }

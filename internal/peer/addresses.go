@@ -43,10 +43,17 @@ func (m *Manager) Readvertise() { m.visitLinks((*session).advertise) }
 func (s *session) advertise() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.follows() || s.ticket == nil || s.life.waiting {
-		return
+	if s.ticket != nil && !s.life.waiting {
+		s.queue(s.news()...)
+		s.flush()
 	}
-	var news []lnwire.Message
+}
+
+// news needs mu.
+func (s *session) news() (news []lnwire.Message) {
+	if !s.follows() {
+		return nil
+	}
 	if list := s.m.addresses.Load(); list != s.told {
 		s.told, news = list, append(news, list)
 	}
@@ -55,7 +62,7 @@ func (s *session) advertise() {
 			s.heirs, news = heirs, append(news, heirs)
 		}
 	}
-	s.send(news...)
+	return news
 }
 
 // learnHeirs listens only to a hub that we dialled. They are not stored, since they change with every leader.

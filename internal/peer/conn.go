@@ -30,6 +30,8 @@ type conn struct {
 	addr    string // that was dialled
 	// roundTrip is how long the handshake took, if we dialled.
 	roundTrip time.Duration
+	// owed goes first in the next write. So our init shares one with what a link advertises.
+	owed []lnwire.Message
 }
 
 func (c *conn) Close() error { return c.socket.Close() }
@@ -40,10 +42,21 @@ func (c *conn) closeWith(ctx context.Context) func() bool {
 }
 
 func (c *conn) send(messages ...lnwire.Message) error {
+	if len(c.owed)+len(messages) == 0 {
+		return nil
+	}
 	b := batches.Get().(*batch)
 	defer b.recycle()
+	b.add(c.owed)
 	b.add(messages)
+	c.owed = nil
 	return c.Write(b.split())
+}
+
+// arrived reports whether receive would return at once.
+func (c *conn) arrived() bool {
+	polled, ok := c.socket.(socket.Conn)
+	return ok && c.Poll(polled.TryRead)
 }
 
 // receive reads one message of the exchange that comes before a link.
@@ -83,8 +96,9 @@ func (c *conn) drain() {
 	}
 }
 
-// open dials addr and shakes hands with peer. The socket's deadline is then timeout from the start.
-func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout time.Duration) (*conn, error) {
+// open dials addr and shakes hands with peer, and sends the first messages. The socket's deadline is then
+// timeout from the start.
+func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout time.Duration, first ...lnwire.Message) (*conn, error) {
 	c := &conn{began: time.Now(), dialled: true, addr: addr}
 	deadline := c.began.Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -101,7 +115,10 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 	defer c.closeWith(ctx)()
 	connected := time.Now()
 	if err = c.socket.SetDeadline(deadline); err == nil {
-		c.Conn, err = m.identity.Initiate(c.socket, peer)
+		b := batches.Get().(*batch)
+		defer b.recycle()
+		b.add(first)
+		c.Conn, err = m.identity.Initiate(c.socket, peer, b.split()...)
 	}
 	c.roundTrip = time.Since(connected)
 	if err != nil {

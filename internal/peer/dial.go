@@ -262,7 +262,7 @@ func rotate(addrs []string) []string {
 
 // dial makes one connection, and returns a running link or the address that it was redirected to.
 func (k *keeper) dial(ctx context.Context, addr string, timeout time.Duration) (s *session, next string, err error) {
-	c, err := k.m.open(ctx, addr, k.peer, timeout)
+	c, err := k.m.open(ctx, addr, k.peer, timeout, k.m.ourInit)
 	if err != nil {
 		return nil, "", err
 	}
@@ -277,9 +277,6 @@ func (k *keeper) dial(ctx context.Context, addr string, timeout time.Duration) (
 func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next string, err error) {
 	keep := c.closeWith(ctx)
 	defer keep()
-	if err := c.send(k.m.ourInit); err != nil {
-		return nil, "", err
-	}
 	first, err := c.receive()
 	if err != nil {
 		return nil, "", err

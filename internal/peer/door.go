@@ -57,7 +57,7 @@ func (m *Manager) admit(socket net.Conn) {
 		return
 	}
 	v := &visitor{conn: &conn{socket: socket, began: time.Now()}}
-	go func() {
+	m.crew.run(func() {
 		var s *session
 		err := m.identify(v)
 		leave()
@@ -72,7 +72,7 @@ func (m *Manager) admit(socket net.Conn) {
 			m.cfg.Log.Debug("turned a connection away", "from", socket.RemoteAddr(), "error", err)
 		}
 		m.release(socket)
-	}()
+	})
 }
 
 // visitor is an accepted connection that is not yet a link.
@@ -81,7 +81,7 @@ type visitor struct {
 	peer    ln.NodeID
 	init    *lnwire.Init
 	relayed bool // it comes through another of our machines
-	greeted bool // our init has been sent
+	greeted bool // our init is sent or owed
 }
 
 // identify runs the handshake and reads the peer's init.
@@ -109,9 +109,12 @@ func (m *Manager) identify(v *visitor) (err error) {
 		v.peer, v.relayed = relay.Peer, true
 		m.handshakes.trust(v.socket)
 	}
-	// Some clients wait for our init before they send theirs.
 	if here, _ := m.cfg.Locate(v.peer); here {
-		if err := m.greet(v); err != nil {
+		m.greet(v)
+	}
+	// Some clients wait for our init before they send theirs.
+	if !v.arrived() {
+		if err := v.send(); err != nil {
 			return err
 		}
 	}
@@ -123,10 +126,7 @@ func (m *Manager) identify(v *visitor) (err error) {
 	return err
 }
 
-func (m *Manager) greet(v *visitor) error {
-	v.greeted = true
-	return v.send(m.ourInit)
-}
+func (m *Manager) greet(v *visitor) { v.greeted, v.owed = true, []lnwire.Message{m.ourInit} }
 
 // route brings a visitor to its shard's leader. It returns a link if that is here, and otherwise
 // returns when the connection is over.
@@ -136,7 +136,7 @@ func (m *Manager) route(v *visitor) (*session, error) {
 		switch {
 		case err != nil:
 		case addr == "":
-			err = m.greet(v)
+			m.greet(v)
 		case v.relayed:
 			// Machines can disagree about the leader, so a second hop could go round in circles.
 			err = errElsewhere

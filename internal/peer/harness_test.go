@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/socket"
 )
 
 const (
@@ -46,7 +47,7 @@ type machine struct {
 }
 
 func start(t testing.TB, key int, adjust ...func(*Config)) *machine {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	m := &machine{t: t, addr: listener.Addr().String(), events: make(chan any, 1<<15)}
 	m.leader.Store(m)

@@ -43,7 +43,7 @@ func (s *session) read() {
 		}
 		switch {
 		case err != nil || !open:
-			go s.finish(err)
+			s.m.crew.run(func() { s.finish(err) })
 		case over && s.pause():
 		case s.tapped():
 			continue

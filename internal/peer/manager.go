@@ -43,6 +43,7 @@ type Manager struct {
 	handshakes *handshakes
 	turnstile  turnstile
 	admission  *admission
+	crew       *crew
 	expected   expectations
 	addresses  atomic.Pointer[lnwire.Addresses]
 	crowded    rate.Sometimes
@@ -82,6 +83,7 @@ func NewManager(cfg Config) *Manager {
 		kept:       map[ln.NodeID]*keeper{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.crew = newCrew(m.ctx.Done())
 	return m
 }
 

@@ -141,7 +141,7 @@ func (s *session) queue(messages ...lnwire.Message) bool {
 // flush empties the outbox. Usually the socket takes it all at once. A goroutine does the waiting if
 // it does not, or if a tap might stall. The caller holds mu.
 func (s *session) flush() {
-	if s.out.writing {
+	if s.out.writing || s.out.next == nil {
 		return
 	}
 	if !s.tapped() {

@@ -10,14 +10,11 @@ import (
 // relay carries a standard peer's messages to and from the leader at addr. It holds one batch in
 // each direction, so the leader's bounds and pings reach through it to the peer.
 func (m *Manager) relay(v *visitor, addr string) error {
-	leader, err := m.open(m.ctx, addr, m.identity.Public(), firstDialTimeout)
+	leader, err := m.open(m.ctx, addr, m.identity.Public(), firstDialTimeout, &lnwire.Relay{Peer: v.peer}, v.init)
 	if err != nil {
 		return fmt.Errorf("relay to %s: %w", addr, err)
 	}
 	defer m.release(leader.socket)
-	if err := leader.send(&lnwire.Relay{Peer: v.peer}, v.init); err != nil {
-		return fmt.Errorf("relay to %s: %w", addr, err)
-	}
 	// A live link is never this quiet in either direction: the leader pings and the peer answers.
 	patience := 2 * (m.cfg.Limits.Idle + m.cfg.Limits.Pong)
 	inward := make(chan struct{})

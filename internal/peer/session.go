@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -48,6 +49,11 @@ type session struct {
 
 // link turns a connection into its peer's link. The caller must then call start.
 func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, error) {
+	if m.cfg.Tap != nil { // which must not see init
+		if err := c.send(); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.socket.SetDeadline(time.Time{}); err != nil {
 		return nil, err
 	}
@@ -62,6 +68,8 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 	if m.cfg.Tap != nil {
 		s.stream = m.cfg.Tap(peer, c)
 	}
+	s.queue(c.owed...) // without mu, since nobody else has s yet
+	c.owed = nil
 	var err error
 	s.old, err = m.register(s)
 	if err != nil {
@@ -74,6 +82,9 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 // start delivers Up and begins to read. From here on the link releases its own socket.
 func (s *session) start() {
 	if s.old != nil {
+		s.mu.Lock()
+		s.flush() // our init does not wait for the old link
+		s.mu.Unlock()
 		s.old.end(errReplaced, 0)
 		<-s.old.gone
 		s.old = nil
@@ -93,11 +104,13 @@ func (s *session) awaitAdmission() *ticket {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.reason != nil {
+		s.flush()
 		return nil
 	}
 	s.watch()
 	s.ticket, s.life.waiting = s.m.admission.ask(s.peer)
 	if s.life.waiting {
+		s.flush()
 		s.checkBy(time.Now().Add(s.m.cfg.Limits.Probe))
 		s.mu.Unlock()
 		<-s.ticket.called
@@ -130,7 +143,9 @@ func (s *session) dismantle() {
 	if errors.Is(s.reason, errElsewhere) && s.follows() {
 		s.sendAway()
 	}
-	s.conn.drain()
+	if !errors.Is(s.reason, io.EOF) {
+		s.conn.drain()
+	}
 	s.cutTimer.Stop()
 	s.cut()
 }

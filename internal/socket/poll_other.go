@@ -5,3 +5,5 @@ package socket
 import "net"
 
 func poll(net.Conn) Conn { return nil }
+
+func pollListener(l net.Listener) net.Listener { return l }

@@ -30,3 +30,12 @@ func Adopt(conn net.Conn) Conn {
 	}
 	return &plain{Conn: conn}
 }
+
+// Listen listens for TCP connections, which cost less to Adopt than those of net.Listen.
+func Listen(addr string) (net.Listener, error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return pollListener(l), nil
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,22 +33,47 @@ func poll(conn net.Conn) Conn {
 	if !ok {
 		return nil
 	}
-	t := &tcp{poller: nextPoller(), local: conn.LocalAddr(), remote: conn.RemoteAddr()}
-	t.conn.Wire = t
+	if t := takeOver(original, conn.LocalAddr(), conn.RemoteAddr()); t != nil {
+		return &t.conn
+	}
+	return nil
+}
+
+// descriptor is a socket in Go's poller.
+type descriptor interface {
+	syscall.Conn
+	io.Closer
+}
+
+// takeOver closes original, unless it returns nil.
+func takeOver(original descriptor, local, remote net.Addr) *tcp {
+	poller := nextPoller()
 	raw, err := original.SyscallConn()
-	if t.poller == nil || err != nil {
+	if poller == nil || err != nil {
 		return nil
 	}
 	// Go's poller lets go of a socket only when its descriptor is closed.
-	if raw.Control(func(fd uintptr) { t.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+	var own int
+	if raw.Control(func(fd uintptr) { own, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
 		return nil
 	}
-	if t.poller.add(t) != nil {
-		t.Close()
+	t, err := watch(poller, own, local, remote)
+	if err != nil {
 		return nil
 	}
 	original.Close()
-	return &t.conn
+	return t
+}
+
+// watch takes charge of fd, even if it fails.
+func watch(p *poller, fd int, local, remote net.Addr) (*tcp, error) {
+	t := &tcp{poller: p, fd: fd, local: local, remote: remote}
+	t.conn.Wire = t
+	if err := p.add(t); err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
 }
 
 // transfer makes a system call that cannot block, so the scheduler need not hear of it. It returns
