@@ -33,6 +33,9 @@ type wariness struct {
 	lastSigned    time.Time
 	revocationDue time.Time     // zero once a ping has asked after it
 	revokesIn     time.Duration // about the slowest lately
+
+	// updated is when we last sent anything but preimages, signatures and revocations.
+	updated time.Time
 }
 
 func newWariness(roundTrip time.Duration) *wariness {
@@ -53,6 +56,24 @@ func (s *session) patience() time.Duration {
 
 // slack is how much later than usual an answer that is certain may be.
 func (s *session) slack() time.Duration { return s.m.cfg.Limits.Doubt / 4 }
+
+// noteUpdates looks at messages that were just sent. The caller holds mu.
+func (s *session) noteUpdates(messages []lnwire.Message) {
+	if w := s.life.wary; w != nil && !only(messages, lnwire.TypeUpdateFulfillHTLC, lnwire.TypeCommitmentSigned, lnwire.TypeRevokeAndAck) {
+		w.updated = s.life.sent
+	}
+}
+
+// endsRound reports whether messages only revoke, after a round that can only have removed paid HTLCs.
+// Nobody waits for that, and the hub does not answer it. The caller holds mu.
+func (s *session) endsRound(messages []lnwire.Message) bool {
+	w := s.life.wary
+	return w != nil && only(messages, lnwire.TypeRevokeAndAck) && s.life.sent.Sub(w.updated) > 4*s.patience()
+}
+
+func only(messages []lnwire.Message, types ...lnwire.Type) bool {
+	return !slices.ContainsFunc(messages, func(m lnwire.Message) bool { return !slices.Contains(types, m.Type()) })
+}
 
 // expectRevocation looks for a signature among messages that were just sent. The caller holds mu.
 func (s *session) expectRevocation(messages []lnwire.Message) {

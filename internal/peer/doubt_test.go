@@ -183,3 +183,23 @@ func TestAFirstDialThatHangsDoesNotHoldUpTheNext(t *testing.T) {
 	require.Equal(t, hub.addr, s.conn.addr)
 	next[Up](hub)
 }
+
+func TestOnlyARoundThatSomeoneWaitsForIsFollowedByAPing(t *testing.T) {
+	t.Parallel()
+	phone, _, _, e, near, _ := served(t)
+	near.Send(&lnwire.RevokeAndAck{})
+	phone.quiet(moment)
+	require.Zero(t, e.pings.Load())
+
+	s := near.(*session)
+	s.mu.Lock()
+	s.life.wary.updated = time.Now().Add(time.Hour) // however slow this host is, that was just now
+	s.mu.Unlock()
+	near.Send(&lnwire.RevokeAndAck{})
+	require.Eventually(t, func() bool { return e.pings.Load() > 0 }, patience, 5*time.Millisecond)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteUpdates([]lnwire.Message{&lnwire.UpdateFailHTLC{}, &lnwire.CommitmentSigned{}})
+	require.Equal(t, s.life.sent, s.life.wary.updated)
+}

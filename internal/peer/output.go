@@ -84,7 +84,11 @@ func (b *batch) recycle() {
 func (s *session) Send(messages ...lnwire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.send(messages...) {
+	if !s.send(messages...) {
+		return
+	}
+	s.noteUpdates(messages)
+	if !s.endsRound(messages) {
 		s.expectAnswer()
 		s.expectRevocation(messages)
 	}
