@@ -47,7 +47,7 @@ func (t *traffic) count(now time.Time) (busy bool) {
 		*t = traffic{since: now, last: t.now}
 	}
 	t.now++
-	return t.last >= busyDoor
+	return max(t.last, t.now) >= busyDoor
 }
 
 // compute runs the operations that add queues, together with those of other handshakes.

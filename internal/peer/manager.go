@@ -41,7 +41,7 @@ type Manager struct {
 	identity   *noise.Identity
 	ourInit    *lnwire.Init
 	handshakes *handshakes
-	turnstile  turnstile
+	turnstile  *turnstile
 	admission  *admission
 	crew       *crew
 	expected   expectations
@@ -75,7 +75,7 @@ func NewManager(cfg Config) *Manager {
 		identity:   noise.NewIdentity(cfg.Key),
 		ourInit:    initFor(&cfg),
 		handshakes: newHandshakes(cfg.Limits),
-		turnstile:  make(turnstile, turnstileWidth),
+		turnstile:  newTurnstile(),
 		admission:  newAdmission(cfg.Limits),
 		crowded:    rate.Sometimes{Interval: time.Minute},
 		sockets:    map[net.Conn]struct{}{},

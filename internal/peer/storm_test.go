@@ -199,7 +199,7 @@ func TestOnlyARelayMakesItsSourceOurOwn(t *testing.T) {
 func TestAStormLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const storm = 20 * turnstileWidth
-	gate := make(turnstile, turnstileWidth)
+	gate := newTurnstile()
 	var passed atomic.Int32
 	var all sync.WaitGroup
 	for range storm {
