@@ -61,6 +61,7 @@ func (c *conn) arrived() bool {
 
 // receive reads one message of the exchange that comes before a link.
 func (c *conn) receive() (lnwire.Message, error) {
+	defer c.Rest() // thousands may wait next, for a leader or for admission
 	data, err := c.Next()
 	if err != nil {
 		return nil, err
