@@ -41,3 +41,9 @@ func (w *Walker) Pack(v Flat) []byte {
 	v.Walk(w)
 	return w.data
 }
+
+// FirstNumber returns the first field of a packed Flat, if that is a Number. Otherwise the result means nothing.
+func FirstNumber(packed []byte) uint64 {
+	n, _ := binary.Uvarint(packed[min(2, len(packed)):])
+	return n
+}

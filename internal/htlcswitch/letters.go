@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // Letter is what one shard's Switch says to another's.
@@ -83,3 +84,6 @@ func (sw *Switch) Offer(o *htlc.Offer) {
 		sw.Resolved(o.Origin, htlc.Outcome{Local: err})
 	}
 }
+
+// ChannelOf guesses which channel a packed letter is for. The two letters of a forward begin with it.
+func ChannelOf(letter []byte) ln.ShortID { return ln.ShortID(codec.FirstNumber(letter)) }

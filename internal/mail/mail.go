@@ -171,10 +171,18 @@ func readable(body any, err error) any {
 
 // Backlog counts the letters that a group has not acknowledged.
 func (b *Box) Backlog(to group.Index) int {
-	if int(to) < len(b.links) && b.links[to] != nil {
-		return len(b.links[to].queue)
+	if l := b.link(to); l != nil {
+		return len(l.queue)
 	}
 	return 0
+}
+
+// link returns nil for a group that there has been no mail with.
+func (b *Box) link(peer group.Index) *link {
+	if int(peer) >= len(b.links) {
+		return nil
+	}
+	return b.links[peer]
 }
 
 // Receive hands the new letters in m to handle, which may Send. It returns false if m is not mail.
@@ -191,12 +199,12 @@ func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any))
 	return true
 }
 
-// Letters counts those in m, whether new or not.
-func Letters(m *group.Message) int {
+// Letters returns those in m, still packed, whether new or not.
+func Letters(m *group.Message) [][]byte {
 	if p, ok := m.Body.(*packet); ok {
-		return len(p.Letters)
+		return p.Letters
 	}
-	return 0
+	return nil
 }
 
 // Flush must end every Step. It sends at most one message to each group, and returns the time at

@@ -31,7 +31,7 @@ type arrival struct {
 
 func (a arrival) work() (n int) {
 	if a.mail != nil {
-		return 1 + mail.Letters(a.mail)
+		return 1 + len(mail.Letters(a.mail))
 	}
 	for _, e := range a.peer.unread {
 		n += len(e.Messages)

@@ -138,7 +138,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.hangUp(r)
 	}
 	r := s.remote(link.Peer())
-	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: link.Init()}
+	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init())}
 	r.allowed, r.advised = advice{}, advice{}
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()

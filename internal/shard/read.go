@@ -30,7 +30,9 @@ func (s *shard) received(e *peer.Received) {
 
 // read opens this Step's share of the letters, and gives its share of the messages to their channels.
 func (s *shard) read() {
-	for _, a := range s.intake.take(s.shared.Now) {
+	arrivals := s.intake.take(s.shared.Now)
+	s.warmArrivals(arrivals)
+	for _, a := range arrivals {
 		if a.peer != nil {
 			s.reading = append(s.reading, a.peer)
 		} else {

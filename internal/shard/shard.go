@@ -25,6 +25,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/meter"
@@ -93,12 +94,16 @@ type shard struct {
 	// channels is in order of alias, and byAlias finds the same.
 	channels []*entry
 	byAlias  map[ln.ShortID]*entry
+	// usualInit is the latest peer's.
+	usualInit *lnwire.Init
 
 	// The work of this Step: peers with unread messages, channels to advance, and all to save.
 	reading        []*remote
 	ready, touched []*entry
 	// advancing is room for the channels that are being advanced, while others become ready.
 	advancing []*entry
+	// warming is room for the channels that are being loaded into the cache.
+	warming []*entry
 	// readOne and advanceOne take an index into reading and advancing.
 	readOne, advanceOne func(int)
 	// outbox is nil until the Step writes to a peer.
@@ -227,6 +232,7 @@ func (s *shard) touch(e *entry) {
 
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
+	s.warmEvents(events)
 	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.lookAtChain()
@@ -331,6 +337,8 @@ func (s *shard) wakeDue() {
 		return
 	}
 	s.due = time.Time{}
+	warmEntries(s.timed)
+	before := len(s.ready)
 	s.timed = slices.DeleteFunc(s.timed, func(e *entry) bool {
 		e.isTimed = !e.gone && e.wake.After(s.shared.Now)
 		if e.isTimed {
@@ -340,6 +348,7 @@ func (s *shard) wakeDue() {
 		}
 		return !e.isTimed
 	})
+	warm(s.ready[before:])
 }
 
 func (s *shard) save() {
@@ -389,7 +398,7 @@ func (s *shard) block(b *chain.Block) {
 	s.shared.Pass(b.Height, s.blocks.News(b))
 	changed := s.shared.Txs.Connect(b)
 	feeUpdates := 0
-	for _, e := range s.channels {
+	for e := range warmed(s.channels) {
 		if e.Block(b) {
 			changed = true
 			s.touch(e)

@@ -31,6 +31,8 @@ type vigil struct {
 	// The next look is at due, which is zero if it is not watched, or at the block height.
 	due    time.Time
 	height int32
+	// needed says that the channel had HTLCs when it was last saved, which spares a look at one that is done.
+	needed bool
 }
 
 type vigils struct {
@@ -40,7 +42,8 @@ type vigils struct {
 
 // saveWatched saves a channel, and watches it afresh if it has HTLCs and has changed. It returns what Save does.
 func (s *shard) saveWatched(e *entry) (viewChanged bool) {
-	if !s.Coordinator || !e.HasHTLCs() {
+	e.vigil.needed = s.Coordinator && e.HasHTLCs()
+	if !e.vigil.needed {
 		return e.Save()
 	}
 	stirred := e.vigil.due.IsZero() || e.PaymentsChanged()
@@ -67,6 +70,7 @@ func (s *shard) lookIn() {
 		return
 	}
 	all.due = time.Time{}
+	warmEntries(all.watched)
 	all.watched = slices.DeleteFunc(all.watched, func(e *entry) bool {
 		v := &e.vigil
 		if !now.Before(v.due) || s.shared.Height >= v.height {
@@ -83,7 +87,7 @@ func (s *shard) lookIn() {
 // look probes a quiet peer, and wakes one that is silent or offline. It returns when to look again, or
 // the zero time if the channel has no HTLC left.
 func (s *shard) look(e *entry) (next time.Time) {
-	if !e.HasHTLCs() {
+	if !e.vigil.needed {
 		return next
 	}
 	v, r, now := &e.vigil, e.remote, s.shared.Now

@@ -1,0 +1,36 @@
+// Package prefetch asks the processor to start loading memory that is about to be used, so that the
+// waits for it overlap. It changes no result, and any address will do. See journal/cache-misses.md.
+package prefetch
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// most bounds one request, since the processor finds the rest of a long run by itself.
+const most = 4096
+
+// Value loads what p points to, unless it is nil.
+func Value[T any](p *T) {
+	if p != nil {
+		lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), most))
+	}
+}
+
+// Slice loads the elements of s.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), most))
+	}
+}
+
+// Room loads the elements of s and the place of the next, for a slice that is about to be appended to.
+func Room[T any](s []T) { Slice(s[:min(len(s)+1, cap(s))]) }
+
+// Behind loads the start of what the pointer in an interface points to.
+func Behind(p any) {
+	const guess = 128
+	if v := reflect.ValueOf(p); v.Kind() == reflect.Pointer {
+		lines(v.UnsafePointer(), guess)
+	}
+}
