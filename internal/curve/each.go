@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"runtime/debug"
+	"sync"
+
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 const (
@@ -34,42 +37,45 @@ func (b *Batch) Each(n int, task func(i int)) {
 		}
 		return
 	}
-	list := &taskList{n: n, task: task}
-	caller := b.running
-	// A finished worker leaves nil behind, so that a panic never stops one that was given back.
-	workers := make([]*worker, 0, min(n, maxWaiting))
+	list, caller := taskLists.Get().(*taskList), b.running
+	list.n, list.started, list.task = n, 0, task
 	defer func() {
-		for _, w := range workers {
+		for _, w := range list.workers {
 			if w != nil {
 				b.running = w
 				w.stop()
 			}
 		}
 		b.running = caller
+		list.task, list.workers = nil, wiped(list.workers)
+		taskLists.Put(list)
 	}()
 	resume := func(i int) (waiting bool) {
-		w := workers[i]
+		w := list.workers[i]
 		b.running = w
 		w.next()
 		b.running = caller
 		if w.list != nil {
 			return true
 		}
-		workers[i] = nil
+		list.workers[i] = nil
 		w.release()
 		return false
 	}
 
 	// A worker takes task after task, so another is needed only when one waits.
 	waiting := false
-	for list.started < n && len(workers) < maxWaiting {
-		workers = append(workers, takeWorker(list))
-		waiting = resume(len(workers)-1) || waiting
+	for list.started < n && len(list.workers) < maxWaiting {
+		list.workers = append(list.workers, takeWorker(list))
+		waiting = resume(len(list.workers)-1) || waiting
 	}
 	for waiting {
 		b.Wait()
 		waiting = false
-		for i, w := range workers {
+		for i, w := range list.workers {
+			if i+1 < len(list.workers) {
+				list.workers[i+1].warm()
+			}
 			if w != nil && resume(i) {
 				waiting = true
 			}
@@ -81,7 +87,11 @@ func (b *Batch) Each(n int, task func(i int)) {
 type taskList struct {
 	task       func(i int)
 	n, started int
+	// A finished worker leaves nil behind, so that a panic never stops one that was given back.
+	workers []*worker
 }
+
+var taskLists = sync.Pool{New: func() any { return new(taskList) }}
 
 // worker is a coroutine that outlives its tasks, so that its stack is grown only once.
 type worker struct {
@@ -89,15 +99,19 @@ type worker struct {
 	next  func() (struct{}, bool)
 	yield func(struct{}) bool
 	stop  func()
+	// stack is where it last waited.
+	stack prefetch.Stack
 }
 
-var idleWorkers = make(chan *worker, maxIdle)
+// idle gives out the worker that came back last, whose stack may still be in the cache.
+var idle struct {
+	sync.Mutex
+	workers []*worker
+}
 
 func takeWorker(list *taskList) *worker {
-	var w *worker
-	select {
-	case w = <-idleWorkers:
-	default:
+	w := popIdle()
+	if w == nil {
 		w = new(worker)
 		w.next, w.stop = iter.Pull(w.serve)
 	}
@@ -105,11 +119,36 @@ func takeWorker(list *taskList) *worker {
 	return w
 }
 
+func popIdle() (w *worker) {
+	idle.Lock()
+	defer idle.Unlock()
+	last := len(idle.workers) - 1
+	if last < 0 {
+		return nil
+	}
+	w, idle.workers = idle.workers[last], idle.workers[:last]
+	if last > 0 {
+		idle.workers[last-1].warm()
+	}
+	return w
+}
+
 func (w *worker) release() {
-	select {
-	case idleWorkers <- w:
-	default:
+	idle.Lock()
+	kept := len(idle.workers) < maxIdle
+	if kept {
+		idle.workers = append(idle.workers, w)
+	}
+	idle.Unlock()
+	if !kept {
 		w.stop()
+	}
+}
+
+// warm is for a worker that will run soon. The arithmetic has pushed its stack out of the cache.
+func (w *worker) warm() {
+	if w != nil {
+		w.stack.Load()
 	}
 }
 
@@ -117,6 +156,7 @@ func (w *worker) release() {
 type abandoned struct{}
 
 func (w *worker) park() {
+	w.stack.Mark()
 	if !w.yield(struct{}{}) {
 		panic(abandoned{})
 	}

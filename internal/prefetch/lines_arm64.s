@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func lines(from unsafe.Pointer, size uintptr)
+// func lines(from, size uintptr)
 TEXT ·lines(SB), NOSPLIT, $0-16
 	MOVD from+0(FP), R0
 	MOVD size+8(FP), R1

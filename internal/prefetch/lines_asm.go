@@ -2,7 +2,4 @@
 
 package prefetch
 
-import "unsafe"
-
-//go:noescape
-func lines(from unsafe.Pointer, size uintptr)
+func lines(from, size uintptr)

@@ -13,14 +13,14 @@ const most = 4096
 // Value loads what p points to, unless it is nil.
 func Value[T any](p *T) {
 	if p != nil {
-		lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), most))
+		lines(uintptr(unsafe.Pointer(p)), min(unsafe.Sizeof(*p), most))
 	}
 }
 
 // Slice loads the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
-		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), most))
+		lines(uintptr(unsafe.Pointer(&s[0])), min(uintptr(len(s))*unsafe.Sizeof(s[0]), most))
 	}
 }
 
@@ -31,6 +31,23 @@ func Room[T any](s []T) { Slice(s[:min(len(s)+1, cap(s))]) }
 func Behind(p any) {
 	const guess = 128
 	if v := reflect.ValueOf(p); v.Kind() == reflect.Pointer {
-		lines(v.UnsafePointer(), guess)
+		lines(v.Pointer(), guess)
+	}
+}
+
+// Stack is a place in a goroutine's stack. If the stack has moved since, Load is only useless.
+type Stack struct{ at uintptr }
+
+// Mark notes the caller's frame.
+func (s *Stack) Mark() {
+	var here byte
+	s.at = uintptr(unsafe.Pointer(&here))
+}
+
+// Load loads the frames around the mark.
+func (s *Stack) Load() {
+	const below, above = 512, 3072
+	if s.at != 0 {
+		lines(s.at-below, below+above)
 	}
 }
