@@ -123,6 +123,14 @@ type Channel struct {
 	// savedSlow is for the slow state and the splice that the store has.
 	savedSlow digests
 	events    []Event
+	// inline is what session, its role and events usually point to. Each allocation of their own would be
+	// another page for a payment to wait for.
+	inline struct {
+		session session
+		hub     hubSession
+		member  memberSession
+		events  [keptEvents]Event
+	}
 }
 
 // secrets derives the channel's keys on first use, so that loading many channels costs little.

@@ -67,6 +67,13 @@ type Conn struct {
 	Out []lnwire.Message
 	// HangUp, once set, says why the connection must end after Out is sent.
 	HangUp string
+	room   [8]lnwire.Message
+}
+
+// Sent empties Out.
+func (c *Conn) Sent() {
+	clear(c.room[:])
+	c.Out = c.room[:0]
 }
 
 // Urgent reports whether Out holds anything but new HTLCs. Those are of no use to the peer until the

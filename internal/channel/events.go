@@ -107,20 +107,26 @@ func (*Peek) event()          {}
 func (*Lost) event()          {}
 func (*Spent) event()         {}
 
-// keptEvents is the most room that a channel keeps for its next events.
+// keptEvents is the room that a channel has for its events.
 const keptEvents = 4
 
-func (c *Channel) raise(event Event) { c.events = append(c.events, event) }
+func (c *Channel) raise(event Event) {
+	if c.events == nil {
+		c.events = c.inline.events[:0]
+	}
+	c.events = append(c.events, event)
+}
 
 // Drain hands over what the channel has raised. What act makes it raise waits for the next call.
 func (c *Channel) Drain(act func(Event)) {
-	raised := c.events
-	c.events = nil
-	for _, event := range raised {
-		act(event)
+	raised := len(c.events)
+	if raised == 0 {
+		return
 	}
-	if c.events == nil && cap(raised) <= keptEvents {
-		clear(raised)
-		c.events = raised[:0]
+	for i := range raised {
+		act(c.events[i])
 	}
+	later := c.events[raised:]
+	c.events = append(c.inline.events[:0], later...)
+	clear(c.inline.events[min(len(later), keptEvents):])
 }

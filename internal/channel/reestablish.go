@@ -16,11 +16,13 @@ func (c *Channel) beginSession(conn *Conn) {
 	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
 	c.Splices = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
 	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
-	c.session = &session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
+	in := &c.inline
+	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
+	in.hub, in.member, c.session = hubSession{c: c}, memberSession{c: c}, &in.session
 	if c.isHub() {
-		c.session.role = &hubSession{c: c}
+		c.session.role = &in.hub
 	} else if c.isMember() {
-		c.session.role = &memberSession{c: c}
+		c.session.role = &in.member
 	}
 }
 

@@ -8,9 +8,8 @@ import (
 	"harborlane.example/spliced/internal/peer"
 )
 
-// keptMessages is the most room that a connection keeps for its next messages, and keptOutbox the most that
-// an outbox does.
-const keptMessages, keptOutbox = 8, 1 << 14
+// keptOutbox is the most room that an outbox keeps for its next messages.
+const keptOutbox = 1 << 14
 
 // outbox holds the socket writes of one Step while they wait at the gate. Each is an effect of its own, but
 // they all share one function, which makes the next write. So a write allocates nothing.
@@ -61,10 +60,7 @@ func (s *shard) flush(r *remote) {
 	o, out := s.outbox, r.conn.Out
 	o.writes, o.messages = append(o.writes, write{r.link, len(out)}), append(o.messages, out...)
 	s.env.After(o.next)
-	r.conn.Out = nil
-	if cap(out) <= keptMessages {
-		r.conn.Out = emptied(out)
-	}
+	r.conn.Sent()
 }
 
 // emptied keeps a slice's room, and lets go of what it held.

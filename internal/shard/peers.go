@@ -48,6 +48,11 @@ type remote struct {
 	allowed, advised advice
 	// fellShort is when the last Shortfall about it was reported.
 	fellShort time.Time
+	// room is what unread and channels usually point to.
+	room struct {
+		unread   [4]*peer.Received
+		channels [2]*entry
+	}
 }
 
 // connecting is a Connect that waits.
@@ -63,6 +68,7 @@ func (s *shard) remote(id ln.NodeID) *remote {
 	r := s.peers[id]
 	if r == nil {
 		r = &remote{id: id}
+		r.channels = r.room.channels[:0]
 		s.peers[id] = r
 	}
 	return r

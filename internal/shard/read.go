@@ -55,15 +55,17 @@ func (s *shard) read() {
 
 func (s *shard) readPeer(r *remote) {
 	unread := r.unread
+	if len(unread) == 0 {
+		return
+	}
 	r.unread = nil
 	for _, e := range unread {
 		// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
 		s.env.After(e.Done)
 		s.readMessages(r, e.Messages)
 	}
-	if cap(unread) <= keptMessages {
-		r.unread = emptied(unread)
-	}
+	clear(r.room.unread[:])
+	r.unread = r.room.unread[:0]
 }
 
 func (s *shard) readMessages(r *remote, messages []lnwire.Message) {

@@ -14,7 +14,6 @@ func (s *State) fewHTLCs() []*HTLC {
 // PrefetchParts starts to load what the State points to.
 func (s *State) PrefetchParts() {
 	prefetch.Slice(s.revocations.Slots)
-	prefetch.Room(s.saved.gone)
 	for _, f := range s.candidates {
 		prefetch.Value(f)
 	}

@@ -154,6 +154,9 @@ func (s *State) saveHTLCs(w *Writer) {
 		}
 	}
 	s.saved.gone = s.saved.gone[:0]
+	if s.saved.gone == nil {
+		s.saved.gone = s.room.gone[:0]
+	}
 	signed := s.signed()
 	for _, h := range s.htlcs {
 		was := h.saved

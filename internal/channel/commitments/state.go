@@ -115,6 +115,7 @@ type State struct {
 	room struct {
 		htlcs [4]*HTLC
 		sigs  [1]Signatures
+		gone  [4]goneHTLC
 	}
 }
 
