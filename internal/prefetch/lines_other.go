@@ -2,4 +2,8 @@
 
 package prefetch
 
+import "unsafe"
+
 func lines(_, _ uintptr) {}
+
+func read(unsafe.Pointer, uintptr) {}

@@ -1,5 +1,5 @@
 // Package prefetch asks the processor to start loading memory that is about to be used, so that the
-// waits for it overlap. It changes no result, and any address will do. See journal/cache-misses.md.
+// waits for it overlap. It changes no result. See journal/cache-misses.md.
 package prefetch
 
 import (
@@ -7,20 +7,32 @@ import (
 	"unsafe"
 )
 
-// most bounds one request, since the processor finds the rest of a long run by itself.
-const most = 4096
+const (
+	// A processor drops hints once some twenty are waiting, so more than hinted bytes are really read.
+	hinted = 1024
+	// most bounds one request, since the processor finds the rest of a long run by itself.
+	most = 6144
+)
+
+func load(from unsafe.Pointer, size uintptr) {
+	if size <= hinted {
+		lines(uintptr(from), size)
+	} else {
+		read(from, min(size, most))
+	}
+}
 
 // Value loads what p points to, unless it is nil.
 func Value[T any](p *T) {
 	if p != nil {
-		lines(uintptr(unsafe.Pointer(p)), min(unsafe.Sizeof(*p), most))
+		load(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
 
 // Slice loads the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
-		lines(uintptr(unsafe.Pointer(&s[0])), min(uintptr(len(s))*unsafe.Sizeof(s[0]), most))
+		load(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
 
@@ -46,7 +58,7 @@ func (s *Stack) Mark() {
 
 // Load loads the frames around the mark.
 func (s *Stack) Load() {
-	const below, above = 512, 3072
+	const below, above = 256, 1024
 	if s.at != 0 {
 		lines(s.at-below, below+above)
 	}
