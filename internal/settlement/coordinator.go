@@ -56,6 +56,8 @@ type head struct {
 	Due time.Time
 	// Forewarned is the last Due ahead of which members were woken.
 	Forewarned time.Time `cbor:",omitzero"`
+	// FundedAt is the height at which a settlement last got its coin.
+	FundedAt int32 `cbor:",omitzero"`
 	// Mustering says that the timer has fired and its muster has not ended.
 	Mustering bool
 	// Waiting counts each shard's waiting channels.

@@ -136,7 +136,7 @@ type settlement struct {
 	dirty, seeking bool
 }
 
-// fundingBlocks is how long a settlement waits for the hub to have a free coin.
+// fundingBlocks is how long a settlement waits for the hub to have a free coin, while no other gets one either.
 const fundingBlocks = 12
 
 func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *settlement {
@@ -293,7 +293,9 @@ func (s *settlement) fund() {
 	case err == nil:
 		s.Reason = ""
 		s.enter(queued)
-	case s.c.Height() >= s.FundingSince+fundingBlocks:
+		s.c.head.FundedAt = s.c.Height()
+		s.c.saveHead()
+	case s.c.Height() >= max(s.FundingSince, s.c.head.FundedAt)+fundingBlocks:
 		s.finish("the hub's wallet has no free, confirmed coin")
 	case s.Reason == "":
 		s.Reason, s.dirty = "waiting for a free, confirmed coin in the hub's wallet", true

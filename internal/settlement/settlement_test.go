@@ -261,6 +261,17 @@ func TestASettlementWaitsForAHubCoin(t *testing.T) {
 	h.locked(h.phones...)
 }
 
+func TestASettlementKeepsWaitingWhileOthersGetCoins(t *testing.T) {
+	h := newHarbor(t, 24, rig.Options{MaxMembers: 1})
+	h.request(h.phones...)
+	h.settle(long)
+	for range 8 {
+		h.Mine(6)
+		h.Advance(brief)
+	}
+	h.locked(h.phones...)
+}
+
 func TestSeveralChannelsOfOnePeer(t *testing.T) {
 	h := newHarbor(t, 1, rig.Options{})
 	phone := h.phones[0].Node
