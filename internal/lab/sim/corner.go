@@ -21,6 +21,8 @@ type corner struct {
 	late bool
 	// small keeps a volley's payments near the price of a claim.
 	small bool
+	// newcomers has phones buy channels for their first payments.
+	newcomers bool
 }
 
 // AnyCorner has each seed draw its own corner.
@@ -35,6 +37,7 @@ var corners = []corner{
 	{name: "openings", often: []string{"opens", "opens", "closes", "crash", "disconnect", "reorg", "market"}},
 	{name: "sidelines", slow: true, often: []string{"hub-disk", "partition", "isolate", "freeze", "crash"}},
 	{name: "clocks", often: []string{"clock-jump", "clock-jump", "crash", "isolate", "suspend"}},
+	{name: "first-payments", newcomers: true, often: []string{"reorg"}},
 	{name: "swarm"},
 }
 

@@ -44,6 +44,8 @@ func (w *world) end() {
 	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
+	w.welcomeInCalm()
+	w.await(time.Minute, "every bought channel must confirm", w.unconfirmed)
 	w.useAgain()
 	for _, c := range w.live() {
 		c.checkBalances()
@@ -69,6 +71,7 @@ func (w *world) end() {
 			p.checkOutcome()
 		}
 	}
+	w.checkPurchases()
 	w.countMoney()
 	w.checkExports()
 	w.sleep(0)

@@ -59,12 +59,13 @@ func (w *world) countMoney() {
 		amount := p.order.Amount
 		if p.sent {
 			due[p.from.node] -= amount
-			if len(p.order.Hints) > 0 {
+			if len(p.order.Hints) > 0 && p.purchase == nil {
 				due[p.from.node] -= policy.Fee(amount)
 			}
 		}
 		if p.received {
-			due[p.to.node] += amount
+			due[p.to.node] += amount - p.kept()
+			due[w.hub] += p.kept()
 		}
 	}
 	for _, c := range w.channels {

@@ -137,7 +137,7 @@ func (l *life) app(index group.Index) group.Start {
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
 		Coordinator: hub, Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
-		SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved,
+		Sell: terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved,
 	})
 }
 

@@ -44,6 +44,8 @@ type payment struct {
 	sent, received bool
 	// followed says that its money has been followed on the wire and the chain instead.
 	followed bool
+	// purchase is set if its invoice has ordered a channel.
+	purchase *purchase
 }
 
 func (p *payment) String() string {
@@ -168,6 +170,7 @@ func (p *payment) checkFailure(failure *op.Error) {
 	switch {
 	case failure.Code.Retryable() || failure.Code == op.InsufficientFunds || !usable(p.from) || !usable(p.to):
 	case failure.Code == op.Rejected && p.intent >= holdThenSettle:
+	case failure.Code == op.NoRoute && p.orderSpent():
 	case failure.Code == op.Rejected && p.height+int32(p.order.FinalDelta)-p.from.chain.Tip().Height <= htlcswitch.MinFinalDelta: // it came too late
 	case len(p.order.Hints) > 0 && p.order.Hints[0][0].Channel == 0: // the payee had no hint to give yet
 	default:
@@ -247,7 +250,7 @@ func (p *payment) checkWire(fee ln.Msat) {
 		}
 	}
 	check(p.from, p.order.Amount+fee)
-	check(p.to.other(), p.order.Amount)
+	check(p.to.other(), p.order.Amount-p.kept())
 }
 
 // sheet is that of the last commitment that this end was sent, on the funding that the chain has.

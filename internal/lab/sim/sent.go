@@ -122,7 +122,7 @@ func (e *end) checkSigned(id chainhash.Hash) {
 }
 
 func (e *end) checkLock(id chainhash.Hash) {
-	if depth := e.depth(id); depth < chain.FinalDepth {
+	if depth := e.depth(id); depth < chain.FinalDepth && (id != e.first.at.Hash || !e.zeroConf()) {
 		e.fail("%v announces %v locked at depth %d", e, id, depth)
 	}
 }

@@ -47,6 +47,22 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 }
 
+func TestFirstPaymentsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(24)
+	if testing.Short() || raceEnabled {
+		seeds = 3
+	}
+	bought := 0
+	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: "first-payments"}, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("splicelab sim --corner first-payments --seed %d --trace: %v", r.Seed, r.Err)
+		}
+		bought += r.Counts["channels bought"]
+	})
+	require.Greater(t, bought, int(seeds))
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}

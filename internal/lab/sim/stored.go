@@ -95,9 +95,10 @@ func (e *end) noteFundings(before *op.Commitments) {
 }
 
 func (e *end) checkStatus() {
+	e.noteUnpaid()
 	switch status := e.status(); {
 	case !e.sound() || e.forcing:
-	case status == op.ChannelOpen && e.depth(e.first.at.Hash) < chain.FinalDepth:
+	case status == op.ChannelOpen && e.depth(e.first.at.Hash) < chain.FinalDepth && !e.onTrust():
 		e.fail("%v is open before its funding is final", e)
 	case status == op.ChannelForceClosing:
 		e.checkNeed()

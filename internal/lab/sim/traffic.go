@@ -127,6 +127,9 @@ func (w *world) storm() {
 		}
 		w.repeatedly(2*time.Second, w.reopen)
 	}
+	if w.corner.newcomers {
+		w.repeatedly(4*time.Second, w.welcome)
+	}
 	for _, t := range traffic {
 		w.repeatedly(w.thinned(w.interval(t)), func() { t.strike(w) })
 	}
@@ -281,6 +284,12 @@ func (w *world) closeAny(force bool) {
 }
 
 func (e *end) close(force bool) {
+	if !force && e.zeroConf() && e.node == e.hub { // it has promised to keep the channel
+		if e.other().status() == op.ChannelOpen {
+			e.other().close(false)
+		}
+		return
+	}
 	if force {
 		e.forcing, e.ordered = true, true
 	}

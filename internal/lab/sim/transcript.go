@@ -82,6 +82,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	case *lnwire.UpdateAddHTLC:
 		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
 		e.offered[u.hash] = u
+		e.noteFirstPayment(m)
 		// A leader that has been replaced can store no new order, but may still send what it had for an earlier one.
 		if p := e.byHash[u.hash]; p != nil && p.from.node == e.node && (p.tries == 1 || !k.replaced(e.shard())) {
 			p.launched = p.ordered

@@ -54,6 +54,9 @@ type world struct {
 
 	payments []*payment
 	byHash   map[ln.Hash]*payment
+	// firstPayments are those that order a channel. Each joins payments when the hub passes it on.
+	firstPayments []*payment
+	newcomers     int
 	// requests counts the idempotency keys that have been made up.
 	requests int
 	storming bool
