@@ -152,4 +152,20 @@ func TestANewPhoneIsPaid(t *testing.T) {
 		made, err := p.CreateInvoice(ctx, request)
 		return err == nil && made.Invoice.OpeningFeeMsat == 0
 	})
+
+	channels, err := p.ListChannels(ctx, &pb.ListChannelsRequest{})
+	require.NoError(t, err)
+	buy := &pb.BuyInboundRequest{IdempotencyKey: "cheap", Channel: channels.Channels[0].Alias, AmountSat: 500_000, PriceLimitSat: 4999}
+	_, err = p.BuyInbound(ctx, buy)
+	require.Equal(t, "price_limit_sat", phone.Failure(err).Field)
+	buy.IdempotencyKey, buy.PriceLimitSat = "fair", 6000
+	for range 2 {
+		bought, err := p.BuyInbound(ctx, buy)
+		require.NoError(t, err)
+		require.EqualValues(t, -5000, bought.Splice.AmountSat)
+	}
+	w.Until("the hub holds the request", func() bool {
+		requests := clitest.Answer[pb.ListSpliceRequestsResponse](hub, "settlement", "requests").Requests
+		return len(requests) == 1 && requests[0].InboundSat == 500_000
+	})
 }

@@ -67,6 +67,15 @@ func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.Sp
 	return &pb.SpliceOutResponse{Splice: splice}, err
 }
 
+func (s *service) BuyInbound(ctx context.Context, r *pb.BuyInboundRequest) (*pb.BuyInboundResponse, error) {
+	p := s.parser()
+	splice, err := ask(ctx, p, s.node.BuyInbound, &node.BuyInbound{
+		Key: p.key(r.IdempotencyKey), Channel: p.channel(ctx, r.Channel), Amount: ln.Sat(r.AmountSat),
+		PriceLimit: ln.Sat(r.PriceLimitSat), FeeLimit: ln.Sat(r.FeeLimitSat), Token: r.Token,
+	}, spliceView)
+	return &pb.BuyInboundResponse{Splice: splice}, err
+}
+
 func (s *service) QuoteSplice(ctx context.Context, r *pb.QuoteSpliceRequest) (*pb.QuoteSpliceResponse, error) {
 	p := s.parser()
 	var request *op.RequestSplice

@@ -148,7 +148,7 @@ func spliceView(s *op.Splice) *pb.Splice {
 	return &pb.Splice{
 		IdempotencyKey: text(s.Key), Channel: s.Channel.String(), Status: status[pb.SpliceStatus](s.Status),
 		AmountSat: int64(s.Amount), FeeLimitSat: int64(s.FeeLimit), FeeSat: int64(s.Fee), Txid: txid(s.TxID),
-		Reason: text(s.Reason), CreatedAt: timestamp(s.Created),
+		Reason: text(s.Reason), CreatedAt: timestamp(s.Created), InboundSat: int64(s.Inbound),
 	}
 }
 
@@ -157,7 +157,7 @@ func spliceRequestView(c *op.Channel) *pb.SpliceRequest {
 	return &pb.SpliceRequest{
 		Channel: c.Alias.String(), NodeId: c.Peer.String(), Online: c.Online, Status: status[pb.SpliceStatus](s.Status),
 		AmountSat: int64(s.Amount), FeeLimitSat: int64(s.FeeLimit), ReceivedAt: timestamp(s.Received),
-		SettlementId: s.Settlement, LeftOut: text(s.LeftOut), Missed: int32(s.Missed),
+		SettlementId: s.Settlement, LeftOut: text(s.LeftOut), Missed: int32(s.Missed), InboundSat: int64(s.Inbound),
 	}
 }
 

@@ -76,8 +76,11 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 		Channel: c.Alias, Peer: c.Peer, TxID: k.OutPoint.Hash, Capacity: k.Capacity,
 		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: c.env.Now,
 	}
-	if r := c.Request; r != nil && r.ID == k.Request && len(r.Script) > 0 {
-		change.Sent = -r.Amount
+	if r := c.Request; r != nil && r.ID == k.Request {
+		change.Sent = -r.Sale.price()
+		if len(r.Script) > 0 || r.Inbound != 0 {
+			change.Sent = -r.Amount
+		}
 	}
 	return change
 }

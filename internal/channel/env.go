@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -28,6 +29,8 @@ type Env struct {
 	Chain  chainhash.Hash
 	Policy ln.Policy
 	Accept Acceptance
+	// Sell is nil unless we sell inbound capacity.
+	Sell *lsps.Terms
 	// Coordinator says that this node runs settlements.
 	Coordinator bool
 	// KeepsReserve says that the wallet keeps coins for the fees of closes.

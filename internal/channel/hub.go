@@ -196,10 +196,11 @@ func (s *hubSplice) callAgain() {
 	c := s.c
 	s.Phase, s.Planned, s.Member, s.Own, s.draft = planning, funding{}, splice.Share{}, splice.Share{}, draftDue
 	s.Request, s.PeerRequest = 0, 0
-	if r := c.Request.settling(); r != nil {
+	c.prepareSale()
+	if r := c.Request.settling(); r != nil && !r.Sale.withdrawn(c) {
 		s.Request = r.ID
 	}
-	if r := c.PeerRequest; r != nil {
+	if r := c.PeerRequest; r != nil && (r.Inbound == 0 || c.Request.sells(r)) {
 		s.PeerRequest = r.ID
 	}
 	if s.Request == 0 && s.PeerRequest == 0 {
@@ -243,7 +244,7 @@ func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
 }
 
 func (s *hubSplice) takeAnswer(m *lnwire.RollAnswer) (err error) {
-	c, share, common := s.c, splice.Share{Delta: m.Delta, Outputs: m.Outputs}, splice.ChannelWeight
+	c, share, common := s.c, splice.Share{Delta: m.Delta + s.Own.Received(), Outputs: m.Outputs}, splice.ChannelWeight
 	for _, in := range m.Inputs {
 		share.Coins = append(share.Coins, wallet.Coin{OutPoint: in.OutPoint, Amount: in.Amount, Key: in.Key})
 	}

@@ -49,8 +49,8 @@ func (e *hubSession) receive(m lnwire.Message) error {
 func (e *hubSession) receiveRequest(m *lnwire.SpliceRequest) {
 	c := e.c
 	e.request = m.Request
-	if r := c.PeerRequest; m.Request != 0 && (r == nil || r.ID != m.Request || r.Amount != m.Amount) {
-		c.PeerRequest = &peerRequest{ID: m.Request, Amount: m.Amount, FeeLimit: m.FeeLimit, Received: c.env.Now}
+	if r := c.PeerRequest; m.Request != 0 && (r == nil || r.ID != m.Request || r.Amount != m.Amount || r.Inbound != m.Inbound) {
+		c.PeerRequest = &peerRequest{ID: m.Request, Amount: m.Amount, FeeLimit: m.FeeLimit, Inbound: m.Inbound, Received: c.env.Now}
 	}
 	e.sendNotice()
 }
@@ -72,6 +72,9 @@ func (e *hubSession) receiveRollEnd(s *hubSplice, reason string) {
 // objection says why the hub's settings rule out the member's request, or returns "".
 func (e *hubSession) objection(r *peerRequest) string {
 	if c := e.c; !c.Splicing() && c.Request == nil {
+		if err := c.checkSale(r); err != nil {
+			return err.Error()
+		}
 		if err := c.env.Accept.checkSize(c.Funding.Capacity+r.Amount, r.Amount); err != nil {
 			return err.Error()
 		}

@@ -60,7 +60,7 @@ func (e *memberSession) announceRequest() (wake time.Time) {
 	switch {
 	case r != nil && e.request != r.ID:
 		e.request, e.noticeDue, c.unsaved.view = r.ID, c.env.Now.Add(callDelay), true
-		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit})
+		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit, Inbound: r.Inbound})
 	case r == nil && e.request != 0:
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: e.request})
 		e.request = 0
@@ -95,6 +95,9 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	refusal := c.cannotJoin()
 	if r := c.Request.settling(); m.Request != 0 && (r == nil || r.ID != m.Request) {
 		refusal = requestCancelled
+	} else if m.Request != 0 && r.Inbound != 0 && m.HubDelta < r.Inbound-r.Amount {
+		refusal = "the hub does not add the capacity that was bought"
+		r.hinder(refusal)
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = "the roll call has a bad key or fee rate"
 	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta); err != nil {

@@ -70,6 +70,9 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		s, _ := splice.Plan(0, nil, nil, rate, common)
 		return s, nil
 	}
+	if r.Inbound != 0 {
+		return r.purchase(rate, common)
+	}
 	c := r.c
 	p, script := &c.Purse, r.Script
 	if r.Amount > 0 || len(script) == 0 {
@@ -99,6 +102,7 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
 		return s, errors.New(err.Message)
 	}
+	s.Delta += r.Sale.price()
 	return s, nil
 }
 

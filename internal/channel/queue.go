@@ -61,7 +61,9 @@ func (r *request) review() (wake time.Time) {
 		return wake
 	}
 	c := r.c
-	if why := c.stuck(); why != "" {
+	if r.Sale.withdrawn(c) {
+		r.finish(op.SpliceCancelled, "the member no longer wants it")
+	} else if why := c.stuck(); why != "" {
 		r.hinder(why)
 	} else if r.Amount < 0 {
 		if err := c.couldAfford(r.Amount, r.FirstFee, r.Mode == op.SpliceAuto); err != nil {

@@ -64,7 +64,7 @@ func (c *Channel) Admit(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 func (c *Channel) admitWithDefault(r *op.RequestSplice) (p *op.PriceSplice, fee ln.Sat, err *op.Error) {
 	p = c.price(r)
 	if r.FeeLimit == 0 {
-		p.FeeLimit = DefaultFeeLimit(r.Amount)
+		p.FeeLimit = DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))
 	}
 	fee, err = c.admit(r, p)
 	return p, fee, err
@@ -103,7 +103,9 @@ func (c *Channel) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Err
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", c.Alias)
 	case c.Request != nil:
 		return 0, op.Errorf(op.Conflict, "channel %v has an unfinished splice", c.Alias)
-	case max(r.Amount, -r.Amount) < splice.MinOutput:
+	case r.Inbound != 0 && !c.isMember():
+		return 0, op.Errorf(op.Unsupported, "the peer of channel %v is not our hub", c.Alias)
+	case max(r.Amount, -r.Amount, r.Inbound) < splice.MinOutput:
 		return 0, op.BadField("amount_sat", "a splice moves at least %d sat", splice.MinOutput)
 	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):
 		return 0, op.BadField("address", "a splice cannot pay this kind of address")

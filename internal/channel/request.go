@@ -23,6 +23,8 @@ type request struct {
 	FirstFee ln.Sat `cbor:",omitzero"`
 	// Hindered is the height at which it first could not be carried out.
 	Hindered int32 `cbor:",omitzero"`
+	// Sale is set on a hub's request that adds what the member has bought.
+	Sale *sale `cbor:",omitzero"`
 
 	c     *Channel
 	retry retry
@@ -43,7 +45,8 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	c.returnCoins() // those of a request that ended in this Step were chosen for that one
 	c.Request = &request{
 		Splice: op.Splice{
-			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(r.Amount)), Created: c.env.Now,
+			Key: r.Key, Channel: c.Alias, Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: c.env.Now,
+			Inbound: r.Inbound,
 		},
 		ID: c.serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, c: c,
 	}

@@ -22,6 +22,7 @@ const (
 type peerRequest struct {
 	ID               uint64
 	Amount, FeeLimit ln.Sat
+	Inbound          ln.Sat `cbor:",omitzero"`
 	Received         time.Time
 	// LeftOut says why its last settlement, or replacement, went on without it.
 	LeftOut string `cbor:",omitzero"`
@@ -78,7 +79,7 @@ func (c *Channel) peerSplice() *op.PeerSplice {
 	if r == nil || c.Stage != active {
 		return nil
 	}
-	v := &op.PeerSplice{Amount: r.Amount, FeeLimit: r.FeeLimit, Received: r.Received, Status: op.SpliceQueued, LeftOut: r.LeftOut, Missed: c.Missed.Count}
+	v := &op.PeerSplice{Amount: r.Amount, FeeLimit: r.FeeLimit, Inbound: r.Inbound, Received: r.Received, Status: op.SpliceQueued, LeftOut: r.LeftOut, Missed: c.Missed.Count}
 	if p != nil && p.PeerRequest == r.ID {
 		v.Status, v.Settlement = op.SpliceNegotiating, p.Roll
 		if slices.ContainsFunc(p.Candidates, func(k *settlementCandidate) bool { return k.Phase == memberSigned }) {

@@ -66,6 +66,10 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 
 func addHubFlags(c *cobra.Command, id, token *string) {
 	c.Flags().StringVar(id, "hub", "", "the `id` of the hub to buy from, if the node dials several peers")
+	addHubToken(c, token)
+}
+
+func addHubToken(c *cobra.Command, token *string) {
 	c.Flags().StringVar(token, "hub-token", "", "the `text` that the hub asks of its buyers, if any")
 }
 

@@ -16,7 +16,7 @@ func (a *app) spliceCommand() *cobra.Command {
 	cancel := command("cancel CHANNEL", "Withdraw a request for which no input has been signed")
 	key := cancel.Flags().String("splice-key", "", "the key of the request to withdraw, so that a repeat spares a newer one")
 	return parent("splice", "Resize a channel while it keeps paying",
-		a.spliceQuoteCommand(), a.spliceInCommand(), a.spliceOutCommand(), a.spliceBumpCommand(),
+		a.spliceQuoteCommand(), a.spliceInCommand(), a.spliceOutCommand(), a.spliceBuyCommand(), a.spliceBumpCommand(),
 		remote(a, cancel,
 			func(ctx context.Context, node api.Client, args []string) (*pb.CancelSpliceResponse, error) {
 				return node.CancelSplice(ctx, &pb.CancelSpliceRequest{Channel: args[0], SpliceKey: *key})
@@ -62,13 +62,16 @@ func (f *modeFlag) Set(name string) error {
 // spliceFlags are what both directions take.
 type spliceFlags struct {
 	modeFlag
-	feeLimit string
+	feeLimit *string
 	rate     *float64
 }
 
+func addFeeLimit(c *cobra.Command) *string {
+	return c.Flags().String("fee-limit", "", "the largest `amount` to pay in fees (default: by the splice's amount)")
+}
+
 func addSpliceFlags(c *cobra.Command) *spliceFlags {
-	f := &spliceFlags{modeFlag: modeFlag{name: "auto"}, rate: addFeeRate(c)}
-	c.Flags().StringVar(&f.feeLimit, "fee-limit", "", "the largest `amount` to pay in fees (default: by the splice's amount)")
+	f := &spliceFlags{modeFlag: modeFlag{name: "auto"}, rate: addFeeRate(c), feeLimit: addFeeLimit(c)}
 	c.Flags().Var(&f.modeFlag, "mode",
 		"auto: in the hub's next settlement, or now if there is no hub\nnow: in a transaction of its own\njoin: in the peer's next splice or bump")
 	// It fails only for a flag that does not exist.
@@ -79,7 +82,7 @@ func addSpliceFlags(c *cobra.Command) *spliceFlags {
 func (f *spliceFlags) in(parse *amounts, key string, args []string) *pb.SpliceInRequest {
 	return &pb.SpliceInRequest{
 		IdempotencyKey: key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Mode: f.mode,
-		FeeLimitSat: parse.sat("--fee-limit", parse.limit(f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
+		FeeLimitSat: parse.sat("--fee-limit", parse.limit(*f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
 	}
 }
 
@@ -87,7 +90,7 @@ func (f *spliceFlags) out(parse *amounts, key string, args []string) *pb.SpliceO
 	amount, all := parse.satOrAll("AMOUNT", args[1])
 	return &pb.SpliceOutRequest{
 		IdempotencyKey: key, Channel: args[0], AmountSat: amount, All: all, Address: optional(args[2:]),
-		Mode: f.mode, FeeLimitSat: parse.sat("--fee-limit", parse.limit(f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
+		Mode: f.mode, FeeLimitSat: parse.sat("--fee-limit", parse.limit(*f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
 	}
 }
 
@@ -110,6 +113,20 @@ func (a *app) spliceOutCommand() *cobra.Command {
 			var parse amounts
 			request := flags.out(&parse, a.key, args)
 			return send(ctx, parse, node.SpliceOut, request)
+		}, showSplice)
+}
+
+func (a *app) spliceBuyCommand() *cobra.Command {
+	c := a.keyed(command("buy CHANNEL AMOUNT PRICE_LIMIT", "Buy room to receive from the hub, in its next settlement; the channel pays the price and the fee"))
+	request := &pb.BuyInboundRequest{}
+	feeLimit := addFeeLimit(c)
+	addHubToken(c, &request.Token)
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, args []string) (*pb.BuyInboundResponse, error) {
+			var parse amounts
+			request.IdempotencyKey, request.Channel, request.AmountSat = a.key, args[0], parse.sat("AMOUNT", args[1])
+			request.PriceLimitSat, request.FeeLimitSat = parse.sat("PRICE_LIMIT", args[2]), parse.sat("--fee-limit", parse.limit(*feeLimit))
+			return send(ctx, parse, node.BuyInbound, request)
 		}, showSplice)
 }
 
@@ -157,6 +174,9 @@ func showSplice[A interface{ GetSplice() *pb.Splice }](p *page, answer A) {
 	p.field("Reason", s.Reason)
 	p.field("Channel", s.Channel)
 	p.field("Amount", change(s.AmountSat))
+	if s.InboundSat != 0 {
+		p.field("Inbound capacity", sat(s.InboundSat))
+	}
 	p.field("Fee limit", sat(s.FeeLimitSat))
 	if s.Txid != "" {
 		p.field("Fee", sat(s.FeeSat))

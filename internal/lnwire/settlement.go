@@ -66,6 +66,8 @@ type SpliceRequest struct {
 	Request  uint64
 	Amount   ln.Sat
 	FeeLimit ln.Sat
+	// Inbound, if not zero, asks the hub to add that much. What Amount takes out is then its price, and goes to the hub.
+	Inbound ln.Sat
 	Extension
 }
 
@@ -74,6 +76,12 @@ func (m *SpliceRequest) layout(c *Coder) {
 	c.U64(&m.Request)
 	c.SignedSat("amount", &m.Amount)
 	c.Sat("fee_limit", &m.FeeLimit)
+	if c.Record(extensionRecord, m.Inbound != 0) {
+		c.Sat("inbound", &m.Inbound)
+		if m.Inbound == 0 {
+			c.Fail(errNotCanonical)
+		}
+	}
 }
 
 // SpliceCancel withdraws a SpliceRequest.

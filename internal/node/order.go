@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/invoice"
@@ -94,4 +96,50 @@ func unpayable(amount, receivable ln.Msat) string {
 		return fmt.Sprintf("no channel can receive more than %d msat, so this invoice cannot be paid yet", receivable)
 	}
 	return ""
+}
+
+// BuyInbound asks for the hub to add to its side of a channel in the next settlement.
+type BuyInbound struct {
+	Key     string
+	Channel ln.ShortID
+	Amount  ln.Sat
+	// PriceLimit is the most that the hub is paid, and FeeLimit is as in op.RequestSplice.
+	PriceLimit, FeeLimit ln.Sat
+	Token                string
+}
+
+// BuyInbound stores a request to splice, at the price that the hub asks now.
+func (n *Node) BuyInbound(ctx context.Context, r *BuyInbound) (*op.Splice, error) {
+	err := cmp.Or(checkAmount("amount_sat", r.Amount, 1), checkAmount("price_limit_sat", r.PriceLimit, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0))
+	if err != nil {
+		return nil, err
+	}
+	// The key is bound to the limit, since the price may differ when the call is repeated.
+	request := &op.RequestSplice{Key: r.Key, Channel: r.Channel, Amount: -r.PriceLimit, FeeLimit: r.FeeLimit, Inbound: r.Amount}
+	if err := n.bind(ctx, &request.Key, request); err != nil {
+		return nil, err
+	}
+	made, err := callChannel[op.Splices](ctx, n, r.Channel, &op.ListSplices{Channel: r.Channel})
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(made.Splices, func(s op.Splice) bool { return s.Key == request.Key }); i >= 0 {
+		return &made.Splices[i], nil
+	}
+	c, err := n.Channel(ctx, r.Channel)
+	if err != nil {
+		return nil, err
+	}
+	quote, err := n.OrderChannel(ctx, &op.OrderChannel{Peer: c.Peer, Token: r.Token, Amount: r.Amount.Msat()})
+	if refusal, ok := errors.AsType[*op.Error](err); ok && refusal.Field == "amount_msat" {
+		return nil, op.BadField("amount_sat", "%s", refusal.Message)
+	} else if err != nil {
+		return nil, err
+	}
+	price := lsps.RoundUp(quote.Fee)
+	if price > r.PriceLimit {
+		return nil, op.BadField("price_limit_sat", "the hub asks %d sat, and the limit is %d", price, r.PriceLimit)
+	}
+	request.Amount = -price
+	return callChannel[op.Splice](ctx, n, r.Channel, request)
 }

@@ -91,7 +91,7 @@ type Resized struct {
 	Capacity ln.Sat
 	// Fee is what our own part of the splice paid.
 	LocalDelta, RemoteDelta, Fee ln.Sat
-	// Sent is what it paid to an address that our request gave.
+	// Sent is what it paid to an address that our request gave, or for inbound capacity. For its seller that is negative.
 	Sent ln.Sat
 	At   time.Time
 }

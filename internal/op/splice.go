@@ -40,6 +40,8 @@ type RequestSplice struct {
 	Mode    SpliceMode
 	// All splices out the most that the channel can pay, in place of an Amount.
 	All bool `cbor:",omitzero"`
+	// Inbound, if not zero, has the hub add that much to its side. Amount is then paid to the hub.
+	Inbound ln.Sat `cbor:",omitzero"`
 }
 
 // QuoteSplice asks a channel's shard to check a request, and answers with a PriceSplice.
@@ -119,11 +121,14 @@ type Splice struct {
 	// Reason says why it failed or last went back to the queue.
 	Reason  string
 	Created time.Time
+	// Inbound is the capacity that it buys, for what Amount takes out.
+	Inbound ln.Sat `cbor:",omitzero"`
 }
 
 // PeerSplice is a member's request as its hub holds it.
 type PeerSplice struct {
 	Amount, FeeLimit ln.Sat
+	Inbound          ln.Sat `cbor:",omitzero"`
 	Received         time.Time
 	Status           SpliceStatus
 	// Settlement is the one that called it, unless it is queued.

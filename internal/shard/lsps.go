@@ -115,7 +115,7 @@ func (s *shard) tickInquiries() (wake time.Time) {
 	return wake
 }
 
-var errNoSale = op.Errorf(op.Unsupported, "the peer sells no channels")
+var errNoSale = op.Errorf(op.Unsupported, "the peer sells no channels and no capacity")
 
 func (s *shard) ask(r *remote, q *inquiry) {
 	var id [16]byte
@@ -161,7 +161,7 @@ func (s *shard) takeMenu(q *inquiry, answer *lsps.Response) {
 		quote := &menu.Quotes[i]
 		switch fee, err := quote.Fee(q.Amount); {
 		case err != nil:
-			refusal = op.BadField("amount_msat", "the hub opens channels for payments from %d to %d msat, that are more than its fee", quote.MinPayment, quote.MaxPayment)
+			refusal = op.BadField("amount_msat", "the hub takes amounts from %d to %d msat, that are more than its fee", quote.MinPayment, quote.MaxPayment)
 		case quote.Expires().Sub(s.shared.Now) < time.Minute:
 			refusal = op.Errorf(op.Unavailable, "the hub's quote has expired; check this device's clock")
 		case q.quote == nil || fee < q.order.Fee:

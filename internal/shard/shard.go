@@ -164,7 +164,7 @@ func Start(cfg Config) group.Start {
 		s.shared = channel.Env{
 			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: channel.LoadTxWatcher(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
-			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
+			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Sell: cfg.Sell, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
 		}
 		s.shared.Tip = s.blocks.Tip()
 		s.shared.Resume()

@@ -32,6 +32,15 @@ type Share struct {
 	Fee     ln.Sat
 }
 
+// Received is what the side's balance gains from the other's, and not from its own coins.
+func (s Share) Received() ln.Sat {
+	received := s.Delta + s.Fee - wallet.Sum(s.Coins)
+	for _, out := range s.Outputs {
+		received += ln.Sat(out.Value)
+	}
+	return received
+}
+
 // Plan works out a share that also pays for the common weight. A positive amount comes from coins,
 // with change to script. Otherwise -amount goes to script, and the channel balance pays the fee.
 // If the coins are not enough, short says how much more they must bring.

@@ -32,6 +32,8 @@ type channel struct {
 	closing, forcing bool
 	// flooded says that it has had as many payments at once as its opener could pay the fee for.
 	flooded bool
+	// wanted has the inbound capacities that its phone has offered the right price for.
+	wanted []ln.Sat
 }
 
 // funding is an output that a channel's commitments spend.

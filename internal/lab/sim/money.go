@@ -26,12 +26,16 @@ func (c *channel) checkBalances() {
 		})
 		for ; f.parent != nil; f = f.parent {
 			moved := (f.balances[e.side] - f.parent.balances[e.side]).Sat()
+			if e.node == c.hub {
+				moved -= c.priceIn(f)
+			}
 			r, _ := c.chain.Lookup(f.at.Hash)
 			// Whoever replaces the other's splice pays for that, and asks for nothing.
 			asked := -r.Fee <= moved && moved <= 0
 			if i := slices.IndexFunc(locked, func(s op.Splice) bool { return s.TxID == f.at.Hash }); i >= 0 {
 				s := locked[i]
 				asked = s.Fee <= feeLimit && (s.Amount > 0 && moved == s.Amount || s.Amount < 0 && moved == s.Amount-s.Fee)
+				asked = asked && (s.Inbound == 0 || c.priceIn(f) == -s.Amount)
 				locked = slices.Delete(locked, i, i+1)
 			}
 			if !asked {
@@ -73,6 +77,7 @@ func (w *world) countMoney() {
 			due[c.ends[0].node] -= c.proposal.Push
 			due[c.ends[1].node] += c.proposal.Push
 			c.chargeClose(due)
+			c.chargeInbound(due)
 		} else if opener := c.ends[0].node; c.funded && w.beaten(c.first) && opener.sound() && w.counts["double spends"] == 0 {
 			w.fail("%v published the funding of %v, and spent its coin elsewhere", opener, c)
 		}

@@ -129,6 +129,7 @@ func (w *world) storm() {
 	}
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)
+		w.repeatedly(2*time.Second, w.buyInbound)
 	}
 	for _, t := range traffic {
 		w.repeatedly(w.thinned(w.interval(t)), func() { t.strike(w) })

@@ -3840,6 +3840,136 @@ func (x *ListPaymentsResponse) GetNextPageToken() string {
 	return ""
 }
 
+type BuyInboundRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Channel        string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	AmountSat      int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	// Required. A higher price refuses the request.
+	PriceLimitSat int64 `protobuf:"varint,4,opt,name=price_limit_sat,json=priceLimitSat,proto3" json:"price_limit_sat,omitempty"`
+	FeeLimitSat   int64 `protobuf:"varint,5,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	// As in QuoteChannelRequest.
+	Token         string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuyInboundRequest) Reset() {
+	*x = BuyInboundRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuyInboundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuyInboundRequest) ProtoMessage() {}
+
+func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuyInboundRequest.ProtoReflect.Descriptor instead.
+func (*BuyInboundRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *BuyInboundRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *BuyInboundRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *BuyInboundRequest) GetAmountSat() int64 {
+	if x != nil {
+		return x.AmountSat
+	}
+	return 0
+}
+
+func (x *BuyInboundRequest) GetPriceLimitSat() int64 {
+	if x != nil {
+		return x.PriceLimitSat
+	}
+	return 0
+}
+
+func (x *BuyInboundRequest) GetFeeLimitSat() int64 {
+	if x != nil {
+		return x.FeeLimitSat
+	}
+	return 0
+}
+
+func (x *BuyInboundRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type BuyInboundResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuyInboundResponse) Reset() {
+	*x = BuyInboundResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuyInboundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuyInboundResponse) ProtoMessage() {}
+
+func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuyInboundResponse.ProtoReflect.Descriptor instead.
+func (*BuyInboundResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *BuyInboundResponse) GetSplice() *Splice {
+	if x != nil {
+		return x.Splice
+	}
+	return nil
+}
+
 type QuoteSpliceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Request:
@@ -3853,7 +3983,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3995,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4008,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -3937,7 +4067,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4079,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4092,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -4005,7 +4135,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4147,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4160,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -4059,7 +4189,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4201,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4214,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -4358,7 +4488,17 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"o\n" +
 	"\x14ListPaymentsResponse\x12/\n" +
 	"\bpayments\x18\x01 \x03(\v2\x13.spliced.v1.PaymentR\bpayments\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9a\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd7\x01\n" +
+	"\x11BuyInboundRequest\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
+	"\n" +
+	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12&\n" +
+	"\x0fprice_limit_sat\x18\x04 \x01(\x03R\rpriceLimitSat\x12\"\n" +
+	"\rfee_limit_sat\x18\x05 \x01(\x03R\vfeeLimitSat\x12\x14\n" +
+	"\x05token\x18\x06 \x01(\tR\x05token\"@\n" +
+	"\x12BuyInboundResponse\x12*\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\x9a\x01\n" +
 	"\x12QuoteSpliceRequest\x12:\n" +
 	"\tsplice_in\x18\x01 \x01(\v2\x1b.spliced.v1.SpliceInRequestH\x00R\bspliceIn\x12=\n" +
 	"\n" +
@@ -4375,7 +4515,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xa6\x1a\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xf3\x1a\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -4417,7 +4557,9 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12N\n" +
 	"\vQuoteSplice\x12\x1e.spliced.v1.QuoteSpliceRequest\x1a\x1f.spliced.v1.QuoteSpliceResponse\x12E\n" +
 	"\bSpliceIn\x12\x1b.spliced.v1.SpliceInRequest\x1a\x1c.spliced.v1.SpliceInResponse\x12H\n" +
-	"\tSpliceOut\x12\x1c.spliced.v1.SpliceOutRequest\x1a\x1d.spliced.v1.SpliceOutResponse\x12Q\n" +
+	"\tSpliceOut\x12\x1c.spliced.v1.SpliceOutRequest\x1a\x1d.spliced.v1.SpliceOutResponse\x12K\n" +
+	"\n" +
+	"BuyInbound\x12\x1d.spliced.v1.BuyInboundRequest\x1a\x1e.spliced.v1.BuyInboundResponse\x12Q\n" +
 	"\fCancelSplice\x12\x1f.spliced.v1.CancelSpliceRequest\x1a .spliced.v1.CancelSpliceResponse\x12K\n" +
 	"\n" +
 	"BumpSplice\x12\x1d.spliced.v1.BumpSpliceRequest\x1a\x1e.spliced.v1.BumpSpliceResponse\x12N\n" +
@@ -4440,7 +4582,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
@@ -4512,163 +4654,168 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*ListInvoicesResponse)(nil),       // 67: spliced.v1.ListInvoicesResponse
 	(*ListPaymentsRequest)(nil),        // 68: spliced.v1.ListPaymentsRequest
 	(*ListPaymentsResponse)(nil),       // 69: spliced.v1.ListPaymentsResponse
-	(*QuoteSpliceRequest)(nil),         // 70: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 71: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 72: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 73: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 74: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 75: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 76: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 77: spliced.v1.Peer
-	(*Coin)(nil),                       // 78: spliced.v1.Coin
-	(*Transaction)(nil),                // 79: spliced.v1.Transaction
-	(*Channel)(nil),                    // 80: spliced.v1.Channel
-	(*Invoice)(nil),                    // 81: spliced.v1.Invoice
-	(*Payment)(nil),                    // 82: spliced.v1.Payment
-	(*Hint)(nil),                       // 83: spliced.v1.Hint
-	(SpliceMode)(0),                    // 84: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 85: spliced.v1.Splice
-	(*Settlement)(nil),                 // 86: spliced.v1.Settlement
-	(*timestamppb.Timestamp)(nil),      // 87: google.protobuf.Timestamp
-	(*SpliceRequest)(nil),              // 88: spliced.v1.SpliceRequest
-	(*Event)(nil),                      // 89: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 90: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 91: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 92: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),     // 93: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),         // 94: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 95: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 96: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 97: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 98: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),        // 99: spliced.v1.ExportBooksResponse
+	(*BuyInboundRequest)(nil),          // 70: spliced.v1.BuyInboundRequest
+	(*BuyInboundResponse)(nil),         // 71: spliced.v1.BuyInboundResponse
+	(*QuoteSpliceRequest)(nil),         // 72: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 73: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 74: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 75: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 76: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 77: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 78: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 79: spliced.v1.Peer
+	(*Coin)(nil),                       // 80: spliced.v1.Coin
+	(*Transaction)(nil),                // 81: spliced.v1.Transaction
+	(*Channel)(nil),                    // 82: spliced.v1.Channel
+	(*Invoice)(nil),                    // 83: spliced.v1.Invoice
+	(*Payment)(nil),                    // 84: spliced.v1.Payment
+	(*Hint)(nil),                       // 85: spliced.v1.Hint
+	(SpliceMode)(0),                    // 86: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 87: spliced.v1.Splice
+	(*Settlement)(nil),                 // 88: spliced.v1.Settlement
+	(*timestamppb.Timestamp)(nil),      // 89: google.protobuf.Timestamp
+	(*SpliceRequest)(nil),              // 90: spliced.v1.SpliceRequest
+	(*Event)(nil),                      // 91: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 92: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 93: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 94: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 95: spliced.v1.OverrideRestartRequest
+	(*ExportBooksRequest)(nil),         // 96: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 97: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 98: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 99: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 100: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),        // 101: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	74, // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	75, // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	76, // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	77, // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	76, // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	78, // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	79, // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
-	21, // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	80, // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	80, // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	80, // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	31, // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
-	81, // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	81, // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	81, // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	81, // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	82, // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	83, // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	82, // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	82, // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	84, // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	85, // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	84, // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	85, // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	85, // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	80, // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	85, // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	86, // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	86, // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	86, // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	87, // 30: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	88, // 31: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	86, // 32: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	81, // 33: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	82, // 34: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	46, // 35: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	48, // 36: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	89, // 37: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,  // 38: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	90, // 39: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	91, // 40: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	92, // 41: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	93, // 42: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,  // 43: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	72, // 44: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	94, // 45: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,  // 46: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,  // 47: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,  // 48: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10, // 49: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12, // 50: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14, // 51: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16, // 52: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	18, // 53: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	20, // 54: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	23, // 55: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	25, // 56: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	27, // 57: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29, // 58: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	32, // 59: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	34, // 60: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	36, // 61: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	38, // 62: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	66, // 63: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	40, // 64: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	42, // 65: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	44, // 66: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	68, // 67: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	70, // 68: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	46, // 69: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	48, // 70: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	50, // 71: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	52, // 72: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	54, // 73: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	56, // 74: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	58, // 75: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	60, // 76: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	64, // 77: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	62, // 78: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,  // 79: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	95, // 80: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	96, // 81: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	97, // 82: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	98, // 83: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,  // 84: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	73, // 85: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	99, // 86: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,  // 87: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,  // 88: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,  // 89: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11, // 90: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13, // 91: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15, // 92: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	17, // 93: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	19, // 94: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	22, // 95: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	24, // 96: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	26, // 97: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	28, // 98: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30, // 99: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	33, // 100: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	35, // 101: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	37, // 102: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	39, // 103: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	67, // 104: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	41, // 105: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	43, // 106: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	45, // 107: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	69, // 108: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	71, // 109: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	47, // 110: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	49, // 111: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	51, // 112: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	53, // 113: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	55, // 114: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	57, // 115: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	59, // 116: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	61, // 117: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	65, // 118: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	63, // 119: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	79, // [79:120] is the sub-list for method output_type
-	38, // [38:79] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	76,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	77,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	78,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	79,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	78,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	80,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	81,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	21,  // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
+	82,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	82,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	82,  // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	31,  // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
+	83,  // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	83,  // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	83,  // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	83,  // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	84,  // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	85,  // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	84,  // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	84,  // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	86,  // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	87,  // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	86,  // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	87,  // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	87,  // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	82,  // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	87,  // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	88,  // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	88,  // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	88,  // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	89,  // 30: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	90,  // 31: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	88,  // 32: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	83,  // 33: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	84,  // 34: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	87,  // 35: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	46,  // 36: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	48,  // 37: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	91,  // 38: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,   // 39: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	92,  // 40: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	93,  // 41: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	94,  // 42: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	95,  // 43: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,   // 44: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	74,  // 45: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	96,  // 46: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 47: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 48: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 49: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	10,  // 50: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	12,  // 51: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	14,  // 52: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	16,  // 53: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	18,  // 54: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	20,  // 55: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	23,  // 56: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	25,  // 57: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	27,  // 58: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 59: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	32,  // 60: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	34,  // 61: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	36,  // 62: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	38,  // 63: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	66,  // 64: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	40,  // 65: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	42,  // 66: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	44,  // 67: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	68,  // 68: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	72,  // 69: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	46,  // 70: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	48,  // 71: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	70,  // 72: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	50,  // 73: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	52,  // 74: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	54,  // 75: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	56,  // 76: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	58,  // 77: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	60,  // 78: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	64,  // 79: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	62,  // 80: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 81: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	97,  // 82: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	98,  // 83: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	99,  // 84: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	100, // 85: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,   // 86: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	75,  // 87: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	101, // 88: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 89: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 90: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 91: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	11,  // 92: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	13,  // 93: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	15,  // 94: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	17,  // 95: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	19,  // 96: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	22,  // 97: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	24,  // 98: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	26,  // 99: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	28,  // 100: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 101: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	33,  // 102: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	35,  // 103: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	37,  // 104: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	39,  // 105: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	67,  // 106: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	41,  // 107: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	43,  // 108: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	45,  // 109: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	69,  // 110: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	73,  // 111: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	47,  // 112: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	49,  // 113: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	71,  // 114: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	51,  // 115: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	53,  // 116: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	55,  // 117: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	57,  // 118: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	59,  // 119: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	61,  // 120: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	65,  // 121: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	63,  // 122: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	81,  // [81:123] is the sub-list for method output_type
+	39,  // [39:81] is the sub-list for method input_type
+	39,  // [39:39] is the sub-list for extension type_name
+	39,  // [39:39] is the sub-list for extension extendee
+	0,   // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -4679,7 +4826,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[70].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[72].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -4689,7 +4836,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

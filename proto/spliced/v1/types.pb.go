@@ -1460,7 +1460,9 @@ type SpliceRequest struct {
 	// Why its last settlement, or replacement, went on without it.
 	LeftOut string `protobuf:"bytes,9,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The settlements that the member has slept through since it was last heard.
-	Missed        int32 `protobuf:"varint,10,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed int32 `protobuf:"varint,10,opt,name=missed,proto3" json:"missed,omitempty"`
+	// As in Splice.
+	InboundSat    int64 `protobuf:"varint,11,opt,name=inbound_sat,json=inboundSat,proto3" json:"inbound_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1563,13 @@ func (x *SpliceRequest) GetLeftOut() string {
 func (x *SpliceRequest) GetMissed() int32 {
 	if x != nil {
 		return x.Missed
+	}
+	return 0
+}
+
+func (x *SpliceRequest) GetInboundSat() int64 {
+	if x != nil {
+		return x.InboundSat
 	}
 	return 0
 }
@@ -1946,8 +1955,10 @@ type Splice struct {
 	FeeSat int64  `protobuf:"varint,6,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
 	Txid   string `protobuf:"bytes,7,opt,name=txid,proto3" json:"txid,omitempty"`
 	// Why it failed or last went back to the queue.
-	Reason        string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
-	CreatedAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Reason    string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// The capacity that it buys from the hub. amount_sat is then the price, negative.
+	InboundSat    int64 `protobuf:"varint,10,opt,name=inbound_sat,json=inboundSat,proto3" json:"inbound_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2043,6 +2054,13 @@ func (x *Splice) GetCreatedAt() *timestamppb.Timestamp {
 		return x.CreatedAt
 	}
 	return nil
+}
+
+func (x *Splice) GetInboundSat() int64 {
+	if x != nil {
+		return x.InboundSat
+	}
+	return 0
 }
 
 // Settlement is many splices in one transaction.
@@ -2918,7 +2936,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"queued_sat\x18\x1c \x01(\x03R\tqueuedSat\x12 \n" +
 	"\vunconfirmed\x18\x1d \x01(\bR\vunconfirmed\x12\x1b\n" +
-	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\"\xe4\x02\n" +
+	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\"\x85\x03\n" +
 	"\rSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x120\n" +
@@ -2932,7 +2950,9 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\rsettlement_id\x18\b \x01(\x04R\fsettlementId\x12\x19\n" +
 	"\bleft_out\x18\t \x01(\tR\aleftOut\x12\x16\n" +
 	"\x06missed\x18\n" +
-	" \x01(\x05R\x06missed\"\xe8\x02\n" +
+	" \x01(\x05R\x06missed\x12\x1f\n" +
+	"\vinbound_sat\x18\v \x01(\x03R\n" +
+	"inboundSat\"\xe8\x02\n" +
 	"\tCandidate\x12)\n" +
 	"\x10funding_outpoint\x18\x01 \x01(\tR\x0ffundingOutpoint\x12!\n" +
 	"\fcapacity_sat\x18\x02 \x01(\x03R\vcapacitySat\x12(\n" +
@@ -2974,7 +2994,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\battempts\x18\t \x01(\x05R\battempts\x129\n" +
 	"\n" +
 	"created_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\xc0\x02\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\xe1\x02\n" +
 	"\x06Splice\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x120\n" +
@@ -2986,7 +3006,10 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04txid\x18\a \x01(\tR\x04txid\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x129\n" +
 	"\n" +
-	"created_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\xee\x03\n" +
+	"created_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12\x1f\n" +
+	"\vinbound_sat\x18\n" +
+	" \x01(\x03R\n" +
+	"inboundSat\"\xee\x03\n" +
 	"\n" +
 	"Settlement\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\x124\n" +

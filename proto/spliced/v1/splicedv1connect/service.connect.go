@@ -114,6 +114,8 @@ const (
 	NodeServiceSpliceInProcedure = "/spliced.v1.NodeService/SpliceIn"
 	// NodeServiceSpliceOutProcedure is the fully-qualified name of the NodeService's SpliceOut RPC.
 	NodeServiceSpliceOutProcedure = "/spliced.v1.NodeService/SpliceOut"
+	// NodeServiceBuyInboundProcedure is the fully-qualified name of the NodeService's BuyInbound RPC.
+	NodeServiceBuyInboundProcedure = "/spliced.v1.NodeService/BuyInbound"
 	// NodeServiceCancelSpliceProcedure is the fully-qualified name of the NodeService's CancelSplice
 	// RPC.
 	NodeServiceCancelSpliceProcedure = "/spliced.v1.NodeService/CancelSplice"
@@ -203,6 +205,9 @@ type NodeServiceClient interface {
 	SpliceIn(context.Context, *v1.SpliceInRequest) (*v1.SpliceInResponse, error)
 	// SpliceOut stores a request to pay on chain from a channel. Our balance in it pays the fee.
 	SpliceOut(context.Context, *v1.SpliceOutRequest) (*v1.SpliceOutResponse, error)
+	// BuyInbound stores a request for the hub to add to its side of a channel in the next settlement. Our
+	// balance in it pays the hub's price, which QuoteChannel gives, and the fee.
+	BuyInbound(context.Context, *v1.BuyInboundRequest) (*v1.BuyInboundResponse, error)
 	// CancelSplice withdraws a channel's request, unless inputs have been signed for it.
 	CancelSplice(context.Context, *v1.CancelSpliceRequest) (*v1.CancelSpliceResponse, error)
 	// BumpSplice replaces a channel's standard splice, and answers once the replacement is signed.
@@ -429,6 +434,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("SpliceOut")),
 			connect.WithClientOptions(opts...),
 		),
+		buyInbound: connect.NewClient[v1.BuyInboundRequest, v1.BuyInboundResponse](
+			httpClient,
+			baseURL+NodeServiceBuyInboundProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("BuyInbound")),
+			connect.WithClientOptions(opts...),
+		),
 		cancelSplice: connect.NewClient[v1.CancelSpliceRequest, v1.CancelSpliceResponse](
 			httpClient,
 			baseURL+NodeServiceCancelSpliceProcedure,
@@ -515,6 +526,7 @@ type nodeServiceClient struct {
 	quoteSplice        *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
 	spliceIn           *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
 	spliceOut          *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
+	buyInbound         *connect.Client[v1.BuyInboundRequest, v1.BuyInboundResponse]
 	cancelSplice       *connect.Client[v1.CancelSpliceRequest, v1.CancelSpliceResponse]
 	bumpSplice         *connect.Client[v1.BumpSpliceRequest, v1.BumpSpliceResponse]
 	listSplices        *connect.Client[v1.ListSplicesRequest, v1.ListSplicesResponse]
@@ -814,6 +826,15 @@ func (c *nodeServiceClient) SpliceOut(ctx context.Context, req *v1.SpliceOutRequ
 	return nil, err
 }
 
+// BuyInbound calls spliced.v1.NodeService.BuyInbound.
+func (c *nodeServiceClient) BuyInbound(ctx context.Context, req *v1.BuyInboundRequest) (*v1.BuyInboundResponse, error) {
+	response, err := c.buyInbound.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CancelSplice calls spliced.v1.NodeService.CancelSplice.
 func (c *nodeServiceClient) CancelSplice(ctx context.Context, req *v1.CancelSpliceRequest) (*v1.CancelSpliceResponse, error) {
 	response, err := c.cancelSplice.CallUnary(ctx, connect.NewRequest(req))
@@ -951,6 +972,9 @@ type NodeServiceHandler interface {
 	SpliceIn(context.Context, *v1.SpliceInRequest) (*v1.SpliceInResponse, error)
 	// SpliceOut stores a request to pay on chain from a channel. Our balance in it pays the fee.
 	SpliceOut(context.Context, *v1.SpliceOutRequest) (*v1.SpliceOutResponse, error)
+	// BuyInbound stores a request for the hub to add to its side of a channel in the next settlement. Our
+	// balance in it pays the hub's price, which QuoteChannel gives, and the fee.
+	BuyInbound(context.Context, *v1.BuyInboundRequest) (*v1.BuyInboundResponse, error)
 	// CancelSplice withdraws a channel's request, unless inputs have been signed for it.
 	CancelSplice(context.Context, *v1.CancelSpliceRequest) (*v1.CancelSpliceResponse, error)
 	// BumpSplice replaces a channel's standard splice, and answers once the replacement is signed.
@@ -1173,6 +1197,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("SpliceOut")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceBuyInboundHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceBuyInboundProcedure,
+		svc.BuyInbound,
+		connect.WithSchema(nodeServiceMethods.ByName("BuyInbound")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceCancelSpliceHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceCancelSpliceProcedure,
 		svc.CancelSplice,
@@ -1289,6 +1319,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSpliceInHandler.ServeHTTP(w, r)
 		case NodeServiceSpliceOutProcedure:
 			nodeServiceSpliceOutHandler.ServeHTTP(w, r)
+		case NodeServiceBuyInboundProcedure:
+			nodeServiceBuyInboundHandler.ServeHTTP(w, r)
 		case NodeServiceCancelSpliceProcedure:
 			nodeServiceCancelSpliceHandler.ServeHTTP(w, r)
 		case NodeServiceBumpSpliceProcedure:
@@ -1444,6 +1476,10 @@ func (UnimplementedNodeServiceHandler) SpliceIn(context.Context, *v1.SpliceInReq
 
 func (UnimplementedNodeServiceHandler) SpliceOut(context.Context, *v1.SpliceOutRequest) (*v1.SpliceOutResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SpliceOut is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) BuyInbound(context.Context, *v1.BuyInboundRequest) (*v1.BuyInboundResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.BuyInbound is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) CancelSplice(context.Context, *v1.CancelSpliceRequest) (*v1.CancelSpliceResponse, error) {

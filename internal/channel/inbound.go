@@ -1,0 +1,78 @@
+package channel
+
+import (
+	"errors"
+	"fmt"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// This file is the purchase of inbound capacity. The member's request takes the price out of its balance, and
+// the hub answers it with a splice-in of its own that gains the price. One transaction holds both or neither.
+
+// sale ties a hub's request to the member's. Its methods take a nil one.
+type sale struct {
+	Request        uint64
+	Inbound, Price ln.Sat
+}
+
+func saleFor(r *peerRequest) sale { return sale{Request: r.ID, Inbound: r.Inbound, Price: -r.Amount} }
+
+func (s *sale) price() ln.Sat {
+	if s == nil {
+		return 0
+	}
+	return s.Price
+}
+
+// withdrawn reports whether the member no longer asks for it.
+func (s *sale) withdrawn(c *Channel) bool {
+	return s != nil && (c.PeerRequest == nil || *s != saleFor(c.PeerRequest))
+}
+
+func (r *request) sells(to *peerRequest) bool {
+	return r != nil && r.Sale != nil && *r.Sale == saleFor(to)
+}
+
+// checkSale says why the hub would not sell what a request buys, if it buys anything.
+func (c *Channel) checkSale(r *peerRequest) error {
+	if r.Inbound == 0 {
+		return nil
+	}
+	switch price, err := c.env.Sell.Price(r.Inbound); {
+	case err != nil:
+		return err
+	case -r.Amount < price:
+		return fmt.Errorf("that capacity costs %d sat", price)
+	case (-r.Amount).Msat() > c.commits.Paid().Theirs:
+		return errors.New("its balance cannot pay for that capacity")
+	}
+	return c.env.Accept.checkSize(c.Funding.Capacity+r.Inbound, 1)
+}
+
+// prepareSale makes the hub's request when the roll is called. Until then the wallet keeps nothing for it, since
+// asking costs a member nothing.
+func (c *Channel) prepareSale() {
+	r := c.PeerRequest
+	if r == nil || r.Inbound == 0 || c.Request != nil || c.checkSale(r) != nil {
+		return
+	}
+	c.returnCoins()
+	id := c.serial()
+	c.Request = &request{
+		Splice: op.Splice{Key: fmt.Sprintf("sale %x-%d", c.ID[:8], id), Channel: c.Alias, Amount: r.Inbound, FeeLimit: DefaultFeeLimit(r.Inbound), Created: c.env.Now},
+		ID:     id, Sale: new(saleFor(r)), c: c,
+	}
+}
+
+// purchase is the member's share. It has no output, since the price stays in the channel.
+func (r *request) purchase(rate ln.FeeRate, common ln.Weight) (splice.Share, error) {
+	s, _ := splice.Plan(0, nil, nil, rate, common)
+	s.Delta += r.Amount
+	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
+		return s, errors.New(err.Message)
+	}
+	return s, nil
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// buyInbound has a phone ask for capacity at the hub's price, or now and then for less.
+func (w *world) buyInbound() {
+	e := pick(w, where(w.openEnds(), func(e *end) bool { return e.node != w.hub })...)
+	if e == nil {
+		return
+	}
+	inbound := ln.Sat(25_000 + w.rand.IntN(400_000))
+	price, err := terms.Price(inbound)
+	w.must(err)
+	if w.oneIn(8) {
+		price--
+	} else {
+		e.wanted = append(e.wanted, inbound)
+	}
+	e.node.call(e.shard(), &op.RequestSplice{Key: w.newKey(), Channel: e.alias, Amount: -price, Inbound: inbound, FeeLimit: feeLimit}, nil)
+}
+
+// priceIn returns what a splice paid the hub for capacity, going by what it added to the hub's balance.
+func (c *channel) priceIn(f *funding) (price ln.Sat) {
+	side := c.endOf(c.hub).side
+	if i := slices.IndexFunc(c.wanted, func(inbound ln.Sat) bool {
+		price, _ = terms.Price(inbound)
+		return f.balances[side]-f.parent.balances[side] == (inbound + price).Msat()
+	}); i < 0 {
+		return 0
+	}
+	return price
+}
+
+// chargeInbound moves the price of each purchase that was mined.
+func (c *channel) chargeInbound(due map[*node]ln.Msat) {
+	for f, _ := c.current(); f.parent != nil; f = f.parent {
+		if price := c.priceIn(f); price > 0 {
+			c.count("capacity bought")
+			due[c.hub] += price.Msat()
+			due[c.endOf(c.hub).other().node] -= price.Msat()
+		}
+	}
+}
