@@ -19,6 +19,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
+		"BuyInbound",
 	}
 	all := slices.Concat(invoices, both, reading, admin)
 	for scope, allowed := range map[config.Scope][]string{
@@ -33,6 +34,12 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 		status, _, _ := post(t, url, "Bearer "+scope.Token(token+"-old"), "GetInfo", "{}")
 		require.Equal(t, http.StatusUnauthorized, status, "a new admin token revokes the %s one", scope)
 	}
+}
+
+func TestTheInvoiceTokenBuysNoChannel(t *testing.T) {
+	url, _ := serve(t)
+	status, _, _ := post(t, url, "Bearer "+config.InvoiceOnly.Token(token), "CreateInvoice", `{"amount_msat": 1, "buy_channel": {"trust_unconfirmed": true}}`)
+	require.Equal(t, http.StatusForbidden, status)
 }
 
 func TestEachTokenHasItsOwnRate(t *testing.T) {

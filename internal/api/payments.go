@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
@@ -19,6 +20,10 @@ func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest)
 		request.Hold = new(p.hash(r.PaymentHash))
 	}
 	if b := r.BuyChannel; b != nil {
+		// A peer that is trusted can make any invoice look paid.
+		if scope := visitOf(ctx).grant.scope; scope != config.Admin {
+			return nil, op.Errorf(Forbidden, "the %s token may not buy a channel", scope)
+		}
 		request.Buy = &node.Purchase{Peer: p.hub(b.NodeId), Token: b.Token, FeeLimit: ln.Msat(b.OpeningFeeLimitMsat), TrustUnconfirmed: b.TrustUnconfirmed}
 	}
 	return ask(ctx, p, s.node.CreateInvoice, request, func(i *op.Invoice) *pb.CreateInvoiceResponse {

@@ -77,7 +77,7 @@ func (c *onChain) open(b *op.ChannelBooks) {
 	a := new(*b)
 	c.accounts, c.byAlias[b.Channel] = append(c.accounts, a), a
 	if !b.Funded && c.byID[b.Start.TxID] == nil {
-		a.Balance = 0
+		a.Balance -= b.Start.Share // what is left has moved on trust
 		return
 	}
 	sums := Sums{Channels: b.Start.Share}

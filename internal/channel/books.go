@@ -88,7 +88,7 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 // Books describes the channel for an export.
 func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
-		Channel: c.Alias, Opener: c.Opener, Funded: !c.Unfunded(), Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
+		Channel: c.Alias, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
 		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
 	if c.resolver != nil {

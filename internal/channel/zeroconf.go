@@ -13,7 +13,7 @@ import (
 // BOLT 2's option_zeroconf allows, and that payment pays for it. See journal/first-payment.md.
 
 const (
-	// A channel that is still not paid for after unpaidFor blocks is closed, and after twice that by force.
+	// A channel that is still not paid for at unpaidFor confirmations is closed, and at twice that by force.
 	unpaidFor = 144
 	// overdueAfter blocks without its funding, a channel in use raises an alarm.
 	overdueAfter = 12
@@ -81,7 +81,7 @@ func (c *Channel) followZeroConf() {
 		c.Opening.ZeroConf.Deep = true
 	}
 	const reason = "the channel was never paid for"
-	switch age := c.env.Height - c.Opening.Since; {
+	switch age := chain.Depth(c.Opening.Height, c.env.Height); {
 	case !c.Unpaid() || c.Stage >= onChain || c.Offering():
 	case age >= 2*unpaidFor:
 		c.fail(reason)

@@ -174,6 +174,12 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 	if c.RecoveringSat > 0 {
 		p.field("Recovering", sat(c.RecoveringSat))
 	}
+	if c.Unconfirmed {
+		p.field("Funding is", "unconfirmed, and taken on trust")
+	}
+	if c.OwedMsat != 0 {
+		p.field("Opening fee owed", msat(c.OwedMsat))
+	}
 	p.field("Alarm", c.Alarm)
 	showCandidates(p, c)
 }

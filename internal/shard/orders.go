@@ -18,6 +18,7 @@ const (
 	maxOrdersPerPeer = 64
 	maxOrders        = 8192
 	maxOrderParts    = 32
+	maxHeldParts     = 2048
 )
 
 const (
@@ -142,7 +143,7 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 		return errNoChannel
 	case offer.Amount < 2: // one to keep, and one to pass on
 		return op.Errorf(op.Invalid, "the payment is too small")
-	case len(o.Parts) >= maxOrderParts || b.parts >= maxParked:
+	case len(o.Parts) >= maxOrderParts || b.parts >= maxHeldParts:
 		return op.Errorf(op.Busy, "too many payments are waiting for new channels")
 	}
 	o.Parts, o.woken = append(o.Parts, orderPart{Offer: offer, Until: s.shared.Now.Add(orderHold)}), false

@@ -134,10 +134,9 @@ func (c *channel) zeroConf() bool { return c.proposal.ChannelType.Has(lnwire.Zer
 // onTrust reports whether the end may be in use before its funding is final: it was bought, and says so.
 func (e *end) onTrust() bool { return e.zeroConf() && e.stored.Channel.Unconfirmed }
 
-// noteUnpaid takes the hub's leave to close a channel that was not paid for within 144 blocks, and by force within 288.
+// noteUnpaid takes the hub's leave to close a channel that was not paid for at 144 confirmations, and by force at 288.
 func (e *end) noteUnpaid() {
-	const lag = 6 // of the hub's view of the chain when it proposed the channel
-	if age := e.chain.Tip().Height - e.since + lag; e.stored.Channel.Owed > 0 && age >= 144 && e.status() != op.ChannelOpen && e.status() != op.ChannelOpening {
+	if age := e.depth(e.first.at.Hash); e.stored.Channel.Owed > 0 && age >= 144 && e.status() != op.ChannelOpen && e.status() != op.ChannelOpening {
 		e.closing, e.forcing = true, e.forcing || age >= 288 && e.status() == op.ChannelForceClosing
 	}
 }
