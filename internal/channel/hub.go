@@ -197,11 +197,11 @@ func (s *hubSplice) callAgain() {
 	s.Phase, s.Planned, s.Member, s.Own, s.draft = planning, funding{}, splice.Share{}, splice.Share{}, draftDue
 	s.Request, s.PeerRequest = 0, 0
 	c.prepareSale()
-	if r := c.Request.settling(); r != nil && !r.Sale.withdrawn(c) {
-		s.Request = r.ID
+	if c.ownRequestDue() {
+		s.Request = c.Request.ID
 	}
-	if r := c.PeerRequest; r != nil && (r.Inbound == 0 || c.Request.sells(r)) {
-		s.PeerRequest = r.ID
+	if c.peerRequestDue() {
+		s.PeerRequest = c.PeerRequest.ID
 	}
 	if s.Request == 0 && s.PeerRequest == 0 {
 		s.leave(requestCancelled)

@@ -32,8 +32,21 @@ func (s *sale) withdrawn(c *Channel) bool {
 	return s != nil && (c.PeerRequest == nil || *s != saleFor(c.PeerRequest))
 }
 
-func (r *request) sells(to *peerRequest) bool {
-	return r != nil && r.Sale != nil && *r.Sale == saleFor(to)
+// ownRequestDue and peerRequestDue report whether the hub's next roll call would hold that request.
+func (c *Channel) ownRequestDue() bool {
+	return c.Request.settling() != nil && !c.Request.Sale.withdrawn(c)
+}
+
+func (c *Channel) peerRequestDue() bool {
+	switch r := c.PeerRequest; {
+	case r == nil:
+		return false
+	case r.Inbound == 0:
+		return true
+	case c.Request == nil:
+		return c.checkSale(r) == nil
+	}
+	return c.Request.Sale != nil && !c.Request.Sale.withdrawn(c)
 }
 
 // checkSale says why the hub would not sell what a request buys, if it buys anything.
@@ -56,7 +69,7 @@ func (c *Channel) checkSale(r *peerRequest) error {
 // asking costs a member nothing.
 func (c *Channel) prepareSale() {
 	r := c.PeerRequest
-	if r == nil || r.Inbound == 0 || c.Request != nil || c.checkSale(r) != nil {
+	if !c.peerRequestDue() || r.Inbound == 0 || c.Request != nil {
 		return
 	}
 	c.returnCoins()

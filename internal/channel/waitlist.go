@@ -36,7 +36,7 @@ type missed struct {
 
 // Waiting reports whether the channel has a request for the hub's next settlement.
 func (c *Channel) Waiting() bool {
-	return (c.PeerRequest != nil || c.Request.settling() != nil) && c.isHub() && c.part() == nil && c.cannotJoin() == ""
+	return (c.peerRequestDue() || c.ownRequestDue()) && c.isHub() && c.part() == nil && c.cannotJoin() == ""
 }
 
 // WorthWaitingFor reports whether a settlement should wait for the member to be woken.

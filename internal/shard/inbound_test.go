@@ -103,3 +103,15 @@ func TestAMemberPaysOnlyForWhatTheHubAdds(t *testing.T) {
 	m.Must(len(rig.Sent[*lnwire.RollAnswer](m.payer.Out)) == 0 && s.Status == op.SpliceQueued && s.Reason != "", "it stays out, and says why", s)
 	m.soldNothing()
 }
+
+func TestAPurchaseThatMustWaitHoldsUpNoSettlement(t *testing.T) {
+	m := newMarket(t)
+	m.payer.Far.Request(-20_000, op.SpliceJoin)
+	m.buy(inbound, inboundPrice)
+	call := m.hub.Call(&op.Settle{Key: m.Key()})
+	m.Advance(3 * time.Second)
+	rig.Equal(m.World, "settlements", len(rig.Answer[op.Settlements](m.World, call).Settlements), 0)
+	rig.Ask[op.Splice](m.hub, &op.CancelSplice{Channel: m.payer.Far.Alias})
+	m.settle()
+	m.boughtOnce()
+}
