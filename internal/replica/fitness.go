@@ -42,6 +42,11 @@ func (h *Host) Unfit(machine int) string {
 	return ""
 }
 
+// reluctant reports whether a machine lets others campaign first.
+func (h *Host) reluctant(machine int) bool {
+	return h.Unfit(machine) != "" || h.Verdict(machine).Slow != ""
+}
+
 // DiskHung reports whether this machine's disk has been at one operation for seconds.
 func (h *Host) DiskHung() bool { return h.diskWait() >= core.HungAfter }
 

@@ -123,6 +123,9 @@ func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 		return nil, false
 	}
 	heirs = membership.Heirs(id, h.cfg.Self, h.cfg.machines())
+	if h.reluctant(heirs[0]) && !h.reluctant(heirs[1]) {
+		slices.Reverse(heirs)
+	}
 	if silent := h.pulses.silent.Load(); silent != nil {
 		a, b := (*silent)[heirs[0]], (*silent)[heirs[1]]
 		cutOff = min(a, b) > 0 && max(a, b)-min(a, b) <= togetherBeats

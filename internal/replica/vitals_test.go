@@ -46,6 +46,12 @@ func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
 			require.Contains(t, c.hosts[2].Verdict(0).Why, "on the others")
 			require.Positive(t, c.hosts[0].Meter().SlowHandovers.Load())
 			require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
+			for _, g := range c.settled(1) {
+				eventually(t, "peers would try it last", func() bool {
+					heirs, _ := c.hosts[g.Leader].Heirs(g.ID)
+					return heirs[1] == 0
+				})
+			}
 			c.check(1, 8)
 		})
 	}
