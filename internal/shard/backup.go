@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
@@ -19,6 +20,8 @@ const (
 	maxBackups = 420
 	// maxUnfundedBlob is all that we keep for a peer whose channels have cost it nothing yet.
 	maxUnfundedBlob = 1024
+	// maxCopiedBlob is the largest record that is kept in memory too.
+	maxCopiedBlob = 1024
 	// blobBytesPerBlock bounds what a peer can make us write. It sends again when it next connects.
 	blobBytesPerBlock = 256 << 10
 )
@@ -36,6 +39,21 @@ type custody struct {
 	held  []onchain.Backup
 }
 
+// blobCopy is a peer's record under blobPrefix, unless that is large. Every connection begins with the
+// blob, and one read from the store makes a leader index all that it has written since its last checkpoint.
+type blobCopy struct {
+	// known says that stored is the record, or nil if there is none.
+	known  bool
+	stored []byte
+}
+
+func copyOf(stored []byte) blobCopy {
+	if len(stored) > maxCopiedBlob {
+		return blobCopy{}
+	}
+	return blobCopy{known: true, stored: bytes.Clone(stored)}
+}
+
 // blobQuota counts the bytes that a peer has had us store at one height.
 type blobQuota struct {
 	height int32
@@ -44,11 +62,35 @@ type blobQuota struct {
 
 func blobKey(id ln.NodeID) []byte { return append([]byte{blobPrefix}, id[:]...) }
 
-func (s *shard) keptBlob(r *remote) *keptBlob {
-	if stored := s.env.Get(blobKey(r.id)); stored != nil {
-		return codec.Stored[keptBlob](stored)
+// loadBlobs comes after the peers and their channels are loaded.
+func (s *shard) loadBlobs() {
+	for _, r := range s.peers {
+		r.blob = copyOf(nil)
 	}
-	return nil
+	s.env.Scan([]byte{blobPrefix}, nil, func(key, stored []byte) bool {
+		if r := s.peers[ln.NodeID(key[1:])]; r != nil {
+			r.blob = copyOf(stored)
+		}
+		return true
+	})
+}
+
+func (s *shard) keptBlob(r *remote) *keptBlob {
+	stored := r.blob.stored
+	if !r.blob.known {
+		stored = s.env.Get(blobKey(r.id))
+		r.blob = copyOf(stored)
+	}
+	if stored == nil {
+		return nil
+	}
+	return codec.Stored[keptBlob](stored)
+}
+
+func (s *shard) putBlob(r *remote, kept *keptBlob) {
+	stored := codec.Marshal(kept)
+	s.env.Put(blobKey(r.id), stored)
+	r.blob = copyOf(stored)
 }
 
 // returnBlob starts a connection.
@@ -83,7 +125,7 @@ func (s *shard) keepBlob(r *remote, blob []byte) {
 	old := s.keptBlob(r)
 	funded := old != nil && old.Funded || slices.ContainsFunc(r.channels, (*entry).isVouched)
 	if funded || len(blob) <= maxUnfundedBlob {
-		s.env.Put(blobKey(r.id), codec.Marshal(&keptBlob{Blob: blob, Funded: funded}))
+		s.putBlob(r, &keptBlob{Blob: blob, Funded: funded})
 	}
 }
 
@@ -95,9 +137,10 @@ func (s *shard) reviewBlob(e *entry) {
 	switch kept := s.keptBlob(e.remote); {
 	case kept == nil || kept.Funded:
 	case e.isVouched():
-		s.env.Put(blobKey(e.Peer), codec.Marshal(&keptBlob{Blob: kept.Blob, Funded: true}))
+		s.putBlob(e.remote, &keptBlob{Blob: kept.Blob, Funded: true})
 	case !slices.ContainsFunc(e.remote.channels, (*entry).isReal):
 		s.env.Delete(blobKey(e.Peer))
+		e.remote.blob = copyOf(nil)
 	}
 }
 

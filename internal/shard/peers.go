@@ -32,6 +32,7 @@ type remote struct {
 	// disowned counts the channels of its last connection that we have no record of, and have not found closed.
 	disowned int
 	custody  custody
+	blob     blobCopy
 	quota    blobQuota
 	// link and conn are nil while it is not connected.
 	link   peer.Link

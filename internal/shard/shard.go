@@ -183,6 +183,7 @@ func Start(cfg Config) group.Start {
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c).logged = c.Status()
 		}
+		s.loadBlobs()
 		s.htlcSwitch.Resume()
 		s.loadParked()
 		s.loadOrders()

@@ -48,10 +48,11 @@ type tour struct {
 func (s *shard) advise(r *remote, factor float64) {
 	now, share := s.shared.Now, s.load.share
 	told := r.advised.at(now)
-	if share == 1 && told == 1 || !r.conn.Init.Has(lnwire.Settlements) {
+	if share == 1 && told == 1 {
 		return
 	}
-	if share == 1 || max(share/told, told/share) > factor || told < 1 && now.Sub(r.advised.given) > adviceLasts/2 {
+	stale := share == 1 || max(share/told, told/share) > factor || told < 1 && now.Sub(r.advised.given) > adviceLasts/2
+	if stale && r.conn.Init.Has(lnwire.Settlements) {
 		r.conn.Out = append(r.conn.Out, &lnwire.Throttle{Share: uint16(share * lnwire.WholeShare)})
 		r.advised, s.tour.until = advice{share, now}, now.Add(adviceLasts)
 	}
@@ -86,7 +87,7 @@ func (s *shard) within(share float64) bool {
 // admits reports whether a payment that a peer has sent us may go on. One that takes advice has
 // already refused its part.
 func (s *shard) admits(r *remote) bool {
-	return s.load.standing < swampedAt && (r.conn != nil && r.conn.Init.Has(lnwire.Settlements) || s.within(s.load.share))
+	return s.load.standing < swampedAt && (s.load.share >= 1 || r.conn != nil && r.conn.Init.Has(lnwire.Settlements) || s.within(s.load.share))
 }
 
 // Bars implements htlcswitch.Channels.
