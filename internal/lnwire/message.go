@@ -87,6 +87,10 @@ func (w *workspace) blank(t Type) Message {
 		return w.revocations.New(RevokeAndAck{})
 	case TypePing:
 		return w.pings.New(Ping{})
+	case TypeUpdateAddShort: // The rest of a payment's messages, which need not wait for the map's memory.
+		return new(UpdateAddShort)
+	case TypeUpdateFulfillHTLC:
+		return new(UpdateFulfillHTLC)
 	}
 	if kind, known := kinds[t]; known {
 		return kind.make()

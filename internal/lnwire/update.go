@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 // The lengths of the onion in UpdateAddHTLC and in UpdateAddShort.
@@ -157,6 +158,17 @@ func (m *RevokeAndAck) layout(c *Coder) {
 	m.code(c)
 	c.Fixed(m.Secret[:])
 	c.Fixed(m.NextPoint[:])
+}
+
+// PrefetchFields starts to load what a payment's message points to, before it is encoded.
+func PrefetchFields(message Message) {
+	switch m := message.(type) {
+	case *UpdateAddShort:
+		prefetch.Slice(m.Onion)
+	case *CommitmentSigned:
+		prefetch.Slice(m.HTLCSignatures)
+		prefetch.Value(m.FundingTxID)
+	}
 }
 
 // FundingRef names a funding transaction, and what the sender wants repeated for it.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 const (
@@ -29,6 +30,12 @@ type input struct {
 	revokes bool
 }
 
+// Wake implements socket.Waiter.
+func (s *session) Wake() { s.read() }
+
+// Prefetch implements socket.Waiter.
+func (s *session) Prefetch() { prefetch.Value(s) }
+
 // read takes one turn at the input, and arranges the next or ends the link. Only a tap can make it wait.
 func (s *session) read() {
 	for {
@@ -50,7 +57,7 @@ func (s *session) read() {
 		case s.conn.Ready():
 			go s.read()
 		default:
-			s.socket.OnReadable(s.reader)
+			s.socket.OnReadable(s)
 		}
 		return
 	}

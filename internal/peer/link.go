@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/socket"
 )
 
 // Link is one connection to a peer, after both sides' init. Links can be compared with ==.
@@ -25,6 +26,20 @@ type Link interface {
 	Probe()
 	// Close ends the link after what is queued. Down follows.
 	Close()
+}
+
+// Prefetch starts to load the memory that Send and Done use, for a link that is about to be given either.
+func Prefetch(link Link) {
+	if s, ok := link.(*session); ok {
+		s.Prefetch()
+	}
+}
+
+// PrefetchSocket loads the rest, and should come a little later.
+func PrefetchSocket(link Link) {
+	if s, ok := link.(*session); ok {
+		socket.Prefetch(s.socket)
+	}
 }
 
 // Up is a link's first event. If the peer has an older link, the shard closes that one.

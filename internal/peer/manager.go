@@ -120,7 +120,7 @@ func (m *Manager) register(s *session) (old *session, err error) {
 // wins, since the earlier may be dead. But two dials that cross can reach the ends in opposite
 // orders, so then the one from the lower node id wins.
 func (m *Manager) displaces(s, old *session) bool {
-	apart := s.began.Sub(old.began)
+	apart := s.conn.began.Sub(old.conn.began)
 	switch {
 	case old.ending():
 		return true

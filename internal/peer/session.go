@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/noise"
 	"harborlane.example/spliced/internal/socket"
 )
 
@@ -18,18 +19,17 @@ var (
 
 // session implements Link. While idle it has one timer, and no goroutine or buffer.
 type session struct {
+	peer    ln.NodeID
+	dialled bool
 	m       *Manager
-	conn    *conn
+	conn    conn
+	secured noise.Conn  // conn's, here so that Prefetch finds it
 	socket  socket.Conn // conn's
 	stream  Stream      // conn, or the tap around it
-	peer    ln.NodeID
 	init    *lnwire.Init
-	began   time.Time
-	dialled bool
 
 	old     *session      // the link that this one displaces
 	gone    chan struct{} // closed once its last event is delivered
-	reader  func()        // read, bound once
 	writer  sync.WaitGroup
 	cutOnce sync.Once
 	// sentAway is set if the other end no longer serves us. It is the reader's until gone is closed.
@@ -47,7 +47,7 @@ type session struct {
 	life      liveness
 }
 
-// link turns a connection into its peer's link. The caller must then call start.
+// link turns a connection into its peer's link. The caller must then call start, and not use c again.
 func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, error) {
 	if m.cfg.Tap != nil { // which must not see init
 		if err := c.send(); err != nil {
@@ -58,10 +58,11 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 		return nil, err
 	}
 	s := &session{
-		m: m, conn: c, stream: c, peer: peer, init: init, began: c.began, dialled: c.dialled,
+		m: m, conn: *c, secured: *c.Conn, peer: peer, init: init, dialled: c.dialled,
 		socket: socket.Adopt(c.socket), gone: make(chan struct{}),
 	}
-	s.reader, s.out.eager.socket = s.read, s.socket
+	c = &s.conn
+	c.Conn, s.stream, s.out.eager.socket = &s.secured, c, s.socket
 	if c.dialled && init.Coordinator && init.Has(lnwire.Settlements) {
 		s.life.wary = newWariness(c.roundTrip)
 	}
@@ -69,10 +70,10 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 		s.stream = m.cfg.Tap(peer, c)
 	}
 	s.queue(c.owed...) // without mu, since nobody else has s yet
-	c.owed = nil
 	var err error
 	s.old, err = m.register(s)
 	if err != nil {
+		_ = c.send() // our init, which tells the caller that it came to the right place
 		s.cut()
 		return nil, err
 	}
@@ -152,7 +153,7 @@ func (s *session) dismantle() {
 
 func (s *session) cut() { s.cutOnce.Do(func() { s.stream.Close() }) }
 
-func (s *session) tapped() bool { return s.stream != Stream(s.conn) }
+func (s *session) tapped() bool { return s.stream != Stream(&s.conn) }
 
 func (s *session) Peer() ln.NodeID { return s.peer }
 

@@ -19,7 +19,7 @@ func (s *shard) received(e *peer.Received) {
 		s.hear(r)
 	}
 	if r == nil || len(e.Messages) == 0 {
-		s.env.After(e.Done)
+		s.finish(e)
 		return
 	}
 	if len(r.unread) == 0 {
@@ -60,8 +60,7 @@ func (s *shard) readPeer(r *remote) {
 	}
 	r.unread = nil
 	for _, e := range unread {
-		// Done waits at the gate, so that a slow disk slows the peers and does not fill memory.
-		s.env.After(e.Done)
+		s.finish(e)
 		s.readMessages(r, e.Messages)
 	}
 	clear(r.room.unread[:])

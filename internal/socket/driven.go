@@ -44,7 +44,7 @@ func (c *Driven) TryWrite(p []byte) (int, error) {
 }
 
 // OnReadable implements Conn.
-func (c *Driven) OnReadable(f func()) { c.Readable.notify(f) }
+func (c *Driven) OnReadable(w Waiter) { c.Readable.notify(w) }
 
 func (c *Driven) Read(p []byte) (int, error) {
 	for {

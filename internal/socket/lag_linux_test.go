@@ -22,10 +22,10 @@ func TestLagCountsAPollerThatIsHeldUp(t *testing.T) {
 
 	const held = 20 * time.Millisecond
 	lag := make(chan time.Duration)
-	near.OnReadable(func() {
+	near.OnReadable(Func(func() {
 		time.Sleep(held)
 		lag <- Lag()
-	})
+	}))
 	_, err = far.Write([]byte{1})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, <-lag, held)

@@ -22,12 +22,12 @@ type plain struct {
 	err    error
 }
 
-func (c *plain) OnReadable(f func()) {
+func (c *plain) OnReadable(w Waiter) {
 	go func() {
 		if len(c.unread) == 0 && c.err == nil {
 			c.await()
 		}
-		f()
+		w.Wake()
 	}()
 }
 

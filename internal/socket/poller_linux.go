@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 const (
@@ -49,7 +51,7 @@ type poller struct {
 	bellFile  syscall.RawConn
 
 	mu      sync.Mutex
-	sockets map[int32]*tcp
+	sockets []*tcp // by descriptor
 	// behindSince is when it began to serve sockets without having caught up, and otherwise zero.
 	behindSince time.Time
 
@@ -57,10 +59,11 @@ type poller struct {
 	pace   pace
 	events [maxEvents]unix.EpollEvent
 	ready  [maxEvents]*tcp
+	woken  [maxEvents]Waiter
 }
 
 func newPoller() (_ *poller, err error) {
-	p := &poller{sockets: map[int32]*tcp{}}
+	p := new(poller)
 	p.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -95,7 +98,10 @@ func newPoller() (_ *poller, err error) {
 
 func (p *poller) add(t *tcp) error {
 	p.mu.Lock()
-	p.sockets[int32(t.fd)] = t
+	if missing := t.fd + 1 - len(p.sockets); missing > 0 {
+		p.sockets = append(p.sockets, make([]*tcp, missing)...)
+	}
+	p.sockets[t.fd] = t
 	p.mu.Unlock()
 	const wanted = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET
 	return unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, t.fd, &unix.EpollEvent{Events: wanted, Fd: int32(t.fd)})
@@ -106,7 +112,7 @@ func (p *poller) add(t *tcp) error {
 func (p *poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.sockets, int32(fd))
+	p.sockets[fd] = nil
 }
 
 func (p *poller) run() {
@@ -137,15 +143,10 @@ func (p *poller) serve() (busy bool) {
 		}
 		for i, e := range events {
 			p.ready[i] = p.sockets[e.Fd]
+			prefetch.Value(p.ready[i])
 		}
 		p.mu.Unlock()
-		for i, e := range events {
-			if t := p.ready[i]; t != nil {
-				p.ready[i] = nil
-				p.pace.hear(&t.heard)
-				t.signal(e.Events)
-			}
-		}
+		wake(p.signal(events))
 		if len(events) < maxEvents {
 			p.mu.Lock()
 			p.behindSince = time.Time{}
@@ -167,6 +168,36 @@ func Lag() (longest time.Duration) {
 		p.mu.Unlock()
 	}
 	return longest
+}
+
+// signal returns the readers of the ready sockets.
+func (p *poller) signal(events []unix.EpollEvent) []Waiter {
+	woken := p.woken[:0]
+	for i, t := range p.ready[:len(events)] {
+		if t == nil {
+			continue
+		}
+		p.ready[i] = nil
+		p.pace.hear(&t.heard)
+		if reader := t.signal(events[i].Events); reader != nil {
+			woken = append(woken, reader)
+		}
+	}
+	return woken
+}
+
+// wake loads each reader's memory while the one before it runs.
+func wake(readers []Waiter) {
+	for i, reader := range readers {
+		if i == 0 {
+			reader.Prefetch()
+		}
+		if i+1 < len(readers) {
+			readers[i+1].Prefetch()
+		}
+		reader.Wake()
+	}
+	clear(readers)
 }
 
 // collect does not wait, so no signal can interrupt it.

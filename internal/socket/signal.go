@@ -13,20 +13,25 @@ type Signal struct {
 	mu       sync.Mutex
 	raised   bool
 	err      error  // set once closed, and while the deadline has passed
-	waiter   func() // called once, when raised or err is set
+	waiter   Waiter // woken once, when raised or err is set
 	deadline time.Time
 	timer    *time.Timer
 }
 
-// Raise runs the function that waits, if there is one. So the caller must hold no lock.
+// Raise wakes the waiter, if there is one. So the caller must hold no lock.
 func (s *Signal) Raise() {
+	if waiter := s.raise(); waiter != nil {
+		waiter.Wake()
+	}
+}
+
+// raise leaves the waking to its caller.
+func (s *Signal) raise() Waiter {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	waiter := s.waiter
 	s.raised, s.waiter = true, nil
-	s.mu.Unlock()
-	if waiter != nil {
-		waiter()
-	}
+	return waiter
 }
 
 // take lowers the signal. It comes before the try, so that what arrives meanwhile raises it again.
@@ -39,27 +44,27 @@ func (s *Signal) take() (raised bool, _ error) {
 	return raised, s.err
 }
 
-func (s *Signal) notify(f func()) {
-	if !s.enlist(f) {
-		go f()
+func (s *Signal) notify(w Waiter) {
+	if !s.enlist(w) {
+		go w.Wake()
 	}
 }
 
-// enlist makes f the waiter, unless there is nothing to wait for.
-func (s *Signal) enlist(f func()) bool {
+// enlist makes w the waiter, unless there is nothing to wait for.
+func (s *Signal) enlist(w Waiter) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.raised || s.err != nil {
 		return false
 	}
-	s.waiter = f
+	s.waiter = w
 	return true
 }
 
 // sleeper is a goroutine in wait.
 type sleeper struct {
 	woken sync.WaitGroup
-	wake  func()
+	wake  Func
 }
 
 var sleepers = sync.Pool{New: func() any {
@@ -82,7 +87,7 @@ func (s *Signal) wait() {
 func (s *Signal) fail(err error) {
 	s.err = err
 	if s.waiter != nil {
-		go s.waiter()
+		go s.waiter.Wake()
 		s.waiter = nil
 	}
 }

@@ -4,7 +4,11 @@
 // is busy. Any other connection, and any on another system, gets the same interface from a goroutine.
 package socket
 
-import "net"
+import (
+	"net"
+
+	"harborlane.example/spliced/internal/prefetch"
+)
 
 // Conn is a connection that can also be used without waiting. It has one reader and one writer.
 type Conn interface {
@@ -13,11 +17,35 @@ type Conn interface {
 	TryRead(p []byte) (int, error)
 	// TryWrite sends what the connection takes at once, which may be nothing.
 	TryWrite(p []byte) (int, error)
-	// OnReadable calls f once, from another goroutine, when TryRead may have data or an error. Until
-	// then the caller must not read. Other connections wait while f runs, so it must not block.
-	OnReadable(f func())
+	// OnReadable wakes w once, from another goroutine, when TryRead may have data or an error. Until
+	// then the caller must not read.
+	OnReadable(w Waiter)
 	// CloseWrite ends the stream that the other side reads, or returns errors.ErrUnsupported.
 	CloseWrite() error
+}
+
+// Waiter is told of a connection's input.
+type Waiter interface {
+	// Wake must not block, since other connections wait while it runs.
+	Wake()
+	// Prefetch may be called shortly before Wake, to start loading the memory that it will use.
+	Prefetch()
+}
+
+// Func is a Waiter with nothing to prefetch.
+type Func func()
+
+// Wake calls f.
+func (f Func) Wake() { f() }
+
+// Prefetch does nothing.
+func (Func) Prefetch() {}
+
+// Prefetch starts to load the memory that a write to conn will use.
+func Prefetch(conn Conn) {
+	if driven, ok := conn.(*Driven); ok {
+		prefetch.Value(driven)
+	}
 }
 
 // Adopt takes charge of conn, which the caller must not use again.

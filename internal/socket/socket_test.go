@@ -58,7 +58,7 @@ func follow(c Conn, size int, got io.Writer) (wait func() error) {
 		if _, _ = got.Write(buf[:n]); err != nil {
 			ended <- err
 		} else {
-			c.OnReadable(read)
+			c.OnReadable(Func(read))
 		}
 	}
 	read()

@@ -14,17 +14,18 @@ import (
 
 // tcp is the Wire of a TCP socket that a poller watches.
 type tcp struct {
-	conn          Driven
-	poller        *poller
-	local, remote net.Addr
+	// mu is held across each system call, so that none reaches a descriptor that has been reused.
+	mu sync.Mutex
+	fd int // -1 once closed
 	// drain says that a short read may leave something behind, of which no later event will tell: the
 	// stream's end, or the bytes after an urgent mark, at which a read stops.
 	drain atomic.Bool
 	heard mark // the poller's own
-
-	// mu is held across each system call, so that none reaches a descriptor that has been reused.
-	mu sync.Mutex
-	fd int // -1 once closed
+	// conn begins in the cache line of those, so that Prefetch brings them too.
+	conn          Driven
+	poller        *poller
+	local, remote net.Addr
+	_             [8]byte // makes it 256 bytes, which the allocator aligns
 }
 
 // poll moves a TCP connection to one of our pollers. It returns nil, and leaves conn as it was, if it cannot.
@@ -137,8 +138,8 @@ func (t *tcp) LocalAddr() net.Addr { return t.local }
 
 func (t *tcp) RemoteAddr() net.Addr { return t.remote }
 
-// signal passes on what the poller learnt.
-func (t *tcp) signal(events uint32) {
+// signal passes on what the poller learnt, and returns the reader that is to be woken, or nil.
+func (t *tcp) signal(events uint32) Waiter {
 	const failed = unix.EPOLLHUP | unix.EPOLLERR
 	if events&(unix.EPOLLRDHUP|unix.EPOLLPRI|failed) != 0 {
 		t.drain.Store(true)
@@ -147,6 +148,7 @@ func (t *tcp) signal(events uint32) {
 		t.conn.Writable.Raise()
 	}
 	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLPRI|failed) != 0 {
-		t.conn.Readable.Raise()
+		return t.conn.Readable.raise()
 	}
+	return nil
 }

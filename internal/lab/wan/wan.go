@@ -74,7 +74,7 @@ type path struct {
 	closing bool
 }
 
-func (p *path) listen() { p.tcp.OnReadable(p.receiver) }
+func (p *path) listen() { p.tcp.OnReadable(socket.Func(p.receiver)) }
 
 // receive moves input from the socket to its line.
 func (p *path) receive() {
