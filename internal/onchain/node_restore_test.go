@@ -394,3 +394,25 @@ func TestAnOldDiskDoesNotRevokeItsOwnUnminedClose(t *testing.T) {
 	require.Empty(t, rig.Sent[*lnwire.RevokeAndAck](w.payee.Out))
 	w.balance(gains{})
 }
+
+func TestTheLastBlobIsReturnedWhateverItsSize(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	x := w.payee.Wire
+	for i, size := range []int{100, 200, 5000, 6000, 300} {
+		blob := slices.Repeat([]byte{byte(i)}, size)
+		w.payee.Out.Inject(&lnwire.PeerStorage{Blob: blob})
+		w.Run()
+		if i%2 == 1 {
+			w.hub.Crash()
+			w.Run()
+		}
+		x.Sent = nil
+		x.Reconnect()
+		w.payee.Out.Hold() // or the phone would put its own back
+		w.Run()
+		require.Equal(t, blob, rig.Sent[*lnwire.PeerStorageRetrieval](x.From(w.hub))[0].Blob)
+		w.payee.Out.Release()
+		w.Run()
+	}
+}
