@@ -21,7 +21,7 @@ Sizes are of compacted tables, for 2,000 channels of 200 rows each, half of them
 | No id in the key and no counts in the value (841500d) | 32.4 | 26.4 | 22.5 |
 
 The first column is the gain of the shorter entry by itself, and the others add the shared row. The id can go because each direction folds once for each of the peer's commitments, which
-the property test of two ends now asserts. The rush has 1.46 HTLCs a payment in 1.27 rows, so it keeps about 45 bytes where it kept 72. In the log that is 76 bytes before, and 58 after the first change.
+the property test of two ends now asserts. The rush has 1.46 HTLCs a payment in 1.27 rows, so it keeps about 45 bytes where it kept 72. In the log that is 76 bytes before, 58 after the first change and 54 after both.
 The price is one RIPEMD-160 for each.
 
 No penalty is weaker: the scripts are the same bytes. A row has one first commitment for all its HTLCs, the earliest, so a search may try a few scripts more. Rows of format 4 are read where they lie.

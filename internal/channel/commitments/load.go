@@ -33,25 +33,27 @@ func (s *State) Read(key, value []byte) {
 		for i := range r.list {
 			s.sigs[i].Sigs = r.list[i].Sigs
 		}
-		s.readRider(&r.rider)
+		s.readRider(r.rider)
 	case slotKind:
-		s.readSlot(codec.Stored[slotRecord](value))
+		s.readSlot(value)
 	default:
 		s.readFormat4(key, value)
 	}
 }
 
 // readRider keeps the newest progress. At the same step that is the one with a key of its own, which is read first.
-func (s *State) readRider(r *rider) {
-	if r.present && r.step() > s.saved.progress.step() {
-		s.saved.progress = r.progressRecord
+func (s *State) readRider(r *progressRecord) {
+	if r != nil && r.step() > s.saved.progress.step() {
+		s.saved.progress = *r
 	}
 }
 
 // readSlot keeps the points that came with the two newest revocations.
-func (s *State) readSlot(r *slotRecord) {
+func (s *State) readSlot(value []byte) {
+	r := &slotRecord{staleBelow: s.saved.revoked}
+	codec.StoredIn(value, r)
 	s.revocations.Slots = append(s.revocations.Slots, r.Slot) // slots fill from the lowest
-	s.readRider(&r.rider)
+	s.readRider(r.rider)
 	switch {
 	case s.saved.old != nil:
 	case r.Number >= s.saved.revoked:

@@ -14,7 +14,7 @@ import (
 
 // The kinds of record, which are the first bytes of their keys. Each is written by one kind of change.
 const (
-	progressKind = 'g' // or see rider
+	progressKind = 'g' // or see walkRider
 
 	// The addition of an HTLC, ours or the peer's, goes on with its id. See addRecord.
 	ownAddKind  = 'i'
@@ -98,23 +98,21 @@ func (p *points) Walk(w *codec.Walker) {
 	w.Array(p.next[:])
 }
 
-// rider is a progressRecord at the end of the signatures or the revocation that moved it, which spares it a key.
-type rider struct {
-	progressRecord
-	present bool
-}
-
-func (r *rider) Walk(w *codec.Walker) {
-	r.present = w.More(r.present)
-	if r.present {
-		r.progressRecord.Walk(w)
+// walkRider walks the progress that may end the signatures or the revocation that moved it, which spares it a key.
+func walkRider(w *codec.Walker, rider **progressRecord) {
+	if !w.More(*rider != nil) {
+		return
 	}
+	if w.Reading() {
+		*rider = new(progressRecord)
+	}
+	(*rider).Walk(w)
 }
 
 // sigsRecord leaves out the txids, which seldom change.
 type sigsRecord struct {
 	list  []Signatures
-	rider rider
+	rider *progressRecord
 }
 
 func (r *sigsRecord) Walk(w *codec.Walker) {
@@ -122,7 +120,7 @@ func (r *sigsRecord) Walk(w *codec.Walker) {
 		w.Array(s.Sigs.Commit[:])
 		codec.List(w, &s.Sigs.HTLCs, func(sig *curve.Signature, w *codec.Walker) { w.Array(sig[:]) })
 	})
-	r.rider.Walk(w)
+	walkRider(w, &r.rider)
 }
 
 type txidsRecord []chainhash.Hash
@@ -136,7 +134,9 @@ func (l *txidsRecord) Walk(w *codec.Walker) {
 type slotRecord struct {
 	bolt3.Slot
 	point curve.Point
-	rider rider
+	rider *progressRecord
+	// staleBelow spares a reader the riders of the revocations before that number.
+	staleBelow uint64
 }
 
 func (r *slotRecord) Walk(w *codec.Walker) {
@@ -144,8 +144,11 @@ func (r *slotRecord) Walk(w *codec.Walker) {
 	w.Array(r.Secret[:])
 	if w.More(r.point != curve.Point{}) {
 		w.Array(r.point[:])
-		r.rider.Walk(w)
 	}
+	if r.Number < r.staleBelow {
+		w.SkipRest()
+	}
+	walkRider(w, &r.rider)
 }
 
 // addRecord leaves the direction and the id to its key. Until we sign an HTLC of ours, it has only the origin.

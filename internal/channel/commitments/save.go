@@ -202,7 +202,7 @@ func (s *State) saveSigs(w *Writer) {
 		}
 		w.put(w.key(txidsKind), &txids)
 	}
-	w.sigs = sigsRecord{list: s.sigs, rider: rider{was.progress, true}}
+	w.sigs = sigsRecord{list: s.sigs, rider: &was.progress}
 	w.put(w.key(sigsKind), &w.sigs)
 	was.sigs = s.sigsEdition()
 }
@@ -213,7 +213,10 @@ func (s *State) saveRevocations(w *Writer, withProgress bool) {
 		if slot.Number < s.saved.revoked {
 			continue
 		}
-		w.slot = slotRecord{Slot: *slot, rider: rider{s.saved.progress, withProgress && slot.Number+1 == s.acked.number}}
+		w.slot = slotRecord{Slot: *slot}
+		if withProgress && slot.Number+1 == s.acked.number {
+			w.slot.rider = &s.saved.progress
+		}
 		if p := s.pointAfter(slot.Number); p != nil {
 			w.slot.point = *p
 		}
