@@ -58,6 +58,8 @@ type end struct {
 	contents map[uint64]content
 	// offered has the last HTLC that it has sent with each hash.
 	offered map[ln.Hash]update
+	// secrets is the most revocations that can have reached it.
+	secrets uint64
 	// revoked counts the revocations that it has sent, and numbers gives each commitment that it has held.
 	revoked uint64
 	numbers map[chainhash.Hash]uint64

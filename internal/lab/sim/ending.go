@@ -164,6 +164,7 @@ func (e *end) stuck() bool {
 // useAgain shows that the storm has wedged nothing: every channel takes one more splice at the first try.
 func (w *world) useAgain() {
 	const amount ln.Sat = 5000
+	w.refillHub()
 	var asked []*end
 	before := map[*end]wire.OutPoint{}
 	for _, c := range w.live() {
@@ -206,6 +207,18 @@ func (w *world) useAgain() {
 		}
 		return ""
 	})
+}
+
+// refillHub does what the operator must if the storm's openings have taken every coin: a settlement needs one.
+func (w *world) refillHub() {
+	const leastCoin, deposit ln.Sat = 10_000, 2_000_000
+	if w.hub.wallet().Spendable > leastCoin {
+		return
+	}
+	w.count("hubs refilled")
+	_, err := w.chain.Fund(wire.NewTxOut(int64(deposit), ask[op.Address](w.hub, group.Control, &op.NewAddress{}).Script))
+	w.must(err)
+	w.hub.deposited += deposit
 }
 
 // putMembersAway suspends some of the phones that have asked for a splice, with their sockets open or

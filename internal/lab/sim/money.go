@@ -162,7 +162,10 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	}
 	c.count("forced closes")
 	id := tx.TxHash()
-	cheat := slices.IndexFunc(c.ends[:], func(e *end) bool { return e.revokedTx != nil && e.revokedTx.TxHash() == id })
+	// An old disk may publish a commitment whose revocation was lost on the way. Nobody can punish that.
+	cheat := slices.IndexFunc(c.ends[:], func(e *end) bool {
+		return e.revokedTx != nil && e.revokedTx.TxHash() == id && e.numbers[id] < e.other().secrets
+	})
 	if cheat >= 0 {
 		c.count("penalties")
 	}

@@ -96,6 +96,8 @@ func (k *link) noteReceived(message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.SpliceLocked:
 		e.heard[m.TxID] = true
+	case *lnwire.RevokeAndAck:
+		e.secrets = e.other().revoked
 	case *lnwire.ChannelReset:
 		k.talk(e.channel).noteReset()
 	case *lnwire.ChannelReestablish:
