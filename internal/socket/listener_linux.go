@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"net"
 	"os"
 	"strconv"
@@ -30,11 +31,12 @@ func (l listener) Accept() (net.Conn, error) {
 		if _, err := waiting.take(); err != nil {
 			return nil, err
 		}
-		switch fd, from, err := l.next(); err { //nolint:errorlint // a system call's errors are not wrapped
-		case nil:
+		fd, from, err := l.next()
+		switch {
+		case err == nil:
 			return l.adopt(fd, from)
-		case unix.EAGAIN:
-		case unix.EINTR, unix.ECONNABORTED:
+		case errors.Is(err, unix.EAGAIN):
+		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ECONNABORTED):
 			waiting.Raise()
 		default:
 			return nil, os.NewSyscallError("accept", err)
