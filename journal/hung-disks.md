@@ -42,5 +42,7 @@ counts as hung, the status uses that worker's last answer, and its peers are sen
 
 ## Left open
 
+A disk that is slow and not hung has since got [its own rule](slow-machines.md).
+
 An idle machine writes nothing, so it learns of a hang at its next write. That write is answered through the other two. Heirs are drawn at random: in
 `gray.toml` 17 leads left a hung disk in the same second, and the balancer then moved three of them again.
