@@ -90,7 +90,7 @@ func (t *Template) SignInto(sigs []Sigs, b *curve.Batch, fundings []Funding, fun
 			}
 		})
 	}
-	b.Wait()
+	t.waitLast(b)
 }
 
 // Verify checks the other side's signatures on each funding, as the owner. It waits on b once.
@@ -118,7 +118,7 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 			}
 		})
 	}
-	b.Wait()
+	t.waitLast(b)
 	for i, ok := range t.valid {
 		switch {
 		case ok:

@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/prefetch"
 	"harborlane.example/spliced/internal/slab"
 )
 
@@ -54,6 +56,9 @@ type Spec struct {
 	PointSecret, RevocationSecret *curve.Scalar
 	// Memo, if set, saves time too.
 	Memo *ChannelMemo
+	// Once says that the Template is for one signing or one check. Its lists then serve the next commitment
+	// while it waits for the curve, and so stay in the cache.
+	Once bool
 }
 
 // Funding is the part of a commitment that depends on the output it spends.
@@ -76,14 +81,30 @@ type Template struct {
 	cost               ln.Sat
 	sequence, lockTime uint32
 	toOwner, toOther   scriptOutput
-	htlcs              []htlcOutput // in transaction order
 	htlcSigs           int
+	once               bool
+	*lists
+	// valid is working memory, which Derive keeps.
+	valid []bool
+}
 
-	// Working memory, which Derive keeps.
-	scripts script // the HTLCs' witness scripts
+// lists is the part of a Template that grows with the HTLCs.
+type lists struct {
+	htlcs   []htlcOutput // in transaction order
+	scripts script       // their witness scripts
 	layout  layout
-	valid   []bool
 	sigs    slab.Of[curve.Signature] // those that Sign gives away
+}
+
+var spareLists = sync.Pool{New: func() any { return new(lists) }}
+
+// waitLast is the wait for the signatures.
+func (t *Template) waitLast(b *curve.Batch) {
+	if t.once {
+		spareLists.Put(t.lists)
+		t.lists = nil
+	}
+	b.Wait()
 }
 
 type output struct {
@@ -117,10 +138,7 @@ func NewTemplate(b *curve.Batch, s Spec) *Template {
 
 // Derive is NewTemplate in the memory of an earlier one.
 func (t *Template) Derive(b *curve.Batch, s Spec) {
-	*t = Template{
-		owner: s.Owner, ownerOpened: s.OwnerOpened,
-		htlcs: t.htlcs[:0], scripts: t.scripts[:0], layout: t.layout, valid: t.valid[:0], sigs: t.sigs,
-	}
+	*t = Template{owner: s.Owner, ownerOpened: s.OwnerOpened, once: s.Once, lists: t.lists, valid: t.valid[:0]}
 	untrimmed := 0
 	for i := range s.HTLCs {
 		if !s.Owner.Trims(s.HTLCs[i].Amount) {
@@ -135,6 +153,14 @@ func (t *Template) Derive(b *curve.Batch, s Spec) {
 	}
 	b.Wait()
 
+	prefetch.Value(s.Memo)
+	prefetch.Value(t)
+	prefetch.Slice(s.HTLCs)
+	prefetch.Room(t.valid)
+	if t.lists == nil {
+		t.lists = spareLists.Get().(*lists)
+	}
+	t.htlcs, t.scripts = t.htlcs[:0], t.scripts[:0]
 	memo := s.Memo
 	if memo == nil {
 		memo = new(ChannelMemo)

@@ -29,10 +29,24 @@ func Value[T any](p *T) {
 	}
 }
 
+// First loads only the start of it. That looks up its page, for a Value that follows after others'.
+func First[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), 1) }
+
 // Slice loads the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
 		load(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
+
+// All loads what each of a list points to, which must not be nil. Being read and not hinted at,
+// none is dropped however many they are.
+func All[T any](list []*T) {
+	for _, p := range list {
+		read(unsafe.Pointer(p), 1) // so that their pages are looked up side by side
+	}
+	for _, p := range list {
+		read(unsafe.Pointer(p), min(unsafe.Sizeof(*p), most))
 	}
 }
 

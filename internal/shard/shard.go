@@ -31,6 +31,7 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/prefetch"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -241,6 +242,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.read()
 	s.claimStrays()
 	s.wakeDue()
+	warm(s.ready)
 	s.collect(s.ready)
 	if caughtUp {
 		s.releaseParked(s.ready)
@@ -320,6 +322,7 @@ func (s *shard) advance() {
 		e.isReady = false
 	}
 	s.shared.Curve.Each(len(batch), s.advanceOne)
+	warm(batch)
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
 		if !e.wake.IsZero() {
@@ -338,8 +341,7 @@ func (s *shard) wakeDue() {
 		return
 	}
 	s.due = time.Time{}
-	warmEntries(s.timed)
-	before := len(s.ready)
+	prefetch.All(s.timed)
 	s.timed = slices.DeleteFunc(s.timed, func(e *entry) bool {
 		e.isTimed = !e.gone && e.wake.After(s.shared.Now)
 		if e.isTimed {
@@ -349,7 +351,6 @@ func (s *shard) wakeDue() {
 		}
 		return !e.isTimed
 	})
-	warm(s.ready[before:])
 }
 
 func (s *shard) save() {

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 // A hub watches each channel that has HTLCs, because one that expires on a sleeping phone closes it.
@@ -70,7 +71,7 @@ func (s *shard) lookIn() {
 		return
 	}
 	all.due = time.Time{}
-	warmEntries(all.watched)
+	prefetch.All(all.watched)
 	all.watched = slices.DeleteFunc(all.watched, func(e *entry) bool {
 		v := &e.vigil
 		if !now.Before(v.due) || s.shared.Height >= v.height {

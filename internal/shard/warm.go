@@ -64,16 +64,13 @@ func (s *shard) warmArrivals(arrivals []arrival) {
 	s.warming = emptied(list)
 }
 
-// warmEntries is for a look at the shard's notes alone.
-func warmEntries(list []*entry) {
-	for _, e := range list {
-		prefetch.Value(e)
-	}
-}
-
 // warmChannels is for a look at the channels.
 func warmChannels(list []*entry) {
-	warmEntries(list)
+	prefetch.All(list)
+	for _, e := range list {
+		prefetch.First(e.Channel)
+		prefetch.First(e.remote)
+	}
 	for _, e := range list {
 		prefetch.Value(e.Channel)
 	}
@@ -97,8 +94,6 @@ func warm(list []*entry) {
 	warmChannels(list)
 	for _, e := range list {
 		prefetch.Value(e.remote)
-	}
-	for _, e := range list {
 		e.PrefetchParts()
 		prefetch.Value(e.remote.conn)
 	}

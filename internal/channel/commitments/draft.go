@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 // draft is the working memory for one commitment. Other channels run while curve work is waited for, so
@@ -25,11 +26,34 @@ type draft struct {
 	// point and valid receive curve results.
 	point curve.Point
 	valid bool
+	// room keeps the lists of a usual commitment in one piece of memory.
+	room struct {
+		fundings [4]*Funding
+		removed  [8]*HTLC
+		on       [1]bolt3.Funding
+		keys     [1]curve.Scalar
+		sigs     [1]bolt3.Sigs
+	}
 }
 
 var drafts = sync.Pool{New: func() any { return new(draft) }}
 
-func newDraft() *draft { return drafts.Get().(*draft) }
+func newDraft() *draft {
+	d := drafts.Get().(*draft)
+	prefetch.Value(d)
+	r := &d.room
+	if d.on == nil {
+		d.fundings, d.removed, d.on, d.keys, d.sigs = r.fundings[:0], r.removed[:0], r.on[:0], r.keys[:0], r.sigs[:0]
+	}
+	prefetch.Room(d.htlcs)
+	return d
+}
+
+// resumed is for the end of a wait, in which other channels and the curve's tables have had the cache.
+func (s *State) resumed(d *draft) {
+	prefetch.Value(s)
+	prefetch.Value(d)
+}
 
 func (d *draft) release() {
 	d.fundings, d.on, d.keys, d.sigs, d.htlcs = d.fundings[:0], d.on[:0], d.keys[:0], d.sigs[:0], d.htlcs[:0]
@@ -67,7 +91,7 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 	}
 	spec := bolt3.Spec{
 		Owner: &s.terms.Remote.Party, Other: &s.terms.Local.Party, OwnerOpened: s.terms.Opener == local,
-		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs, Memo: &s.memo,
+		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs, Memo: &s.memo, Once: true,
 	}
 	if local {
 		d.secret = s.Secret(at.number)
@@ -76,6 +100,8 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 		spec.RevocationSecret = &s.host.Secrets().Revocation
 	}
 	d.template.Derive(s.host.Curve(), spec)
+	prefetch.Slice(d.on)
+	prefetch.Value(s.funding)
 	return &d.template
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 // Signatures are one side's for the other's commitment on the funding that a transaction makes.
@@ -71,6 +72,7 @@ func (s *State) Accept(offered []Signatures) error {
 	if err := s.verify(d, next, s.local.next); err != nil {
 		return fmt.Errorf("commitment %d: %w", next.number, err)
 	}
+	s.resumed(d)
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
 	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true
 	s.dropSigs(func(old Signatures) bool {
@@ -103,6 +105,8 @@ func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
 	b.Valid(next, &d.valid)
 	b.Public(secret, &d.point)
 	b.Wait()
+	s.resumed(d)
+	prefetch.Slice(s.revocations.Slots)
 	switch {
 	case !d.valid:
 		return errors.New("the next per-commitment point is not on the curve")
