@@ -14,6 +14,14 @@ const (
 	// pollEvery is how often a sender with letters in flight asks where the receiver is. A poll
 	// repeats no letters, so a receiver that is only slow is not given more to do.
 	pollEvery = 250 * time.Millisecond
+	// Two of a hub's many shards exchange only a few letters a second, so between shards an acknowledgement
+	// waits for this much longer, and so does the first poll. A new leader asks for what it lacks, so that slows
+	// only the repair of a lost packet that no other follows.
+	leisure = time.Second
+	// For waryFor after a sign of loss or of a new leader, a sender polls without leisure.
+	waryFor = 5 * time.Second
+	// So many letters are acknowledged at once, since senders take a long backlog for congestion.
+	ackLetters = 512
 	// A packet is full at packetBytes, and a link at windowBytes unacknowledged. Either can be
 	// passed by one letter.
 	packetBytes = 512 << 10
@@ -47,6 +55,9 @@ func init() { codec.Register(300, &packet{}) }
 type link struct {
 	peer   group.Index
 	stored counters
+	// leisure is zero on a link with the control group, whose letters have deadlines.
+	leisure   time.Duration
+	waryUntil time.Time
 	// If it is busy, errand is its place in the Box's list.
 	busy   bool
 	errand int
@@ -57,6 +68,8 @@ type link struct {
 	acked           uint64
 	sent, flying    int
 	pollAt, pruneAt time.Time
+	// overdueAt is when the last that was sent would call for a poll.
+	overdueAt time.Time
 	// bundles holds where each stored bundle begins, and bundled where the last one ends.
 	bundles []uint64
 	bundled uint64
@@ -65,10 +78,18 @@ type link struct {
 
 	expected uint64
 	ackAt    time.Time
-	// ackBytes counts what has come in since the last acknowledgement.
-	ackBytes int
+	// These count what has come in since the last acknowledgement.
+	ackBytes, ackLetters int
 	// missing says that a gap is to be reported. inGap keeps every later packet from reporting it again.
 	missing, inGap bool
+}
+
+func newLink(self, peer group.Index, now time.Time) *link {
+	l := &link{peer: peer, waryUntil: now.Add(waryFor)}
+	if self != group.Control && peer != group.Control {
+		l.leisure = leisure
+	}
+	return l
 }
 
 // end is the number of the next letter to be sent.
@@ -98,10 +119,10 @@ func (l *link) receive(p *packet, now time.Time) [][]byte {
 	if len(fresh) > 0 {
 		l.expected += uint64(len(fresh))
 		l.inGap = false
-		l.ackBytes += size(fresh)
-		l.ackAt = group.Sooner(l.ackAt, now.Add(ackDelay))
+		l.ackBytes, l.ackLetters = l.ackBytes+size(fresh), l.ackLetters+len(fresh)
+		l.ackAt = group.Sooner(l.ackAt, now.Add(ackDelay+l.leisure))
 	}
-	if p.Poll || len(fresh) < len(p.Letters) || l.ackBytes >= windowBytes/4 {
+	if p.Poll || len(fresh) < len(p.Letters) || l.ackBytes >= windowBytes/4 || l.ackLetters >= ackLetters {
 		l.ackAt = now
 	}
 	return fresh
@@ -116,14 +137,23 @@ func (l *link) acknowledge(p *packet, now time.Time) {
 		l.sent -= landed
 		l.flying -= size(l.queue[:landed])
 		l.queue, l.acked = slices.Delete(l.queue, 0, n), p.Expected
-		l.pruneAt = group.Sooner(l.pruneAt, now.Add(pruneDelay))
+		l.pruneAt, l.pollAt = group.Sooner(l.pruneAt, now.Add(pruneDelay)), l.overdueAt
 	}
 	if p.Missing {
-		l.sent, l.flying = 0, 0
+		l.sent, l.flying, l.waryUntil = 0, 0, now.Add(waryFor)
 	}
 	if l.sent == 0 {
 		l.pollAt = time.Time{}
 	}
+}
+
+// patience is how long a letter that is sent now may go unacknowledged. A new leader cannot ask
+// for the first one ever.
+func (l *link) patience(now time.Time) time.Duration {
+	if l.acked == 0 || now.Before(l.waryUntil) {
+		return pollEvery
+	}
+	return pollEvery + l.leisure
 }
 
 func (l *link) canSend() bool { return l.sent < len(l.queue) && l.flying < windowBytes }
@@ -134,15 +164,20 @@ func (l *link) next(now time.Time) *packet {
 	for limit := l.flying + packetBytes; l.canSend() && l.flying < limit; l.sent++ {
 		l.flying += len(l.queue[l.sent])
 	}
-	if l.sent > 0 && (poll || l.pollAt.IsZero()) {
+	if l.sent > first {
+		l.overdueAt = now.Add(l.patience(now))
+	}
+	if poll {
 		l.pollAt = now.Add(pollEvery)
+	} else if l.sent > 0 && l.pollAt.IsZero() {
+		l.pollAt = l.overdueAt
 	}
 	if l.sent == first && !poll && !l.missing && !due(l.ackAt, now) {
 		return nil
 	}
 	p := &packet{First: l.acked + uint64(first), Poll: poll, Expected: l.expected, Missing: l.missing}
 	p.Letters = append(p.room[:0], l.queue[first:l.sent]...)
-	l.missing, l.ackAt, l.ackBytes = false, time.Time{}, 0
+	l.missing, l.ackAt, l.ackBytes, l.ackLetters = false, time.Time{}, 0, 0
 	return p
 }
 

@@ -105,7 +105,7 @@ func (b *Box) touch(peer group.Index) *link {
 	}
 	l := b.links[peer]
 	if l == nil {
-		l = &link{peer: peer}
+		l = newLink(b.env.Self(), peer, b.env.Now())
 		b.links[peer] = l
 	}
 	if !l.busy {

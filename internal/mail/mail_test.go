@@ -206,3 +206,64 @@ func TestADeposedLeaderReadsNoAnswerToItsSuccessor(t *testing.T) {
 		t.Fatalf("it took %d letters, and expects number %d", len(got), l.expected)
 	}
 }
+
+// settled returns two shards whose link has carried letters both ways, long ago.
+func settled(t *testing.T) (w *grouptest.World, node *grouptest.Node, a, b *grouptest.Group) {
+	w, node, groups := offices(t, 1, 3)
+	groups[1].Submit(write{to: 2, count: 1, echo: true})
+	w.Advance(time.Minute)
+	return w, node, groups[1], groups[2]
+}
+
+func TestAcknowledgementsBetweenShardsRideOnLetters(t *testing.T) {
+	w, node, a, b := settled(t)
+	empty := 0
+	node.Drop = func(_, _ group.Index, message any) bool {
+		if len(message.(*packet).Letters) == 0 {
+			empty++
+		}
+		return false
+	}
+	for range 100 {
+		a.Submit(write{to: 2, count: 1})
+		w.Advance(300 * time.Millisecond)
+		b.Submit(write{to: 1, count: 1})
+		w.Advance(600 * time.Millisecond)
+	}
+	if empty > 0 {
+		t.Fatalf("%d packets had no letter", empty)
+	}
+}
+
+func TestLostLetterBetweenShardsIsRepeated(t *testing.T) {
+	nothing := func(_, _ *grouptest.Group) {}
+	for name, test := range map[string]struct {
+		before, then func(sender, receiver *grouptest.Group)
+		within       time.Duration
+	}{
+		"nothing follows":      {nothing, nothing, pollEvery + leisure},
+		"a letter follows":     {nothing, func(sender, _ *grouptest.Group) { sender.Submit(write{to: 2, count: 1}) }, 0},
+		"sender restarts":      {nothing, func(sender, _ *grouptest.Group) { sender.Crash() }, 0},
+		"receiver restarts":    {nothing, func(_, receiver *grouptest.Group) { receiver.Crash() }, 0},
+		"the sender was new":   {func(sender, _ *grouptest.Group) { sender.Crash() }, nothing, pollEvery},
+		"the receiver was new": {func(_, receiver *grouptest.Group) { receiver.Crash() }, nothing, pollEvery},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, sender, receiver := settled(t)
+			test.before(sender, receiver)
+			w.Advance(time.Second)
+			w.Loss = 1
+			sender.Submit(write{to: 2, count: 1})
+			w.Advance(0)
+			if got := received(receiver, 1); got != 1 {
+				t.Fatalf("%d letters arrived, want the first alone", got)
+			}
+			w.Loss = 0
+			test.then(sender, receiver)
+			w.Advance(test.within)
+			if received(receiver, 1) < 2 {
+				t.Fatalf("not repeated within %v", test.within)
+			}
+		})
+	}
+}
