@@ -88,10 +88,20 @@ func TestFaultsCanBeLeftOut(t *testing.T) {
 
 func TestACornerBringsItsFaults(t *testing.T) {
 	t.Parallel()
-	for corner, want := range map[string]string{"late-payees": "long disconnections", "hub-outages": "machines long dead"} {
-		r := Run(1, Options{Corner: corner})
-		require.NoError(t, r.Err, corner)
-		require.Positive(t, r.Counts[want], corner)
+	for corner, want := range map[string]struct{ fault, count string }{
+		"late-payees": {"offline", "long disconnections"}, "hub-outages": {"long-death", "machines long dead"},
+	} {
+		f := where(longFaults, func(f fault) bool { return f.name == want.fault })[0]
+		// One seed may draw no such fault, and any change to the node's timing changes the draws.
+		struck := 0
+		for seed := uint64(1); seed <= 12 && struck == 0; seed++ {
+			often := false
+			r := Run(seed, Options{Corner: corner, sabotage: func(w *world) { often = w.long && w.interval(f) < f.every }})
+			require.NoError(t, r.Err, corner)
+			require.True(t, often, corner)
+			struck = r.Counts[want.count]
+		}
+		require.Positive(t, struck, corner)
 	}
 }
 
