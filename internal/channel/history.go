@@ -78,7 +78,7 @@ func (c *Channel) remember(list []*commitments.HTLC) {
 		*row = pastRow{offered: kind == offeredRow, htlcs: row.htlcs[:0]}
 		for _, h := range list {
 			if h.Incoming != row.offered && !c.Remote.Trims(h.Amount) {
-				row.htlcs = append(row.htlcs, onchain.PastHTLC{ShortHash: hashes.RIPEMD160(h.Hash), Expiry: h.Expiry})
+				row.htlcs = append(row.htlcs, onchain.PastHTLC{ShortHash: *h.ShortHash(), Expiry: h.Expiry})
 				row.age = max(row.age, number-h.Since())
 			}
 		}

@@ -74,9 +74,13 @@ func (s *State) draft(match func(*Funding) bool) *draft {
 // template prepares our commitment or the peer's, and fills in d.on.
 func (s *State) template(d *draft, local bool, at commitment, point curve.Point) *bolt3.Template {
 	v := s.view(at.cut)
+	owner, other := &s.terms.Remote.Party, &s.terms.Local.Party
+	if local {
+		owner, other = other, owner
+	}
 	for _, h := range s.htlcs {
-		if h.within(at.cut) {
-			d.htlcs = append(d.htlcs, bolt3.HTLC{Offered: h.Incoming != local, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Fee: h.FeeOn(local)})
+		if h.within(at.cut) && !owner.Trims(h.Amount) {
+			d.htlcs = append(d.htlcs, bolt3.HTLC{Offered: h.Incoming != local, Amount: h.Amount, ShortHash: h.ShortHash(), Expiry: h.Expiry, Fee: h.FeeOn(local)})
 		}
 	}
 	for _, f := range d.fundings {
@@ -90,12 +94,12 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 		d.on = append(d.on, o)
 	}
 	spec := bolt3.Spec{
-		Owner: &s.terms.Remote.Party, Other: &s.terms.Local.Party, OwnerOpened: s.terms.Opener == local,
+		Owner: owner, Other: other, OwnerOpened: s.terms.Opener == local,
 		Number: at.number, Point: point, FeeRate: v.Rate, HTLCs: d.htlcs, Memo: &s.memo, Once: true,
 	}
 	if local {
 		d.secret = s.Secret(at.number)
-		spec.Owner, spec.Other, spec.PointSecret = spec.Other, spec.Owner, &d.secret
+		spec.PointSecret = &d.secret
 	} else {
 		spec.RevocationSecret = &s.host.Secrets().Revocation
 	}

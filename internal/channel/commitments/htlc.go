@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -41,6 +42,7 @@ type HTLC struct {
 	removal           removal
 	saved             savedHTLC
 	outcome           htlc.Outcome
+	shortHash         [20]byte
 }
 
 // removal is how far an HTLC's end has come.
@@ -66,6 +68,14 @@ func (h *HTLC) RemovalSent() bool { return h.removal == logged }
 
 // Since is the first of the peer's commitments that could hold the HTLC.
 func (h *HTLC) Since() uint64 { return h.since }
+
+// ShortHash returns the RIPEMD-160 of Hash, which each commitment's script for the HTLC holds.
+func (h *HTLC) ShortHash() *[20]byte {
+	if h.shortHash == [20]byte{} {
+		h.shortHash = hashes.RIPEMD160(h.Hash)
+	}
+	return &h.shortHash
+}
 
 // FeeOn returns the fee of the HTLC's prepaid transaction on our commitment, or on the peer's.
 func (h *HTLC) FeeOn(local bool) ln.Sat {
