@@ -1,5 +1,7 @@
 # Leaving a silent machine
 
+The times here were [shortened later](quick-failover.md).
+
 ## The problem
 
 A host that freezes or loses power closes nothing. Its groups had new leaders in about a second, but its peers waited 11 to 28 s for a ping
