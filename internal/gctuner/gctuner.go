@@ -18,6 +18,9 @@ const (
 	// Memory that has not been needed for spareFor goes back to the system, if it is at least leastSpare.
 	spareFor   = 5 * time.Second
 	leastSpare = 64 << 20
+	// A busy process that holds leastGathered or more gathers its pages every so often.
+	gatherEvery   = 3 * time.Second
+	leastGathered = 64 << 20
 )
 
 // Keep lets the heap grow between collections by up to so many bytes, or double if that is more, for the
@@ -28,7 +31,7 @@ func Keep(most int64) {
 	}
 	go func() {
 		set, last, recent := 100, Read(), int64(0)
-		needed := time.Now()
+		needed, gathered := time.Now(), time.Time{}
 		for now := range time.Tick(adjustEvery) {
 			heap := Read()
 			recent += heap.Allocated - last.Allocated - recent/int64(collectEvery/adjustEvery)
@@ -44,6 +47,10 @@ func Keep(most int64) {
 			} else if now.Sub(needed) >= spareFor {
 				debug.FreeOSMemory()
 				needed = now
+			}
+			if busy(heap, recent) && heap.Held >= leastGathered && now.Sub(gathered) >= gatherEvery {
+				gather()
+				gathered = now
 			}
 		}
 	}()
