@@ -260,7 +260,9 @@ func (w *world) hurry() time.Duration {
 	busy := len(w.chain.Mempool()) > 0 || len(w.chain.Block(w.chain.Tip().Height).Txs) > 1 || slices.ContainsFunc(w.channels, func(c *channel) bool {
 		return slices.ContainsFunc(c.ends[:], func(e *end) bool {
 			status := e.status()
-			return c.funded && e.node.sound() && !e.node.gone && (status == op.ChannelOpen || status == op.ChannelClosing || status == op.ChannelOpening)
+			// Nobody is left to publish the funding of an opener that has lost its disk.
+			stranded := !c.ends[0].node.sound() && w.depth(c.first.at.Hash) == 0
+			return c.funded && !stranded && e.node.sound() && !e.node.gone && (status == op.ChannelOpen || status == op.ChannelClosing || status == op.ChannelOpening)
 		})
 	})
 	if busy {
