@@ -26,7 +26,7 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 	case c.Stage >= onChain:
 	case !c.Stored():
 		c.forget(op.Errorf(op.Rejected, "%s", reason))
-	case c.Closing.TxID != (chainhash.Hash{}): // it has forgotten a close that we have both signed
+	case c.closeSigned(): // it has forgotten a close that we have both signed
 		c.freeze()
 	default:
 		c.leaveToPeer()
@@ -34,6 +34,9 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 		c.failIfFunded(reason)
 	}
 }
+
+// closeSigned reports whether both ends have signed a cooperative close, for a channel that is not yet on chain.
+func (c *Channel) closeSigned() bool { return c.Closing.TxID != (chainhash.Hash{}) }
 
 // leaveToPeer keeps a commitment from a disk that may be old unpublished. The peer's numbers say only
 // that it has not counted a later revocation of ours, which may still have been sent.

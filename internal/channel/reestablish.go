@@ -120,6 +120,10 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	err := c.checkNumbers(m)
 	c.weigh(err)
+	if errors.Is(err, errPeerBehind) && c.closeSigned() {
+		c.freeze() // it has seen that close mined, and forgotten the channel
+		return nil
+	}
 	if err != nil {
 		c.failIfFunded(err.Error())
 		return nil

@@ -186,3 +186,20 @@ func TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel(t *test
 	w.Mine(5)
 	require.Equal(t, op.ChannelClosed, end.View().Status)
 }
+
+func TestBlindNodeWaitsForASignedCloseThatItsPeerHasForgotten(t *testing.T) {
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Advance(time.Second)
+	alice.Blind()
+	w.Mine(1)
+	alice.Wire.Cut()
+	w.Mine(120)
+	require.Equal(t, op.ChannelClosed, bob.View().Status)
+	alice.Wire.Connect()
+	w.Run()
+	require.Equal(t, op.ChannelClosing, alice.View().Status)
+	alice.See()
+	w.Run()
+	require.Equal(t, op.ChannelClosed, alice.View().Status)
+}
