@@ -90,6 +90,16 @@ func TestASleepingPhoneIsWokenAndPaid(t *testing.T) {
 		return e.GetInvoice()
 	})
 	require.EqualValues(t, 5000, paid.ReceivedMsat)
+
+	_, err = p.SetForeground(ctx, &pb.SetForegroundRequest{Foreground: true})
+	require.NoError(t, err)
+	made, err = p.CreateInvoice(ctx, &pb.CreateInvoiceRequest{AmountMsat: 6000})
+	require.NoError(t, err)
+	payer.Text("pay", made.Invoice.Text)
+	require.NoError(t, p.Leave(ctx))
+	left, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel.Alias})
+	require.NoError(t, err)
+	require.Zero(t, left.Channel.Htlcs)
 	require.NoError(t, p.Close())
 }
 

@@ -3,6 +3,7 @@ package phone
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/api"
@@ -82,6 +83,31 @@ func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 		return nil, nil
 	})
 	return err
+}
+
+// Leave is for an app that is about to be suspended. It ends the foreground, and waits until no channel
+// has an HTLC. One that is left when ctx ends is finished after the hub has had the app woken.
+func (p *Phone) Leave(ctx context.Context) error {
+	if _, err := p.SetForeground(ctx, &pb.SetForegroundRequest{}); err != nil {
+		return err
+	}
+	_, err := await(ctx, func() (*pb.ListChannelsResponse, error) {
+		for request := new(pb.ListChannelsRequest); ; {
+			page, err := p.ListChannels(ctx, request)
+			if err != nil || slices.ContainsFunc(page.Channels, unfinished) {
+				return nil, err
+			}
+			request.PageToken = page.NextPageToken
+			if request.PageToken == "" {
+				return page, nil
+			}
+		}
+	})
+	return err
+}
+
+func unfinished(c *pb.Channel) bool {
+	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Htlcs > 0
 }
 
 func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice, error) {

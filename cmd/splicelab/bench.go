@@ -67,6 +67,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&options.Lead, "lead", "", "the `HOST:PORT` at which every host reaches the lead")
 	flags.StringVar(&options.Listen, "listen", "", "the `HOST:PORT` at which the others reach the lead's chain, or this hub machine, which also takes the next port")
 	flags.BoolVar(&options.Outside, "outside", false, "hub hosts will be failed from outside: record their outages as faults")
+	flags.BoolVar(&options.NoForeground, "no-foreground", false, "let no peer say that it is in the foreground, so that all sign at once")
 	flags.BoolVar(&options.FullOnions, "full-onions", false, "pay with the standard onion, not the short one")
 	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")

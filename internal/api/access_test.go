@@ -19,7 +19,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
-		"BuyInbound",
+		"BuyInbound", "SetForeground",
 	}
 	all := slices.Concat(invoices, both, reading, admin)
 	for scope, allowed := range map[config.Scope][]string{

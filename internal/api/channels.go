@@ -29,6 +29,10 @@ func (s *service) DisconnectPeer(ctx context.Context, r *pb.DisconnectPeerReques
 	return &pb.DisconnectPeerResponse{}, s.node.Disconnect(ctx, request)
 }
 
+func (s *service) SetForeground(ctx context.Context, r *pb.SetForegroundRequest) (*pb.SetForegroundResponse, error) {
+	return &pb.SetForegroundResponse{}, s.node.SetForeground(ctx, &op.SetForeground{Foreground: r.Foreground})
+}
+
 func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.ListPeersResponse, error) {
 	peers, next, err := onePage(ctx, s.parser(), r, s.node.Peers, peerView)
 	return &pb.ListPeersResponse{Peers: peers, NextPageToken: next}, err

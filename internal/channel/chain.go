@@ -58,7 +58,8 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Stage == active {
 		c.checkExpiries()
 	}
-	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.slowChanged() || c.commits.Changed()
+	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.slowChanged() || c.commits.Changed() ||
+		c.RegretsStaying()
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.

@@ -236,7 +236,7 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 		c.receiveEstimate(m.Estimate)
 		return nil
 	case *lnwire.Hurry:
-		c.session.traffic.peerPatient = false
+		c.session.traffic.got = leave{}
 		return nil
 	case *lnwire.StartBatch:
 		return c.receiveStartBatch(m)

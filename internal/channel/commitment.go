@@ -49,11 +49,10 @@ func (c *Channel) sendSigned(list []commitments.Signatures) {
 	if len(list) > 1 {
 		c.send(&lnwire.StartBatch{On: c.on(), Size: uint16(len(list)), MessageType: new(lnwire.TypeCommitmentSigned)})
 	}
-	s := c.session
-	s.traffic.patient = c.mayLinger() && s.conn.Init.Has(lnwire.Lingering)
+	given := c.giveLeave()
 	for i := range list {
 		m := c.signedMessage(list[i].TxID, list[i].Sigs)
-		m.Patient = s.traffic.patient
+		m.Patient, m.Stays = given.patient, given.stays
 		c.send(m)
 	}
 }
@@ -78,7 +77,7 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 	if m.FundingTxID != nil {
 		got.TxID = *m.FundingTxID
 	}
-	c.session.traffic.peerPatient = m.Patient
+	c.session.traffic.hear(m)
 	b := c.session.batch
 	if b == nil {
 		if k := as[*standardSplice](c).unfinished(); k != nil && (m.FundingTxID == nil || got.TxID == k.OutPoint.Hash) {

@@ -45,6 +45,8 @@ type Env struct {
 	Delay uint16
 
 	Now time.Time
+	// Stays says that the node will not stop without notice.
+	Stays bool
 	// Late is how long a Step has recently had to wait past its time.
 	Late time.Duration
 	// Height is the last block that the channels were given, and Tip the best one known.

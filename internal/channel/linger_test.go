@@ -74,3 +74,79 @@ func TestLingeringHoldsUpNoSplice(t *testing.T) {
 		e.Agree(1)
 	}
 }
+
+func setForeground(n *rig.Node, foreground bool) {
+	rig.Ask[op.Done](n, &op.SetForeground{Foreground: foreground})
+}
+
+// staying returns two ends in the foreground, of which the first has just paid twice.
+func staying(t *testing.T) (w *rig.World, alice, bob *rig.End) {
+	w, alice, bob = rig.Pair(t, rig.Options{})
+	setForeground(alice.Node, true)
+	setForeground(bob.Node, true)
+	rig.Equal(w, "commitments for the first payment", stream(w, alice, 1), 2)
+	w.Advance(15 * time.Second)
+	rig.Equal(w, "commitments for the next", stream(w, alice, 1), 2)
+	rig.Equal(w, "HTLCs left", bob.View().HTLCs, 2)
+	return w, alice, bob
+}
+
+func TestAStayEndsByItselfInOneRound(t *testing.T) {
+	w, alice, bob := staying(t)
+	w.Advance(18 * time.Second)
+	before := alice.View()
+	rig.Equal(w, "HTLCs left", before.HTLCs, 2)
+	w.Advance(2 * time.Second)
+	bob.Agree(0)
+	after := alice.View()
+	rig.Equal(w, "HTLCs left", after.HTLCs, 0)
+	rig.Equal(w, "commitments", after.LocalNumber+after.RemoteNumber-before.LocalNumber-before.RemoteNumber, 2)
+}
+
+func TestAStayNeedsBothEnds(t *testing.T) {
+	for _, payerStays := range []bool{true, false} {
+		w, alice, e := rig.Pair(t, rig.Options{})
+		if payerStays {
+			e = alice
+		}
+		setForeground(e.Node, true)
+		rig.Equal(w, "commitments", stream(w, alice, 2), 4)
+		rig.Equal(w, "HTLCs left", alice.View().HTLCs, 0)
+	}
+}
+
+func TestAStayEndsAtOnceWhenItNoLongerSuits(t *testing.T) {
+	for name, end := range map[string]func(w *rig.World, alice, bob *rig.End){
+		"the payer leaves": func(_ *rig.World, alice, _ *rig.End) { setForeground(alice.Node, false) },
+		"the payee leaves": func(_ *rig.World, _, bob *rig.End) { setForeground(bob.Node, false) },
+		"an expiry nears":  func(w *rig.World, _, _ *rig.End) { w.Mine(180) },
+		"the payee restarts": func(w *rig.World, _, bob *rig.End) {
+			bob.Node.Crash()
+			w.Heal()
+		},
+		"the money is needed": func(_ *rig.World, alice, bob *rig.End) { bob.Pay(alice, bob.View().Spendable+1).Fails(op.Busy) },
+		"a large sum comes":   func(_ *rig.World, alice, bob *rig.End) { alice.Pay(bob, bob.View().Local/3).Succeeds() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, alice, bob := staying(t)
+			end(w, alice, bob)
+			w.Run()
+			rig.Equal(w, "HTLCs left", []int{alice.View().HTLCs, bob.View().HTLCs}, []int{0, 0})
+			rig.Equal(w, "status", alice.View().Status, op.ChannelOpen)
+			alice.Agree(0)
+		})
+	}
+}
+
+func TestAStayHoldsUpNoSplice(t *testing.T) {
+	for _, payerAsks := range []bool{true, false} {
+		w, alice, e := staying(t)
+		if payerAsks {
+			e = alice
+		}
+		e.Request(100_000, op.SpliceNow)
+		w.Run()
+		rig.Equal(w, "candidates with no time passed", len(e.View().Candidates), 1)
+		e.Agree(1)
+	}
+}

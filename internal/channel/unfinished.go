@@ -1,6 +1,10 @@
 package channel
 
-import "harborlane.example/spliced/internal/ln"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
 
 // Unfinished describes the HTLC that most needs a channel's peer to be running.
 type Unfinished struct {
@@ -13,6 +17,8 @@ type Unfinished struct {
 	Left      int32
 	// Settled says that we have the preimage of every HTLC.
 	Settled bool
+	// RestsUntil, if set, is how long both ends have agreed to leave settled HTLCs where they are.
+	RestsUntil time.Time
 }
 
 // HasHTLCs reports whether any payment has yet to be finished off chain.
@@ -35,5 +41,8 @@ func (c *Channel) Unfinished() Unfinished {
 			first, least, threatens = h, left, true
 		}
 	}
-	return Unfinished{Hash: first.Hash, Amount: first.Amount, Expiry: first.Expiry, Threatens: threatens, Left: int32(least), Settled: settled}
+	return Unfinished{
+		Hash: first.Hash, Amount: first.Amount, Expiry: first.Expiry, Threatens: threatens, Left: int32(least),
+		Settled: settled, RestsUntil: c.restsUntil(),
+	}
 }

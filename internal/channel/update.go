@@ -46,6 +46,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	}
 	room := c.room(c.commits.Rate())
 	if err := c.canOffer(o.Amount, &room); err != nil {
+		c.session.traffic.pressed = c.session.traffic.pressed || err.Code == op.Busy
 		return err
 	}
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
@@ -105,6 +106,9 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	lingers := c.lingersUntil()
 	if lingers.IsZero() {
 		c.signNext()
+	}
+	if c.RegretsStaying() {
+		c.hurry()
 	}
 	return group.Sooner(until, lingers)
 }

@@ -59,6 +59,9 @@ type API struct {
 type Peer struct {
 	Listen string      `toml:"listen"`
 	Onions node.Onions `toml:"onions"`
+	// AlwaysOn halves the signatures of a server's payments. It is off because a phone that is suspended
+	// without notice would more often have to be woken. See journal/staying.md.
+	AlwaysOn bool `toml:"always_on"`
 }
 
 // Wallet is about the node's money on chain.

@@ -1,9 +1,12 @@
 package lnwire
 
-// patientRecord is the odd TLV type of CommitmentSigned.Patient.
-const patientRecord = 41101
+// The odd TLV types of CommitmentSigned.Patient and Stays.
+const (
+	patientRecord = 41101
+	staysRecord   = 41103
+)
 
-// Hurry takes back the Patient of the sender's last CommitmentSigned.
+// Hurry takes back the Patient and Stays of the sender's last CommitmentSigned.
 type Hurry struct {
 	On
 	Extension

@@ -126,6 +126,8 @@ type CommitmentSigned struct {
 	FundingTxID    *chainhash.Hash
 	// Patient lets the receiver hold back an answer that would only remove settled HTLCs. It needs Lingering.
 	Patient bool
+	// Stays lets it hold back any such signature for much longer, since the sender will not stop without a Hurry.
+	Stays bool
 	Extension
 }
 
@@ -140,6 +142,7 @@ func (m *CommitmentSigned) layout(c *Coder) {
 		c.Fixed(m.FundingTxID[:])
 	}
 	c.Flag(patientRecord, &m.Patient)
+	c.Flag(staysRecord, &m.Stays)
 }
 
 func signatures(c *Coder, list *[]curve.Signature) {

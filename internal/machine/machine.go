@@ -135,7 +135,7 @@ func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	cfg := node.Config{
 		Seed: seed, Params: c.Params(), Shards: c.Shards,
 		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
-		Onions: c.Peer.Onions, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
+		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees: settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Accept: channel.Acceptance{
 			NoOpens: !c.Accept.Opens, OpensFrom: c.Accept.Peers(), NoStandardSplices: !c.Accept.StandardSplices,

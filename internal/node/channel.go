@@ -28,6 +28,12 @@ func (n *Node) Disconnect(ctx context.Context, r *op.Disconnect) error {
 	return err
 }
 
+// SetForeground says whether the node is sure to be told before it stops.
+func (n *Node) SetForeground(ctx context.Context, r *op.SetForeground) error {
+	_, err := callShards[op.Done](ctx, n, r)
+	return err
+}
+
 // Open funds channels to connected peers with one transaction.
 func (n *Node) Open(ctx context.Context, request *op.Open) (*op.Opened, error) {
 	r := *request

@@ -48,6 +48,8 @@ type Config struct {
 
 	// Coordinator makes the node a hub, which gathers its peers' splices into settlements.
 	Coordinator bool
+	// AlwaysOn says that the node is a server, and so starts as if in the foreground. A hub always does.
+	AlwaysOn bool
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
 	// SettleWait is how long a settlement waits for a member that has to be woken. Zero means
@@ -153,7 +155,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Sell: cfg.Sell,
+		Recall: n.peers.Recall, Sell: cfg.Sell, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,

@@ -178,7 +178,11 @@ type Commitment struct {
 	ToLocal ln.Sat
 }
 
+// SetForeground says whether the node is sure to be told before it stops. While it is, settled payments
+// may stay in its channels until the next one. It goes to every shard, and is answered with Done.
+type SetForeground struct{ Foreground bool }
+
 func init() {
 	codec.Register(110, &Connect{}, &Disconnect{}, &ListPeers{}, &Peers{}, &Open{}, &Opened{}, &Close{},
-		&ListChannels{}, &Channels{}, &Channel{}, &ReadCommitments{}, &Commitments{})
+		&ListChannels{}, &Channels{}, &Channel{}, &ReadCommitments{}, &Commitments{}, &SetForeground{})
 }

@@ -22,6 +22,9 @@ func (s *shard) call(call *group.Call) {
 	case *op.Disconnect:
 		s.disconnect(r.Peer)
 		call.Reply(&op.Done{})
+	case *op.SetForeground:
+		s.setForeground(r.Foreground)
+		call.Reply(&op.Done{})
 	case *op.OrderChannel:
 		s.inquire(r, call)
 	case *op.ListPeers:
@@ -78,6 +81,16 @@ func (s *shard) call(call *group.Call) {
 		})
 	default:
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for a shard", r))
+	}
+}
+
+// setForeground is not stored, since an app that restarts may be in the background.
+func (s *shard) setForeground(foreground bool) {
+	s.shared.Stays = foreground
+	for _, e := range s.channels {
+		if e.HasHTLCs() {
+			s.touch(e)
+		}
 	}
 }
 

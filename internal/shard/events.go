@@ -159,8 +159,10 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	}
 	for _, e := range choices {
 		err := e.Offer(o)
-		if err == nil {
+		if err == nil || e.RegretsStaying() {
 			(*shard)(l).touch(e)
+		}
+		if err == nil {
 			return nil
 		}
 		if refusal == nil || err.Code.Retryable() {

@@ -131,7 +131,7 @@ func (r *remote) channelsFor(o *order, amount ln.Msat) (paid, unpaid *entry) {
 			if e.Opening.ZeroConf.Order == o.ID || !o.Opened && e.Funding.Capacity >= capacityFor(amount.Sat()) {
 				unpaid = e
 			}
-		case e.View().Spendable >= amount:
+		case e.SoonSpendable() >= amount:
 			paid = e
 		}
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Recall func(hub ln.NodeID, given []string, served string)
 	// Coordinator says that the node runs settlements.
 	Coordinator bool
+	// AlwaysOn says that the node is a server, as a hub is.
+	AlwaysOn bool
 	// KeepsReserve says that the wallet keeps coins for the fees of closes.
 	KeepsReserve bool
 	// SettleEvery is the period of their timer, if it has one.
@@ -166,6 +168,7 @@ func Start(cfg Config) group.Start {
 			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: channel.LoadTxWatcher(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
 			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Sell: cfg.Sell, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
+			Stays: cfg.Coordinator || cfg.AlwaysOn,
 		}
 		s.shared.Tip = s.blocks.Tip()
 		s.shared.Resume()

@@ -94,6 +94,9 @@ func (s *shard) look(e *entry) (next time.Time) {
 	v, r, now := &e.vigil, e.remote, s.shared.Now
 	h, age := e.Unfinished(), now.Sub(v.since)
 	switch {
+	case h.Settled && now.Before(h.RestsUntil):
+		s.lookAgainBefore(v, h)
+		return h.RestsUntil.Add(quietFor)
 	case e.Online() && !s.silent(r):
 		patience := quietFor
 		if h.Settled {

@@ -136,6 +136,28 @@ func TestAPhoneStoppedAnywhereInAPaymentIsWoken(t *testing.T) {
 	}
 }
 
+func TestAPhoneStoppedInTheForegroundIsWoken(t *testing.T) {
+	for name, stop := range map[string]func(*rig.Wire){"suspended": (*rig.Wire).Suspend, "offline": (*rig.Wire).Cut} {
+		for _, role := range []string{"payer", "payee"} {
+			t.Run(name+" "+role, func(t *testing.T) {
+				w, hub, a, b := idle(t)
+				phone := map[string]*rig.End{"payer": a, "payee": b}[role]
+				rig.Ask[op.Done](phone.Node, &op.SetForeground{Foreground: true})
+				a.Pay(b, some).Succeeds()
+				phone.Wire.Quiet, phone.Wire.Probes = true, 0
+				w.Advance(15 * time.Second)
+				rig.Equal(w, "HTLCs, probes and wakes", []int{phone.Far.View().HTLCs, phone.Wire.Probes, wakes(hub, phone, op.WakeHTLC)}, []int{1, 0, 0})
+				stop(phone.Wire)
+				w.Advance(map[string]time.Duration{"offline": 2 * time.Second, "suspended": 9 * time.Second}[name])
+				rig.Equal(w, "wakes", wakes(hub, phone, op.WakeHTLC), 1)
+				phone.Wire.Reconnect()
+				w.Run()
+				phone.Agree(0)
+			})
+		}
+	}
+}
+
 func TestAnHTLCRaisesWakesUntilItIsFinished(t *testing.T) {
 	w, hub, a, b := idle(t)
 	p := a.Hold(b, some)

@@ -162,7 +162,7 @@ func (c *crowd) startPeers(ctx context.Context) error {
 	parts, err := askEach(ctx, c.hands, peers.Start, func(h *hand) peers.Config {
 		return peers.Config{
 			Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access,
-			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions,
+			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions, NoForeground: c.NoForeground,
 		}
 	})
 	if err != nil {

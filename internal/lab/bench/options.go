@@ -40,6 +40,8 @@ type Shape struct {
 	Outside bool
 	// FullOnions has the peers pay with the standard onion.
 	FullOnions bool
+	// NoForeground has no peer say that it is in the foreground.
+	NoForeground bool
 }
 
 // Options is what is chosen at run time.

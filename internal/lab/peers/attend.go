@@ -57,6 +57,8 @@ type outlook struct {
 	now time.Duration
 	// called is a period online or the end of the run, and splicing a request that needs the phone.
 	called, splicing bool
+	// inUse is a period online, before the end of the run.
+	inUse bool
 	// It connects if it is woken too. Once online it also stays while it is busy.
 	woken, busy    bool
 	gone, vanished bool
@@ -92,6 +94,7 @@ func (p *peer) look(wasWoken bool) outlook {
 			o.called, o.suspends, o.stopped = !o.reached(s.End) || o.called, s.Suspends, s.End
 		}
 	}
+	o.inUse = o.called && o.now < p.plan.Duration
 	for _, m := range p.members {
 		for _, at := range []time.Duration{m.connectAt(), m.plan.AskAt} {
 			if o.reached(at) {
@@ -146,7 +149,7 @@ type presence struct {
 // attend connects, disconnects, suspends and resumes the peer. It alone does, so those are in order.
 func (p *peer) attend() {
 	var at presence
-	dialling, timer := true, time.NewTimer(0)
+	dialling, foreground, timer := true, false, time.NewTimer(0)
 	defer p.resume()
 	for {
 		o := p.move(&at)
@@ -154,6 +157,11 @@ func (p *peer) attend() {
 			if o.vanished {
 				p.locked(func() { p.vanished = false })
 				p.must("restart", p.restart)
+				foreground = false
+			}
+			if want := p.getsNotice() && o.inUse; want != foreground {
+				foreground = want
+				p.must("set foreground", func() error { return p.node().SetForeground(p.ctx, &op.SetForeground{Foreground: want}) })
 			}
 			if want := at.away == nil && !o.gone; want != dialling {
 				dialling = want
@@ -212,6 +220,11 @@ func (p *peer) move(at *presence) outlook {
 		p.resume()
 	}
 	return o
+}
+
+// getsNotice reports whether the peer is always told before it stops, and so may say when it is in the foreground.
+func (p *peer) getsNotice() bool {
+	return !p.noForeground && (!p.Phone || p.plan.Phones.SuspendShare == 0)
 }
 
 func (p *peer) setDialling(on bool) error {

@@ -43,6 +43,8 @@ type Config struct {
 	TapAll bool
 	// FullOnions has them pay with the standard onion.
 	FullOnions bool
+	// NoForeground has none say that it is in the foreground.
+	NoForeground bool
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -153,12 +155,12 @@ type process struct {
 	// members has the peers that are in a wave.
 	members []*peer
 	// pocketed has those that are ever woken by the hub's events.
-	pocketed           map[ln.NodeID]*peer
-	watcher            record.Watcher
-	hub                Hub
-	miners             *simchain.Control
-	tapAll, fullOnions bool
-	channels           map[int]*record.Channel
+	pocketed                         map[ln.NodeID]*peer
+	watcher                          record.Watcher
+	hub                              Hub
+	miners                           *simchain.Control
+	tapAll, fullOnions, noForeground bool
+	channels                         map[int]*record.Channel
 	// begun is nil until the run begins.
 	begun atomic.Pointer[record.Clock]
 	// ctx ends when the run is collected, and tasks counts the goroutines that it ends.
@@ -204,6 +206,7 @@ func Register(s *proc.Server) {
 
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
 	p.plan, p.payments, p.tapAll, p.fullOnions = cfg.Part, cfg.Payments, cfg.TapAll, cfg.FullOnions
+	p.noForeground = cfg.NoForeground
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	settings := config.Default(config.Phone)
 	cfg.Chain.Configure(settings)

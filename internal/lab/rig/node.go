@@ -242,7 +242,7 @@ func (n *Node) Call(request any) *grouptest.Call {
 		alias = r.Channel
 	case *op.ListChannels:
 		alias = r.Alias
-	case *op.ListPeers:
+	case *op.ListPeers, *op.SetForeground:
 	default:
 		return n.Control().Call(r)
 	}

@@ -136,9 +136,14 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, AlwaysOn: l.claimsForeground(), Alone: !hub, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Sell: terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved,
 	})
+}
+
+// claimsForeground is true of half the phones in one run of three. The faults stop them without notice all the same.
+func (n *node) claimsForeground() bool {
+	return n.has("foreground") && n.hub.ring.NodeID()[2]%3 == 0 && n.ring.NodeID()[3]%2 == 0
 }
 
 // request is a client's call. The client repeats it at another machine if the one that it asked dies.

@@ -443,6 +443,87 @@ func (*DisconnectPeerResponse) Descriptor() ([]byte, []int) {
 	return file_spliced_v1_service_proto_rawDescGZIP(), []int{7}
 }
 
+type SetForegroundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// After false, keep the node running until its channels have no HTLCs, which takes two round trips.
+	Foreground    bool `protobuf:"varint,1,opt,name=foreground,proto3" json:"foreground,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetForegroundRequest) Reset() {
+	*x = SetForegroundRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetForegroundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetForegroundRequest) ProtoMessage() {}
+
+func (x *SetForegroundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetForegroundRequest.ProtoReflect.Descriptor instead.
+func (*SetForegroundRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetForegroundRequest) GetForeground() bool {
+	if x != nil {
+		return x.Foreground
+	}
+	return false
+}
+
+type SetForegroundResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetForegroundResponse) Reset() {
+	*x = SetForegroundResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetForegroundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetForegroundResponse) ProtoMessage() {}
+
+func (x *SetForegroundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetForegroundResponse.ProtoReflect.Descriptor instead.
+func (*SetForegroundResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{9}
+}
+
 type ListPeersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -453,7 +534,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	mi := &file_spliced_v1_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +546,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[8]
+	mi := &file_spliced_v1_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +559,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPeersRequest) GetPageSize() int32 {
@@ -505,7 +586,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	mi := &file_spliced_v1_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +598,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[9]
+	mi := &file_spliced_v1_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +611,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -555,7 +636,7 @@ type NewAddressRequest struct {
 
 func (x *NewAddressRequest) Reset() {
 	*x = NewAddressRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[10]
+	mi := &file_spliced_v1_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +648,7 @@ func (x *NewAddressRequest) String() string {
 func (*NewAddressRequest) ProtoMessage() {}
 
 func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[10]
+	mi := &file_spliced_v1_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +661,7 @@ func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddressRequest.ProtoReflect.Descriptor instead.
 func (*NewAddressRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
 }
 
 type NewAddressResponse struct {
@@ -592,7 +673,7 @@ type NewAddressResponse struct {
 
 func (x *NewAddressResponse) Reset() {
 	*x = NewAddressResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[11]
+	mi := &file_spliced_v1_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +685,7 @@ func (x *NewAddressResponse) String() string {
 func (*NewAddressResponse) ProtoMessage() {}
 
 func (x *NewAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[11]
+	mi := &file_spliced_v1_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +698,7 @@ func (x *NewAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewAddressResponse.ProtoReflect.Descriptor instead.
 func (*NewAddressResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NewAddressResponse) GetAddress() string {
@@ -635,7 +716,7 @@ type GetWalletRequest struct {
 
 func (x *GetWalletRequest) Reset() {
 	*x = GetWalletRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[12]
+	mi := &file_spliced_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +728,7 @@ func (x *GetWalletRequest) String() string {
 func (*GetWalletRequest) ProtoMessage() {}
 
 func (x *GetWalletRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[12]
+	mi := &file_spliced_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +741,7 @@ func (x *GetWalletRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWalletRequest.ProtoReflect.Descriptor instead.
 func (*GetWalletRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 type GetWalletResponse struct {
@@ -675,7 +756,7 @@ type GetWalletResponse struct {
 
 func (x *GetWalletResponse) Reset() {
 	*x = GetWalletResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[13]
+	mi := &file_spliced_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +768,7 @@ func (x *GetWalletResponse) String() string {
 func (*GetWalletResponse) ProtoMessage() {}
 
 func (x *GetWalletResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[13]
+	mi := &file_spliced_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +781,7 @@ func (x *GetWalletResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWalletResponse.ProtoReflect.Descriptor instead.
 func (*GetWalletResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetWalletResponse) GetBlockHeight() int32 {
@@ -738,7 +819,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[14]
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +831,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[14]
+	mi := &file_spliced_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +844,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WithdrawRequest) GetIdempotencyKey() string {
@@ -812,7 +893,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[15]
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +905,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[15]
+	mi := &file_spliced_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +918,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WithdrawResponse) GetTxid() string {
@@ -871,7 +952,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +964,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[16]
+	mi := &file_spliced_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +977,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListTransactionsRequest) GetPageSize() int32 {
@@ -923,7 +1004,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1016,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[17]
+	mi := &file_spliced_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1029,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -976,7 +1057,7 @@ type BumpTransactionRequest struct {
 
 func (x *BumpTransactionRequest) Reset() {
 	*x = BumpTransactionRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1069,7 @@ func (x *BumpTransactionRequest) String() string {
 func (*BumpTransactionRequest) ProtoMessage() {}
 
 func (x *BumpTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[18]
+	mi := &file_spliced_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1082,7 @@ func (x *BumpTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BumpTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BumpTransactionRequest) GetTxid() string {
@@ -1029,7 +1110,7 @@ type BumpTransactionResponse struct {
 
 func (x *BumpTransactionResponse) Reset() {
 	*x = BumpTransactionResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1122,7 @@ func (x *BumpTransactionResponse) String() string {
 func (*BumpTransactionResponse) ProtoMessage() {}
 
 func (x *BumpTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[19]
+	mi := &file_spliced_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1135,7 @@ func (x *BumpTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpTransactionResponse.ProtoReflect.Descriptor instead.
 func (*BumpTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BumpTransactionResponse) GetTxid() string {
@@ -1082,7 +1163,7 @@ type OpenChannelsRequest struct {
 
 func (x *OpenChannelsRequest) Reset() {
 	*x = OpenChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1175,7 @@ func (x *OpenChannelsRequest) String() string {
 func (*OpenChannelsRequest) ProtoMessage() {}
 
 func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[20]
+	mi := &file_spliced_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1188,7 @@ func (x *OpenChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsRequest.ProtoReflect.Descriptor instead.
 func (*OpenChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenChannelsRequest) GetIdempotencyKey() string {
@@ -1143,7 +1224,7 @@ type NewChannel struct {
 
 func (x *NewChannel) Reset() {
 	*x = NewChannel{}
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1236,7 @@ func (x *NewChannel) String() string {
 func (*NewChannel) ProtoMessage() {}
 
 func (x *NewChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[21]
+	mi := &file_spliced_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1249,7 @@ func (x *NewChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChannel.ProtoReflect.Descriptor instead.
 func (*NewChannel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NewChannel) GetNodeId() string {
@@ -1204,7 +1285,7 @@ type OpenChannelsResponse struct {
 
 func (x *OpenChannelsResponse) Reset() {
 	*x = OpenChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1297,7 @@ func (x *OpenChannelsResponse) String() string {
 func (*OpenChannelsResponse) ProtoMessage() {}
 
 func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[22]
+	mi := &file_spliced_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1310,7 @@ func (x *OpenChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenChannelsResponse.ProtoReflect.Descriptor instead.
 func (*OpenChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenChannelsResponse) GetTxid() string {
@@ -1267,7 +1348,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1360,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[23]
+	mi := &file_spliced_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1373,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListChannelsRequest) GetNodeId() string {
@@ -1327,7 +1408,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1420,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[24]
+	mi := &file_spliced_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1433,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -1378,7 +1459,7 @@ type GetChannelRequest struct {
 
 func (x *GetChannelRequest) Reset() {
 	*x = GetChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1471,7 @@ func (x *GetChannelRequest) String() string {
 func (*GetChannelRequest) ProtoMessage() {}
 
 func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[25]
+	mi := &file_spliced_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1484,7 @@ func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetChannelRequest) GetChannel() string {
@@ -1422,7 +1503,7 @@ type GetChannelResponse struct {
 
 func (x *GetChannelResponse) Reset() {
 	*x = GetChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1515,7 @@ func (x *GetChannelResponse) String() string {
 func (*GetChannelResponse) ProtoMessage() {}
 
 func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[26]
+	mi := &file_spliced_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1528,7 @@ func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetChannelResponse) GetChannel() *Channel {
@@ -1468,7 +1549,7 @@ type CloseChannelRequest struct {
 
 func (x *CloseChannelRequest) Reset() {
 	*x = CloseChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1561,7 @@ func (x *CloseChannelRequest) String() string {
 func (*CloseChannelRequest) ProtoMessage() {}
 
 func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[27]
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1574,7 @@ func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelRequest.ProtoReflect.Descriptor instead.
 func (*CloseChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CloseChannelRequest) GetChannel() string {
@@ -1519,7 +1600,7 @@ type CloseChannelResponse struct {
 
 func (x *CloseChannelResponse) Reset() {
 	*x = CloseChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1612,7 @@ func (x *CloseChannelResponse) String() string {
 func (*CloseChannelResponse) ProtoMessage() {}
 
 func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[28]
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1625,7 @@ func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelResponse.ProtoReflect.Descriptor instead.
 func (*CloseChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CloseChannelResponse) GetChannel() *Channel {
@@ -1567,7 +1648,7 @@ type QuoteChannelRequest struct {
 
 func (x *QuoteChannelRequest) Reset() {
 	*x = QuoteChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1660,7 @@ func (x *QuoteChannelRequest) String() string {
 func (*QuoteChannelRequest) ProtoMessage() {}
 
 func (x *QuoteChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1673,7 @@ func (x *QuoteChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteChannelRequest.ProtoReflect.Descriptor instead.
 func (*QuoteChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QuoteChannelRequest) GetAmountMsat() int64 {
@@ -1626,7 +1707,7 @@ type QuoteChannelResponse struct {
 
 func (x *QuoteChannelResponse) Reset() {
 	*x = QuoteChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1719,7 @@ func (x *QuoteChannelResponse) String() string {
 func (*QuoteChannelResponse) ProtoMessage() {}
 
 func (x *QuoteChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1732,7 @@ func (x *QuoteChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteChannelResponse.ProtoReflect.Descriptor instead.
 func (*QuoteChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QuoteChannelResponse) GetNodeId() string {
@@ -1684,7 +1765,7 @@ type BuyChannel struct {
 
 func (x *BuyChannel) Reset() {
 	*x = BuyChannel{}
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1777,7 @@ func (x *BuyChannel) String() string {
 func (*BuyChannel) ProtoMessage() {}
 
 func (x *BuyChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1790,7 @@ func (x *BuyChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyChannel.ProtoReflect.Descriptor instead.
 func (*BuyChannel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BuyChannel) GetOpeningFeeLimitMsat() int64 {
@@ -1758,7 +1839,7 @@ type CreateInvoiceRequest struct {
 
 func (x *CreateInvoiceRequest) Reset() {
 	*x = CreateInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1851,7 @@ func (x *CreateInvoiceRequest) String() string {
 func (*CreateInvoiceRequest) ProtoMessage() {}
 
 func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1864,7 @@ func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateInvoiceRequest) GetAmountMsat() int64 {
@@ -1832,7 +1913,7 @@ type CreateInvoiceResponse struct {
 
 func (x *CreateInvoiceResponse) Reset() {
 	*x = CreateInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1925,7 @@ func (x *CreateInvoiceResponse) String() string {
 func (*CreateInvoiceResponse) ProtoMessage() {}
 
 func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1938,7 @@ func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
@@ -1883,7 +1964,7 @@ type SettleInvoiceRequest struct {
 
 func (x *SettleInvoiceRequest) Reset() {
 	*x = SettleInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1976,7 @@ func (x *SettleInvoiceRequest) String() string {
 func (*SettleInvoiceRequest) ProtoMessage() {}
 
 func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1989,7 @@ func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SettleInvoiceRequest) GetPreimage() string {
@@ -1927,7 +2008,7 @@ type SettleInvoiceResponse struct {
 
 func (x *SettleInvoiceResponse) Reset() {
 	*x = SettleInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2020,7 @@ func (x *SettleInvoiceResponse) String() string {
 func (*SettleInvoiceResponse) ProtoMessage() {}
 
 func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2033,7 @@ func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SettleInvoiceResponse) GetInvoice() *Invoice {
@@ -1971,7 +2052,7 @@ type CancelInvoiceRequest struct {
 
 func (x *CancelInvoiceRequest) Reset() {
 	*x = CancelInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2064,7 @@ func (x *CancelInvoiceRequest) String() string {
 func (*CancelInvoiceRequest) ProtoMessage() {}
 
 func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2077,7 @@ func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CancelInvoiceRequest) GetPaymentHash() string {
@@ -2015,7 +2096,7 @@ type CancelInvoiceResponse struct {
 
 func (x *CancelInvoiceResponse) Reset() {
 	*x = CancelInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2108,7 @@ func (x *CancelInvoiceResponse) String() string {
 func (*CancelInvoiceResponse) ProtoMessage() {}
 
 func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2121,7 @@ func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
@@ -2059,7 +2140,7 @@ type GetInvoiceRequest struct {
 
 func (x *GetInvoiceRequest) Reset() {
 	*x = GetInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2152,7 @@ func (x *GetInvoiceRequest) String() string {
 func (*GetInvoiceRequest) ProtoMessage() {}
 
 func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2165,7 @@ func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*GetInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetInvoiceRequest) GetPaymentHash() string {
@@ -2103,7 +2184,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2196,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2209,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -2154,7 +2235,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2247,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2260,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -2226,7 +2307,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2319,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2332,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -2277,7 +2358,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2370,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2383,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -2356,7 +2437,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2449,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2462,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -2403,7 +2484,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2496,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2509,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -2454,7 +2535,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2547,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2560,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -2504,7 +2585,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2597,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2610,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -2583,7 +2664,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2676,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2689,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -2637,7 +2718,7 @@ type SpliceOutRequest struct {
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2730,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2743,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -2730,7 +2811,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2823,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2836,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -2777,7 +2858,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2870,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2883,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -2828,7 +2909,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2921,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2934,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -2875,7 +2956,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2968,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2981,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -2933,7 +3014,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3026,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3039,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -2980,7 +3061,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3073,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3086,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -3039,7 +3120,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3132,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3145,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -3093,7 +3174,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3186,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3199,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -3154,7 +3235,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3247,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3260,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -3210,7 +3291,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3303,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3316,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -3275,7 +3356,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3368,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3381,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -3321,7 +3402,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3414,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3427,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -3384,7 +3465,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3477,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3490,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -3450,7 +3531,7 @@ type ListSpliceRequestsRequest struct {
 
 func (x *ListSpliceRequestsRequest) Reset() {
 	*x = ListSpliceRequestsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3543,7 @@ func (x *ListSpliceRequestsRequest) String() string {
 func (*ListSpliceRequestsRequest) ProtoMessage() {}
 
 func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3556,7 @@ func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListSpliceRequestsRequest) GetPageSize() int32 {
@@ -3502,7 +3583,7 @@ type ListSpliceRequestsResponse struct {
 
 func (x *ListSpliceRequestsResponse) Reset() {
 	*x = ListSpliceRequestsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3595,7 @@ func (x *ListSpliceRequestsResponse) String() string {
 func (*ListSpliceRequestsResponse) ProtoMessage() {}
 
 func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3608,7 @@ func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListSpliceRequestsResponse) GetRequests() []*SpliceRequest {
@@ -3553,7 +3634,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3646,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3659,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3597,7 +3678,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3690,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3703,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3642,7 +3723,7 @@ type ListInvoicesRequest struct {
 
 func (x *ListInvoicesRequest) Reset() {
 	*x = ListInvoicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3735,7 @@ func (x *ListInvoicesRequest) String() string {
 func (*ListInvoicesRequest) ProtoMessage() {}
 
 func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3748,7 @@ func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListInvoicesRequest) GetPageSize() int32 {
@@ -3694,7 +3775,7 @@ type ListInvoicesResponse struct {
 
 func (x *ListInvoicesResponse) Reset() {
 	*x = ListInvoicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3787,7 @@ func (x *ListInvoicesResponse) String() string {
 func (*ListInvoicesResponse) ProtoMessage() {}
 
 func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3800,7 @@ func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
@@ -3746,7 +3827,7 @@ type ListPaymentsRequest struct {
 
 func (x *ListPaymentsRequest) Reset() {
 	*x = ListPaymentsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3839,7 @@ func (x *ListPaymentsRequest) String() string {
 func (*ListPaymentsRequest) ProtoMessage() {}
 
 func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3852,7 @@ func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListPaymentsRequest) GetPageSize() int32 {
@@ -3798,7 +3879,7 @@ type ListPaymentsResponse struct {
 
 func (x *ListPaymentsResponse) Reset() {
 	*x = ListPaymentsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3891,7 @@ func (x *ListPaymentsResponse) String() string {
 func (*ListPaymentsResponse) ProtoMessage() {}
 
 func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3904,7 @@ func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListPaymentsResponse) GetPayments() []*Payment {
@@ -3856,7 +3937,7 @@ type BuyInboundRequest struct {
 
 func (x *BuyInboundRequest) Reset() {
 	*x = BuyInboundRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3949,7 @@ func (x *BuyInboundRequest) String() string {
 func (*BuyInboundRequest) ProtoMessage() {}
 
 func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3962,7 @@ func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyInboundRequest.ProtoReflect.Descriptor instead.
 func (*BuyInboundRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BuyInboundRequest) GetIdempotencyKey() string {
@@ -3935,7 +4016,7 @@ type BuyInboundResponse struct {
 
 func (x *BuyInboundResponse) Reset() {
 	*x = BuyInboundResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4028,7 @@ func (x *BuyInboundResponse) String() string {
 func (*BuyInboundResponse) ProtoMessage() {}
 
 func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4041,7 @@ func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyInboundResponse.ProtoReflect.Descriptor instead.
 func (*BuyInboundResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BuyInboundResponse) GetSplice() *Splice {
@@ -3983,7 +4064,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4076,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4089,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -4067,7 +4148,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4160,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4173,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -4135,7 +4216,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[74]
+	mi := &file_spliced_v1_service_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4228,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[74]
+	mi := &file_spliced_v1_service_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4241,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -4189,7 +4270,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[75]
+	mi := &file_spliced_v1_service_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4282,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[75]
+	mi := &file_spliced_v1_service_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4295,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -4262,7 +4343,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x13ConnectPeerResponse\"0\n" +
 	"\x15DisconnectPeerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\"\x18\n" +
-	"\x16DisconnectPeerResponse\"N\n" +
+	"\x16DisconnectPeerResponse\"6\n" +
+	"\x14SetForegroundRequest\x12\x1e\n" +
+	"\n" +
+	"foreground\x18\x01 \x01(\bR\n" +
+	"foreground\"\x17\n" +
+	"\x15SetForegroundResponse\"N\n" +
 	"\x10ListPeersRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -4515,7 +4601,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xf3\x1a\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xc9\x1b\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -4529,7 +4615,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12P\n" +
 	"\vExportBooks\x12\x1e.spliced.v1.ExportBooksRequest\x1a\x1f.spliced.v1.ExportBooksResponse0\x01\x12N\n" +
 	"\vConnectPeer\x12\x1e.spliced.v1.ConnectPeerRequest\x1a\x1f.spliced.v1.ConnectPeerResponse\x12W\n" +
-	"\x0eDisconnectPeer\x12!.spliced.v1.DisconnectPeerRequest\x1a\".spliced.v1.DisconnectPeerResponse\x12H\n" +
+	"\x0eDisconnectPeer\x12!.spliced.v1.DisconnectPeerRequest\x1a\".spliced.v1.DisconnectPeerResponse\x12T\n" +
+	"\rSetForeground\x12 .spliced.v1.SetForegroundRequest\x1a!.spliced.v1.SetForegroundResponse\x12H\n" +
 	"\tListPeers\x12\x1c.spliced.v1.ListPeersRequest\x1a\x1d.spliced.v1.ListPeersResponse\x12K\n" +
 	"\n" +
 	"NewAddress\x12\x1d.spliced.v1.NewAddressRequest\x1a\x1e.spliced.v1.NewAddressResponse\x12H\n" +
@@ -4582,7 +4669,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
@@ -4592,227 +4679,231 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*ConnectPeerResponse)(nil),        // 5: spliced.v1.ConnectPeerResponse
 	(*DisconnectPeerRequest)(nil),      // 6: spliced.v1.DisconnectPeerRequest
 	(*DisconnectPeerResponse)(nil),     // 7: spliced.v1.DisconnectPeerResponse
-	(*ListPeersRequest)(nil),           // 8: spliced.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),          // 9: spliced.v1.ListPeersResponse
-	(*NewAddressRequest)(nil),          // 10: spliced.v1.NewAddressRequest
-	(*NewAddressResponse)(nil),         // 11: spliced.v1.NewAddressResponse
-	(*GetWalletRequest)(nil),           // 12: spliced.v1.GetWalletRequest
-	(*GetWalletResponse)(nil),          // 13: spliced.v1.GetWalletResponse
-	(*WithdrawRequest)(nil),            // 14: spliced.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),           // 15: spliced.v1.WithdrawResponse
-	(*ListTransactionsRequest)(nil),    // 16: spliced.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil),   // 17: spliced.v1.ListTransactionsResponse
-	(*BumpTransactionRequest)(nil),     // 18: spliced.v1.BumpTransactionRequest
-	(*BumpTransactionResponse)(nil),    // 19: spliced.v1.BumpTransactionResponse
-	(*OpenChannelsRequest)(nil),        // 20: spliced.v1.OpenChannelsRequest
-	(*NewChannel)(nil),                 // 21: spliced.v1.NewChannel
-	(*OpenChannelsResponse)(nil),       // 22: spliced.v1.OpenChannelsResponse
-	(*ListChannelsRequest)(nil),        // 23: spliced.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),       // 24: spliced.v1.ListChannelsResponse
-	(*GetChannelRequest)(nil),          // 25: spliced.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),         // 26: spliced.v1.GetChannelResponse
-	(*CloseChannelRequest)(nil),        // 27: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),       // 28: spliced.v1.CloseChannelResponse
-	(*QuoteChannelRequest)(nil),        // 29: spliced.v1.QuoteChannelRequest
-	(*QuoteChannelResponse)(nil),       // 30: spliced.v1.QuoteChannelResponse
-	(*BuyChannel)(nil),                 // 31: spliced.v1.BuyChannel
-	(*CreateInvoiceRequest)(nil),       // 32: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),      // 33: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),       // 34: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),      // 35: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),       // 36: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),      // 37: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),          // 38: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),         // 39: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),          // 40: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),         // 41: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),             // 42: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),            // 43: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),          // 44: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),         // 45: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),            // 46: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),           // 47: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),           // 48: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),          // 49: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),        // 50: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),       // 51: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),          // 52: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),         // 53: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),         // 54: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),        // 55: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),       // 56: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),      // 57: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),      // 58: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),     // 59: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),     // 60: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil),    // 61: spliced.v1.ListSettlementsResponse
-	(*ListSpliceRequestsRequest)(nil),  // 62: spliced.v1.ListSpliceRequestsRequest
-	(*ListSpliceRequestsResponse)(nil), // 63: spliced.v1.ListSpliceRequestsResponse
-	(*GetSettlementRequest)(nil),       // 64: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),      // 65: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),        // 66: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),       // 67: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),        // 68: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),       // 69: spliced.v1.ListPaymentsResponse
-	(*BuyInboundRequest)(nil),          // 70: spliced.v1.BuyInboundRequest
-	(*BuyInboundResponse)(nil),         // 71: spliced.v1.BuyInboundResponse
-	(*QuoteSpliceRequest)(nil),         // 72: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 73: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 74: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 75: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 76: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 77: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 78: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 79: spliced.v1.Peer
-	(*Coin)(nil),                       // 80: spliced.v1.Coin
-	(*Transaction)(nil),                // 81: spliced.v1.Transaction
-	(*Channel)(nil),                    // 82: spliced.v1.Channel
-	(*Invoice)(nil),                    // 83: spliced.v1.Invoice
-	(*Payment)(nil),                    // 84: spliced.v1.Payment
-	(*Hint)(nil),                       // 85: spliced.v1.Hint
-	(SpliceMode)(0),                    // 86: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 87: spliced.v1.Splice
-	(*Settlement)(nil),                 // 88: spliced.v1.Settlement
-	(*timestamppb.Timestamp)(nil),      // 89: google.protobuf.Timestamp
-	(*SpliceRequest)(nil),              // 90: spliced.v1.SpliceRequest
-	(*Event)(nil),                      // 91: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 92: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 93: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 94: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),     // 95: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),         // 96: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 97: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 98: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 99: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 100: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),        // 101: spliced.v1.ExportBooksResponse
+	(*SetForegroundRequest)(nil),       // 8: spliced.v1.SetForegroundRequest
+	(*SetForegroundResponse)(nil),      // 9: spliced.v1.SetForegroundResponse
+	(*ListPeersRequest)(nil),           // 10: spliced.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),          // 11: spliced.v1.ListPeersResponse
+	(*NewAddressRequest)(nil),          // 12: spliced.v1.NewAddressRequest
+	(*NewAddressResponse)(nil),         // 13: spliced.v1.NewAddressResponse
+	(*GetWalletRequest)(nil),           // 14: spliced.v1.GetWalletRequest
+	(*GetWalletResponse)(nil),          // 15: spliced.v1.GetWalletResponse
+	(*WithdrawRequest)(nil),            // 16: spliced.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),           // 17: spliced.v1.WithdrawResponse
+	(*ListTransactionsRequest)(nil),    // 18: spliced.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil),   // 19: spliced.v1.ListTransactionsResponse
+	(*BumpTransactionRequest)(nil),     // 20: spliced.v1.BumpTransactionRequest
+	(*BumpTransactionResponse)(nil),    // 21: spliced.v1.BumpTransactionResponse
+	(*OpenChannelsRequest)(nil),        // 22: spliced.v1.OpenChannelsRequest
+	(*NewChannel)(nil),                 // 23: spliced.v1.NewChannel
+	(*OpenChannelsResponse)(nil),       // 24: spliced.v1.OpenChannelsResponse
+	(*ListChannelsRequest)(nil),        // 25: spliced.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),       // 26: spliced.v1.ListChannelsResponse
+	(*GetChannelRequest)(nil),          // 27: spliced.v1.GetChannelRequest
+	(*GetChannelResponse)(nil),         // 28: spliced.v1.GetChannelResponse
+	(*CloseChannelRequest)(nil),        // 29: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),       // 30: spliced.v1.CloseChannelResponse
+	(*QuoteChannelRequest)(nil),        // 31: spliced.v1.QuoteChannelRequest
+	(*QuoteChannelResponse)(nil),       // 32: spliced.v1.QuoteChannelResponse
+	(*BuyChannel)(nil),                 // 33: spliced.v1.BuyChannel
+	(*CreateInvoiceRequest)(nil),       // 34: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),      // 35: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),       // 36: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),      // 37: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),       // 38: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),      // 39: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),          // 40: spliced.v1.GetInvoiceRequest
+	(*GetInvoiceResponse)(nil),         // 41: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),          // 42: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),         // 43: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),             // 44: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),            // 45: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),          // 46: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),         // 47: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),            // 48: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),           // 49: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),           // 50: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),          // 51: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),        // 52: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),       // 53: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),          // 54: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),         // 55: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),         // 56: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),        // 57: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),       // 58: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),      // 59: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),      // 60: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),     // 61: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),     // 62: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),    // 63: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),  // 64: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil), // 65: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),       // 66: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),      // 67: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),        // 68: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),       // 69: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),        // 70: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),       // 71: spliced.v1.ListPaymentsResponse
+	(*BuyInboundRequest)(nil),          // 72: spliced.v1.BuyInboundRequest
+	(*BuyInboundResponse)(nil),         // 73: spliced.v1.BuyInboundResponse
+	(*QuoteSpliceRequest)(nil),         // 74: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 75: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 76: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 77: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 78: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 79: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 80: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 81: spliced.v1.Peer
+	(*Coin)(nil),                       // 82: spliced.v1.Coin
+	(*Transaction)(nil),                // 83: spliced.v1.Transaction
+	(*Channel)(nil),                    // 84: spliced.v1.Channel
+	(*Invoice)(nil),                    // 85: spliced.v1.Invoice
+	(*Payment)(nil),                    // 86: spliced.v1.Payment
+	(*Hint)(nil),                       // 87: spliced.v1.Hint
+	(SpliceMode)(0),                    // 88: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 89: spliced.v1.Splice
+	(*Settlement)(nil),                 // 90: spliced.v1.Settlement
+	(*timestamppb.Timestamp)(nil),      // 91: google.protobuf.Timestamp
+	(*SpliceRequest)(nil),              // 92: spliced.v1.SpliceRequest
+	(*Event)(nil),                      // 93: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 94: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 95: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 96: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 97: spliced.v1.OverrideRestartRequest
+	(*ExportBooksRequest)(nil),         // 98: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 99: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 100: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 101: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 102: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),        // 103: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	76,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	77,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	78,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	79,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	78,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	80,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	81,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
-	21,  // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	82,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	82,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	82,  // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	31,  // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
-	83,  // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	83,  // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	83,  // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	83,  // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	84,  // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	85,  // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	84,  // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	84,  // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	86,  // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	87,  // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	86,  // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	87,  // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	87,  // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	82,  // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	87,  // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	88,  // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	88,  // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	88,  // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	89,  // 30: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	90,  // 31: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	88,  // 32: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	83,  // 33: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	84,  // 34: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	87,  // 35: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
-	46,  // 36: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	48,  // 37: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	91,  // 38: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	78,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	79,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	80,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	81,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	80,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	82,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	83,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	23,  // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
+	84,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	84,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	84,  // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	33,  // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
+	85,  // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	85,  // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	85,  // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	85,  // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	86,  // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	87,  // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	86,  // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	86,  // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	88,  // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	89,  // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	88,  // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	89,  // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	89,  // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	84,  // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	89,  // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	90,  // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	90,  // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	90,  // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	91,  // 30: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	92,  // 31: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	90,  // 32: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	85,  // 33: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	86,  // 34: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	89,  // 35: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	48,  // 36: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	50,  // 37: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	93,  // 38: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
 	0,   // 39: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	92,  // 40: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	93,  // 41: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	94,  // 42: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	95,  // 43: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	94,  // 40: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	95,  // 41: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	96,  // 42: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	97,  // 43: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
 	2,   // 44: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	74,  // 45: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	96,  // 46: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	76,  // 45: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	98,  // 46: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
 	4,   // 47: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
 	6,   // 48: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 49: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	10,  // 50: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	12,  // 51: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	14,  // 52: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	16,  // 53: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	18,  // 54: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	20,  // 55: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	23,  // 56: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	25,  // 57: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	27,  // 58: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 59: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	32,  // 60: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	34,  // 61: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	36,  // 62: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	38,  // 63: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	66,  // 64: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	40,  // 65: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	42,  // 66: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	44,  // 67: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	68,  // 68: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	72,  // 69: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	46,  // 70: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	48,  // 71: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	70,  // 72: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	50,  // 73: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	52,  // 74: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	54,  // 75: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	56,  // 76: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	58,  // 77: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	60,  // 78: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	64,  // 79: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	62,  // 80: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 81: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	97,  // 82: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	98,  // 83: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	99,  // 84: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	100, // 85: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,   // 86: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	75,  // 87: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	101, // 88: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 89: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 90: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 91: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	11,  // 92: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	13,  // 93: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	15,  // 94: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	17,  // 95: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	19,  // 96: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	22,  // 97: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	24,  // 98: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	26,  // 99: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	28,  // 100: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 101: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	33,  // 102: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	35,  // 103: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	37,  // 104: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	39,  // 105: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	67,  // 106: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	41,  // 107: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	43,  // 108: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	45,  // 109: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	69,  // 110: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	73,  // 111: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	47,  // 112: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	49,  // 113: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	71,  // 114: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	51,  // 115: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	53,  // 116: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	55,  // 117: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	57,  // 118: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	59,  // 119: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	61,  // 120: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	65,  // 121: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	63,  // 122: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	81,  // [81:123] is the sub-list for method output_type
-	39,  // [39:81] is the sub-list for method input_type
+	8,   // 49: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 50: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 51: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 52: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 53: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 54: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 55: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 56: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 57: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 58: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	29,  // 59: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	31,  // 60: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	34,  // 61: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	36,  // 62: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	38,  // 63: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	40,  // 64: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	68,  // 65: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	42,  // 66: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	44,  // 67: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	46,  // 68: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	70,  // 69: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	74,  // 70: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	48,  // 71: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	50,  // 72: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	72,  // 73: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	52,  // 74: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	54,  // 75: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	56,  // 76: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	58,  // 77: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	60,  // 78: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	62,  // 79: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	66,  // 80: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	64,  // 81: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 82: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	99,  // 83: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	100, // 84: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	101, // 85: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	102, // 86: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,   // 87: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	77,  // 88: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	103, // 89: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 90: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 91: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 92: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 93: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 94: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 95: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 96: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 97: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 98: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 99: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 100: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 101: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	30,  // 102: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	32,  // 103: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	35,  // 104: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	37,  // 105: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	39,  // 106: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	41,  // 107: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	69,  // 108: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	43,  // 109: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	45,  // 110: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	47,  // 111: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	71,  // 112: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	75,  // 113: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	49,  // 114: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	51,  // 115: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	73,  // 116: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	53,  // 117: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	55,  // 118: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	57,  // 119: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	59,  // 120: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	61,  // 121: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	63,  // 122: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	67,  // 123: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	65,  // 124: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	82,  // [82:125] is the sub-list for method output_type
+	39,  // [39:82] is the sub-list for method input_type
 	39,  // [39:39] is the sub-list for extension type_name
 	39,  // [39:39] is the sub-list for extension extendee
 	0,   // [0:39] is the sub-list for field type_name
@@ -4826,7 +4917,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[72].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[74].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -4836,7 +4927,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

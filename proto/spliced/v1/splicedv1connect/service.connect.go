@@ -57,6 +57,9 @@ const (
 	// NodeServiceDisconnectPeerProcedure is the fully-qualified name of the NodeService's
 	// DisconnectPeer RPC.
 	NodeServiceDisconnectPeerProcedure = "/spliced.v1.NodeService/DisconnectPeer"
+	// NodeServiceSetForegroundProcedure is the fully-qualified name of the NodeService's SetForeground
+	// RPC.
+	NodeServiceSetForegroundProcedure = "/spliced.v1.NodeService/SetForeground"
 	// NodeServiceListPeersProcedure is the fully-qualified name of the NodeService's ListPeers RPC.
 	NodeServiceListPeersProcedure = "/spliced.v1.NodeService/ListPeers"
 	// NodeServiceNewAddressProcedure is the fully-qualified name of the NodeService's NewAddress RPC.
@@ -164,6 +167,9 @@ type NodeServiceClient interface {
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
+	// SetForeground says whether the node will be told before it stops. While it will, payments take half
+	// the signatures, because a settled one may stay in its channel until the next. A restart forgets it.
+	SetForeground(context.Context, *v1.SetForegroundRequest) (*v1.SetForegroundResponse, error)
 	// ListPeers lists in order of id.
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	NewAddress(context.Context, *v1.NewAddressRequest) (*v1.NewAddressResponse, error)
@@ -294,6 +300,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceDisconnectPeerProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("DisconnectPeer")),
+			connect.WithClientOptions(opts...),
+		),
+		setForeground: connect.NewClient[v1.SetForegroundRequest, v1.SetForegroundResponse](
+			httpClient,
+			baseURL+NodeServiceSetForegroundProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SetForeground")),
 			connect.WithClientOptions(opts...),
 		),
 		listPeers: connect.NewClient[v1.ListPeersRequest, v1.ListPeersResponse](
@@ -503,6 +515,7 @@ type nodeServiceClient struct {
 	exportBooks        *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
 	connectPeer        *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
 	disconnectPeer     *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
+	setForeground      *connect.Client[v1.SetForegroundRequest, v1.SetForegroundResponse]
 	listPeers          *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
 	newAddress         *connect.Client[v1.NewAddressRequest, v1.NewAddressResponse]
 	getWallet          *connect.Client[v1.GetWalletRequest, v1.GetWalletResponse]
@@ -613,6 +626,15 @@ func (c *nodeServiceClient) ConnectPeer(ctx context.Context, req *v1.ConnectPeer
 // DisconnectPeer calls spliced.v1.NodeService.DisconnectPeer.
 func (c *nodeServiceClient) DisconnectPeer(ctx context.Context, req *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error) {
 	response, err := c.disconnectPeer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetForeground calls spliced.v1.NodeService.SetForeground.
+func (c *nodeServiceClient) SetForeground(ctx context.Context, req *v1.SetForegroundRequest) (*v1.SetForegroundResponse, error) {
+	response, err := c.setForeground.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -931,6 +953,9 @@ type NodeServiceHandler interface {
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
+	// SetForeground says whether the node will be told before it stops. While it will, payments take half
+	// the signatures, because a settled one may stay in its channel until the next. A restart forgets it.
+	SetForeground(context.Context, *v1.SetForegroundRequest) (*v1.SetForegroundResponse, error)
 	// ListPeers lists in order of id.
 	ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error)
 	NewAddress(context.Context, *v1.NewAddressRequest) (*v1.NewAddressResponse, error)
@@ -1057,6 +1082,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceDisconnectPeerProcedure,
 		svc.DisconnectPeer,
 		connect.WithSchema(nodeServiceMethods.ByName("DisconnectPeer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSetForegroundHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSetForegroundProcedure,
+		svc.SetForeground,
+		connect.WithSchema(nodeServiceMethods.ByName("SetForeground")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceListPeersHandler := connect.NewUnaryHandlerSimple(
@@ -1273,6 +1304,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceConnectPeerHandler.ServeHTTP(w, r)
 		case NodeServiceDisconnectPeerProcedure:
 			nodeServiceDisconnectPeerHandler.ServeHTTP(w, r)
+		case NodeServiceSetForegroundProcedure:
+			nodeServiceSetForegroundHandler.ServeHTTP(w, r)
 		case NodeServiceListPeersProcedure:
 			nodeServiceListPeersHandler.ServeHTTP(w, r)
 		case NodeServiceNewAddressProcedure:
@@ -1384,6 +1417,10 @@ func (UnimplementedNodeServiceHandler) ConnectPeer(context.Context, *v1.ConnectP
 
 func (UnimplementedNodeServiceHandler) DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.DisconnectPeer is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SetForeground(context.Context, *v1.SetForegroundRequest) (*v1.SetForegroundResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SetForeground is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) ListPeers(context.Context, *v1.ListPeersRequest) (*v1.ListPeersResponse, error) {
