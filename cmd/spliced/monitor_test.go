@@ -125,10 +125,18 @@ func TestMetricsAndPage(t *testing.T) {
 
 	for series, want := range map[string]float64{
 		`spliced_forwards_total{outcome="settled"}`: 3, `spliced_forwards_total{outcome="failed"}`: 1, "spliced_forward_seconds_count": 3,
-		"spliced_block_height": float64(w.Height()),
+		"spliced_block_height": float64(w.Height()), `spliced_forward_failures_total{cause="rejected"}`: 1,
 	} {
 		require.Equal(t, want, metric(hub, series), series)
 	}
+	w.Until("there is a census", func() bool {
+		_, text := get(hub, "/metrics", readOnly)
+		return strings.Contains(text, `spliced_channels{status="open"} 2`)
+	})
+	require.EqualValues(t, 2, metric(hub, "spliced_peers_connected"))
+	require.Positive(t, metric(hub, `spliced_settlement_age_seconds{stage="unconfirmed"}`))
+	require.InDelta(t, 1_200_000, metric(hub, `spliced_channel_balance_sat{kind="local"}`), 3000, "two channels, less the pushes")
+	require.Greater(t, metric(hub, "spliced_disk_free_bytes"), metric(hub, "spliced_disk_needed_bytes"))
 	require.Positive(t, metric(hub, "spliced_pause_seconds_count"))
 	w.Mine(3, hub, alice)
 	w.Until("the settlement is counted", func() bool {

@@ -18,6 +18,14 @@ func (sw *Switch) blind() *op.Error {
 	return nil
 }
 
+// unable says why no payment may begin here. A machine that is short of disk space, too, only finishes those that it has.
+func (sw *Switch) unable() *op.Error {
+	if sw.cfg.ShortOfSpace != nil && sw.cfg.ShortOfSpace() {
+		return op.Errorf(op.Unavailable, "the node's disk is nearly full")
+	}
+	return sw.blind()
+}
+
 func (sw *Switch) receiveIfSeeing(p *part) {
 	if sw.channels.Blind() != "" {
 		sw.fail(p.From, blindFailure)

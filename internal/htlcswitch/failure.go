@@ -28,6 +28,25 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 	return f
 }
 
+// causeOf names a failure of our own making, for the metrics.
+func causeOf(f *onion.Failure) op.Code {
+	switch {
+	case f.Cause == onion.CausePaused:
+		return op.Paused
+	case f.Cause == onion.CauseOffline:
+		return op.PeerOffline
+	case f.Cause == onion.CauseBusy:
+		return op.Busy
+	case f.Code == onion.TemporaryChannelFailure:
+		return op.InsufficientFunds
+	case f.Code == onion.TemporaryNodeFailure:
+		return op.Unavailable
+	case f.Code == onion.UnknownNextPeer:
+		return op.NotFound
+	}
+	return op.Invalid
+}
+
 // explain turns the failure of a payment's current attempt into an error for the payer. stop says
 // that the payee itself refused, so that no other route would do better.
 func (p *payment) explain(rt route, o htlc.Outcome) (err *op.Error, stop bool) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
-	"time"
 
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/htlc"
@@ -27,7 +26,7 @@ func (sw *Switch) Committed(htlcs []htlc.Incoming) {
 		}
 		if f := sw.dispatch(from, in, layer); f != nil {
 			if layer.Next != nil {
-				sw.cfg.Meter.Forwarded(false, time.Time{}, sw.env.Now())
+				sw.cfg.Meter.Failed(causeOf(f), sw.env.Now())
 			}
 			sw.fail(from, *f)
 		}
@@ -55,7 +54,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 	switch {
 	case err != nil:
 		return &onion.Failure{Code: onion.InvalidPayload}
-	case sw.channels.Blind() != "":
+	case sw.unable() != nil:
 		return new(blindFailure)
 	case layer.Next == nil:
 		return sw.arrive(from, in, p)
@@ -150,7 +149,14 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 }
 
 func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome) {
-	sw.cfg.Meter.Forwarded(o.Preimage != nil, sw.offeredAt[f.htlc], sw.env.Now())
+	switch {
+	case o.Preimage != nil:
+		sw.cfg.Meter.Settled(sw.offeredAt[f.htlc], sw.env.Now())
+	case o.Local != nil:
+		sw.cfg.Meter.Failed(o.Local.Code, sw.env.Now())
+	default:
+		sw.cfg.Meter.Failed(op.Rejected, sw.env.Now())
+	}
 	delete(sw.offeredAt, f.htlc)
 	switch {
 	case o.Preimage != nil:

@@ -281,3 +281,20 @@ func TestAForwardWhoseHTLCIsOverIsNotOfferedAgain(t *testing.T) {
 	n.flow()
 	expect(t, after, "claimed")
 }
+
+func TestANodeShortOfSpaceFinishesItsPaymentsAndBeginsNone(t *testing.T) {
+	n, hub, a, b := twoPhones(t)
+	held, preimage := b.node.bill(hold, b.far.hint())
+	a.node.pay(held)
+	for _, nd := range []*node{hub, a.node, b.node} {
+		nd.shortOfSpace = true
+		pay, _ := b.node.bill(nil, b.far.hint())
+		expect(t, a.node.pay(pay), "unavailable")
+		nd.shortOfSpace = false
+		expect(t, a.node.pay(pay), "succeeded")
+	}
+	hub.shortOfSpace, a.node.shortOfSpace, b.node.shortOfSpace = true, true, true
+	expect(t, verdict(b.node.ask(held.Hash, &op.SettleInvoice{Preimage: preimage})), "paid")
+	n.flow()
+	expect(t, a.node.pay(held), "succeeded")
+}

@@ -199,7 +199,7 @@ func (sw *Switch) barred(rt route) *op.Error {
 }
 
 func (sw *Switch) prepare(p *payment, rt route) (*htlc.Offer, *op.Error) {
-	if err := sw.blind(); err != nil {
+	if err := sw.unable(); err != nil {
 		return nil, err
 	}
 	plan, refusal := rt.plan(p.Flight.Request, sw.channels.Height())

@@ -73,11 +73,12 @@ type Config struct {
 	Policy ln.Policy
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
 	FinalDelta uint32
-	// Feed, Meter, Observer and Log may be nil.
-	Feed     *feed.Feed
-	Meter    *meter.Meter
-	Observer op.Observer
-	Log      *slog.Logger
+	// ShortOfSpace, Feed, Meter, Observer and Log may be nil.
+	ShortOfSpace func() bool
+	Feed         *feed.Feed
+	Meter        *meter.Meter
+	Observer     op.Observer
+	Log          *slog.Logger
 }
 
 // Switch runs inside a shard's Steps.

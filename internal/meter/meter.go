@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -45,6 +46,7 @@ type Meter struct {
 	// seconds is a ring that ends with the one under way. What falls out of it goes to earlier.
 	seconds [History + 1]second
 	earlier Forwards
+	causes  map[op.Code]uint64
 	pauses  map[uint64]map[ln.ShortID]Pauses
 }
 
@@ -55,25 +57,50 @@ type second struct {
 
 func (m *Meter) slot(unix int64) *second { return &m.seconds[uint64(unix)%uint64(len(m.seconds))] }
 
-// Forwarded counts a payment that ended at now. offered is zero if this leader did not offer it.
-func (m *Meter) Forwarded(settled bool, offered, now time.Time) {
-	if m == nil {
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// current returns the second under way.
+func (m *Meter) current(now time.Time) *second {
 	s := m.slot(now.Unix())
 	if s.unix != now.Unix() {
 		m.earlier.Add(&s.Forwards)
 		*s = second{unix: now.Unix()}
 	}
-	if !settled {
-		s.Failed++
+	return s
+}
+
+// Settled counts a payment that succeeded at now. offered is zero if this leader did not offer it.
+func (m *Meter) Settled(offered, now time.Time) {
+	if m == nil {
 		return
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.current(now)
 	s.Settled++
 	if !offered.IsZero() {
 		s.Latency.observe(now.Sub(offered))
+	}
+}
+
+// Failed counts a payment that failed at now.
+func (m *Meter) Failed(cause op.Code, now time.Time) {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current(now).Failed++
+	if m.causes == nil {
+		m.causes = map[op.Code]uint64{}
+	}
+	m.causes[cause]++
+}
+
+// AddCauses adds all the failures that have been counted to sum.
+func (m *Meter) AddCauses(sum map[op.Code]uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for cause, n := range m.causes {
+		sum[cause] += n
 	}
 }
 

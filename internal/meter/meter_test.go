@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 var start = time.Unix(1_000_000, 0)
@@ -16,11 +17,11 @@ func TestAReadingIsTheLastMinuteAndTheTotalIsAll(t *testing.T) {
 	m, now := new(Meter), start
 	for range 200 {
 		now = now.Add(time.Second)
-		m.Forwarded(true, now.Add(-40*ms), now)
-		m.Forwarded(true, time.Time{}, now)
-		m.Forwarded(false, now, now)
+		m.Settled(now.Add(-40*ms), now)
+		m.Settled(time.Time{}, now)
+		m.Failed(op.Busy, now)
 	}
-	m.Forwarded(true, now.Add(-time.Hour), now)
+	m.Settled(now.Add(-time.Hour), now)
 	total := m.Total()
 	require.Equal(t, []uint64{401, 200, 201}, []uint64{total.Settled, total.Failed, total.Latency.Count()})
 	_, within := total.Latency.Quantile(1)
@@ -47,12 +48,12 @@ func TestPausesAreKeptForTheNewestSettlements(t *testing.T) {
 
 func TestCountingAllocatesNothing(t *testing.T) {
 	m := new(Meter)
-	require.Zero(t, testing.AllocsPerRun(100, func() { m.Forwarded(true, start, start.Add(ms)) }))
+	require.Zero(t, testing.AllocsPerRun(100, func() { m.Settled(start, start.Add(ms)) }))
 }
 
 func BenchmarkForwarded(b *testing.B) {
 	m, now := new(Meter), start.Add(40*ms)
 	for b.Loop() {
-		m.Forwarded(true, start, now)
+		m.Settled(start, now)
 	}
 }

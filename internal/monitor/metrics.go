@@ -1,9 +1,10 @@
-// Package monitor serves one machine's Prometheus metrics, health and readiness. It asks no group, so
-// it answers when the node cannot.
+// Package monitor serves one machine's Prometheus metrics, health and readiness. It never waits long for a
+// group, so it answers when the node cannot.
 package monitor
 
 import (
 	"net/http"
+	"runtime/debug"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica/balance"
 	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/store"
 )
 
 // Metrics counts a node's events, and reads the rest from the node at each scrape.
@@ -67,7 +69,7 @@ func (m *Metrics) Observe(event any) {
 // Handler serves the metrics.
 func (m *Metrics) Handler(n *node.Node) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, scraper{n},
+	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, scraper{n}, &censor{node: n},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 }
@@ -79,7 +81,7 @@ func (s scraper) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCol
 
 func (s scraper) Collect(to chan<- prometheus.Metric) {
 	gauge := func(name, help string, labels prometheus.Labels, value int) {
-		to <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, float64(value))
+		gauges(to).set(name, help, labels, float64(value))
 	}
 	cluster := s.node.Cluster()
 	roles := map[core.Role]int{core.Leader: 0, core.Follower: 0, core.Waiting: 0, core.Copying: 0, core.Elsewhere: 0}
@@ -118,7 +120,30 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 		gauge("spliced_chain_blind", "1 while this machine cannot see the chain for that reason, and takes no new payment.",
 			prometheus.Labels{"reason": string(kind)}, count(sight.Blind == kind))
 	}
+	collectMachine(to, s.node)
 	collectForwards(to, s.node.ForwardedHere())
+	failures := prometheus.NewDesc("spliced_forward_failures_total", "Forwarded payments that failed.", []string{"cause"}, nil)
+	for cause, n := range s.node.FailedHere() {
+		to <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(n), string(cause))
+	}
+}
+
+type gauges chan<- prometheus.Metric
+
+func (to gauges) set(name, help string, labels prometheus.Labels, value float64) {
+	to <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func collectMachine(to gauges, n *node.Node) {
+	space := n.Space()
+	to.set("spliced_disk_size_bytes", "The size of the data directory's file system.", nil, float64(space.Size))
+	to.set("spliced_disk_free_bytes", "What is free of it.", nil, float64(space.Free))
+	to.set("spliced_disk_needed_bytes", "With less than this free, the machine takes no new payment.", nil, float64(space.Needed))
+	to.set("spliced_short_of_disk", "1 while this machine refuses new payments for want of disk space.", nil, float64(count(n.ShortOfSpace())))
+	if build, ok := debug.ReadBuildInfo(); ok {
+		labels := prometheus.Labels{"version": build.Main.Version, "format": strconv.Itoa(store.FormatVersion)}
+		to.set("spliced_build_info", "Always 1. Its labels are the program's version and its stored format.", labels, 1)
+	}
 }
 
 func collectLeads(to chan<- prometheus.Metric, m *core.Meter) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/op"
 )
 
 // Traffic adds up what each shard's leader has counted of late. Only a hub counts.
@@ -21,4 +22,13 @@ func (n *Node) ForwardedHere() (total meter.Forwards) {
 		total.Add(n.meters[i].Total())
 	}
 	return total
+}
+
+// FailedHere is the same for the failures, by cause. The usual causes are there from the start, so that the first of each shows as a rise.
+func (n *Node) FailedHere() map[op.Code]uint64 {
+	causes := map[op.Code]uint64{op.Rejected: 0, op.PeerOffline: 0, op.InsufficientFunds: 0, op.Paused: 0, op.Busy: 0, op.Unavailable: 0, op.NotFound: 0, op.Invalid: 0}
+	for i := range n.meters {
+		n.meters[i].AddCauses(causes)
+	}
+	return causes
 }

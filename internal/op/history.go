@@ -66,5 +66,6 @@ type Row struct {
 
 func init() {
 	codec.Register(220, &ReadEvents{}, &Events{}, &GetEventSpan{}, &EventSpan{}, &ListRows{}, &Rows{}, &Wake{}, &Resized{},
-		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{}, &GetBooks{}, &WalletBooks{}, &ShardBooks{})
+		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{}, &GetBooks{}, &WalletBooks{}, &ShardBooks{},
+		&GetCensus{}, &Census{})
 }

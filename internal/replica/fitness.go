@@ -36,6 +36,8 @@ func (h *Host) Unfit(machine int) string {
 		return h.heard(machine).Unfit
 	case h.DiskHung():
 		return fmt.Sprintf("its disk has not answered for %d s", h.diskWait()/time.Second)
+	case h.Space().Low():
+		return "its disk is nearly full"
 	case reason != nil:
 		return *reason
 	}

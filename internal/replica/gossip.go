@@ -46,6 +46,7 @@ type report struct {
 	Unfit    string
 	Height   int32
 	DiskHung bool
+	DiskLow  bool
 	Health   health
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
@@ -180,7 +181,7 @@ func (h *Host) spreadRoster() error {
 		return err
 	}
 	mine := report{Roster: h.roster(), Crowd: h.crowd(), Unfit: h.Unfit(h.cfg.Self), Height: h.gossip.height.Load(), DiskHung: h.DiskHung()}
-	mine.Health = h.health(h.cfg.Self)
+	mine.Health, mine.DiskLow = h.health(h.cfg.Self), h.Space().Low()
 	mine.Sent, mine.Echoes = h.echoes()
 	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(mine)...)})
 	return nil

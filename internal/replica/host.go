@@ -48,8 +48,11 @@ type Host struct {
 	moves   sync.Map // GroupID to the channel that Moved has returned
 	gossip  gossip
 	fitness fitness
-	pulses  pulses
-	meter   core.Meter
+
+	space        atomic.Pointer[Space]
+	shortOfSpace atomic.Bool
+	pulses       pulses
+	meter        core.Meter
 
 	appended bell.Bell
 	rotated  bell.Bell
@@ -81,6 +84,8 @@ func Open(cfg Config) (*Host, error) {
 		return nil, errors.Join(h.explain(err), h.closeFiles())
 	}
 	h.db.Pace(h.urgency)
+	h.measureSpace()
+	h.running.Go(h.watchSpace)
 	for _, w := range h.workers {
 		h.running.Go(w.run)
 	}

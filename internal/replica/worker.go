@@ -89,7 +89,7 @@ func (w *worker) run() {
 		for _, input := range inputs {
 			input.Enter(w.core)
 		}
-		w.core.SetUnfit(w.fitness.reason.Load() != nil)
+		w.core.SetUnfit(w.fitness.reason.Load() != nil || w.Space().Low())
 		w.core.SetDiskWait(time.Duration(w.fitness.diskWait.Load()))
 		now := time.Now()
 		switch wake := w.core.Run(now); {

@@ -43,6 +43,9 @@ func (s *shard) list(call *group.Call) bool {
 		}
 		call.Reply(totals)
 		return true
+	case *op.GetCensus:
+		call.Reply(s.census())
+		return true
 	case *op.GetBooks:
 		if s.feed != nil {
 			call.Reply(s.books())
@@ -80,4 +83,19 @@ func (s *shard) peerRows(r *op.ListRows) *op.Rows {
 		answer.Rows = append(answer.Rows, op.Row{Key: id[:], Value: codec.Marshal(new(s.peers[id].view()))})
 	}
 	return answer
+}
+
+func (s *shard) census() *op.Census {
+	c := op.NewCensus(s.blocks.Height())
+	for _, e := range s.channels {
+		if e.Listed() {
+			c.Count(e.View())
+		}
+	}
+	for _, r := range s.peers {
+		if r.link != nil {
+			c.ConnectedPeers++
+		}
+	}
+	return c
 }

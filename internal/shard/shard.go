@@ -66,6 +66,8 @@ type Config struct {
 	HoldFor time.Duration
 	// Deadlines are what the node leaves itself in new channels and invoices.
 	Deadlines Deadlines
+	// ShortOfSpace, if set, says whether to refuse new payments before a disk fills.
+	ShortOfSpace func() bool
 	// AskHeights has the shard check its chain server against its peers.
 	AskHeights bool
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
@@ -181,7 +183,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
-			Feed: s.feed, Meter: s.meter,
+			Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace,
 		})
 		s.loadPeers()
 		for _, c := range channel.Load(&s.shared) {

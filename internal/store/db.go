@@ -34,6 +34,7 @@ type DB struct {
 	checkpointUrgency atomic.Pointer[Urgency]
 	// sublevels is how many of pebble's level 0 waited for compaction at the last Sync.
 	sublevels atomic.Int32
+	bytes     atomic.Int64
 }
 
 // Open opens or creates the DB, with a block cache that may grow to cacheBytes.
@@ -119,10 +120,15 @@ func (db *DB) Err() error {
 func (db *DB) Sync() error {
 	return db.await(func() error {
 		err := db.pebble.Flush()
-		db.sublevels.Store(db.pebble.Metrics().Levels[0].Sublevels)
+		metrics := db.pebble.Metrics()
+		db.sublevels.Store(metrics.Levels[0].Sublevels)
+		db.bytes.Store(int64(metrics.DiskSpaceUsage()))
 		return err
 	})
 }
+
+// Bytes returns how much of the disk the DB took at the last Sync.
+func (db *DB) Bytes() int64 { return db.bytes.Load() }
 
 // Close drops what has been saved since the last Sync. A broken DB is left as it is.
 func (db *DB) Close() error {

@@ -215,6 +215,7 @@ func (w *Wallet) View() *op.Wallet {
 			view.Reserved += c.Amount
 		case c.ripe(view.Height):
 			view.Spendable += c.Amount
+			view.FreeCoins++
 		default:
 			view.Pending += c.Amount
 		}

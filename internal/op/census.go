@@ -1,0 +1,42 @@
+package op
+
+// GetCensus asks one shard for its Census.
+type GetCensus struct{}
+
+// Census is what monitoring wants to know of channels and peers.
+type Census struct {
+	Totals
+	// Channels counts those that are not closed. Alarmed counts those of them that have an Alarm.
+	Channels       map[ChannelStatus]int
+	Alarmed        int
+	ConnectedPeers int
+	// Height is the last block that has been read: of several shards, by all of them.
+	Height int32
+}
+
+// NewCensus returns one that has counted nothing.
+func NewCensus(height int32) *Census {
+	return &Census{Height: height, Channels: map[ChannelStatus]int{ChannelOpening: 0, ChannelOpen: 0, ChannelClosing: 0, ChannelForceClosing: 0}}
+}
+
+// Count adds one channel.
+func (c *Census) Count(channel *Channel) {
+	c.Totals.Count(channel)
+	if channel.Status != ChannelClosed {
+		c.Channels[channel.Status]++
+	}
+	if channel.Alarm != "" {
+		c.Alarmed++
+	}
+}
+
+// Add adds another shard's.
+func (c *Census) Add(o *Census) {
+	c.Totals.Add(&o.Totals)
+	for status, n := range o.Channels {
+		c.Channels[status] += n
+	}
+	c.Alarmed += o.Alarmed
+	c.ConnectedPeers += o.ConnectedPeers
+	c.Height = min(c.Height, o.Height)
+}

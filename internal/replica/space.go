@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"time"
+)
+
+const (
+	measureSpaceEvery = time.Second
+	// A machine leaves room for the log to run ahead of its checkpoints, for a checkpoint, and for a
+	// compaction, which grows with the store up to a bound.
+	spareSegments, storeSharePerCompaction, largestCompaction = 4, 10, 4 << 30
+)
+
+// Space is in bytes. It is all zero if the file system does not say.
+type Space struct {
+	Size, Free int64
+	// Needed is what the machine wants free, to finish the payments in flight and to watch the chain.
+	Needed int64
+}
+
+// Low reports whether less is free than is needed.
+func (s Space) Low() bool { return s.Free < s.Needed }
+
+// Space returns what was last measured of the data directory's file system.
+func (h *Host) Space() Space { return *h.space.Load() }
+
+// ShortOfSpace reports whether this machine should begin no payment. That is so if its own disk is low, or if
+// another's is and the hub could not go on without that one.
+func (h *Host) ShortOfSpace() bool { return h.shortOfSpace.Load() }
+
+func (h *Host) watchSpace() {
+	ticker := time.NewTicker(measureSpaceEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			h.measureSpace()
+		case <-h.stopping:
+			return
+		}
+	}
+}
+
+func (h *Host) measureSpace() {
+	var space Space
+	if usage, err := h.disk.GetDiskUsage(h.cfg.Dir); err == nil && usage.TotalBytes > 0 {
+		compaction := min(h.db.Bytes()/storeSharePerCompaction, largestCompaction)
+		space = Space{int64(usage.TotalBytes), int64(usage.AvailBytes), spareSegments*h.cfg.SegmentBytes + h.cfg.CacheBytes + compaction}
+	}
+	h.space.Store(&space)
+	short := space.Low() || h.cfg.clustered() && h.othersRunOut()
+	if was := h.shortOfSpace.Swap(short); short && !was {
+		h.cfg.Log.Warn("refusing new payments for want of disk space", "directory", h.cfg.Dir, "free_bytes", space.Free, "needed_bytes", space.Needed)
+	}
+}
+
+// othersRunOut reports whether a low disk would be the second machine to fail.
+func (h *Host) othersRunOut() bool {
+	low, away := 0, 0
+	for machine, member := range h.Members() {
+		switch {
+		case machine == h.cfg.Self || member.Drained:
+		case !h.Linked(machine):
+			away++
+		case h.heard(machine).DiskLow:
+			low++
+		}
+	}
+	return low > 0 && low+away > 1
+}

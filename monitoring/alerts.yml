@@ -1,0 +1,94 @@
+# Alert rules for Prometheus. docs/alerts.md says what to do for each.
+groups:
+  - name: spliced
+    rules:
+      - alert: SplicedMachineDown
+        expr: up{job="spliced"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "A machine does not answer its scrape" }
+      - alert: SplicedGroupsBlocked
+        expr: max by (job) (spliced_groups_blocked + spliced_groups_without_leader) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Some channels carry no payments, and nobody watches their deadlines" }
+      - alert: SplicedMachineUnreachable
+        expr: min by (job, machine) (spliced_machine_reachable) == 0
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "One machine cannot reach another" }
+      - alert: SplicedMachineUnwell
+        expr: max by (job, machine) (spliced_machine_slow) == 1 or max by (job, machine) (spliced_machine_unfit) == 1
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "A machine has given up its leads" }
+      - alert: SplicedChainBlind
+        expr: max by (job, instance) (spliced_chain_blind) == 1
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A machine cannot see the chain" }
+      - alert: SplicedBehindTheChain
+        expr: max by (job) (spliced_blocks_behind) > 2
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "The node has not read the latest blocks" }
+      - alert: SplicedChannelAlarm
+        expr: max by (job) (spliced_channels_alarmed) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A channel needs attention" }
+      - alert: SplicedManyForceCloses
+        expr: max by (job) (spliced_channels{status="force_closing"}) > 5 + 0.002 * max by (job) (spliced_channels{status="open"})
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "Many channels are closing by force" }
+      - alert: SplicedReserveLow
+        expr: max by (job) (spliced_wallet_balance_sat{kind="anchor_reserve"}) < 0.5 * max by (job) (spliced_anchor_reserve_wanted_sat)
+        for: 1h
+        labels: { severity: page }
+        annotations: { summary: "The reserve for the fees of closes is under half of its setting" }
+      - alert: SplicedNoFreeCoins
+        expr: max by (job) (spliced_wallet_free_coins) == 0
+        for: 2h
+        labels: { severity: warn }
+        annotations: { summary: "The wallet has no free coin" }
+      - alert: SplicedSettlementStuck
+        expr: max by (job) (spliced_settlement_age_seconds{stage="preparing"}) > 1800 or max by (job) (spliced_settlement_age_seconds{stage="unconfirmed"}) > 10800
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "A settlement has no transaction after half an hour, or no block after three hours" }
+      - alert: SplicedSplicesPileUp
+        expr: max by (job) (spliced_splices_waiting) > 600
+        for: 2h
+        labels: { severity: warn }
+        annotations: { summary: "More splices wait than two settlements hold" }
+      - alert: SplicedForwardsFail
+        expr: sum by (job) (rate(spliced_forward_failures_total{cause!~"rejected|peer_offline"}[5m])) > 0.1 + 0.05 * sum by (job) (rate(spliced_forwards_total[5m]))
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "The hub itself fails over a twentieth of its forwards" }
+      - alert: SplicedPeersGone
+        expr: max by (job) (spliced_peers_connected) < 0.5 * max by (job) (avg_over_time(spliced_peers_connected[30m] offset 10m)) - 5
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Half of the connected peers have gone" }
+      - alert: SplicedDiskFilling
+        expr: predict_linear(spliced_disk_free_bytes[6h], 3 * 86400) < spliced_disk_needed_bytes
+        for: 1h
+        labels: { severity: warn }
+        annotations: { summary: "A disk will be full within three days" }
+      - alert: SplicedDiskFull
+        expr: spliced_short_of_disk == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A machine refuses new payments for want of disk space" }
+      - alert: SplicedVersionsDiffer
+        expr: count by (job) (count by (job, version) (spliced_build_info)) > 1
+        for: 1h
+        labels: { severity: warn }
+        annotations: { summary: "The machines run different versions" }
+      - alert: SplicedFiguresMissing
+        expr: count by (job) (spliced_build_info) unless on (job) spliced_census_age_seconds < 300
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "No machine has fresh figures for the whole node" }

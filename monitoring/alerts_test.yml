@@ -1,0 +1,40 @@
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  # Each series is sound for an hour, and then shows its fault.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="spliced",instance="a"}', values: 1x60 0x180 }
+      - { series: 'spliced_groups_blocked{job="spliced",instance="a"}', values: 0x240 }
+      - { series: 'spliced_groups_without_leader{job="spliced",instance="a"}', values: 0x60 3x180 }
+      - { series: 'spliced_machine_reachable{job="spliced",instance="a",machine="1"}', values: 1x60 0x180 }
+      - { series: 'spliced_machine_slow{job="spliced",instance="a",machine="1",part="disk"}', values: 0x240 }
+      - { series: 'spliced_machine_unfit{job="spliced",instance="a",machine="1"}', values: 0x60 1x180 }
+      - { series: 'spliced_chain_blind{job="spliced",instance="a",reason="stale"}', values: 0x60 1x180 }
+      - { series: 'spliced_blocks_behind{job="spliced",instance="a"}', values: 1x60 3x180 }
+      - { series: 'spliced_channels_alarmed{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_channels{job="spliced",instance="a",status="open"}', values: 50000x240 }
+      - { series: 'spliced_channels{job="spliced",instance="a",status="force_closing"}', values: 40x60 400x180 }
+      - { series: 'spliced_anchor_reserve_wanted_sat{job="spliced",instance="a"}', values: 1000000x240 }
+      - { series: 'spliced_wallet_balance_sat{job="spliced",instance="a",kind="anchor_reserve"}', values: 1000000x60 400000x180 }
+      - { series: 'spliced_wallet_free_coins{job="spliced",instance="a"}', values: 16x60 0x180 }
+      - { series: 'spliced_settlement_age_seconds{job="spliced",instance="a",stage="preparing"}', values: 20x60 0x180 }
+      - { series: 'spliced_settlement_age_seconds{job="spliced",instance="a",stage="unconfirmed"}', values: 1200+60x240 }
+      - { series: 'spliced_splices_waiting{job="spliced",instance="a"}', values: 300x60 900x180 }
+      - { series: 'spliced_forwards_total{job="spliced",instance="a",outcome="settled"}', values: 0+6000x240 }
+      - { series: 'spliced_forward_failures_total{job="spliced",instance="a",cause="rejected"}', values: 0+900x240 }
+      - { series: 'spliced_forward_failures_total{job="spliced",instance="a",cause="busy"}', values: 0x60 0+900x180 }
+      - { series: 'spliced_peers_connected{job="spliced",instance="a"}', values: 20000x220 3000x20 }
+      - { series: 'spliced_disk_needed_bytes{job="spliced",instance="a"}', values: 1000x240 }
+      - { series: 'spliced_disk_free_bytes{job="spliced",instance="a"}', values: 900000x60 900000-1000x180 }
+      - { series: 'spliced_short_of_disk{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_build_info{job="spliced",instance="a",version="v1"}', values: 1x240 }
+      - { series: 'spliced_build_info{job="spliced",instance="b",version="v2"}', values: _x60 1x180 }
+      - { series: 'spliced_census_age_seconds{job="spliced",instance="a"}', values: 10x60 10+60x180 }
+    promql_expr_test:
+      - expr: count(ALERTS) or vector(0)
+        eval_time: 59m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 230m
+        exp_samples: [{ labels: "{}", value: 18 }]
