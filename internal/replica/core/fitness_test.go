@@ -122,6 +122,23 @@ func TestAHungDiskGivesUpItsLeadsAfterOneWrite(t *testing.T) {
 	}
 }
 
+func TestAHungDiskIsNotSentTheLogOverAndOver(t *testing.T) {
+	for _, hung := range []int{0, 1} { // A new leader probes the old one, and an old leader streams.
+		w := running(t, 1, 1)
+		w.watchDisks(time.Minute)
+		var sent [3]int
+		w.intercept = func(_, to int, packet []byte) bool {
+			sent[to] += len(packet)
+			return false
+		}
+		w.machines[hung].flush = time.Hour
+		w.load(20*time.Second, 1000)
+		w.run(20*time.Second, nil)
+		require.Greater(t, w.seen["answers"], 1000)
+		require.Less(t, sent[hung], 2*max(sent[1-hung], sent[2]), "machine %d", hung)
+	}
+}
+
 func TestSlowDisksMoveNoLead(t *testing.T) {
 	for _, flushes := range [][3]time.Duration{
 		{400 * time.Millisecond, time.Millisecond, time.Millisecond},

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -21,6 +22,9 @@ const (
 	preVoteTicks = 3
 	// A leader takes a member for absent once it has missed a few heartbeats.
 	absentTicks = 8
+	// A member is sent a window of each group's records ahead of its acknowledgements. All groups catch up at
+	// once, and the pulse and the mail wait behind what they send.
+	windowBytes = 1 << 20
 )
 
 func raftID(machine int) uint64 { return uint64(machine + 1) }
@@ -107,10 +111,10 @@ func (s *raftGroup) join(eager bool) {
 		Storage:                   storage{s},
 		Applied:                   s.applied,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             windowBytes / 4,
 		MaxCommittedSizePerReady:  maxBacklogBytes,
 		MaxInflightMsgs:           2 * maxBacklogSteps,
-		MaxInflightBytes:          maxBacklogBytes,
+		MaxInflightBytes:          windowBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -357,6 +361,10 @@ func (s *raftGroup) transmit(m *raftpb.Message) {
 		c := s.contact(to)
 		if len(m.Entries) == 0 && !c.probe {
 			return
+		}
+		// Raft repeats a probe at every heartbeat, for as long as the member's disk keeps it from answering.
+		if c.probe && len(m.Entries) > 1 && s.progress(to).State == tracker.StateProbe {
+			m.Entries = m.Entries[:1]
 		}
 		c.probe, c.appended = false, c.appended || len(m.Entries) > 0
 	case raftpb.MsgHeartbeat:

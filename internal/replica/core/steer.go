@@ -104,19 +104,19 @@ func (s *raftGroup) steer() {
 	}
 }
 
-// matched is the last entry that a member has flushed, as far as this leader knows.
-func (s *raftGroup) matched(machine int) (index uint64) {
+// progress is what this leader knows of a member's log. Match is the last entry that it has flushed.
+func (s *raftGroup) progress(machine int) (progress tracker.Progress) {
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == raftID(machine) {
-			index = p.Match
+			progress = p
 		}
 	})
-	return index
+	return progress
 }
 
 // inStep reports whether a member answers this leader, and is less than about a second behind.
 func (s *raftGroup) inStep(machine int) bool {
-	return machine == s.core.Self || s.ticks < s.contact(machine).heardUntil && s.matched(machine) >= max(s.horizon[0], 1)
+	return machine == s.core.Self || s.ticks < s.contact(machine).heardUntil && s.progress(machine).Match >= max(s.horizon[0], 1)
 }
 
 func (s *raftGroup) canInherit(machine int) bool {
