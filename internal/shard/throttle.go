@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 // A payment that the hub refuses has still cost it half of what one that it forwards does, and comes
@@ -68,15 +69,33 @@ func (s *shard) shedLoad() (wake time.Time) {
 	if now.Before(tour.due) && tour.due.Sub(now) <= loadPeriod {
 		return tour.due
 	}
-	for range min(len(s.channels)/adviceSlices+1, len(s.channels)) {
-		tour.next = (tour.next + 1) % len(s.channels)
-		if r := s.channels[tour.next].remote; r.conn != nil {
+	if tour.next >= len(s.channels) {
+		tour.next = 0
+	}
+	slice := s.channels[tour.next:min(tour.next+len(s.channels)/adviceSlices+1, len(s.channels))]
+	s.adviseAll(slice)
+	tour.next, tour.due = tour.next+len(slice), now.Add(loadPeriod/adviceSlices)
+	return tour.due
+}
+
+// adviseAll runs when there is no time to spare, and most of these peers are in no cache.
+func (s *shard) adviseAll(list []*entry) {
+	for _, e := range list {
+		prefetch.Value(e)
+	}
+	for _, e := range list {
+		prefetch.Value(&e.remote.conn)
+		prefetch.Value(&e.remote.advised)
+	}
+	for _, e := range list {
+		prefetch.Value(e.remote.conn)
+	}
+	for _, e := range list {
+		if r := e.remote; r.conn != nil {
 			s.advise(r, staleBy)
 			s.flush(r)
 		}
 	}
-	tour.due = now.Add(loadPeriod / adviceSlices)
-	return tour.due
 }
 
 // within draws whether a payment is among a share of them.
