@@ -72,6 +72,9 @@ func (b *Batch) Each(n int, task func(i int)) {
 	for waiting {
 		b.Wait()
 		waiting = false
+		for _, w := range list.workers {
+			prefetch.Value(w)
+		}
 		for i, w := range list.workers {
 			if i+1 < len(list.workers) {
 				list.workers[i+1].warm()
@@ -99,8 +102,8 @@ type worker struct {
 	next  func() (struct{}, bool)
 	yield func(struct{}) bool
 	stop  func()
-	// stack is where it last waited.
-	stack prefetch.Stack
+	// waited is where it last did.
+	waited prefetch.Goroutine
 }
 
 // idle gives out the worker that came back last, whose stack may still be in the cache.
@@ -127,6 +130,9 @@ func popIdle() (w *worker) {
 		return nil
 	}
 	w, idle.workers = idle.workers[last], idle.workers[:last]
+	if last > 1 {
+		prefetch.Value(idle.workers[last-2])
+	}
 	if last > 0 {
 		idle.workers[last-1].warm()
 	}
@@ -148,7 +154,9 @@ func (w *worker) release() {
 // warm is for a worker that will run soon. The arithmetic has pushed its stack out of the cache.
 func (w *worker) warm() {
 	if w != nil {
-		w.stack.Load()
+		prefetch.Closure(&w.next)
+		prefetch.Closure(&w.yield)
+		w.waited.Load()
 	}
 }
 
@@ -156,7 +164,7 @@ func (w *worker) warm() {
 type abandoned struct{}
 
 func (w *worker) park() {
-	w.stack.Mark()
+	w.waited.Mark()
 	if !w.yield(struct{}{}) {
 		panic(abandoned{})
 	}

@@ -27,3 +27,8 @@ next:
 	CMPQ       AX, BX
 	JB         next
 	RET
+
+// func goroutine() uintptr
+TEXT ·goroutine(SB), NOSPLIT, $0-8
+	MOVQ R14, ret+0(FP)
+	RET

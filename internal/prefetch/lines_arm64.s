@@ -27,3 +27,8 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func goroutine() uintptr
+TEXT ·goroutine(SB), NOSPLIT, $0-8
+	MOVD g, ret+0(FP)
+	RET

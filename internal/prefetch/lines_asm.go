@@ -11,3 +11,6 @@ func lines(from, size uintptr)
 //
 //go:noescape
 func read(from unsafe.Pointer, size uintptr)
+
+// goroutine returns the address of the runtime's note of the caller.
+func goroutine() uintptr

@@ -7,3 +7,5 @@ import "unsafe"
 func lines(_, _ uintptr) {}
 
 func read(unsafe.Pointer, uintptr) {}
+
+func goroutine() uintptr { return 0 }

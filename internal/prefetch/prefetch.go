@@ -61,19 +61,23 @@ func Behind(p any) {
 	}
 }
 
-// Stack is a place in a goroutine's stack. If the stack has moved since, Load is only useless.
-type Stack struct{ at uintptr }
+// Closure loads what a function has captured. F must be a function type.
+func Closure[F any](f *F) { lines(*(*uintptr)(unsafe.Pointer(f)), 1) }
 
-// Mark notes the caller's frame.
-func (s *Stack) Mark() {
+// Goroutine is where one has stopped. If its stack has moved since, Load is only useless.
+type Goroutine struct{ stack, state uintptr }
+
+// Mark notes the caller's place.
+func (g *Goroutine) Mark() {
 	var here byte
-	s.at = uintptr(unsafe.Pointer(&here))
+	g.stack, g.state = uintptr(unsafe.Pointer(&here)), goroutine()
 }
 
-// Load loads the frames around the mark.
-func (s *Stack) Load() {
-	const below, above = 256, 1024
-	if s.at != 0 {
-		lines(s.at-below, below+above)
+// Load loads the frames around the mark, and the runtime's note of the goroutine.
+func (g *Goroutine) Load() {
+	const below, above, state = 256, 640, 256
+	if g.stack != 0 {
+		lines(g.state, state)
+		lines(g.stack-below, below+above)
 	}
 }
