@@ -64,7 +64,7 @@ type Env interface {
 // App is a group's state machine.
 type App interface {
 	// Step handles events, which may be none, and returns the time at which it wants to run again
-	// even without any, or the zero time.
+	// even without any, or the zero time. It may keep the events, but not the list.
 	Step(events []any) (wake time.Time)
 	// Stop says that leadership is over. The App closes what it holds open, without using Env.
 	Stop()

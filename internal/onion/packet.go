@@ -2,7 +2,6 @@
 package onion
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -169,7 +168,7 @@ func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
 		return Layer{}, InvalidVersion
 	}
 	point, body := curve.Point(packet[1:headSize]), packet[headSize:headSize+room]
-	// The batch writes its results to the heap, so they share the next packet's memory.
+	// The batch writes its results to the heap, so they share the next packet's memory. So does a short payload.
 	memory := make([]byte, len(packet)+len(Secret{}))
 	next, shared := memory[:len(packet):len(packet)], (*[32]byte)(memory[len(packet):])
 	b.ECDH(point, key, shared)
@@ -190,7 +189,7 @@ func Peel(b *curve.Batch, key curve.Scalar, packet, data []byte) (Layer, Code) {
 	if err != nil || length < minPayload || len(rest) < macSize || length > uint64(len(rest)-macSize) {
 		return Layer{Secret: secret}, InvalidPayload
 	}
-	layer := Layer{Secret: secret, Payload: bytes.Clone(rest[:length])}
+	layer := Layer{Secret: secret, Payload: append(shared[:0], rest[:length]...)}
 	tag, rest := rest[length:length+macSize], rest[length+macSize:]
 	if [macSize]byte(tag) == [macSize]byte{} {
 		return layer, 0

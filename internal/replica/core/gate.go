@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // gate is the one place where anything that an App sends, answers or defers is let out.
 //
 // A Step's effects are held with the index of the last entry proposed so far, its own included.
@@ -7,35 +9,41 @@ package core
 // with it, so an index here can only be reached by the very entry that this leader proposed.
 type gate struct {
 	held []heldStep
+	// effects holds those of all the Steps, in order.
+	effects []func()
 	// committed is the last entry that is known to be.
 	committed uint64
 }
 
 type heldStep struct {
 	index   uint64
-	effects []func()
+	effects int
 }
 
+// hold copies the list.
 func (g *gate) hold(index uint64, effects []func()) {
 	if len(effects) > 0 {
-		g.held = append(g.held, heldStep{index, effects})
+		g.held, g.effects = append(g.held, heldStep{index, len(effects)}), append(g.effects, effects...)
 	}
 }
 
 // passed counts the effects that open would let out.
-func (g *gate) passed() (effects int) {
-	for i := 0; i < len(g.held) && g.held[i].index <= g.committed; i++ {
-		effects += len(g.held[i].effects)
-	}
+func (g *gate) passed() int {
+	_, effects := g.released()
 	return effects
 }
 
-func (g *gate) open() {
-	for len(g.held) > 0 && g.held[0].index <= g.committed {
-		for _, effect := range g.held[0].effects {
-			effect()
-		}
-		g.held[0] = heldStep{}
-		g.held = g.held[1:]
+func (g *gate) released() (steps, effects int) {
+	for ; steps < len(g.held) && g.held[steps].index <= g.committed; steps++ {
+		effects += g.held[steps].effects
 	}
+	return steps, effects
+}
+
+func (g *gate) open() {
+	steps, effects := g.released()
+	for _, effect := range g.effects[:effects] {
+		effect()
+	}
+	g.held, g.effects = slices.Delete(g.held, 0, steps), slices.Delete(g.effects, 0, effects)
 }

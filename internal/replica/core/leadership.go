@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -119,7 +120,7 @@ func (g *leadership) finishStep() {
 		r.propose(record)
 	}
 	g.gate.hold(g.proposed, g.effects)
-	g.effects, g.fenced = nil, false
+	g.effects, g.fenced = slices.Delete(g.effects, 0, len(g.effects)), false
 	r.core.alarms.set(g, g.next)
 	g.release()
 }

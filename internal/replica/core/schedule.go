@@ -166,6 +166,9 @@ func (g *leadership) step() {
 	}
 	g.due = false
 	g.next = g.app.Step(events)
+	if g.inbox == nil {
+		g.inbox = slices.Delete(events, 0, len(events))
+	}
 	g.behind = !g.next.IsZero() && !g.next.After(g.Now())
 	app, ok := g.app.(group.Hurried)
 	g.hurried = ok && app.Hurried()
