@@ -146,6 +146,7 @@ type entry struct {
 	*channel.Channel
 	remote                   *remote
 	isSplicing, isBackedUp   bool
+	isRepeat                 bool
 	isReady, isTouched       bool
 	isTimed, isWaiting, gone bool
 	wake                     time.Time

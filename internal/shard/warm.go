@@ -60,8 +60,25 @@ func (s *shard) warmArrivals(arrivals []arrival) {
 			}
 		}
 	}
+	list = distinct(list)
 	warm(list)
 	s.warming = emptied(list)
+}
+
+// distinct drops the repeats from a list, since a busy channel has many letters.
+func distinct(list []*entry) []*entry {
+	prefetch.All(list)
+	kept := list[:0]
+	for _, e := range list {
+		if !e.isRepeat {
+			e.isRepeat, kept = true, append(kept, e)
+		}
+	}
+	for _, e := range kept {
+		e.isRepeat = false
+	}
+	clear(list[len(kept):])
+	return kept
 }
 
 // warmChannels is for a look at the channels.

@@ -6,7 +6,10 @@ import "harborlane.example/spliced/internal/prefetch"
 func (s *State) PrefetchParts() {
 	prefetch.Slice(s.revocations.Slots)
 	prefetch.All(s.candidates)
-	prefetch.All(s.htlcs)
+	// The misses of a pass over many overlap by themselves.
+	if len(s.htlcs) <= 32 {
+		prefetch.All(s.htlcs)
+	}
 }
 
 // PrefetchLeaves starts to load the onions that are yet to be passed on, and the origins that an answer will need.
