@@ -41,12 +41,15 @@ func Slice[T any](s []T) {
 
 // All loads what each of a list points to, which must not be nil. Being read and not hinted at,
 // none is dropped however many they are.
-func All[T any](list []*T) {
+func All[T any](list []*T) { Heads(list, most) }
+
+// Heads is All for no more than the first so many bytes of each.
+func Heads[T any](list []*T, size uintptr) {
 	for _, p := range list {
 		read(unsafe.Pointer(p), 1) // so that their pages are looked up side by side
 	}
 	for _, p := range list {
-		read(unsafe.Pointer(p), min(unsafe.Sizeof(*p), most))
+		read(unsafe.Pointer(p), min(unsafe.Sizeof(*p), size))
 	}
 }
 

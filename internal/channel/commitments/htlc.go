@@ -13,36 +13,35 @@ import (
 // Add is what an HTLC's offerer says of it.
 type Add struct {
 	Amount ln.Msat
-	Hash   ln.Hash
+	// Onion stays in memory until the Save after it has been forwarded or acknowledged. See StoredOnion.
+	// A restart loses that of a forward of ours.
+	Onion  []byte
 	Expiry uint32
 	Fees   lnwire.ClaimFees
 	// ExtraFee is what the offerer has kept of the amount in the onion.
 	ExtraFee ln.Msat
-	// Onion stays in memory until the Save after it has been forwarded or acknowledged. See StoredOnion.
-	// A restart loses that of a forward of ours.
-	Onion []byte
+	Hash     ln.Hash
 }
 
 // HTLC is a payment from its addition until its removal is irrevocable. The caller may change only
-// Preimage and ClaimedAt, and give back a lost Onion.
+// Preimage and ClaimedAt, and give back a lost Onion. The fields that a pass over all HTLCs reads come first.
 type HTLC struct {
-	Add
-	ID uint64
-	// Origin is the caller's name for an HTLC of ours.
-	Origin []byte
+	// addSeq counts in the log of the side that offered it, and removeSeq in the other's.
+	addSeq, removeSeq uint64
+	ID                uint64
 	// Preimage outlives the removal that brought it, which Rewind can take back.
 	Preimage *ln.Preimage
 	// ClaimedAt is for the height at which the caller resolved it. It is not stored.
 	ClaimedAt int32
 	Incoming  bool
-
-	// addSeq counts in the log of the side that offered it, and removeSeq in the other's.
-	addSeq, removeSeq uint64
-	since             uint64
-	removal           removal
-	saved             savedHTLC
-	outcome           htlc.Outcome
-	shortHash         [20]byte
+	removal   removal
+	saved     savedHTLC
+	Add
+	shortHash [20]byte
+	outcome   htlc.Outcome
+	// Origin is the caller's name for an HTLC of ours.
+	Origin []byte
+	since  uint64
 }
 
 // removal is how far an HTLC's end has come.

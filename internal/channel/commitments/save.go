@@ -82,7 +82,7 @@ func (h *HTLC) lasting(signed cut) savedHTLC {
 	if h.Incoming && !h.addedBy(signed) {
 		return savedHTLC{}
 	}
-	e := end{seq: h.removeSeq, removal: h.removal, paid: h.outcome.Preimage != nil, known: h.Preimage != nil}
+	e := end{seq: h.removeSeq, removal: h.removal, paid: h.removal != notRemoved && h.outcome.Preimage != nil, known: h.Preimage != nil}
 	if !h.Incoming && !e.paid && !h.removedBy(signed) {
 		e.seq, e.removal = 0, notRemoved
 	}
@@ -159,8 +159,11 @@ func (s *State) saveHTLCs(w *Writer) {
 	}
 	signed := s.signed()
 	for _, h := range s.htlcs {
-		was := h.saved
-		h.saved = h.lasting(signed)
+		was, now := h.saved, h.lasting(signed)
+		if was == now && h.Onion == nil {
+			continue
+		}
+		h.saved = now
 		switch was.add {
 		case h.saved.add:
 		case absent:
