@@ -82,10 +82,17 @@ type link struct {
 	ackBytes, ackLetters int
 	// missing says that a gap is to be reported. inGap keeps every later packet from reporting it again.
 	missing, inGap bool
+	// room keeps the lists of a link with little traffic beside it, since such a link is not in the cache.
+	room struct {
+		queue   [6][]byte
+		unsaved [2][]byte
+		bundles [6]uint64
+	}
 }
 
 func newLink(self, peer group.Index, now time.Time) *link {
 	l := &link{peer: peer, waryUntil: now.Add(waryFor)}
+	l.queue, l.unsaved, l.bundles = l.room.queue[:0], l.room.unsaved[:0], l.room.bundles[:0]
 	if self != group.Control && peer != group.Control {
 		l.leisure = leisure
 	}

@@ -15,6 +15,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/prefetch"
 )
 
 // pruneDelay is how long acknowledged letters wait for a Step that writes anyway. A crash in that
@@ -108,6 +109,7 @@ func (b *Box) touch(peer group.Index) *link {
 		l = newLink(b.env.Self(), peer, b.env.Now())
 		b.links[peer] = l
 	}
+	prefetch.Value(l)
 	if !l.busy {
 		l.busy, l.errand = true, len(b.busy)
 		b.busy = append(b.busy, errand{})

@@ -18,13 +18,9 @@ func (b *Box) PrefetchLink(m *group.Message) {
 	prefetch.Value(b.link(m.From))
 }
 
-// PrefetchLetters starts to load what those point to.
-func (b *Box) PrefetchLetters(m *group.Message) {
+// PrefetchLetters starts to load what the packet points to.
+func PrefetchLetters(m *group.Message) {
 	for _, letter := range Letters(m) {
 		prefetch.Slice(letter)
-	}
-	if l := b.link(m.From); l != nil {
-		prefetch.Room(l.queue)
-		prefetch.Room(l.bundles)
 	}
 }

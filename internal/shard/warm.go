@@ -41,7 +41,7 @@ func (s *shard) warmEvents(events []any) {
 				prefetch.Behind(m)
 			}
 		case *group.Message:
-			s.box.PrefetchLetters(e)
+			mail.PrefetchLetters(e)
 		}
 	}
 }
