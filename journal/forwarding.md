@@ -65,7 +65,8 @@ in flight to one group.
 
 The first version restarted the poll timer whenever anything was acknowledged, as TCP does. A test that
 lost the second of two letters failed its 250 ms bound, because the late acknowledgement of the first letter
-restarted the timer. Polls are cheap, so the timer now runs for as long as anything is in flight.
+restarted the timer. So an acknowledgement moves it no further than to the last letter's own deadline.
+Between shards both now wait longer: see [cache-misses.md](cache-misses.md#mail).
 
 ## Telling a payer why
 

@@ -67,12 +67,14 @@ type Env struct {
 
 // Conn is one connection to a peer, shared by all its channels.
 type Conn struct {
+	// Init has only the peer's features and Coordinator, and other connections may share it.
 	Init *lnwire.Init
 	// Out holds the messages to send, in order.
 	Out []lnwire.Message
 	// HangUp, once set, says why the connection must end after Out is sent.
 	HangUp string
-	room   [8]lnwire.Message
+	// room is what Out usually points to.
+	room [8]lnwire.Message
 }
 
 // Sent empties Out.

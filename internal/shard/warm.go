@@ -14,7 +14,8 @@ import (
 
 // A hub's channels fit no cache, and one that is read field by field waits for memory some thirty times.
 // So a Step first asks for all that it will use, one level of pointers at a time, and waits once for each
-// level. Nothing here changes a result. See journal/cache-misses.md.
+// level. It asks again after each of the curve's turns, which push about half of it out. Nothing here
+// changes a result. See journal/cache-misses.md.
 
 // warmEvents is for the shard itself, and what it needs to queue these events.
 func (s *shard) warmEvents(events []any) {
@@ -48,10 +49,11 @@ func (s *shard) warmEvents(events []any) {
 
 // warmArrivals is for the channels that messages and letters are about.
 func (s *shard) warmArrivals(arrivals []arrival) {
+	const fewChannels = 4 // of one peer, whose messages may be about any of them
 	list := s.warming
 	for _, a := range arrivals {
 		if a.peer != nil {
-			list = append(list, a.peer.channels...)
+			list = append(list, a.peer.channels[:min(len(a.peer.channels), fewChannels)]...)
 			continue
 		}
 		for _, letter := range mail.Letters(a.mail) {
