@@ -19,17 +19,16 @@ var generator = point{
 	z: one,
 }
 
-// multiplesOfG gives each odd multiple of each window's power of G, normalized, a few at a time.
-func (t *Target) multiplesOfG(of ladder, give func(window, i int, p *point)) {
-	const strip = 64
-	m := t.newMachine()
+// multiplesOf gives each odd multiple of each window's power of a point, normalized, a few at a time.
+func (t *Target) multiplesOf(p *point, of ladder, give func(window, i int, p *point)) {
+	m, strip := t.newMachine(), min(64, of.multiples())
 	values := make([]point, m.width*strip)
 	var all []*point
 	for i := range values {
 		all = append(all, &values[i])
 	}
 	power, multiple, twice := &m.table[0], &m.table[1], &m.table[2]
-	power.set(0, &generator)
+	power.set(0, p)
 	for first := 0; first < of.windows; first += m.width {
 		for l := range m.width {
 			p := power.lane(0)
@@ -40,7 +39,7 @@ func (t *Target) multiplesOfG(of ladder, give func(window, i int, p *point)) {
 		}
 		m.double(twice, multiple)
 		used := all[:min(m.width, of.windows-first)*strip]
-		for start := 0; start < 1<<(of.window-1); start += strip {
+		for start := 0; start < of.multiples(); start += strip {
 			for i := range strip {
 				for l := range m.width {
 					values[l*strip+i] = multiple.lane(l)
@@ -57,7 +56,7 @@ func (t *Target) multiplesOfG(of ladder, give func(window, i int, p *point)) {
 
 func (t *Target) makeBaseTable() *baseTable {
 	rows := aligned[baseTable]()
-	t.multiplesOfG(baseLadder, func(window, i int, p *point) {
+	t.multiplesOf(&generator, baseLadder, func(window, i int, p *point) {
 		for limb := range p.x {
 			rows[window].x[limb][i], rows[window].y[limb][i] = p.x[limb], p.y[limb]
 		}
@@ -65,12 +64,14 @@ func (t *Target) makeBaseTable() *baseTable {
 	return rows
 }
 
-// addBase adds Base·G to a vector's worth of sums. One table serves both halves of a scalar, since
-// the second half's total can be multiplied by λ afterwards.
+// addBase adds Base·G to a vector's worth of sums.
 func (m *Machine) addBase(sums []*Sum) {
 	ladder, digits, addRows := wideLadder, &m.publicDigits, m.addWideRows
 	if slices.ContainsFunc(sums, func(s *Sum) bool { return !s.PublicBase }) {
 		ladder, digits, addRows = baseLadder, &m.digits, m.addRows
+	}
+	for l := range m.width {
+		m.tables[l] = m.wide
 	}
 	apart := len(sums) <= m.half()
 	for l, s := range sums {
@@ -80,24 +81,29 @@ func (m *Machine) addBase(sums []*Sum) {
 		}
 		m.setDigits(digits, l, ladder, s.Base, apart)
 	}
-	addRows(&digits[0])
-	if apart {
-		m.joinHalves()
-	} else {
-		// λ³ is one, so what is there already comes through unchanged.
-		m.timesLambda(&m.total)
-		m.timesLambda(&m.total)
-		addRows(&digits[1])
-		m.timesLambda(&m.total)
-	}
+	m.addHalves(addRows, ladder, digits, apart)
 	for l, s := range sums {
 		*s.total() = m.total.lane(l)
 	}
 }
 
-func (m *Machine) addRows(d *digits) {
+// addHalves uses one table for both halves of a scalar, since the second half's total can be multiplied by λ afterwards.
+func (m *Machine) addHalves(addRows func(ladder, *digits), of ladder, halves *[2]digits, apart bool) {
+	addRows(of, &halves[0])
+	if apart {
+		m.joinHalves()
+		return
+	}
+	// λ³ is one, so what is there already comes through unchanged.
+	m.timesLambda(&m.total)
+	m.timesLambda(&m.total)
+	addRows(of, &halves[1])
+	m.timesLambda(&m.total)
+}
+
+func (m *Machine) addRows(of ladder, d *digits) {
 	for w := range m.base {
-		word, shift := d.at(baseLadder, w)
+		word, shift := d.at(of, w)
 		m.pickBase(&m.next, &m.base[w], word, shift)
 		m.addNext(m.addAffine)
 	}

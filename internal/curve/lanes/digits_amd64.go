@@ -6,18 +6,22 @@ import "harborlane.example/spliced/internal/curve/modular"
 // 2b + 1 - 2^w. So it multiplies by 2v + 1 - 2^L, and never meets a zero digit.
 type ladder struct{ window, windows int }
 
+// multiples is how many magnitudes a digit can have.
+func (l ladder) multiples() int { return 1 << (l.window - 1) }
+
 const (
 	pointWindow = 5
 	baseWindow  = 7
 	wideWindow  = 11
 	// halfBits is the least L that holds either half of a split scalar.
-	halfBits    = 130
-	baseWindows = (halfBits + baseWindow - 1) / baseWindow
-	wideWindows = (halfBits + wideWindow - 1) / wideWindow
+	halfBits     = 130
+	pointWindows = halfBits / pointWindow
+	baseWindows  = (halfBits + baseWindow - 1) / baseWindow
+	wideWindows  = (halfBits + wideWindow - 1) / wideWindow
 )
 
 var (
-	pointLadder = ladder{pointWindow, halfBits / pointWindow}
+	pointLadder = ladder{pointWindow, pointWindows}
 	baseLadder  = ladder{baseWindow, baseWindows}
 	wideLadder  = ladder{wideWindow, wideWindows}
 )

@@ -32,7 +32,7 @@ type Target struct {
 
 	built sync.Once
 	base  *baseTable
-	wide  *wideTable
+	wide  wideTable
 	hints *hints
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -145,9 +146,10 @@ func TestBaseTable(t *testing.T) {
 func TestWideTable(t *testing.T) {
 	eachTarget(t, func(t *testing.T, m *Machine) {
 		power := modelG
-		for w := range m.wide {
+		require.Len(t, m.wide, wideWindows<<(wideWindow-1))
+		for row := range slices.Chunk(m.wide, wideLadder.multiples()) {
 			want, twice := power, power.plus(power)
-			for _, entry := range &m.wide[w] {
+			for _, entry := range row {
 				require.Equal(t, want, model(entry))
 				want = want.plus(twice)
 			}

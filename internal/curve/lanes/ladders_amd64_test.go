@@ -120,7 +120,7 @@ func TestNoSecretReachesTheWideTable(t *testing.T) {
 	eachTarget(t, func(t *testing.T, m *Machine) {
 		random := rand.New(rand.NewPCG(1, 1))
 		// fetched gives the indexes that were last read in the table, with the same public scalars each time.
-		fetched := func(count int, secrets uint) [wideWindows]vector {
+		fetched := func(count int, secrets uint) [pointWindows]vector {
 			m, sums := m.NewMachine(), make([]Sum, count)
 			for i := range sums {
 				sums[i] = Sum{HasBase: true, PublicBase: true, Base: modular.Small(uint64(i + 1))}

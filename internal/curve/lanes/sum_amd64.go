@@ -44,7 +44,8 @@ type Machine struct {
 	paired, based, public, moved []*Sum
 	totals                       []*point
 	zs, products                 []elements
-	watch                        func() // lets tests see which points each addition meets
+	tables                       [maxWidth]wideTable // each lane's
+	watch                        func()              // lets tests see which points each addition meets
 }
 
 // registers is the working memory that does not grow with the number of sums.
@@ -53,7 +54,8 @@ type registers struct {
 	digits      [2]digits
 	// publicDigits are kept apart, or an idle lane would index the wide table by what was left in it.
 	publicDigits [2]digits
-	fetched      [wideWindows]vector // indexes of the wide table
+	fetched      [pointWindows]vector // indexes of wide tables
+	signs        [pointWindows]vector // of those entries, where unpack looks for them
 	entries      packed
 	table        oddMultiples
 	roots        roots
@@ -62,7 +64,9 @@ type registers struct {
 
 // NewMachine must be called only if the target is Supported.
 func (t *Target) NewMachine() *Machine {
-	t.built.Do(func() { t.base, t.wide, t.hints = t.makeBaseTable(), t.makeWideTable(), new(hints) })
+	t.built.Do(func() {
+		t.base, t.wide, t.hints = t.makeBaseTable(), t.makeWideTable(&generator, wideLadder), new(hints)
+	})
 	return t.newMachine()
 }
 
