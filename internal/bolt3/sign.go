@@ -114,7 +114,7 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 			if htlc < 0 {
 				b.Verify(fundings[i].OtherKey, hash, sigs[i].Commit, ok)
 			} else {
-				b.Verify(t.keys.OtherHTLC, hash, sigs[i].HTLCs[htlc], ok)
+				b.VerifyDerived(t.keys.OtherHTLC, t.otherHTLCBase, t.otherHTLCTweak, hash, sigs[i].HTLCs[htlc], ok)
 			}
 		})
 	}

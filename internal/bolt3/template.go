@@ -77,6 +77,7 @@ type Template struct {
 	owner              *Party
 	ownerOpened        bool
 	keys               Keys // without the HTLC keys if there are no HTLC outputs
+	otherHTLCBase      curve.Point
 	otherHTLCTweak     curve.Scalar
 	cost               ln.Sat
 	sequence, lockTime uint32
@@ -149,7 +150,7 @@ func (t *Template) Derive(b *curve.Batch, s Spec) {
 	queueKey(b, s.Owner.Delayed, s.Point, &t.keys.Delayed)
 	if untrimmed > 0 {
 		queueKey(b, s.Owner.HTLC, s.Point, &t.keys.OwnerHTLC)
-		t.otherHTLCTweak = queueKey(b, s.Other.HTLC, s.Point, &t.keys.OtherHTLC)
+		t.otherHTLCBase, t.otherHTLCTweak = s.Other.HTLC, queueKey(b, s.Other.HTLC, s.Point, &t.keys.OtherHTLC)
 	}
 	b.Wait()
 

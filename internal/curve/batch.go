@@ -27,9 +27,11 @@ const (
 type job struct {
 	kind kind
 	ok   bool
-	p, q Point
-	x, y Scalar
-	sig  Signature
+	// derived says that a signature's key p is q + xG. A back end may use either.
+	derived bool
+	p, q    Point
+	x, y    Scalar
+	sig     Signature
 	// entropy is RFC 6979's additional data for a signature's nonce. Zero means none.
 	entropy Scalar
 }
@@ -127,6 +129,11 @@ func (b *Batch) Sign(secret Scalar, hash [32]byte, out *Signature) {
 // Verify queues a signature check. It refuses a high S, which Bitcoin nodes do not relay.
 func (b *Batch) Verify(p Point, hash [32]byte, sig Signature, ok *bool) {
 	b.add(job{kind: kindVerify, p: p, y: hash, sig: sig}, ok)
+}
+
+// VerifyDerived is Verify for a key that TweakAdd has made from base and tweak. It is faster.
+func (b *Batch) VerifyDerived(key, base Point, tweak Scalar, hash [32]byte, sig Signature, ok *bool) {
+	b.add(job{kind: kindVerify, derived: key != Point{}, p: key, q: base, x: tweak, y: hash, sig: sig}, ok)
 }
 
 // Valid queues a check that p is a point on the curve.

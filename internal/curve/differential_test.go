@@ -13,6 +13,8 @@ import (
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/curve/modular"
 )
 
 var operations = flag.Int("operations", 20_000, "how many random operations to compare with libsecp256k1")
@@ -320,4 +322,41 @@ func TestRareSignaturesMatchLibsecp(t *testing.T) {
 	}
 	require.Positive(t, wrapped)
 	agree(t, jobs)
+}
+
+func TestDerivedKeysMatchLibsecp(t *testing.T) {
+	s := newSource(1)
+	var jobs []job
+	for i := range 1200 { // enough for the basepoints to earn tables
+		base, tweak, hash := s.keys[i%3], s.scalar(), s.scalar()
+		made := oracle([]job{{kind: kindTweakAdd, p: base.p, x: tweak}, {kind: kindSign, x: AddScalars(base.x, tweak), y: hash}})
+		j := job{kind: kindVerify, derived: true, p: made[0].p, q: base.p, x: tweak, y: hash, sig: made[1].sig}
+		switch i % 8 {
+		case 0:
+			j.y[s.IntN(len(j.y))] ^= 1
+		case 1:
+			j.sig[s.IntN(len(j.sig))] ^= 1
+		case 2:
+			j.sig = oracle([]job{{kind: kindSign, x: base.x, y: hash}})[0].sig
+		}
+		jobs = append(jobs, j)
+	}
+	for i, j := range agree(t, jobs) {
+		require.Equal(t, i%8 > 2, j.ok, "job %d", i)
+	}
+}
+
+// Anyone can make a signature that would suit the point at infinity.
+func TestNothingVerifiesForADerivedKeyThatFailed(t *testing.T) {
+	s, b := newSource(1), NewBatch()
+	base := s.keys[0]
+	tweak := Scalar(modular.N.Sub(modular.Int{}, base.x.number()).Bytes())
+	var key Point
+	b.TweakAdd(base.p, tweak, &key)
+	b.Wait()
+	sig, ok := Signature{63: 1}, true
+	copy(sig[:], base.p[1:])
+	b.VerifyDerived(key, base.p, tweak, base.x, sig, &ok)
+	b.Wait()
+	require.False(t, ok)
 }

@@ -41,7 +41,7 @@ int secp256k1_ext_scalar_mul(const secp256k1_context *, uint8_t *xy, const uint8
 // These mirror kind and job in batch.go.
 enum { KIND_PUBLIC, KIND_TWEAK_ADD, KIND_COMBINE, KIND_MUL_ADD, KIND_MUL, KIND_SIGN, KIND_VERIFY, KIND_VALID };
 typedef struct {
-	uint8_t kind, ok;
+	uint8_t kind, ok, derived;
 	uint8_t p[33], q[33];
 	uint8_t x[32], y[32];
 	uint8_t sig[64];

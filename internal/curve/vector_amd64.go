@@ -102,7 +102,7 @@ func (p *pass) admit(j *job) {
 	var s lanes.Sum
 	term := func(point Point, factor modular.Int, scaled bool) {
 		t := &s.Terms[s.Count]
-		t.Point, t.Factor, t.Scaled = point, factor, scaled
+		t.Point, t.Factor, t.Scaled, t.PublicFactor = point, factor, scaled, j.kind != kindMul
 		s.Count++
 	}
 	base := func(factor modular.Int) { s.Base, s.HasBase = factor, true }
@@ -130,8 +130,13 @@ func (p *pass) admit(j *job) {
 		p.signs = append(p.signs, len(p.jobs))
 		p.nonces = append(p.nonces, lanes.Nonce{Secret: x, Hash: j.y.reduced(), Entropy: j.entropy.number()})
 	case j.kind == kindVerify && usable(r) && usable(sigS) && modular.N.Smaller(sigS) == sigS:
-		term(j.p, r, true)
-		base(j.y.reduced())
+		key, hash := j.p, j.y.reduced()
+		if j.derived {
+			// The key changes with every commitment, but its basepoint has a known root and may have a table.
+			key, hash = j.q, modular.N.Add(hash, modular.N.Mul(r, j.x.reduced()))
+		}
+		term(key, r, true)
+		base(hash)
 		s.PublicBase = true
 		p.checks = append(p.checks, len(p.jobs))
 	default:

@@ -34,6 +34,7 @@ type Target struct {
 	base  *baseTable
 	wide  wideTable
 	hints *hints
+	busy  busyKeys
 }
 
 // Targets lists the fastest first.

@@ -11,9 +11,12 @@ type Term struct {
 	Point  [33]byte
 	Scaled bool
 	Factor modular.Int
+	// PublicFactor lets the time taken depend on Factor.
+	PublicFactor bool
 
 	value point
 	valid bool
+	table wideTable
 	twin  *Term // an earlier one with the same point
 }
 
@@ -39,7 +42,7 @@ func (s *Sum) total() *point { return &s.Terms[0].value }
 type Machine struct {
 	*Target
 	*registers
-	terms, scaled                []*Term
+	terms, scaled, tabled        []*Term
 	unknown, repeated            []*Term
 	paired, based, public, moved []*Sum
 	totals                       []*point
@@ -74,7 +77,7 @@ func (t *Target) newMachine() *Machine { return &Machine{Target: t, registers: a
 
 // Run computes the sums. Each stage fills its lanes from all the sums that need it.
 func (m *Machine) Run(sums []Sum) {
-	m.terms, m.scaled, m.public = m.terms[:0], m.scaled[:0], m.public[:0]
+	m.terms, m.scaled, m.tabled, m.public = m.terms[:0], m.scaled[:0], m.tabled[:0], m.public[:0]
 	m.paired, m.based, m.moved, m.totals = m.paired[:0], m.based[:0], m.moved[:0], m.totals[:0]
 	for i := range sums {
 		for t := range sums[i].Count {
@@ -85,8 +88,13 @@ func (m *Machine) Run(sums []Sum) {
 	for i := range sums {
 		m.plan(&sums[i])
 	}
+	free := min(len(m.tabled), -len(m.scaled)&(m.width-1)) // lanes of the last vector, which runs anyway
+	m.scaled = append(m.scaled, m.tabled[:free]...)
 	for terms := range slices.Chunk(m.scaled, m.width) {
 		m.scale(terms)
+	}
+	for terms := range slices.Chunk(m.tabled[free:], m.width) {
+		m.scaleBusy(terms)
 	}
 	for sums := range slices.Chunk(m.paired, m.width) {
 		m.addPairs(sums)
@@ -112,8 +120,14 @@ func (m *Machine) plan(s *Sum) {
 		}
 	}
 	for t := range terms {
-		if terms[t].Scaled {
-			m.scaled = append(m.scaled, &terms[t])
+		term := &terms[t]
+		if term.Scaled && term.PublicFactor {
+			term.table = m.tableFor(term)
+		}
+		if term.table != nil {
+			m.tabled = append(m.tabled, term)
+		} else if term.Scaled {
+			m.scaled = append(m.scaled, term)
 		}
 	}
 	switch {
