@@ -1,8 +1,10 @@
 package channel
 
 import (
+	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -39,13 +41,15 @@ type traffic struct {
 	stayed bool
 	// pressed says that a payment has been refused as busy since the last one, which ends the long wait.
 	pressed bool
+	// followsUntil is how long our answer waits for a signature that we have asked for, to end the long wait.
+	followsUntil time.Time
 }
 
 func (t *traffic) note(now time.Time) {
 	if now.Sub(t.last).Abs() >= steadyGap {
 		t.first = now
 	}
-	t.last, t.pressed = now, false
+	t.last, t.pressed, t.followsUntil = now, false, time.Time{}
 }
 
 func (t *traffic) steady() bool { return t.last.Sub(t.first) >= steadyAfter }
@@ -64,16 +68,20 @@ func (c *Channel) mayLinger() bool {
 	return t.steady() && c.env.Now.Sub(t.last).Abs() < lingerFor && c.unhurried()
 }
 
-// mayStay reports whether the long wait would cost us nothing.
-func (c *Channel) mayStay() bool {
-	if t := &c.session.traffic; !c.env.Stays || t.pressed || c.env.Now.Before(t.last) || !c.unhurried() || c.needed() {
-		return false
-	}
+func (c *Channel) mayStay() bool { return c.hasTime() && c.littleStays() }
+
+// hasTime reports whether nothing of ours would be held up by the long wait.
+func (c *Channel) hasTime() bool {
+	t := &c.session.traffic
+	nearExpiry := func(h *commitments.HTLC) bool { return c.blocksLeft(h) < stayBlocks }
+	return c.env.Stays && !t.pressed && !c.env.Now.Before(t.last) && c.unhurried() && !c.needed() &&
+		!slices.ContainsFunc(c.commits.HTLCs(), nearExpiry)
+}
+
+// littleStays needs no hurry when it turns false: the end that has settled one too many signs for it.
+func (c *Channel) littleStays() bool {
 	settled, paid := 0, ln.Msat(0)
 	for _, h := range c.commits.HTLCs() {
-		if c.blocksLeft(h) < stayBlocks {
-			return false
-		}
 		if h.Preimage != nil {
 			settled++
 		}
@@ -99,6 +107,9 @@ func (c *Channel) lingersUntil() (at time.Time) {
 		return at
 	}
 	t := &c.session.traffic
+	if c.env.Now.Before(t.followsUntil) && c.follows() {
+		return t.followsUntil
+	}
 	if t.got.stays && c.commits.OnlyProofsWait(true) && c.mayStay() {
 		until := t.staysUntil()
 		if !c.commits.OnlyProofsWait(false) {
@@ -114,10 +125,23 @@ func (c *Channel) lingersUntil() (at time.Time) {
 	return at
 }
 
+// follows reports whether our signature would be wasted: it only answers the peer's removals, and the peer has more to sign.
+func (c *Channel) follows() bool {
+	return c.unhurried() && c.commits.OnlyPeerMoves() && c.commits.OnlyProofsWait(true)
+}
+
+// endStay takes back our leave if it no longer suits us. A signature that goes at once does that by itself.
+func (c *Channel) endStay() {
+	if c.RegretsStaying() && (!c.commits.CanSign() || c.follows() || !c.lingersUntil().IsZero()) {
+		c.hurry()
+		c.session.traffic.followsUntil = c.env.Now.Add(followAfter)
+	}
+}
+
 // RegretsStaying reports whether the peer may be in the long wait by our leave, when it no longer suits us.
 // The channel must then be advanced.
 func (c *Channel) RegretsStaying() bool {
-	return c.Online() && c.session.traffic.given.stays && c.HasHTLCs() && !c.mayStay()
+	return c.Online() && c.session.traffic.given.stays && c.HasHTLCs() && !c.hasTime()
 }
 
 // restsUntil returns when the long wait is over at both ends, if both have given leave for it.

@@ -91,16 +91,23 @@ func staying(t *testing.T) (w *rig.World, alice, bob *rig.End) {
 	return w, alice, bob
 }
 
-func TestAStayEndsByItselfInOneRound(t *testing.T) {
-	w, alice, bob := staying(t)
-	w.Advance(18 * time.Second)
-	before := alice.View()
-	rig.Equal(w, "HTLCs left", before.HTLCs, 2)
-	w.Advance(2 * time.Second)
-	bob.Agree(0)
-	after := alice.View()
-	rig.Equal(w, "HTLCs left", after.HTLCs, 0)
-	rig.Equal(w, "commitments", after.LocalNumber+after.RemoteNumber-before.LocalNumber-before.RemoteNumber, 2)
+func TestAStayEndsInOneRound(t *testing.T) {
+	for _, payerLeaves := range []bool{false, true} {
+		w, alice, bob := staying(t)
+		w.Advance(18 * time.Second)
+		before := alice.View()
+		rig.Equal(w, "HTLCs left", before.HTLCs, 2)
+		if payerLeaves {
+			setForeground(alice.Node, false)
+			w.Run()
+		} else {
+			w.Advance(2 * time.Second)
+		}
+		bob.Agree(0)
+		after := alice.View()
+		rig.Equal(w, "HTLCs left", after.HTLCs, 0)
+		rig.Equal(w, "commitments", after.LocalNumber+after.RemoteNumber-before.LocalNumber-before.RemoteNumber, 2)
+	}
 }
 
 func TestAStayNeedsBothEnds(t *testing.T) {

@@ -103,12 +103,10 @@ func (c *Channel) sendUpdates() (until time.Time) {
 		c.commits.LogRemovals(c.sendRemoval)
 		until = c.updateFee()
 	}
+	c.endStay()
 	lingers := c.lingersUntil()
 	if lingers.IsZero() {
 		c.signNext()
-	}
-	if c.RegretsStaying() {
-		c.hurry()
 	}
 	return group.Sooner(until, lingers)
 }

@@ -155,6 +155,11 @@ func (s *State) AllSigned() bool { return s.latest.cut == s.next }
 // AllHeld reports whether our commitment holds every update.
 func (s *State) AllHeld() bool { return s.held.cut == s.next }
 
+// OnlyPeerMoves reports whether the peer has updates that it has yet to sign, and we have none.
+func (s *State) OnlyPeerMoves() bool {
+	return s.held.cut.peer != s.next.peer && s.latest.cut.own == s.next.own
+}
+
 // OwnCommitted reports whether all our updates are irrevocable, and we owe the peer no signature.
 func (s *State) OwnCommitted() bool {
 	return s.held.cut.own == s.next.own && s.latest.cut.peer >= s.held.cut.peer
