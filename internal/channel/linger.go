@@ -16,7 +16,7 @@ import (
 const (
 	// lingerFor and stayFor are the two waits, from the last new HTLC.
 	lingerFor = 1500 * time.Millisecond
-	stayFor   = 20 * time.Second
+	stayFor   = 10 * time.Second
 	// followAfter is added for an end that owes an answer, so that the two signatures do not cross.
 	followAfter = time.Second
 	// Traffic is steady once it has gone on for steadyAfter with no gap of steadyGap.

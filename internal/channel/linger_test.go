@@ -85,7 +85,7 @@ func staying(t *testing.T) (w *rig.World, alice, bob *rig.End) {
 	setForeground(alice.Node, true)
 	setForeground(bob.Node, true)
 	rig.Equal(w, "commitments for the first payment", stream(w, alice, 1), 2)
-	w.Advance(15 * time.Second)
+	w.Advance(7 * time.Second)
 	rig.Equal(w, "commitments for the next", stream(w, alice, 1), 2)
 	rig.Equal(w, "HTLCs left", bob.View().HTLCs, 2)
 	return w, alice, bob
@@ -94,7 +94,7 @@ func staying(t *testing.T) (w *rig.World, alice, bob *rig.End) {
 func TestAStayEndsInOneRound(t *testing.T) {
 	for _, payerLeaves := range []bool{false, true} {
 		w, alice, bob := staying(t)
-		w.Advance(18 * time.Second)
+		w.Advance(8 * time.Second)
 		before := alice.View()
 		rig.Equal(w, "HTLCs left", before.HTLCs, 2)
 		if payerLeaves {

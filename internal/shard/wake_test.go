@@ -145,10 +145,10 @@ func TestAPhoneStoppedInTheForegroundIsWoken(t *testing.T) {
 				rig.Ask[op.Done](phone.Node, &op.SetForeground{Foreground: true})
 				a.Pay(b, some).Succeeds()
 				phone.Wire.Quiet, phone.Wire.Probes = true, 0
-				w.Advance(15 * time.Second)
+				w.Advance(8 * time.Second)
 				rig.Equal(w, "HTLCs, probes and wakes", []int{phone.Far.View().HTLCs, phone.Wire.Probes, wakes(hub, phone, op.WakeHTLC)}, []int{1, 0, 0})
 				stop(phone.Wire)
-				w.Advance(map[string]time.Duration{"offline": 2 * time.Second, "suspended": 9 * time.Second}[name])
+				w.Advance(map[string]time.Duration{"offline": 2 * time.Second, "suspended": 6 * time.Second}[name])
 				rig.Equal(w, "wakes", wakes(hub, phone, op.WakeHTLC), 1)
 				phone.Wire.Reconnect()
 				w.Run()
