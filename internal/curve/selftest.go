@@ -1,9 +1,12 @@
 package curve
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"harborlane.example/spliced/internal/curve/modular"
 )
 
 // selfTest compares a back end with libsecp256k1 on every kind of job, on failures among them, and
@@ -22,6 +25,7 @@ func selfTest(b backend) error {
 	jobs := []job{
 		{kind: kindVerify, p: p, y: hash, sig: sig},
 		{kind: kindVerify, p: offCurve, y: hash, sig: sig},
+		{kind: kindVerify, derived: true, p: p, q: q, x: Scalar(modular.N.Sub(secret.number(), hash.number()).Bytes()), y: hash, sig: sig},
 		{kind: kindValid, p: offCurve},
 		{kind: kindValid, p: opposite},
 		{kind: kindTweakAdd, p: p, x: secret},
@@ -43,7 +47,8 @@ func selfTest(b backend) error {
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		err = differ(b, jobs[i:i+1], want[i:i+1])
 	}
-	return err
+	const busy = 124 // uses that earn a key its table, and leave half a vector
+	return cmp.Or(err, differ(b, slices.Repeat(jobs[:1], busy), slices.Repeat(want[:1], busy)))
 }
 
 // differ runs a copy of the jobs, and reports the first result that is not as wanted.

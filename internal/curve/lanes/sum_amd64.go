@@ -58,7 +58,6 @@ type registers struct {
 	// publicDigits are kept apart, or an idle lane would index the wide table by what was left in it.
 	publicDigits [2]digits
 	fetched      [pointWindows]vector // indexes of wide tables
-	signs        [pointWindows]vector // of those entries, where unpack looks for them
 	entries      packed
 	table        oddMultiples
 	roots        roots

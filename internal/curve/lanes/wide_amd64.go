@@ -29,30 +29,38 @@ func (t *Target) makeWideTable(of *point, l ladder) wideTable {
 
 // addWideRows adds an entry for each window, from each lane's own table.
 func (m *Machine) addWideRows(of ladder, d *digits) {
-	mask := uint64(of.multiples() - 1)
-	ask := func(w int) {
-		word, shift := d.at(of, w)
-		for l, bits := range word[:m.width] {
-			bits >>= shift[0] % 64
-			m.fetched[w][l] = uint64(w*of.multiples()) + (bits^(bits>>(of.window-1)&1-1))&mask // a negative digit counts down
-			m.signs[w][l] = bits << (wideWindow - of.window)
-			prefetch(unsafe.Pointer(&m.tables[l][m.fetched[w][l]]))
+	m.locate(of, d)
+	tables := m.tables[:m.width]
+	for w := -fetchAhead; w < of.windows; w++ {
+		if next := w + fetchAhead; next < of.windows {
+			for l, table := range tables {
+				prefetch(unsafe.Pointer(&table[uint32(m.fetched[next][l])]))
+			}
 		}
-	}
-	for w := range fetchAhead {
-		ask(w)
-	}
-	for w := range of.windows {
-		to := &m.entries
-		for l, i := range m.fetched[w][:m.width] {
-			entry := &m.tables[l][i]
+		if w < 0 {
+			continue
+		}
+		to, at := &m.entries, &m.fetched[w]
+		for l, table := range tables {
+			entry := &table[uint32(at[l])]
 			to[0][l], to[1][l], to[2][l], to[3][l] = entry.x.Words()
 			to[4][l], to[5][l], to[6][l], to[7][l] = entry.y.Words()
 		}
-		if w+fetchAhead < of.windows {
-			ask(w + fetchAhead)
-		}
-		m.unpack(&m.next, to, &m.signs[w], &shifts[0])
+		m.unpack(&m.next, to, at, &shifts[64-wideWindow])
 		m.addNext(m.addAffine)
+	}
+}
+
+// locate turns each digit into the index of its entry, with its sign in the top bit.
+func (m *Machine) locate(of ladder, d *digits) {
+	multiples, top := uint64(of.multiples()), uint(of.window-1)%64
+	for w := range of.windows {
+		word, shift := d.at(of, w)
+		first, down, to := uint64(w)*multiples, shift[0]%64, &m.fetched[w]
+		for l, bits := range word {
+			bits >>= down
+			positive := bits >> top & 1
+			to[l] = positive<<63 | first | (bits^(positive-1))&(multiples-1) // a negative digit counts down
+		}
 	}
 }
