@@ -74,7 +74,9 @@ func (c *Channel) mayStay() bool { return c.hasTime() && c.littleStays() }
 func (c *Channel) hasTime() bool {
 	t := &c.session.traffic
 	nearExpiry := func(h *commitments.HTLC) bool { return c.blocksLeft(h) < stayBlocks }
-	return c.env.Stays && !t.pressed && !c.env.Now.Before(t.last) && c.unhurried() && !c.needed() &&
+	// A splice pauses many channels at once, and each would have to end its wait within the pause.
+	splicing := c.Request != nil || c.splice.candidateCount() > 0
+	return c.env.Stays && !t.pressed && !c.env.Now.Before(t.last) && c.unhurried() && !splicing &&
 		!slices.ContainsFunc(c.commits.HTLCs(), nearExpiry)
 }
 

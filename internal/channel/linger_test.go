@@ -128,7 +128,7 @@ func TestAStayEndsAtOnceWhenItNoLongerSuits(t *testing.T) {
 		"the payee leaves": func(_ *rig.World, _, bob *rig.End) { setForeground(bob.Node, false) },
 		"an expiry nears":  func(w *rig.World, _, _ *rig.End) { w.Mine(180) },
 		"the payee restarts": func(w *rig.World, _, bob *rig.End) {
-			bob.Node.Crash()
+			bob.Crash()
 			w.Heal()
 		},
 		"the money is needed": func(_ *rig.World, alice, bob *rig.End) { bob.Pay(alice, bob.View().Spendable+1).Fails(op.Busy) },
@@ -155,5 +155,6 @@ func TestAStayHoldsUpNoSplice(t *testing.T) {
 		w.Run()
 		rig.Equal(w, "candidates with no time passed", len(e.View().Candidates), 1)
 		e.Agree(1)
+		rig.Equal(w, "commitments for a payment meanwhile, on two fundings", stream(w, alice, 1), 8)
 	}
 }
