@@ -28,41 +28,49 @@ const (
 
 // grant is what one token may do.
 type grant struct {
-	scope  config.Scope
-	digest [32]byte
-	allows func(method string) bool
-	pace   *rate.Limiter
-	quota  *quota
+	scope config.Scope
+	// digests has one for each admin token. They share the rate and the quota.
+	digests [][32]byte
+	allows  func(method string) bool
+	pace    *rate.Limiter
+	quota   *quota
 }
 
 // access holds a grant for each token.
 type access []grant
 
-func newAccess(admin string) access {
+func newAccess(admins ...string) access {
 	of := func(scope config.Scope, perSecond int, q *quota, allows func(string) bool) grant {
-		return grant{scope, sha256.Sum256([]byte(scope.Token(admin))), allows, rate.NewLimiter(rate.Limit(perSecond), perSecond), q}
+		digests := each(admins, func(admin *string) [32]byte { return sha256.Sum256([]byte(scope.Token(*admin))) })
+		return grant{scope, digests, allows, rate.NewLimiter(rate.Limit(perSecond), perSecond), q}
 	}
 	return access{
 		of(config.Admin, AdminRate, newQuota(MaxCalls, MaxBytes), func(string) bool { return true }),
 		of(config.InvoiceOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), receives),
 		of(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), reads),
+		of(config.Channels, ScopedRate, newQuota(ScopedCalls, ScopedBytes), opens),
 	}
 }
 
 func receives(method string) bool {
-	return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices"}, method)
+	return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices", "DecodeInvoice"}, method)
+}
+
+func opens(method string) bool {
+	return reads(method) || method == "ConnectPeer" || method == "OpenChannels"
 }
 
 // reads goes by the verb, so a method with any other is the admin's alone.
 func reads(method string) bool {
-	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export", "Decode"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
 }
 
 // find returns nil unless a request bears a token. Comparing hashes hides the token's length too.
 func (a access) find(header http.Header) *grant {
 	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
 	given := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	i := slices.IndexFunc(a, func(g grant) bool { return subtle.ConstantTimeCompare(given[:], g.digest[:]) == 1 })
+	same := func(digest [32]byte) bool { return subtle.ConstantTimeCompare(given[:], digest[:]) == 1 }
+	i := slices.IndexFunc(a, func(g grant) bool { return slices.ContainsFunc(g.digests, same) })
 	if i < 0 || !strings.EqualFold(scheme, "Bearer") {
 		return nil
 	}

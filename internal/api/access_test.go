@@ -14,16 +14,17 @@ import (
 func TestScopedTokensMoveNoMoney(t *testing.T) {
 	url, _ := serve(t)
 	invoices := []string{"CreateInvoice", "SettleInvoice", "CancelInvoice"}
-	both := []string{"GetInfo", "GetInvoice"}
-	reading := []string{"GetBalance", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests"}
+	both := []string{"GetInfo", "GetInvoice", "DecodeInvoice"}
+	reading := []string{"GetBalance", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests", "QuotePayment"}
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
-		"BuyInbound", "SetForeground",
+		"BuyInbound", "SetForeground", "PruneHistory",
 	}
 	all := slices.Concat(invoices, both, reading, admin)
 	for scope, allowed := range map[config.Scope][]string{
 		config.Admin: all, config.InvoiceOnly: slices.Concat(invoices, both), config.ReadOnly: slices.Concat(both, reading),
+		config.Channels: slices.Concat(both, reading, []string{"ConnectPeer", "OpenChannels"}),
 	} {
 		for _, method := range all {
 			status, header, _ := post(t, url, "Bearer "+scope.Token(token), method, "{}")
@@ -40,6 +41,14 @@ func TestTheInvoiceTokenBuysNoChannel(t *testing.T) {
 	url, _ := serve(t)
 	status, _, _ := post(t, url, "Bearer "+config.InvoiceOnly.Token(token), "CreateInvoice", `{"amount_msat": 1, "buy_channel": {"trust_unconfirmed": true}}`)
 	require.Equal(t, http.StatusForbidden, status)
+}
+
+func TestTheChannelsTokenGivesNothingAway(t *testing.T) {
+	url, _ := serve(t)
+	for _, request := range []string{`{"channels": [{"push_msat": 1}]}`, `{"fee_rate_sat_per_vbyte": 9000}`} {
+		status, _, _ := post(t, url, "Bearer "+config.Channels.Token(token), "OpenChannels", request)
+		require.Equal(t, http.StatusForbidden, status, request)
+	}
 }
 
 func TestEachTokenHasItsOwnRate(t *testing.T) {

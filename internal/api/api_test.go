@@ -51,7 +51,7 @@ func listen(stop context.Context, t *testing.T, n *node.Node, adjust ...func(*ht
 	listener, err := Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	health := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	server := NewServer(stop, n, token, slog.New(slog.DiscardHandler), Route{Pattern: "GET /healthz", Handler: health, Public: true})
+	server := NewServer(stop, n, []string{token}, slog.New(slog.DiscardHandler), Route{Pattern: "GET /healthz", Handler: health, Public: true})
 	for _, f := range adjust {
 		f(server)
 	}

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
+	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -39,6 +41,11 @@ func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.Li
 }
 
 func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
+	// A gift to a peer, or to a miner, would be a withdrawal by another name.
+	gives := r.FeeRateSatPerVbyte != 0 || slices.ContainsFunc(r.Channels, func(c *pb.NewChannel) bool { return c.PushMsat != 0 })
+	if scope := visitOf(ctx).grant.scope; gives && scope != config.Admin {
+		return nil, op.Errorf(Forbidden, "the %s token may not push money or choose a fee rate", scope)
+	}
 	p := s.parser()
 	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
 	for i, c := range r.Channels {

@@ -41,7 +41,7 @@ func (s *service) eventView(e *node.Event) *pb.Event {
 		}}
 	case *op.Deposit:
 		view.Subject = &pb.Event_Deposit{Deposit: &pb.Deposit{
-			Outpoint: b.OutPoint.String(), Address: s.walletAddress(b.Script), AmountSat: int64(b.Amount), BlockHeight: b.Height,
+			Outpoint: b.OutPoint.String(), Address: s.address(b.Script), AmountSat: int64(b.Amount), BlockHeight: b.Height,
 		}}
 	case *op.Shortfall:
 		view.Subject = &pb.Event_Shortfall{Shortfall: &pb.Shortfall{

@@ -16,7 +16,7 @@ import (
 func Local(n *node.Node, log *slog.Logger) (Client, io.Closer) {
 	token, listener := rand.Text(), &pipes{accepted: make(chan net.Conn)}
 	listener.open, listener.close = context.WithCancel(context.Background())
-	server := NewServer(listener.open, n, token, log)
+	server := NewServer(listener.open, n, []string{token}, log)
 	go server.Serve(listener) //nolint:errcheck // Only Close ends it.
 	return clientOver(&http.Transport{DialContext: listener.dial}, "http://local", token), server
 }

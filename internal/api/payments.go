@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/hex"
 	"time"
 
 	"harborlane.example/spliced/internal/config"
@@ -15,6 +16,7 @@ func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest)
 	p := s.parser()
 	request := &node.NewInvoice{
 		Amount: ln.Msat(r.AmountMsat), Description: r.Description, Expiry: time.Duration(r.ExpirySeconds) * time.Second,
+		Key: r.IdempotencyKey, ExternalID: r.ExternalId,
 	}
 	if r.PaymentHash != "" {
 		request.Hold = new(p.hash(r.PaymentHash))
@@ -55,8 +57,45 @@ func (s *service) CancelInvoice(ctx context.Context, r *pb.CancelInvoiceRequest)
 
 func (s *service) GetInvoice(ctx context.Context, r *pb.GetInvoiceRequest) (*pb.GetInvoiceResponse, error) {
 	p := s.parser()
-	invoice, err := ask(ctx, p, s.node.GetInvoice, &op.GetInvoice{Hash: p.hash(r.PaymentHash)}, invoiceView)
+	request := &op.GetInvoice{Key: r.IdempotencyKey}
+	if r.IdempotencyKey == "" {
+		request.Hash = p.hash(r.PaymentHash)
+	} else if r.PaymentHash != "" {
+		p.fail("idempotency_key", "cannot be given together with payment_hash")
+	}
+	invoice, err := ask(ctx, p, s.node.GetInvoice, request, invoiceView)
 	return &pb.GetInvoiceResponse{Invoice: invoice}, err
+}
+
+func (*service) DecodeInvoice(_ context.Context, r *pb.DecodeInvoiceRequest) (*pb.DecodeInvoiceResponse, error) {
+	inv, err := node.DecodeInvoice(r.Invoice)
+	if err != nil {
+		return nil, err
+	}
+	view := &pb.DecodeInvoiceResponse{
+		NodeId: inv.Payee.String(), PaymentHash: inv.Hash.String(), AmountMsat: int64(inv.Amount), Description: text(inv.Description),
+		CreatedAt: timestamp(inv.Created), ExpiresAt: timestamp(inv.Expires()), Network: inv.Network, FinalExpiryDeltaBlocks: inv.FinalDelta,
+		RouteHints: each(inv.Hints, func(hops *[]ln.Hop) *pb.RouteHint { return &pb.RouteHint{Hops: each(*hops, hintView)} }),
+	}
+	if inv.DescriptionHash != nil {
+		view.DescriptionHash = hex.EncodeToString(inv.DescriptionHash[:])
+	}
+	return view, nil
+}
+
+func (s *service) QuotePayment(ctx context.Context, r *pb.QuotePaymentRequest) (*pb.QuotePaymentResponse, error) {
+	p := s.parser()
+	request := &node.PayInvoice{Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), Channel: p.optionalChannel(ctx, r.Channel)}
+	return ask(ctx, p, s.node.QuotePayment, request, func(q *node.PaymentQuote) *pb.QuotePaymentResponse {
+		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee)}
+	})
+}
+
+func (s *service) PruneHistory(ctx context.Context, r *pb.PruneHistoryRequest) (*pb.PruneHistoryResponse, error) {
+	p := s.parser()
+	return ask(ctx, p, s.node.PruneHistory, new(p.time("before", r.Before)), func(c *node.PruneCounts) *pb.PruneHistoryResponse {
+		return &pb.PruneHistoryResponse{Payments: c.Payments, Invoices: c.Invoices, Events: c.Events}
+	})
 }
 
 func (s *service) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (*pb.PayInvoiceResponse, error) {

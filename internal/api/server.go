@@ -41,11 +41,11 @@ const (
 // service implements splicedv1connect.NodeServiceHandler.
 type service struct{ node *node.Node }
 
-// NewServer returns a server for n that answers to token and those derived from it. Cancelling ctx
+// NewServer returns a server for n that answers to the admin tokens and those derived from them. Cancelling ctx
 // ends the calls that are waiting, so that Shutdown need not wait for a held payment.
-func NewServer(ctx context.Context, n *node.Node, token string, log *slog.Logger, routes ...Route) *http.Server {
+func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Logger, routes ...Route) *http.Server {
 	g := &guard{stop: ctx, log: log}
-	mux, tokens := http.NewServeMux(), newAccess(token)
+	mux, tokens := http.NewServeMux(), newAccess(admins...)
 	for _, route := range routes {
 		mux.Handle(route.Pattern, tokens.protect(route))
 	}

@@ -110,9 +110,13 @@ func channelView(c *op.Channel) *pb.Channel {
 		Unconfirmed: c.Unconfirmed, OwedMsat: int64(c.Owed),
 	}
 	if c.Hint.Channel != 0 {
-		view.Hint = &pb.Hint{NodeId: c.Hint.Node.String(), Alias: c.Hint.Channel.String(), Policy: policyView(c.Hint.Policy)}
+		view.Hint = hintView(&c.Hint)
 	}
 	return view
+}
+
+func hintView(h *ln.Hop) *pb.Hint {
+	return &pb.Hint{NodeId: h.Node.String(), Alias: h.Channel.String(), Policy: policyView(h.Policy)}
 }
 
 func candidateView(c *op.Candidate) *pb.Candidate {
@@ -129,6 +133,7 @@ func invoiceView(i *op.Invoice) *pb.Invoice {
 		Text: i.Text, PaymentHash: i.Hash.String(), Status: status[pb.InvoiceStatus](i.Status),
 		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), ReversedMsat: int64(i.Reversed), Description: text(i.Description),
 		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires), OpeningFeeMsat: int64(i.OpeningFee),
+		IdempotencyKey: text(i.Key), ExternalId: text(i.ExternalID), PaidAt: timestamp(i.Paid),
 	}
 }
 

@@ -43,6 +43,8 @@ type visit struct {
 	body       bytes.Reader
 	bodyCharge int
 	writing    bool
+	// enveloped says that a stream's request came as plain JSON, and must be given its envelope.
+	enveloped bool
 }
 
 type visitKey struct{}
@@ -78,7 +80,11 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	placed(v.grant != nil)
 	inner := r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 	inner.Body = io.NopCloser(&v.body)
-	f.next.ServeHTTP(v, inner)
+	var answer http.ResponseWriter = v
+	if wantsLines(r) {
+		v.enveloped, answer = true, asLines(v, inner)
+	}
+	f.next.ServeHTTP(answer, inner)
 
 	v.startWriteClock()
 	if r.ProtoMajor > 1 {
@@ -165,6 +171,9 @@ func (v *visit) readBody() error {
 		case errors.Is(err, io.EOF):
 			if v.compressed && !v.chargeBody(min(maxInflation*len(data), maxBody)) {
 				return wireError(v.errNoRoom())
+			}
+			if v.enveloped {
+				data = envelope(data)
 			}
 			v.body.Reset(data)
 			return nil

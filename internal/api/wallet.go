@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -17,13 +16,14 @@ func (s *service) NewAddress(ctx context.Context, _ *pb.NewAddressRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	return &pb.NewAddressResponse{Address: s.walletAddress(answer.Script)}, nil
+	return &pb.NewAddressResponse{Address: s.address(answer.Script)}, nil
 }
 
-func (s *service) walletAddress(script []byte) string {
+// address is empty for a script that has none.
+func (s *service) address(script []byte) string {
 	_, addresses, _, err := txscript.ExtractPkScriptAddrs(script, s.node.Params())
 	if err != nil || len(addresses) != 1 {
-		panic(fmt.Sprintf("the wallet's script %x has no address", script))
+		return ""
 	}
 	return addresses[0].EncodeAddress()
 }

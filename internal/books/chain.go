@@ -19,6 +19,8 @@ type mined struct {
 	left ln.Msat
 	// funds says that it opened or spliced a channel.
 	funds bool
+	// key is that of the withdrawal that made it.
+	key string
 }
 
 // account is a channel, with its Balance brought up to date as entries are made.
@@ -41,6 +43,7 @@ func (x *export) chain() {
 			c.txs, c.byID[tx.TxID] = append(c.txs, m), m
 		}
 	})
+	c.withdrawals()
 	for i, shard := range x.shards {
 		for _, b := range shard.Channels {
 			c.open(&b)
@@ -61,6 +64,22 @@ func (x *export) chain() {
 	}
 }
 
+// withdrawals finds the keys of their transactions. One of everything may have been replaced, and is then known by its address.
+func (c *onChain) withdrawals() {
+	replaced := map[string]string{}
+	request := func(after []byte) any { return &op.ListWithdrawals{After: after, Limit: pageRows} }
+	eachKeyed(c.export, group.Control, request, func(key []byte, w *op.Withdrawal) {
+		if tx := c.byID[w.Answer.TxID]; tx != nil {
+			tx.key, tx.To = string(key), w.Script
+		} else if w.Amount == 0 {
+			replaced[string(w.Script)] = string(key)
+		}
+	})
+	for _, tx := range c.txs {
+		tx.key = cmp.Or(tx.key, replaced[string(tx.To)])
+	}
+}
+
 // fund enters a channel's part in a transaction.
 func (c *onChain) fund(id chainhash.Hash, e Entry) {
 	if tx := c.byID[id]; tx != nil {
@@ -75,7 +94,7 @@ func (c *onChain) open(b *op.ChannelBooks) {
 		return // it was archived while we read
 	}
 	a := new(*b)
-	c.accounts, c.byAlias[b.Channel] = append(c.accounts, a), a
+	c.accounts, c.byAlias[b.Channel], c.peers[b.Channel] = append(c.accounts, a), a, b.Peer
 	if !b.Funded && c.byID[b.Start.TxID] == nil {
 		a.Balance -= b.Start.Share // what is left has moved on trust
 		return
@@ -90,7 +109,7 @@ func (c *onChain) open(b *op.ChannelBooks) {
 
 func (c *onChain) splice(r *op.Resized) {
 	sums := Sums{Wallet: -(r.LocalDelta + r.Fee + r.Sent).Msat(), Channels: r.LocalDelta.Msat(), Amount: -r.Sent.Msat(), Fee: r.Fee.Msat()}
-	c.fund(r.TxID, Entry{At: r.At, Kind: Splice, Channel: r.Channel, Sums: sums, PeerChange: r.RemoteDelta})
+	c.fund(r.TxID, Entry{At: r.At, Kind: Splice, Channel: r.Channel, Sums: sums, PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script})
 }
 
 // locked enters a splice, unless it locked after its channel was read.
@@ -170,11 +189,11 @@ func (c *onChain) remainder(tx *mined) {
 	case e.Sums == Sums{}:
 		return
 	case e.Amount > 0:
-		e.Kind = Deposit
+		e.Kind, e.Script = Deposit, tx.Script
 	case e.Amount == 0:
 		e.Kind = ChainFee
 	case tx.Parent == chainhash.Hash{}:
-		e.Kind = Withdrawal
+		e.Kind, e.Script, e.Key = Withdrawal, tx.To, tx.key
 	default:
 		e.Kind = Unknown
 	}

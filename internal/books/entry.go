@@ -31,6 +31,9 @@ const (
 	Loss          Kind = "loss"
 	Gain          Kind = "gain"
 	Unknown       Kind = "unknown"
+
+	PrunedPayments Kind = "pruned_payments"
+	PrunedReceipts Kind = "pruned_receipts"
 )
 
 // Sums are the columns of money. Wallet + Channels = Amount - Fee, in each entry and so in all.
@@ -62,6 +65,11 @@ type Entry struct {
 	// Forwards is how many payments a Forwarding covers, and Forwarded what they carried.
 	Forwards  int64
 	Forwarded ln.Msat
+	// Peer is the channel's, or a Payment's payee. Script is where money came or went on chain.
+	Peer   ln.NodeID
+	Script []byte
+	// Key and ExternalID are those of the request or invoice behind it.
+	Key, ExternalID string
 }
 
 // Summary sets the sums of all entries against what the node holds.

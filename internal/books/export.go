@@ -1,12 +1,14 @@
 package books
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -25,13 +27,14 @@ type export struct {
 	source  Source
 	write   func(*Entry) error
 	shards  []*op.ShardBooks
+	peers   map[ln.ShortID]ln.NodeID
 	summary Summary
 	err     error
 }
 
 // Export passes every entry since the node began to write, grouped by their kind of record.
 func Export(source Source, write func(*Entry) error) (*Summary, error) {
-	x := &export{source: source, write: write}
+	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}}
 	// The wallet goes first: a channel knows of a transaction before any block does.
 	wallet := ask[op.WalletBooks](x, group.Control, &op.GetBooks{})
 	x.summary.Height, x.summary.Wallet = wallet.Height, wallet.Held.Msat()
@@ -42,14 +45,16 @@ func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	for _, answer := range answers {
 		x.shards = append(x.shards, answer.(*op.ShardBooks))
 	}
+	x.chain() // It learns the channels' peers.
 	x.payments()
+	x.pruned()
 	x.forwards()
-	x.chain()
 	return &x.summary, x.err
 }
 
 func (x *export) enter(e Entry) {
 	if x.err == nil {
+		e.Peer = cmp.Or(e.Peer, x.peers[e.Channel])
 		x.summary.Entries.Add(e.Sums)
 		x.err = x.write(&e)
 	}
@@ -68,10 +73,15 @@ func ask[A any](x *export, to group.Index, request any) *A {
 }
 
 func eachRow[T any](x *export, from group.Index, table op.Table, visit func(*T)) {
+	request := func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: pageRows, Brief: true} }
+	eachKeyed(x, from, request, func(_ []byte, row *T) { visit(row) })
+}
+
+func eachKeyed[T any](x *export, from group.Index, request func(after []byte) any, visit func(key []byte, row *T)) {
 	for after, more := []byte(nil), true; more; {
-		page := ask[op.Rows](x, from, &op.ListRows{Table: table, After: after, Limit: pageRows})
+		page := ask[op.Rows](x, from, request(after))
 		for _, row := range page.Rows {
-			visit(codec.Stored[T](row.Value))
+			visit(row.Key, codec.Stored[T](row.Value))
 			after = row.Key
 		}
 		more = page.More
@@ -83,7 +93,7 @@ func (x *export) payments() {
 		eachRow(x, group.Shard(i), op.PaymentTable, func(p *op.Payment) {
 			if p.Status == op.PaymentSucceeded {
 				sums := Sums{Channels: -p.Amount - p.Fee, Amount: -p.Amount, Fee: p.Fee}
-				x.enter(Entry{At: p.Created, Kind: Payment, Reference: p.Hash.String(), Sums: sums})
+				x.enter(Entry{At: p.Created, Kind: Payment, Reference: p.Hash.String(), Sums: sums, Peer: p.Payee, Key: p.Key})
 			}
 		})
 		eachRow(x, group.Shard(i), op.LossTable, func(l *op.Loss) {
@@ -98,9 +108,30 @@ func (x *export) payments() {
 		})
 		eachRow(x, group.Shard(i), op.InvoiceTable, func(inv *op.Invoice) {
 			if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed { // what went back is a Loss
-				x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: Sums{Channels: inv.Received, Amount: inv.Received}})
+				sums := Sums{Channels: inv.Received, Amount: inv.Received}
+				x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID})
 			}
 		})
+	}
+}
+
+// pruned joins the shards' sums into two entries a day.
+func (x *export) pruned() {
+	days := map[int64]op.Pruned{}
+	for i := range x.shards {
+		eachRow(x, group.Shard(i), op.PrunedTable, func(p *op.Pruned) {
+			sum := days[p.Day.Unix()]
+			days[p.Day.Unix()] = op.Pruned{Day: p.Day, Paid: sum.Paid + p.Paid, Fees: sum.Fees + p.Fees, Received: sum.Received + p.Received}
+		})
+	}
+	for _, day := range slices.Sorted(maps.Keys(days)) {
+		p := days[day]
+		if p.Paid > 0 {
+			x.enter(Entry{At: p.Day, Kind: PrunedPayments, Sums: Sums{Channels: -p.Paid - p.Fees, Amount: -p.Paid, Fee: p.Fees}})
+		}
+		if p.Received > 0 {
+			x.enter(Entry{At: p.Day, Kind: PrunedReceipts, Sums: Sums{Channels: p.Received, Amount: p.Received}})
+		}
 	}
 }
 

@@ -77,7 +77,7 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: c.env.Now,
 	}
 	if r := c.Request; r != nil && r.ID == k.Request {
-		change.Sent = -r.Sale.price()
+		change.Sent, change.Key, change.Script = -r.Sale.price(), r.Key, r.Script
 		if len(r.Script) > 0 || r.Inbound != 0 {
 			change.Sent = -r.Amount
 		}
@@ -88,7 +88,7 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 // Books describes the channel for an export.
 func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
-		Channel: c.Alias, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
+		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
 		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
 	if c.resolver != nil {

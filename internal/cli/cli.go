@@ -100,7 +100,7 @@ func (a *app) root() *cobra.Command {
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
 			a.channelCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
 		}},
-		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand()}},
+		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.pruneCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
 		for _, c := range section.commands {

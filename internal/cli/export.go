@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"fmt"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -13,8 +15,10 @@ import (
 
 func (a *app) exportCommand() *cobra.Command {
 	c := command("export", "Print every payment, splice and fee as CSV, and reconcile them with the balances")
+	request := &pb.ExportBooksRequest{}
+	addSpanFlags(c, &request.From, &request.Until)
 	c.RunE = func(c *cobra.Command, _ []string) error {
-		books, err := a.readBooks(c.Context())
+		books, err := a.readBooks(c.Context(), request)
 		if err != nil {
 			return err
 		}
@@ -25,6 +29,9 @@ func (a *app) exportCommand() *cobra.Command {
 			return err
 		}
 		p := newPage(a.stderr)
+		if request.From != nil || request.Until != nil {
+			showSpan(p, books.Reconciliation)
+		}
 		showReconciliation(p, books.Reconciliation)
 		return p.flush()
 	}
@@ -32,14 +39,14 @@ func (a *app) exportCommand() *cobra.Command {
 }
 
 // readBooks returns the whole stream as one message, oldest entry first.
-func (a *app) readBooks(ctx context.Context) (*pb.ExportBooksResponse, error) {
+func (a *app) readBooks(ctx context.Context, request *pb.ExportBooksRequest) (*pb.ExportBooksResponse, error) {
 	client, err := a.client()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
-	stream, err := client.ExportBooks(ctx, &pb.ExportBooksRequest{})
+	stream, err := client.ExportBooks(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -52,23 +59,37 @@ func (a *app) readBooks(ctx context.Context) (*pb.ExportBooksResponse, error) {
 	return books, stream.Err()
 }
 
-// writeCSV prints no text of a user's or a peer's, so a spreadsheet finds no formula in it.
+// asText puts an apostrophe before a user's text that does not begin with a letter or digit, or a spreadsheet could take it for a formula.
+func asText(s string) string {
+	if first, _ := utf8.DecodeRuneInString(s); s == "" || unicode.IsLetter(first) || unicode.IsDigit(first) {
+		return s
+	}
+	return "'" + s
+}
+
 func (a *app) writeCSV(entries []*pb.Entry) error {
 	rows := [][]string{{
 		"time", "kind", "channel", "reference", "wallet_msat", "channels_msat", "amount_msat", "fee_msat",
-		"peer_change_sat", "forwards", "forwarded_msat",
+		"peer_change_sat", "forwards", "forwarded_msat", "node_id", "address", "idempotency_key", "external_id",
 	}}
 	for _, e := range entries {
 		var row []string
 		for _, value := range []any{
 			e.At, e.Kind, e.Channel, e.Reference, e.WalletMsat, e.ChannelsMsat, e.AmountMsat, e.FeeMsat,
-			e.PeerChangeSat, e.Forwards, e.ForwardedMsat,
+			e.PeerChangeSat, e.Forwards, e.ForwardedMsat, e.NodeId, e.Address, asText(e.IdempotencyKey), asText(e.ExternalId),
 		} {
 			row = append(row, cell(value))
 		}
 		rows = append(rows, row)
 	}
 	return csv.NewWriter(a.stdout).WriteAll(rows)
+}
+
+func showSpan(p *page, r *pb.Reconciliation) {
+	p.row("IN THIS SPAN", "AT THE START", "AT THE END")
+	p.row("wallet", msat(r.OpeningWalletMsat), msat(r.ClosingWalletMsat))
+	p.row("channels", msat(r.OpeningChannelsMsat), msat(r.ClosingChannelsMsat))
+	p.gap()
 }
 
 func showReconciliation(p *page, r *pb.Reconciliation) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -16,6 +17,7 @@ func (a *app) invoiceCommand() *cobra.Command {
 	return parent("invoice", "Ask to be paid",
 		a.listInvoicesCommand(),
 		a.quoteChannelCommand(),
+		a.decodeCommand(),
 		a.newInvoiceCommand(command("create [AMOUNT]", "Make an invoice; with no amount, the payer chooses"), false),
 		a.newInvoiceCommand(command("hold PAYMENT_HASH [AMOUNT]", "Make an invoice whose payment waits to be settled or cancelled"), true),
 		remote(a, command("settle PREIMAGE", "Accept a held payment"),
@@ -36,6 +38,8 @@ func (a *app) invoiceCommand() *cobra.Command {
 func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 	description := c.Flags().StringP("description", "m", "", "what the payment is for")
 	expiry := c.Flags().Duration("expiry", node.DefaultExpiry, "how long the invoice can be paid")
+	key := c.Flags().String("key", "", "an idempotency key: repeating the command with it gives the same invoice")
+	externalID := c.Flags().String("external-id", "", "your own name for it, such as an order number")
 	buy := &pb.BuyChannel{}
 	feeLimit := c.Flags().String("buy-channel", "", "if no channel can receive the amount, buy one from the hub for at most this `fee`")
 	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, "use that channel at once; until it confirms, the hub could take the payment back")
@@ -45,7 +49,7 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 			if *expiry < time.Second || *expiry > node.MaxExpiry {
 				return nil, op.BadField("--expiry", "must be from 1s to %.0fh", node.MaxExpiry.Hours())
 			}
-			request := &pb.CreateInvoiceRequest{Description: *description, ExpirySeconds: uint32(expiry.Seconds())}
+			request := &pb.CreateInvoiceRequest{Description: *description, ExpirySeconds: uint32(expiry.Seconds()), IdempotencyKey: *key, ExternalId: *externalID}
 			if hold {
 				request.PaymentHash, args = args[0], args[1:]
 			}
@@ -89,6 +93,29 @@ func (a *app) quoteChannelCommand() *cobra.Command {
 		})
 }
 
+func (a *app) decodeCommand() *cobra.Command {
+	return remote(a, command("decode INVOICE", "Show what any node's invoice says"),
+		func(ctx context.Context, client api.Client, args []string) (*pb.DecodeInvoiceResponse, error) {
+			return client.DecodeInvoice(ctx, &pb.DecodeInvoiceRequest{Invoice: args[0]})
+		},
+		func(p *page, i *pb.DecodeInvoiceResponse) {
+			p.field("Payee", i.NodeId)
+			p.field("Payment hash", i.PaymentHash)
+			p.field("Amount", invoiceAmount(i.AmountMsat))
+			p.field("Description", cmp.Or(i.Description, i.DescriptionHash))
+			p.field("Network", i.Network)
+			p.field("Created", i.CreatedAt)
+			p.field("Expires", i.ExpiresAt)
+		})
+}
+
+func invoiceAmount(amountMsat int64) string {
+	if amountMsat == 0 {
+		return "any"
+	}
+	return msat(amountMsat)
+}
+
 func optional(args []string) string {
 	if len(args) == 0 {
 		return ""
@@ -98,14 +125,10 @@ func optional(args []string) string {
 
 func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 	i := answer.GetInvoice()
-	amount := "any"
-	if i.AmountMsat != 0 {
-		amount = msat(i.AmountMsat)
-	}
 	p.field("Invoice", i.Text)
 	p.field("Payment hash", i.PaymentHash)
 	p.field("Status", i.Status)
-	p.field("Amount", amount)
+	p.field("Amount", invoiceAmount(i.AmountMsat))
 	if i.OpeningFeeMsat != 0 {
 		p.field("Opening fee", msat(i.OpeningFeeMsat))
 	}
@@ -114,16 +137,24 @@ func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 		p.field("Taken back", msat(i.ReversedMsat))
 	}
 	p.field("Description", i.Description)
+	if i.ExternalId != "" {
+		p.field("External id", i.ExternalId)
+	}
 	p.field("Created", i.CreatedAt)
 	p.field("Expires", i.ExpiresAt)
 }
 
 func (a *app) listInvoicesCommand() *cobra.Command {
 	c := command("list", "List invoices and received keysends, newest first")
+	request := &pb.ListInvoicesRequest{}
 	flags := addPageFlags(c)
+	addSpanFlags(c, &request.CreatedFrom, &request.CreatedUntil)
+	addStatusFlag(c, &request.Status)
+	c.Flags().StringVar(&request.ExternalId, "external-id", "", "only those with this external id")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.ListInvoicesResponse, error) {
-			return node.ListInvoices(ctx, &pb.ListInvoicesRequest{PageSize: flags.size, PageToken: flags.token})
+			request.PageSize, request.PageToken = flags.size, flags.token
+			return firstPage(ctx, node.ListInvoices, request, &request.PageToken)
 		},
 		func(p *page, r *pb.ListInvoicesResponse) {
 			heading := []any{"CREATED", "PAYMENT HASH", "STATUS", "AMOUNT", "RECEIVED", "DESCRIPTION"}

@@ -30,6 +30,20 @@ func allPages[R any, A listing](ctx context.Context, list func(context.Context, 
 	return all, err
 }
 
+// firstPage passes over the empty pages that a filter can give.
+func firstPage[R any, A listing](ctx context.Context, list func(context.Context, *R) (A, error), request *R, token *string) (A, error) {
+	for {
+		page, err := list(ctx, request)
+		if err != nil || page.GetNextPageToken() == "" {
+			return page, err
+		}
+		if m := page.ProtoReflect(); m.Has(m.Descriptor().Fields().ByNumber(1)) { // the items
+			return page, nil
+		}
+		*token = page.GetNextPageToken()
+	}
+}
+
 // pageFlags are for a list that may be too long to print.
 type pageFlags struct {
 	size  int32

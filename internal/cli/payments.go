@@ -38,6 +38,37 @@ func (a *app) payCommand() *cobra.Command {
 		}, showPayment)
 }
 
+func (a *app) quoteCommand() *cobra.Command {
+	c := command("quote INVOICE [AMOUNT]", "Say what paying an invoice would cost")
+	channel := c.Flags().String("channel", "", "the only one of our channels to use")
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, args []string) (*pb.QuotePaymentResponse, error) {
+			var parse amounts
+			request := &pb.QuotePaymentRequest{Invoice: args[0], AmountMsat: parse.msat("AMOUNT", optional(args[1:])), Channel: *channel}
+			return send(ctx, parse, node.QuotePayment, request)
+		},
+		func(p *page, quote *pb.QuotePaymentResponse) {
+			p.field("Amount", msat(quote.AmountMsat))
+			p.field("Fee", msat(quote.FeeMsat))
+		})
+}
+
+func (a *app) pruneCommand() *cobra.Command {
+	return remote(a, command("prune DATE", "Delete finished payments and invoices from before a date, at least 30 days ago"),
+		func(ctx context.Context, node api.Client, args []string) (*pb.PruneHistoryResponse, error) {
+			before, err := parseTime(args[0])
+			if err != nil {
+				return nil, op.BadField("DATE", "%v", err)
+			}
+			return node.PruneHistory(ctx, &pb.PruneHistoryRequest{Before: before})
+		},
+		func(p *page, pruned *pb.PruneHistoryResponse) {
+			p.field("Payments", pruned.Payments)
+			p.field("Invoices", pruned.Invoices)
+			p.field("Events", pruned.Events)
+		})
+}
+
 func (a *app) keysendCommand() *cobra.Command {
 	c := a.keyed(command("keysend NODE_ID AMOUNT", "Pay without an invoice"))
 	flags := addPayFlags(c)
@@ -138,10 +169,14 @@ func showPayment[A interface{ GetPayment() *pb.Payment }](p *page, answer A) {
 
 func (a *app) paymentsCommand() *cobra.Command {
 	c := command("payments", "List the payments that this node sent, newest first")
+	request := &pb.ListPaymentsRequest{}
 	flags := addPageFlags(c)
+	addSpanFlags(c, &request.CreatedFrom, &request.CreatedUntil)
+	addStatusFlag(c, &request.Status)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.ListPaymentsResponse, error) {
-			return node.ListPayments(ctx, &pb.ListPaymentsRequest{PageSize: flags.size, PageToken: flags.token})
+			request.PageSize, request.PageToken = flags.size, flags.token
+			return firstPage(ctx, node.ListPayments, request, &request.PageToken)
 		},
 		func(p *page, r *pb.ListPaymentsResponse) {
 			heading := []any{"CREATED", "PAYMENT HASH", "PAYEE", "STATUS", "AMOUNT", "FEE"}

@@ -14,11 +14,13 @@ import (
 )
 
 func (a *app) tokenCommand() *cobra.Command {
-	c := command("token SCOPE", "Print the API token of a scope: admin, invoice or read-only")
-	c.ValidArgs = []string{string(config.Admin), string(config.InvoiceOnly), string(config.ReadOnly)}
+	c := command("token SCOPE", "Print the API token of a scope: admin, invoice, read-only or channels")
+	for _, scope := range config.Scopes {
+		c.ValidArgs = append(c.ValidArgs, string(scope))
+	}
 	c.RunE = func(c *cobra.Command, args []string) error {
 		if !slices.Contains(c.ValidArgs, args[0]) {
-			return op.BadField("SCOPE", "%q must be admin, invoice or read-only", args[0])
+			return op.BadField("SCOPE", "%q must be admin, invoice, read-only or channels", args[0])
 		}
 		dir, err := a.dir()
 		if err != nil {

@@ -22,7 +22,9 @@ const (
 	configFile = "spliced.toml"
 	seedFile   = "seed"
 	tokenFile  = "token"
-	dataDir    = "data"
+	// oldTokenFile is there during a rotation.
+	oldTokenFile = "token.old"
+	dataDir      = "data"
 
 	minTokenBytes = 16
 )
@@ -184,13 +186,33 @@ func parseSeed(path, text string) (keys.Seed, error) {
 }
 
 // Token reads the API's token.
-func (d Dir) Token() (string, error) {
-	token, err := d.readSecret(tokenFile)
+func (d Dir) Token() (string, error) { return d.readToken(tokenFile) }
+
+// AdminTokens returns those that the API accepts: the present one, and during a rotation the one before.
+func (d Dir) AdminTokens() ([]string, error) {
+	token, err := d.ScopedToken(Admin)
+	if err != nil {
+		return nil, err
+	}
+	switch old, err := d.readToken(oldTokenFile); {
+	case errors.Is(err, fs.ErrNotExist):
+		return []string{token}, nil
+	case err != nil:
+		return nil, err
+	case scopeOf(old) != Admin:
+		return nil, fmt.Errorf("%s holds the %s token, and must hold the admin one", d.Path(oldTokenFile), scopeOf(old))
+	default:
+		return []string{token, old}, nil
+	}
+}
+
+func (d Dir) readToken(file string) (string, error) {
+	token, err := d.readSecret(file)
 	if err != nil {
 		return "", err
 	}
 	if len(token) < minTokenBytes || bytes.ContainsFunc([]byte(token), func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return "", fmt.Errorf("%s must hold one word of at least %d ASCII characters", d.Path(tokenFile), minTokenBytes)
+		return "", fmt.Errorf("%s must hold one word of at least %d ASCII characters", d.Path(file), minTokenBytes)
 	}
 	return token, nil
 }

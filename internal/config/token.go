@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base32"
+	"slices"
 	"strings"
 )
 
@@ -15,7 +16,11 @@ const (
 	Admin       Scope = "admin"
 	InvoiceOnly Scope = "invoice"
 	ReadOnly    Scope = "read-only"
+	Channels    Scope = "channels"
 )
+
+// Scopes lists them all.
+var Scopes = []Scope{Admin, InvoiceOnly, ReadOnly, Channels}
 
 // Token derives this scope's token from the admin token. So every machine has the same ones with no
 // file to copy, and a new admin token revokes them all.
@@ -30,7 +35,7 @@ func (s Scope) Token(admin string) string {
 
 // scopeOf says what a token claims to be.
 func scopeOf(token string) Scope {
-	if prefix, _, _ := strings.Cut(token, "."); Scope(prefix) == InvoiceOnly || Scope(prefix) == ReadOnly {
+	if prefix, _, _ := strings.Cut(token, "."); slices.Contains(Scopes, Scope(prefix)) {
 		return Scope(prefix)
 	}
 	return Admin

@@ -25,8 +25,8 @@ const drainTimeout = 5 * time.Second
 // Setup is all that a directory says about the process that runs it.
 type Setup struct {
 	machine.Setup
-	token string
-	tls   *tls.Config
+	tokens []string
+	tls    *tls.Config
 }
 
 // Load checks the settings, the secrets and whose data it is.
@@ -35,7 +35,7 @@ func Load(dir config.Dir) (s Setup, err error) {
 	if err != nil {
 		return s, err
 	}
-	s.token, err = dir.ScopedToken(config.Admin)
+	s.tokens, err = dir.AdminTokens()
 	if err != nil {
 		return s, err
 	}
@@ -102,7 +102,7 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	c := d.setup.Config
-	server := api.NewServer(ctx, d.Node, d.setup.token, d.log, d.routes()...)
+	server := api.NewServer(ctx, d.Node, d.setup.tokens, d.log, d.routes()...)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(d.listener) }()
 	d.log.Info("started", "node_id", d.Node.ID().String(), "role", c.Role, "machine", c.Cluster.Self, "api", c.API.Listen, "listen", c.Peer.Listen)

@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -25,7 +26,7 @@ const (
 	tablePrefix = "Et" // table, row key: its value
 )
 
-var nextKey = []byte("En")
+var firstKey, nextKey = []byte("Eo"), []byte("En")
 
 func eventKey(number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(eventPrefix), number)
@@ -33,9 +34,12 @@ func eventKey(number uint64) []byte {
 
 // Feed belongs to its group's App. A nil Feed records nothing.
 type Feed struct {
-	env     group.Env
-	next    uint64
-	waiting []*group.Call
+	env group.Env
+	// InvoiceText finds what rows and events leave out. It is empty for an invoice that is gone.
+	InvoiceText func(ln.Hash) string
+	// first is the oldest event that has not been pruned.
+	first, next uint64
+	waiting     []*group.Call
 	// forwards is the last row that was counted in, and unflushed says that it is not written yet.
 	forwards  op.Forwards
 	unflushed bool
@@ -47,6 +51,9 @@ func Open(env group.Env) *Feed {
 	f := &Feed{env: env}
 	if data := env.Get(nextKey); data != nil {
 		f.next = binary.BigEndian.Uint64(data)
+	}
+	if data := env.Get(firstKey); data != nil {
+		f.first = binary.BigEndian.Uint64(data)
 	}
 	if data := env.Get(runningKey); data != nil {
 		f.forwards = op.Forwards(*codec.Stored[running](data))
@@ -60,7 +67,7 @@ func (f *Feed) Add(body any) {
 		return
 	}
 	f.File(body)
-	event := op.Event{At: f.env.Now(), Body: codec.Pack(body)}
+	event := op.Event{At: f.env.Now(), Body: codec.Pack(brief(body))}
 	f.env.Create(eventKey(f.next), codec.Marshal(&event))
 	if f.next >= Kept {
 		f.env.Delete(eventKey(f.next - Kept))
@@ -68,7 +75,7 @@ func (f *Feed) Add(body any) {
 	f.next++
 	f.env.Put(nextKey, binary.BigEndian.AppendUint64(nil, f.next))
 	for _, call := range f.waiting {
-		call.Reply(&op.Events{Events: []op.Event{event}})
+		call.Reply(&op.Events{Events: []op.Event{{At: event.At, Body: codec.Pack(body)}}})
 	}
 	f.waiting = nil
 }
@@ -94,7 +101,7 @@ func (f *Feed) Call(call *group.Call) bool {
 	return true
 }
 
-func (f *Feed) oldest() uint64 { return f.next - min(f.next, Kept) }
+func (f *Feed) oldest() uint64 { return max(f.first, f.next-min(f.next, Kept)) }
 
 func (f *Feed) read(from uint64, call *group.Call) {
 	switch {
@@ -111,7 +118,7 @@ func (f *Feed) read(from uint64, call *group.Call) {
 	default:
 		answer := &op.Events{}
 		for n := from; n < min(f.next, from+batch); n++ {
-			answer.Events = append(answer.Events, *codec.Stored[op.Event](f.env.Get(eventKey(n))))
+			answer.Events = append(answer.Events, f.wholeEvent(*codec.Stored[op.Event](f.env.Get(eventKey(n)))))
 		}
 		call.Reply(answer)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -29,6 +30,8 @@ func Place(value any) (op.Table, []byte) {
 		return op.ResizeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), v.TxID[:])
 	case *op.Forwards:
 		return op.ForwardTable, oldestFirst(v.Hour)
+	case *op.Pruned:
+		return op.PrunedTable, oldestFirst(v.Day)
 	case *op.Loss:
 		return op.LossTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC), number(uint64(v.Amount)))
 	case *op.OpeningFee:
@@ -57,7 +60,7 @@ func (f *Feed) File(value any) {
 		return
 	}
 	if key := rowKey(value); key != nil {
-		f.env.Put(key, codec.Marshal(value))
+		f.env.Put(key, codec.Marshal(brief(value)))
 	}
 }
 
@@ -79,9 +82,25 @@ func (f *Feed) Truncate(value any) {
 
 // Rows reads a page of a table.
 func (f *Feed) Rows(r *op.ListRows) *op.Rows {
-	answer, prefix := &op.Rows{}, prefixOf(r.Table)
-	f.env.Scan(prefix, slices.Concat(prefix, r.After, []byte{0}), func(key, value []byte) bool {
-		answer.More = len(answer.Rows) == r.Limit
+	var answer *op.Rows
+	if r.Filter == (op.Filter{}) {
+		answer = Page(f.env, prefixOf(r.Table), r.After, r.Limit)
+	} else {
+		answer = f.filter(r)
+	}
+	if r.Table == op.InvoiceTable && !r.Brief {
+		for i, row := range answer.Rows {
+			answer.Rows[i].Value = codec.Marshal(f.whole(codec.Stored[op.Invoice](row.Value)))
+		}
+	}
+	return answer
+}
+
+// Page reads up to limit of the keys that begin with prefix and go on with more than after.
+func Page(store group.Store, prefix, after []byte, limit int) *op.Rows {
+	answer := &op.Rows{}
+	store.Scan(prefix, slices.Concat(prefix, after, []byte{0}), func(key, value []byte) bool {
+		answer.More = len(answer.Rows) == limit
 		if !answer.More {
 			answer.Rows = append(answer.Rows, op.Row{Key: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
 		}

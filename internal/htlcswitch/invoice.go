@@ -34,13 +34,14 @@ type invoice struct {
 	Created, Expires  time.Time
 	Paid              time.Time
 	Description, Text string
+	Key, ExternalID   string
 }
 
 func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
 		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: inv.Reversed, Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
-		OpeningFee: inv.OpeningFee,
+		OpeningFee: inv.OpeningFee, Key: inv.Key, ExternalID: inv.ExternalID,
 	}
 }
 
@@ -48,7 +49,7 @@ func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 	inv := &invoice{
 		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
 		FinalDelta: cmp.Or(add.FinalDelta, sw.cfg.FinalDelta, DefaultFinalDelta), Created: sw.env.Now(), Expires: add.Expires,
-		Description: add.Description, Text: add.Text, OpeningFee: add.OpeningFee,
+		Description: add.Description, Text: add.Text, OpeningFee: add.OpeningFee, Key: add.Key, ExternalID: add.ExternalID,
 	}
 	switch {
 	case inv.Preimage != nil && inv.Preimage.Hash() != inv.Hash:
@@ -60,14 +61,41 @@ func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 	case inv.Expires.Year() < 1 || inv.Expires.Year() > 9998:
 		return op.BadField("expiry", "is out of range")
 	}
+	indexed := inv.Key != "" && inv.Preimage != nil
+	if indexed && sw.env.Get(invoiceKeyKey(inv.Key)) != nil {
+		return sw.getInvoice(&op.GetInvoice{Key: inv.Key})
+	}
 	if old := sw.invoice(inv.Hash); old != nil {
-		if old.Keysend || old.Secret != inv.Secret || old.Amount != inv.Amount || old.Description != inv.Description {
+		repeat := old.Secret == inv.Secret || inv.Key != "" && old.Key == inv.Key
+		if old.Keysend || !repeat || old.Amount != inv.Amount || old.Description != inv.Description {
 			return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "another invoice has this hash"}
 		}
 		return old.view()
 	}
+	if indexed {
+		sw.env.Create(invoiceKeyKey(inv.Key), inv.Hash[:])
+	}
 	sw.setStatus(inv, op.InvoiceOpen)
 	return inv.view()
+}
+
+func (sw *Switch) getInvoice(get *op.GetInvoice) any {
+	hash := get.Hash
+	if get.Key != "" {
+		stored := sw.env.Get(invoiceKeyKey(get.Key))
+		if stored == nil {
+			return &op.Error{Code: op.NotFound, Field: "idempotency_key", Message: "no invoice has this key"}
+		}
+		hash = ln.Hash(stored)
+	}
+	return sw.withInvoice(hash, func(*invoice) *op.Error { return nil })
+}
+
+func (sw *Switch) invoiceText(hash ln.Hash) string {
+	if inv := load[invoice](sw.env, hashKey(invoicePrefix, hash)); inv != nil {
+		return inv.Text
+	}
+	return ""
 }
 
 // invoice returns nil if there is none. It never returns an open invoice whose time is up.
@@ -127,6 +155,9 @@ func (sw *Switch) Reverse(part *htlc.Reversal) {
 		return
 	}
 	inv := sw.invoice(part.Hash)
+	if inv == nil {
+		return // It has been pruned. The export has the loss all the same.
+	}
 	inv.Reversed += part.Amount
 	if inv.Reversed == 0 {
 		sw.setStatus(inv, op.InvoicePaid)

@@ -1,6 +1,7 @@
 package htlcswitch
 
 import (
+	"cmp"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -78,6 +79,9 @@ func (sw *Switch) getPayment(hash ln.Hash) any {
 	if p := load[payment](sw.env, hashKey(paymentPrefix, hash)); p != nil {
 		return p.view()
 	}
+	if err := sw.prunedPayment(hash); err != nil {
+		return err
+	}
 	return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no payment has this hash"}
 }
 
@@ -96,7 +100,7 @@ func checkPay(pay *op.Pay) *op.Error {
 }
 
 func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
-	err := checkPay(pay)
+	err := cmp.Or(checkPay(pay), sw.prunedPayment(pay.Hash))
 	if err == nil && pay.Bind != nil {
 		err = sw.bind(pay.Bind)
 	}

@@ -50,8 +50,12 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.Received)
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
-	reversed, buys := inv.Reversed != 0, inv.OpeningFee != 0
-	w.Flags(&inv.Keysend, &reversed, &buys)
+	reversed, buys, named := inv.Reversed != 0, inv.OpeningFee != 0, inv.Key != "" || inv.ExternalID != ""
+	w.Flags(&inv.Keysend, &reversed, &buys, &named)
+	if named {
+		codec.Bytes(w, &inv.Key)
+		codec.Bytes(w, &inv.ExternalID)
+	}
 	if buys {
 		codec.Number(w, &inv.OpeningFee)
 	}

@@ -39,10 +39,12 @@ func (rt route) node(i int) ln.NodeID {
 // routes lists what to try, in order. It depends on the request alone, so a stored position in it
 // stays valid. The payee as a direct peer comes last: if it is one, its hints usually say so, and a
 // payment through a hub should not begin by building an onion in vain.
-func (sw *Switch) routes(pay *op.Pay) []route {
+func (sw *Switch) routes(pay *op.Pay) []route { return routesFrom(sw.id, pay) }
+
+func routesFrom(self ln.NodeID, pay *op.Pay) []route {
 	var ours, others []route
 	for _, hint := range pay.Hints {
-		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == sw.id })
+		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == self })
 		if i >= 0 {
 			ours = append(ours, route{cmp.Or(pay.Channel, hint[i].Channel), hint[i+1:], pay.Payee})
 		}
@@ -91,4 +93,23 @@ func (rt route) plan(pay *op.Pay, height int32) (plan, *op.Error) {
 		return p, op.Errorf(op.NoRoute, "the route could tie up the money for %d blocks, and the limit is %d", blocks, MaxExpiry)
 	}
 	return p, nil
+}
+
+// Way is where a route begins, and what it charges. Channel is zero if any to the Peer will do.
+type Way struct {
+	Channel ln.ShortID
+	Peer    ln.NodeID
+	Fee     ln.Msat
+}
+
+// Ways lists the routes that a node would try for a payment with no fee limit, in order.
+func Ways(self ln.NodeID, pay *op.Pay) (ways []Way) {
+	unlimited := *pay
+	unlimited.FeeLimit = ln.MaxMoney.Msat()
+	for _, rt := range routesFrom(self, pay) {
+		if p, err := rt.plan(&unlimited, 0); err == nil {
+			ways = append(ways, Way{rt.channel, rt.node(0), p.amount - pay.Amount})
+		}
+	}
+	return ways
 }

@@ -14,6 +14,8 @@ const (
 	paymentPrefix = "p"  // hash: the latest payment. hash, idempotency key: an earlier one that failed
 	invoicePrefix = "i"  // hash
 	bindingPrefix = "k"  // idempotency key
+	keyedPrefix   = "hk" // idempotency key: the hash of the invoice that was made under it
+	prunedPrefix  = "hp" // hash: a payment that succeeded, and whose record is gone
 	setPrefix     = "hs" // hash
 	namePrefix    = "hn" // place in the chain: naming
 	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
@@ -22,6 +24,8 @@ const (
 func hashKey(prefix string, hash ln.Hash) []byte {
 	return append(append(make([]byte, 0, len(prefix)+len(hash)), prefix...), hash[:]...)
 }
+
+func invoiceKeyKey(key string) []byte { return append([]byte(keyedPrefix), key...) }
 
 func earlierPaymentKey(hash ln.Hash, key string) []byte {
 	return append(append(hashKey(paymentPrefix, hash), ':'), key...)

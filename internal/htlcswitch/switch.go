@@ -100,6 +100,9 @@ type Switch struct {
 	// offeredAt times the forwards in flight, for the Meter.
 	offeredAt map[htlcID]time.Time
 
+	// hasPruned spares each payment a read, on a shard that never has.
+	hasPruned bool
+
 	// errands wait for PeelAgain, within one Step.
 	errands []errand
 
@@ -123,6 +126,10 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 		env: env, box: box, channels: channels, cfg: cfg, key: cfg.Ring.NodeKey(), id: cfg.Ring.NodeID(),
 		waiting: map[ln.Hash][]*group.Call{}, sets: map[ln.Hash]*set{}, offeredAt: map[htlcID]time.Time{},
 	}
+	if cfg.Feed != nil {
+		cfg.Feed.InvoiceText = sw.invoiceText
+	}
+	sw.hasPruned = env.Get([]byte(prunedPrefix)) != nil
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	return sw
@@ -144,7 +151,9 @@ func (sw *Switch) Call(c *group.Call) bool {
 	case *op.AddInvoice:
 		c.Reply(sw.addInvoice(request))
 	case *op.GetInvoice:
-		c.Reply(sw.withInvoice(request.Hash, func(*invoice) *op.Error { return nil }))
+		c.Reply(sw.getInvoice(request))
+	case *op.Prune:
+		c.Reply(sw.prune(request))
 	case *op.SettleInvoice:
 		c.Reply(sw.withInvoice(request.Preimage.Hash(), func(inv *invoice) *op.Error { return sw.settle(inv, request.Preimage) }))
 	case *op.CancelInvoice:

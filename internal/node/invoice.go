@@ -36,6 +36,10 @@ type NewInvoice struct {
 	Hold *ln.Hash
 	// Buy may be nil.
 	Buy *Purchase
+	// Key, if set, has a repeat get the first invoice.
+	Key string
+	// ExternalID is the caller's own name for it.
+	ExternalID string
 }
 
 // CreateInvoice stores an invoice and returns it with its text.
@@ -46,6 +50,9 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	}
 	if err := checkInvoice(r.Amount, r.Description); err != nil {
 		return nil, err
+	}
+	if earlier, err := n.bindInvoice(ctx, r); earlier != nil || err != nil {
+		return earlier, err
 	}
 	hints, receivable, err := n.hints(ctx)
 	if err != nil {
@@ -60,7 +67,7 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
 		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
-	add := &op.AddInvoice{Amount: inv.Amount, Description: inv.Description, FinalDelta: inv.FinalDelta}
+	add := &op.AddInvoice{Amount: inv.Amount, Description: inv.Description, FinalDelta: inv.FinalDelta, Key: r.Key, ExternalID: r.ExternalID}
 	var warning string
 	if r.Buy != nil {
 		if add.OpeningFee, err = n.buyFor(ctx, &inv, r.Buy, receivable); err != nil {
@@ -73,8 +80,7 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	if r.Hold != nil {
 		inv.Hash = *r.Hold
 	} else {
-		add.Preimage = new(ln.Preimage)
-		rand.Read(add.Preimage[:])
+		add.Preimage = n.newPreimage(r.Key)
 		inv.Hash = add.Preimage.Hash()
 	}
 	text, err := inv.Encode(n.ring.NodeKey())
@@ -89,6 +95,41 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	answer := *stored
 	answer.Warning = warning
 	return &answer, nil
+}
+
+// bindInvoice ties a key to its request. It returns the invoice that a repeat has made already, if another would buy a channel again.
+func (n *Node) bindInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, error) {
+	if len(r.ExternalID) > MaxKeyBytes {
+		return nil, op.BadField("external_id", "is longer than %d bytes", MaxKeyBytes)
+	}
+	if err := checkKey(r.Key); r.Key == "" || err != nil {
+		return nil, err
+	}
+	terms := &op.AddInvoice{Amount: r.Amount, Description: r.Description, ExternalID: r.ExternalID, Expires: time.Unix(int64(r.Expiry/time.Second), 0)}
+	get := &op.GetInvoice{Key: r.Key}
+	if r.Hold != nil {
+		terms.Hash, get = *r.Hold, &op.GetInvoice{Hash: *r.Hold}
+	}
+	// The invoice token must not be able to use up a key of the admin's.
+	if err := n.storeBinding(ctx, binding("\x00"+r.Key, terms)); r.Buy == nil || err != nil {
+		return nil, err
+	}
+	earlier, err := n.GetInvoice(ctx, get)
+	if hasCode(err, op.NotFound) || err == nil && earlier.Key != r.Key {
+		return nil, nil
+	}
+	return earlier, err
+}
+
+// newPreimage draws one whose invoice is on the key's shard, which then stores both in one record. One made
+// from the key would come again on a restored node, when the hub has seen it and could keep the payment.
+func (n *Node) newPreimage(key string) *ln.Preimage {
+	for preimage := new(ln.Preimage); ; {
+		rand.Read(preimage[:])
+		if hash := preimage.Hash(); key == "" || n.shardOf(hash[:]) == n.shardOf([]byte(key)) {
+			return preimage
+		}
+	}
 }
 
 // hints names the channels that can receive the most, and says how much the first can. A hub gives none: its
@@ -144,62 +185,8 @@ func (n *Node) CancelInvoice(ctx context.Context, r *op.CancelInvoice) (*op.Invo
 
 // GetInvoice returns one of our invoices, or the record of a keysend to us.
 func (n *Node) GetInvoice(ctx context.Context, r *op.GetInvoice) (*op.Invoice, error) {
+	if r.Key != "" {
+		return call[op.Invoice](ctx, n, n.shardOf([]byte(r.Key)), r)
+	}
 	return call[op.Invoice](ctx, n, n.shardOf(r.Hash[:]), r)
-}
-
-// PayInvoice asks to pay a BOLT 11 invoice. Its other fields mean what they do in op.Pay.
-type PayInvoice struct {
-	Key     string
-	Invoice string
-	// Amount is for an invoice that leaves it to the payer.
-	Amount   ln.Msat
-	FeeLimit ln.Msat
-	Channel  ln.ShortID
-}
-
-// PayInvoice pays an invoice, as Pay does.
-func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, error) {
-	if r.Invoice == "" {
-		return nil, op.BadField("invoice", "is required")
-	}
-	inv, err := invoice.Decode(r.Invoice)
-	switch {
-	case err != nil:
-		return nil, op.BadField("invoice", "%v", err)
-	case inv.Network != invoice.Network(n.cfg.Params):
-		return nil, op.BadField("invoice", "is for another network than %s", n.cfg.Params.Name)
-	case inv.Amount == 0 && r.Amount == 0:
-		return nil, op.BadField("amount_msat", "is required, because the invoice has no amount")
-	case inv.Amount != 0 && r.Amount != 0 && r.Amount != inv.Amount:
-		return nil, op.BadField("amount_msat", "differs from the invoice's %d msat", inv.Amount)
-	}
-	if time.Now().After(inv.Expires()) {
-		if err := n.checkSent(ctx, inv); err != nil {
-			return nil, err
-		}
-	}
-	short := inv.TakesShortOnions()
-	if short {
-		if short, err = n.usesShortOnions(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return n.Pay(ctx, &op.Pay{
-		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
-		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
-		ShortOnion: short,
-	})
-}
-
-// checkSent refuses an expired invoice, unless it was paid in time: a late retry must hear the
-// truth, or its caller would pay again another way.
-func (n *Node) checkSent(ctx context.Context, inv *invoice.Invoice) error {
-	sent, err := n.GetPayment(ctx, &op.GetPayment{Hash: inv.Hash})
-	if err != nil && !hasCode(err, op.NotFound) {
-		return err
-	}
-	if sent == nil || sent.Status == op.PaymentFailed {
-		return op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
-	}
-	return nil
 }

@@ -15,6 +15,8 @@ import (
 type Page struct {
 	After []byte
 	Size  int
+	// Filter is for payments and invoices.
+	Filter op.Filter
 }
 
 // Listing is one page. It may be short although more follow; Next is nil only on the last.
@@ -62,7 +64,7 @@ func listTable[T any](ctx context.Context, n *Node, table op.Table, p Page) (*Li
 	if p.Size < 1 {
 		return nil, op.BadField("page_size", "must be at least 1")
 	}
-	answers, err := callShards[op.Rows](ctx, n, &op.ListRows{Table: table, After: p.After, Limit: min(p.Size, 2*p.Size/n.cfg.Shards+16)})
+	answers, err := callShards[op.Rows](ctx, n, &op.ListRows{Table: table, After: p.After, Filter: p.Filter, Limit: min(p.Size, 2*p.Size/n.cfg.Shards+16)})
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +78,7 @@ func merge[T any](answers []*op.Rows, size int) *Listing[T] {
 	for _, a := range answers {
 		rows = append(rows, a.Rows...)
 		if a.More {
-			if last := a.Rows[len(a.Rows)-1].Key; list.Next == nil || bytes.Compare(last, list.Next) < 0 {
+			if last := a.Last(); list.Next == nil || bytes.Compare(last, list.Next) < 0 {
 				list.Next = last
 			}
 		}

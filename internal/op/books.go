@@ -29,6 +29,8 @@ type WalletTx struct {
 	Fee    ln.Sat
 	// Script is that of one of the wallet's outputs.
 	Script []byte
+	// To is that of the first other output, if Fee is known.
+	To []byte `cbor:",omitempty"`
 }
 
 // ShardBooks is one moment of a shard. Forwards are those of the present hour.
@@ -50,6 +52,7 @@ type Forwards struct {
 // ChannelBooks is what an export needs of a channel.
 type ChannelBooks struct {
 	Channel        ln.ShortID
+	Peer           ln.NodeID `cbor:",omitzero"`
 	Opener, Funded bool
 	Start          Start
 	// Balance is our share on the locked funding. A payment counts from when its preimage is known.
@@ -94,4 +97,7 @@ type Resized struct {
 	// Sent is what it paid to an address that our request gave, or for inbound capacity. For its seller that is negative.
 	Sent ln.Sat
 	At   time.Time
+	// Key and Script are those of our request.
+	Key    string `cbor:",omitempty"`
+	Script []byte `cbor:",omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // ReadEvents asks one group for Events. Each group numbers its own from 0, without gaps.
@@ -42,6 +43,7 @@ const (
 	LossTable    Table = 'l' // Loss, oldest first
 	FeeTable     Table = 'o' // OpeningFee, oldest first
 	ClosedTable  Table = 'c' // ChannelBooks of the archived channels, by alias
+	PrunedTable  Table = 'u' // Pruned, oldest first
 	WalletTable  Table = 'w' // WalletTx, in the chain's order; the control group's alone
 )
 
@@ -50,12 +52,52 @@ type ListRows struct {
 	Table Table
 	After []byte
 	Limit int
+	// Brief leaves out the text of invoices, which takes a read for each.
+	Brief bool `cbor:",omitzero"`
+	// Filter is for payments and invoices.
+	Filter Filter `cbor:",omitzero"`
+}
+
+// Filter narrows a list by each field that is set. From is in the span, and Until is not.
+type Filter struct {
+	From, Until        time.Time
+	Status, ExternalID string
+}
+
+// Prune asks one shard to delete some of its history from before a time. It answers Pruning.
+type Prune struct {
+	Before time.Time
+	// Table is PaymentTable or InvoiceTable, or zero for the events. After is the last answer's Next.
+	Table Table
+	After []byte
+}
+
+// Pruning counts what went. Next is nil once nothing is left.
+type Pruning struct {
+	Count int64
+	Next  []byte
+}
+
+// Pruned adds up what one shard has pruned of one day's payments and receipts.
+type Pruned struct {
+	Day                  time.Time
+	Paid, Fees, Received ln.Msat
 }
 
 // Rows answers ListRows.
 type Rows struct {
 	Rows []Row
 	More bool
+	// Passed, if set, is the key up to which a Filter has looked, which may be past the last row.
+	Passed []byte `cbor:",omitzero"`
+}
+
+// Last returns the key after which the rest follow, if there are More.
+func (r *Rows) Last() []byte {
+	if r.Passed != nil {
+		return r.Passed
+	}
+	return r.Rows[len(r.Rows)-1].Key
 }
 
 // Row holds an encoded value, so that only the rows that make the page are decoded.
@@ -67,5 +109,5 @@ type Row struct {
 func init() {
 	codec.Register(220, &ReadEvents{}, &Events{}, &GetEventSpan{}, &EventSpan{}, &ListRows{}, &Rows{}, &Wake{}, &Resized{},
 		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{}, &GetBooks{}, &WalletBooks{}, &ShardBooks{},
-		&GetCensus{}, &Census{})
+		&GetCensus{}, &Census{}, &Prune{}, &Pruning{}, &ListWithdrawals{})
 }

@@ -88,6 +88,9 @@ type AddInvoice struct {
 	Text string
 	// OpeningFee is how much of the payment the last hop may keep.
 	OpeningFee ln.Msat `cbor:",omitzero"`
+	// Key, if set, has a repeat get the first invoice. With a Preimage, Hash must be on the shard of Key.
+	Key        string `cbor:",omitzero"`
+	ExternalID string `cbor:",omitzero"`
 }
 
 // SettleInvoice accepts a held payment, and answers with the Invoice.
@@ -97,7 +100,11 @@ type SettleInvoice struct{ Preimage ln.Preimage }
 type CancelInvoice struct{ Hash ln.Hash }
 
 // GetInvoice answers with the Invoice.
-type GetInvoice struct{ Hash ln.Hash }
+type GetInvoice struct {
+	Hash ln.Hash
+	// Key, if set, names it in place of Hash.
+	Key string `cbor:",omitzero"`
+}
 
 // InvoiceStatus is where an invoice is in its life.
 type InvoiceStatus string
@@ -128,6 +135,8 @@ type Invoice struct {
 	Reversed ln.Msat `cbor:",omitempty"`
 	// OpeningFee is how much of the payment the hub may keep for a channel.
 	OpeningFee ln.Msat `cbor:",omitempty"`
+	Key        string  `cbor:",omitempty"`
+	ExternalID string  `cbor:",omitempty"`
 	// Warning says why it cannot be paid now. Only a new one has it, and it is not stored.
 	Warning string `cbor:"-"`
 }

@@ -77,6 +77,19 @@ type ListWalletTxs struct {
 	Limit int
 }
 
+// ListWithdrawals asks for Rows of Withdrawal, in order of key.
+type ListWithdrawals struct {
+	After []byte
+	Limit int
+}
+
+// Withdrawal is the stored answer to a Withdraw, which makes repeating it safe. Its Amount is zero for All.
+type Withdrawal struct {
+	Script []byte
+	Amount ln.Sat
+	Answer Withdrawn
+}
+
 // Deposit is the event that a coin on an address from NewAddress has three confirmations.
 type Deposit struct {
 	OutPoint wire.OutPoint

@@ -52,6 +52,8 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 		if w.scripts[string(out.PkScript)] != nil {
 			row.Received, row.Script = row.Received+ln.Sat(out.Value), out.PkScript
 			unmined[wire.OutPoint{Hash: id, Index: uint32(n)}] = ln.Sat(out.Value)
+		} else if own && row.To == nil {
+			row.To = out.PkScript
 		}
 	}
 	if own {

@@ -250,6 +250,8 @@ func (w *Wallet) Call(call *group.Call) bool {
 		call.Reply(answer(w.withdraw(request)))
 	case *op.ListWalletTxs:
 		call.Reply(w.transactions(request))
+	case *op.ListWithdrawals:
+		call.Reply(w.withdrawals(request))
 	case *op.BumpTx:
 		call.Reply(answer(w.bump(request)))
 	default:

@@ -10,18 +10,12 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
 const withdrawalOwner = "withdrawal"
-
-// withdrawal is the stored answer to a Withdraw, which makes repeating it safe.
-type withdrawal struct {
-	Script []byte
-	Amount ln.Sat
-	Answer op.Withdrawn
-}
 
 func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	if r.Key == "" {
@@ -29,7 +23,7 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	}
 	key := []byte(withdrawalPrefix + r.Key)
 	if data := w.env.Get(key); data != nil {
-		earlier := codec.Stored[withdrawal](data)
+		earlier := codec.Stored[op.Withdrawal](data)
 		if earlier.Amount != r.Amount || !bytes.Equal(earlier.Script, r.Script) {
 			return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another withdrawal"}
 		}
@@ -52,7 +46,7 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	if err != nil {
 		return nil, err
 	}
-	record := &withdrawal{r.Script, r.Amount, op.Withdrawn{TxID: tx.TxHash(), Fee: fee, Amount: ln.Sat(tx.TxOut[0].Value)}}
+	record := &op.Withdrawal{Script: r.Script, Amount: r.Amount, Answer: op.Withdrawn{TxID: tx.TxHash(), Fee: fee, Amount: ln.Sat(tx.TxOut[0].Value)}}
 	w.env.Put(key, codec.Marshal(record))
 	return &record.Answer, nil
 }
@@ -90,4 +84,8 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *
 	d.tx.AddTxOut(wire.NewTxOut(int64(amount), bytes.Clone(r.Script)))
 	w.send(d.tx, coins, own{Sweep: true})
 	return d.tx, feeOf(d.tx, coins), nil
+}
+
+func (w *Wallet) withdrawals(r *op.ListWithdrawals) *op.Rows {
+	return feed.Page(w.env, []byte(withdrawalPrefix), r.After, r.Limit)
 }

@@ -50,6 +50,9 @@ const (
 	EntryKind_ENTRY_KIND_UNKNOWN EntryKind = 14
 	// What a hub kept of a payment to an invoice that had ordered a channel.
 	EntryKind_ENTRY_KIND_OPENING_FEE EntryKind = 15
+	// The sums of the payments, and of the receipts, that were pruned from the day that begins at `at`.
+	EntryKind_ENTRY_KIND_PRUNED_PAYMENTS EntryKind = 16
+	EntryKind_ENTRY_KIND_PRUNED_RECEIPTS EntryKind = 17
 )
 
 // Enum value maps for EntryKind.
@@ -71,24 +74,28 @@ var (
 		13: "ENTRY_KIND_GAIN",
 		14: "ENTRY_KIND_UNKNOWN",
 		15: "ENTRY_KIND_OPENING_FEE",
+		16: "ENTRY_KIND_PRUNED_PAYMENTS",
+		17: "ENTRY_KIND_PRUNED_RECEIPTS",
 	}
 	EntryKind_value = map[string]int32{
-		"ENTRY_KIND_UNSPECIFIED":    0,
-		"ENTRY_KIND_DEPOSIT":        1,
-		"ENTRY_KIND_WITHDRAWAL":     2,
-		"ENTRY_KIND_CHAIN_FEE":      3,
-		"ENTRY_KIND_OPEN":           4,
-		"ENTRY_KIND_SPLICE":         5,
-		"ENTRY_KIND_SETTLEMENT_FEE": 6,
-		"ENTRY_KIND_SWEEP":          7,
-		"ENTRY_KIND_CLOSE":          8,
-		"ENTRY_KIND_PAYMENT":        9,
-		"ENTRY_KIND_RECEIPT":        10,
-		"ENTRY_KIND_FORWARDING":     11,
-		"ENTRY_KIND_LOSS":           12,
-		"ENTRY_KIND_GAIN":           13,
-		"ENTRY_KIND_UNKNOWN":        14,
-		"ENTRY_KIND_OPENING_FEE":    15,
+		"ENTRY_KIND_UNSPECIFIED":     0,
+		"ENTRY_KIND_DEPOSIT":         1,
+		"ENTRY_KIND_WITHDRAWAL":      2,
+		"ENTRY_KIND_CHAIN_FEE":       3,
+		"ENTRY_KIND_OPEN":            4,
+		"ENTRY_KIND_SPLICE":          5,
+		"ENTRY_KIND_SETTLEMENT_FEE":  6,
+		"ENTRY_KIND_SWEEP":           7,
+		"ENTRY_KIND_CLOSE":           8,
+		"ENTRY_KIND_PAYMENT":         9,
+		"ENTRY_KIND_RECEIPT":         10,
+		"ENTRY_KIND_FORWARDING":      11,
+		"ENTRY_KIND_LOSS":            12,
+		"ENTRY_KIND_GAIN":            13,
+		"ENTRY_KIND_UNKNOWN":         14,
+		"ENTRY_KIND_OPENING_FEE":     15,
+		"ENTRY_KIND_PRUNED_PAYMENTS": 16,
+		"ENTRY_KIND_PRUNED_RECEIPTS": 17,
 	}
 )
 
@@ -119,8 +126,11 @@ func (EntryKind) EnumDescriptor() ([]byte, []int) {
 	return file_spliced_v1_books_proto_rawDescGZIP(), []int{0}
 }
 
+// Each time that is set narrows the entries. The span includes its start and not its end.
 type ExportBooksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +163,20 @@ func (x *ExportBooksRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExportBooksRequest.ProtoReflect.Descriptor instead.
 func (*ExportBooksRequest) Descriptor() ([]byte, []int) {
 	return file_spliced_v1_books_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExportBooksRequest) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ExportBooksRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
 }
 
 type ExportBooksResponse struct {
@@ -229,8 +253,15 @@ type Entry struct {
 	// How many payments a forwarding entry covers, and what they carried.
 	Forwards      int64 `protobuf:"varint,10,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	ForwardedMsat int64 `protobuf:"varint,11,opt,name=forwarded_msat,json=forwardedMsat,proto3" json:"forwarded_msat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The channel's peer, or a payment's payee.
+	NodeId string `protobuf:"bytes,12,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Where a deposit arrived, or where a withdrawal or a splice-out went.
+	Address string `protobuf:"bytes,13,opt,name=address,proto3" json:"address,omitempty"`
+	// Those of the request or invoice behind it.
+	IdempotencyKey string `protobuf:"bytes,14,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	ExternalId     string `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -340,6 +371,34 @@ func (x *Entry) GetForwardedMsat() int64 {
 	return 0
 }
 
+func (x *Entry) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Entry) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Entry) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *Entry) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
 // Reconciliation sets the sums of the entries against balances that were read apart from them.
 type Reconciliation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -352,8 +411,13 @@ type Reconciliation struct {
 	// half way through the node, or ended while the export ran.
 	WalletDifferenceMsat   int64 `protobuf:"varint,4,opt,name=wallet_difference_msat,json=walletDifferenceMsat,proto3" json:"wallet_difference_msat,omitempty"`
 	ChannelsDifferenceMsat int64 `protobuf:"varint,5,opt,name=channels_difference_msat,json=channelsDifferenceMsat,proto3" json:"channels_difference_msat,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The sums of the entries before the request's span, and of those up to its end. All else here is about the present.
+	OpeningWalletMsat   int64 `protobuf:"varint,6,opt,name=opening_wallet_msat,json=openingWalletMsat,proto3" json:"opening_wallet_msat,omitempty"`
+	OpeningChannelsMsat int64 `protobuf:"varint,7,opt,name=opening_channels_msat,json=openingChannelsMsat,proto3" json:"opening_channels_msat,omitempty"`
+	ClosingWalletMsat   int64 `protobuf:"varint,8,opt,name=closing_wallet_msat,json=closingWalletMsat,proto3" json:"closing_wallet_msat,omitempty"`
+	ClosingChannelsMsat int64 `protobuf:"varint,9,opt,name=closing_channels_msat,json=closingChannelsMsat,proto3" json:"closing_channels_msat,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Reconciliation) Reset() {
@@ -421,16 +485,46 @@ func (x *Reconciliation) GetChannelsDifferenceMsat() int64 {
 	return 0
 }
 
+func (x *Reconciliation) GetOpeningWalletMsat() int64 {
+	if x != nil {
+		return x.OpeningWalletMsat
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetOpeningChannelsMsat() int64 {
+	if x != nil {
+		return x.OpeningChannelsMsat
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetClosingWalletMsat() int64 {
+	if x != nil {
+		return x.ClosingWalletMsat
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetClosingChannelsMsat() int64 {
+	if x != nil {
+		return x.ClosingChannelsMsat
+	}
+	return 0
+}
+
 var File_spliced_v1_books_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_books_proto_rawDesc = "" +
 	"\n" +
 	"\x16spliced/v1/books.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x14\n" +
-	"\x12ExportBooksRequest\"\x86\x01\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"v\n" +
+	"\x12ExportBooksRequest\x12.\n" +
+	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x86\x01\n" +
 	"\x13ExportBooksResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.spliced.v1.EntryR\aentries\x12B\n" +
-	"\x0ereconciliation\x18\x02 \x01(\v2\x1a.spliced.v1.ReconciliationR\x0ereconciliation\"\x83\x03\n" +
+	"\x0ereconciliation\x18\x02 \x01(\v2\x1a.spliced.v1.ReconciliationR\x0ereconciliation\"\x80\x04\n" +
 	"\x05Entry\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.spliced.v1.EntryKindR\x04kind\x12\x18\n" +
@@ -445,14 +539,23 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x0fpeer_change_sat\x18\t \x01(\x03R\rpeerChangeSat\x12\x1a\n" +
 	"\bforwards\x18\n" +
 	" \x01(\x03R\bforwards\x12%\n" +
-	"\x0eforwarded_msat\x18\v \x01(\x03R\rforwardedMsat\"\xe9\x01\n" +
+	"\x0eforwarded_msat\x18\v \x01(\x03R\rforwardedMsat\x12\x17\n" +
+	"\anode_id\x18\f \x01(\tR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\r \x01(\tR\aaddress\x12'\n" +
+	"\x0fidempotency_key\x18\x0e \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vexternal_id\x18\x0f \x01(\tR\n" +
+	"externalId\"\xb1\x03\n" +
 	"\x0eReconciliation\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x12\x1f\n" +
 	"\vwallet_msat\x18\x02 \x01(\x03R\n" +
 	"walletMsat\x12#\n" +
 	"\rchannels_msat\x18\x03 \x01(\x03R\fchannelsMsat\x124\n" +
 	"\x16wallet_difference_msat\x18\x04 \x01(\x03R\x14walletDifferenceMsat\x128\n" +
-	"\x18channels_difference_msat\x18\x05 \x01(\x03R\x16channelsDifferenceMsat*\x94\x03\n" +
+	"\x18channels_difference_msat\x18\x05 \x01(\x03R\x16channelsDifferenceMsat\x12.\n" +
+	"\x13opening_wallet_msat\x18\x06 \x01(\x03R\x11openingWalletMsat\x122\n" +
+	"\x15opening_channels_msat\x18\a \x01(\x03R\x13openingChannelsMsat\x12.\n" +
+	"\x13closing_wallet_msat\x18\b \x01(\x03R\x11closingWalletMsat\x122\n" +
+	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat*\xd4\x03\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -470,7 +573,9 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x0fENTRY_KIND_LOSS\x10\f\x12\x13\n" +
 	"\x0fENTRY_KIND_GAIN\x10\r\x12\x16\n" +
 	"\x12ENTRY_KIND_UNKNOWN\x10\x0e\x12\x1a\n" +
-	"\x16ENTRY_KIND_OPENING_FEE\x10\x0fB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x16ENTRY_KIND_OPENING_FEE\x10\x0f\x12\x1e\n" +
+	"\x1aENTRY_KIND_PRUNED_PAYMENTS\x10\x10\x12\x1e\n" +
+	"\x1aENTRY_KIND_PRUNED_RECEIPTS\x10\x11B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_books_proto_rawDescOnce sync.Once
@@ -495,15 +600,17 @@ var file_spliced_v1_books_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 }
 var file_spliced_v1_books_proto_depIdxs = []int32{
-	3, // 0: spliced.v1.ExportBooksResponse.entries:type_name -> spliced.v1.Entry
-	4, // 1: spliced.v1.ExportBooksResponse.reconciliation:type_name -> spliced.v1.Reconciliation
-	5, // 2: spliced.v1.Entry.at:type_name -> google.protobuf.Timestamp
-	0, // 3: spliced.v1.Entry.kind:type_name -> spliced.v1.EntryKind
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: spliced.v1.ExportBooksRequest.from:type_name -> google.protobuf.Timestamp
+	5, // 1: spliced.v1.ExportBooksRequest.until:type_name -> google.protobuf.Timestamp
+	3, // 2: spliced.v1.ExportBooksResponse.entries:type_name -> spliced.v1.Entry
+	4, // 3: spliced.v1.ExportBooksResponse.reconciliation:type_name -> spliced.v1.Reconciliation
+	5, // 4: spliced.v1.Entry.at:type_name -> google.protobuf.Timestamp
+	0, // 5: spliced.v1.Entry.kind:type_name -> spliced.v1.EntryKind
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_books_proto_init() }

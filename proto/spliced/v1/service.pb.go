@@ -1832,7 +1832,11 @@ type CreateInvoiceRequest struct {
 	PaymentHash string `protobuf:"bytes,4,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
 	// Nothing is bought if a channel can receive the amount. Otherwise the invoice expires with the hub's
 	// price, if that is sooner.
-	BuyChannel    *BuyChannel `protobuf:"bytes,5,opt,name=buy_channel,json=buyChannel,proto3" json:"buy_channel,omitempty"`
+	BuyChannel *BuyChannel `protobuf:"bytes,5,opt,name=buy_channel,json=buyChannel,proto3" json:"buy_channel,omitempty"`
+	// A repeat gets the first call's invoice. Invoices' keys are apart from those of other calls.
+	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The caller's own name for it, such as an order number, of up to 128 bytes. The payer does not see it.
+	ExternalId    string `protobuf:"bytes,7,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1904,20 @@ func (x *CreateInvoiceRequest) GetBuyChannel() *BuyChannel {
 		return x.BuyChannel
 	}
 	return nil
+}
+
+func (x *CreateInvoiceRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *CreateInvoiceRequest) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
 }
 
 type CreateInvoiceResponse struct {
@@ -2132,10 +2150,13 @@ func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
 }
 
 type GetInvoiceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PaymentHash   string                 `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Give one of the two.
+	PaymentHash string `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	// Of an invoice that was made without a payment_hash.
+	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetInvoiceRequest) Reset() {
@@ -2175,6 +2196,442 @@ func (x *GetInvoiceRequest) GetPaymentHash() string {
 	return ""
 }
 
+func (x *GetInvoiceRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+type DecodeInvoiceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Invoice       string                 `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecodeInvoiceRequest) Reset() {
+	*x = DecodeInvoiceRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecodeInvoiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecodeInvoiceRequest) ProtoMessage() {}
+
+func (x *DecodeInvoiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecodeInvoiceRequest.ProtoReflect.Descriptor instead.
+func (*DecodeInvoiceRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *DecodeInvoiceRequest) GetInvoice() string {
+	if x != nil {
+		return x.Invoice
+	}
+	return ""
+}
+
+type DecodeInvoiceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payee.
+	NodeId      string `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	PaymentHash string `protobuf:"bytes,2,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	// Zero if the payer chooses.
+	AmountMsat int64 `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// The payee wrote it. An invoice has either it or its hash.
+	Description     string                 `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	DescriptionHash string                 `protobuf:"bytes,5,opt,name=description_hash,json=descriptionHash,proto3" json:"description_hash,omitempty"`
+	CreatedAt       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ExpiresAt       *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// BOLT 11's prefix: "bc" on mainnet.
+	Network                string       `protobuf:"bytes,8,opt,name=network,proto3" json:"network,omitempty"`
+	FinalExpiryDeltaBlocks uint32       `protobuf:"varint,9,opt,name=final_expiry_delta_blocks,json=finalExpiryDeltaBlocks,proto3" json:"final_expiry_delta_blocks,omitempty"`
+	RouteHints             []*RouteHint `protobuf:"bytes,10,rep,name=route_hints,json=routeHints,proto3" json:"route_hints,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *DecodeInvoiceResponse) Reset() {
+	*x = DecodeInvoiceResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecodeInvoiceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecodeInvoiceResponse) ProtoMessage() {}
+
+func (x *DecodeInvoiceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecodeInvoiceResponse.ProtoReflect.Descriptor instead.
+func (*DecodeInvoiceResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *DecodeInvoiceResponse) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *DecodeInvoiceResponse) GetPaymentHash() string {
+	if x != nil {
+		return x.PaymentHash
+	}
+	return ""
+}
+
+func (x *DecodeInvoiceResponse) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *DecodeInvoiceResponse) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *DecodeInvoiceResponse) GetDescriptionHash() string {
+	if x != nil {
+		return x.DescriptionHash
+	}
+	return ""
+}
+
+func (x *DecodeInvoiceResponse) GetCreatedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return nil
+}
+
+func (x *DecodeInvoiceResponse) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *DecodeInvoiceResponse) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *DecodeInvoiceResponse) GetFinalExpiryDeltaBlocks() uint32 {
+	if x != nil {
+		return x.FinalExpiryDeltaBlocks
+	}
+	return 0
+}
+
+func (x *DecodeInvoiceResponse) GetRouteHints() []*RouteHint {
+	if x != nil {
+		return x.RouteHints
+	}
+	return nil
+}
+
+// RouteHint is the last hops of one way to a payee.
+type RouteHint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hops          []*Hint                `protobuf:"bytes,1,rep,name=hops,proto3" json:"hops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteHint) Reset() {
+	*x = RouteHint{}
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteHint) ProtoMessage() {}
+
+func (x *RouteHint) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteHint.ProtoReflect.Descriptor instead.
+func (*RouteHint) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *RouteHint) GetHops() []*Hint {
+	if x != nil {
+		return x.Hops
+	}
+	return nil
+}
+
+type QuotePaymentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in PayInvoiceRequest.
+	Invoice       string `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	AmountMsat    int64  `protobuf:"varint,2,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	Channel       string `protobuf:"bytes,3,opt,name=channel,proto3" json:"channel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotePaymentRequest) Reset() {
+	*x = QuotePaymentRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotePaymentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotePaymentRequest) ProtoMessage() {}
+
+func (x *QuotePaymentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotePaymentRequest.ProtoReflect.Descriptor instead.
+func (*QuotePaymentRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *QuotePaymentRequest) GetInvoice() string {
+	if x != nil {
+		return x.Invoice
+	}
+	return ""
+}
+
+func (x *QuotePaymentRequest) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *QuotePaymentRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+type QuotePaymentResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AmountMsat int64                  `protobuf:"varint,1,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// To pay no more than this, send it as fee_limit_msat.
+	FeeMsat       int64 `protobuf:"varint,2,opt,name=fee_msat,json=feeMsat,proto3" json:"fee_msat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotePaymentResponse) Reset() {
+	*x = QuotePaymentResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotePaymentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotePaymentResponse) ProtoMessage() {}
+
+func (x *QuotePaymentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotePaymentResponse.ProtoReflect.Descriptor instead.
+func (*QuotePaymentResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *QuotePaymentResponse) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *QuotePaymentResponse) GetFeeMsat() int64 {
+	if x != nil {
+		return x.FeeMsat
+	}
+	return 0
+}
+
+type PruneHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required, and at least 30 days ago.
+	Before        *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PruneHistoryRequest) Reset() {
+	*x = PruneHistoryRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneHistoryRequest) ProtoMessage() {}
+
+func (x *PruneHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneHistoryRequest.ProtoReflect.Descriptor instead.
+func (*PruneHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *PruneHistoryRequest) GetBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// PruneHistoryResponse counts what this call deleted.
+type PruneHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payments      int64                  `protobuf:"varint,1,opt,name=payments,proto3" json:"payments,omitempty"`
+	Invoices      int64                  `protobuf:"varint,2,opt,name=invoices,proto3" json:"invoices,omitempty"`
+	Events        int64                  `protobuf:"varint,3,opt,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PruneHistoryResponse) Reset() {
+	*x = PruneHistoryResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneHistoryResponse) ProtoMessage() {}
+
+func (x *PruneHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneHistoryResponse.ProtoReflect.Descriptor instead.
+func (*PruneHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *PruneHistoryResponse) GetPayments() int64 {
+	if x != nil {
+		return x.Payments
+	}
+	return 0
+}
+
+func (x *PruneHistoryResponse) GetInvoices() int64 {
+	if x != nil {
+		return x.Invoices
+	}
+	return 0
+}
+
+func (x *PruneHistoryResponse) GetEvents() int64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
 type GetInvoiceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Invoice       *Invoice               `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
@@ -2184,7 +2641,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2653,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2666,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -2235,7 +2692,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2704,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2717,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -2307,7 +2764,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2776,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2789,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -2358,7 +2815,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2827,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2840,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -2437,7 +2894,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2906,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2919,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -2484,7 +2941,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2953,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2966,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -2535,7 +2992,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +3004,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +3017,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -2585,7 +3042,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +3054,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +3067,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -2664,7 +3121,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +3133,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +3146,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -2718,7 +3175,7 @@ type SpliceOutRequest struct {
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +3187,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +3200,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -2811,7 +3268,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +3280,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3293,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -2858,7 +3315,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3327,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3340,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -2909,7 +3366,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3378,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3391,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -2956,7 +3413,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3425,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3438,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -3014,7 +3471,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3483,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3496,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -3061,7 +3518,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3530,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3543,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -3120,7 +3577,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3589,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3602,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -3174,7 +3631,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3643,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3656,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -3235,7 +3692,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3704,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3717,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -3291,7 +3748,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3760,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3773,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -3356,7 +3813,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3825,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3838,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -3402,7 +3859,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3871,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3884,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -3465,7 +3922,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3934,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3947,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -3531,7 +3988,7 @@ type ListSpliceRequestsRequest struct {
 
 func (x *ListSpliceRequestsRequest) Reset() {
 	*x = ListSpliceRequestsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +4000,7 @@ func (x *ListSpliceRequestsRequest) String() string {
 func (*ListSpliceRequestsRequest) ProtoMessage() {}
 
 func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +4013,7 @@ func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListSpliceRequestsRequest) GetPageSize() int32 {
@@ -3583,7 +4040,7 @@ type ListSpliceRequestsResponse struct {
 
 func (x *ListSpliceRequestsResponse) Reset() {
 	*x = ListSpliceRequestsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +4052,7 @@ func (x *ListSpliceRequestsResponse) String() string {
 func (*ListSpliceRequestsResponse) ProtoMessage() {}
 
 func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +4065,7 @@ func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListSpliceRequestsResponse) GetRequests() []*SpliceRequest {
@@ -3634,7 +4091,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +4103,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +4116,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -3678,7 +4135,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +4147,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +4160,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -3714,16 +4171,21 @@ func (x *GetSettlementResponse) GetSettlement() *Settlement {
 }
 
 type ListInvoicesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PageSize  int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Each of these that is set narrows the list. A span includes its start and not its end.
+	CreatedFrom   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=created_from,json=createdFrom,proto3" json:"created_from,omitempty"`
+	CreatedUntil  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created_until,json=createdUntil,proto3" json:"created_until,omitempty"`
+	Status        InvoiceStatus          `protobuf:"varint,5,opt,name=status,proto3,enum=spliced.v1.InvoiceStatus" json:"status,omitempty"`
+	ExternalId    string                 `protobuf:"bytes,6,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListInvoicesRequest) Reset() {
 	*x = ListInvoicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +4197,7 @@ func (x *ListInvoicesRequest) String() string {
 func (*ListInvoicesRequest) ProtoMessage() {}
 
 func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +4210,7 @@ func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListInvoicesRequest) GetPageSize() int32 {
@@ -3765,6 +4227,34 @@ func (x *ListInvoicesRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListInvoicesRequest) GetCreatedFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreatedFrom
+	}
+	return nil
+}
+
+func (x *ListInvoicesRequest) GetCreatedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreatedUntil
+	}
+	return nil
+}
+
+func (x *ListInvoicesRequest) GetStatus() InvoiceStatus {
+	if x != nil {
+		return x.Status
+	}
+	return InvoiceStatus_INVOICE_STATUS_UNSPECIFIED
+}
+
+func (x *ListInvoicesRequest) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
 type ListInvoicesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Invoices      []*Invoice             `protobuf:"bytes,1,rep,name=invoices,proto3" json:"invoices,omitempty"`
@@ -3775,7 +4265,7 @@ type ListInvoicesResponse struct {
 
 func (x *ListInvoicesResponse) Reset() {
 	*x = ListInvoicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4277,7 @@ func (x *ListInvoicesResponse) String() string {
 func (*ListInvoicesResponse) ProtoMessage() {}
 
 func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4290,7 @@ func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
@@ -3818,16 +4308,20 @@ func (x *ListInvoicesResponse) GetNextPageToken() string {
 }
 
 type ListPaymentsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PageSize      int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PageSize  int32                  `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in ListInvoicesRequest.
+	CreatedFrom   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=created_from,json=createdFrom,proto3" json:"created_from,omitempty"`
+	CreatedUntil  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created_until,json=createdUntil,proto3" json:"created_until,omitempty"`
+	Status        PaymentStatus          `protobuf:"varint,5,opt,name=status,proto3,enum=spliced.v1.PaymentStatus" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPaymentsRequest) Reset() {
 	*x = ListPaymentsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +4333,7 @@ func (x *ListPaymentsRequest) String() string {
 func (*ListPaymentsRequest) ProtoMessage() {}
 
 func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +4346,7 @@ func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListPaymentsRequest) GetPageSize() int32 {
@@ -3869,6 +4363,27 @@ func (x *ListPaymentsRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListPaymentsRequest) GetCreatedFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreatedFrom
+	}
+	return nil
+}
+
+func (x *ListPaymentsRequest) GetCreatedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreatedUntil
+	}
+	return nil
+}
+
+func (x *ListPaymentsRequest) GetStatus() PaymentStatus {
+	if x != nil {
+		return x.Status
+	}
+	return PaymentStatus_PAYMENT_STATUS_UNSPECIFIED
+}
+
 type ListPaymentsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payments      []*Payment             `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
@@ -3879,7 +4394,7 @@ type ListPaymentsResponse struct {
 
 func (x *ListPaymentsResponse) Reset() {
 	*x = ListPaymentsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4406,7 @@ func (x *ListPaymentsResponse) String() string {
 func (*ListPaymentsResponse) ProtoMessage() {}
 
 func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4419,7 @@ func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListPaymentsResponse) GetPayments() []*Payment {
@@ -3937,7 +4452,7 @@ type BuyInboundRequest struct {
 
 func (x *BuyInboundRequest) Reset() {
 	*x = BuyInboundRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4464,7 @@ func (x *BuyInboundRequest) String() string {
 func (*BuyInboundRequest) ProtoMessage() {}
 
 func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4477,7 @@ func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyInboundRequest.ProtoReflect.Descriptor instead.
 func (*BuyInboundRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BuyInboundRequest) GetIdempotencyKey() string {
@@ -4016,7 +4531,7 @@ type BuyInboundResponse struct {
 
 func (x *BuyInboundResponse) Reset() {
 	*x = BuyInboundResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4543,7 @@ func (x *BuyInboundResponse) String() string {
 func (*BuyInboundResponse) ProtoMessage() {}
 
 func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4556,7 @@ func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyInboundResponse.ProtoReflect.Descriptor instead.
 func (*BuyInboundResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BuyInboundResponse) GetSplice() *Splice {
@@ -4064,7 +4579,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[74]
+	mi := &file_spliced_v1_service_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4591,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[74]
+	mi := &file_spliced_v1_service_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4604,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -4148,7 +4663,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[75]
+	mi := &file_spliced_v1_service_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4675,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[75]
+	mi := &file_spliced_v1_service_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4688,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -4216,7 +4731,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[76]
+	mi := &file_spliced_v1_service_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4743,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[76]
+	mi := &file_spliced_v1_service_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4756,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{76}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -4270,7 +4785,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[77]
+	mi := &file_spliced_v1_service_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4797,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[77]
+	mi := &file_spliced_v1_service_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4810,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{77}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -4432,7 +4947,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16opening_fee_limit_msat\x18\x01 \x01(\x03R\x13openingFeeLimitMsat\x12+\n" +
 	"\x11trust_unconfirmed\x18\x02 \x01(\bR\x10trustUnconfirmed\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\tR\x06nodeId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"\xdc\x01\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"\xa6\x02\n" +
 	"\x14CreateInvoiceRequest\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12 \n" +
@@ -4440,7 +4955,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0eexpiry_seconds\x18\x03 \x01(\rR\rexpirySeconds\x12!\n" +
 	"\fpayment_hash\x18\x04 \x01(\tR\vpaymentHash\x127\n" +
 	"\vbuy_channel\x18\x05 \x01(\v2\x16.spliced.v1.BuyChannelR\n" +
-	"buyChannel\"`\n" +
+	"buyChannel\x12'\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vexternal_id\x18\a \x01(\tR\n" +
+	"externalId\"`\n" +
 	"\x15CreateInvoiceResponse\x12-\n" +
 	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\tR\awarning\"2\n" +
@@ -4451,9 +4969,45 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x14CancelInvoiceRequest\x12!\n" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\"F\n" +
 	"\x15CancelInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"6\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"_\n" +
 	"\x11GetInvoiceRequest\x12!\n" +
-	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\"C\n" +
+	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"0\n" +
+	"\x14DecodeInvoiceRequest\x12\x18\n" +
+	"\ainvoice\x18\x01 \x01(\tR\ainvoice\"\xc4\x03\n" +
+	"\x15DecodeInvoiceResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
+	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x1f\n" +
+	"\vamount_msat\x18\x03 \x01(\x03R\n" +
+	"amountMsat\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\x12)\n" +
+	"\x10description_hash\x18\x05 \x01(\tR\x0fdescriptionHash\x129\n" +
+	"\n" +
+	"created_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x129\n" +
+	"\n" +
+	"expires_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
+	"\anetwork\x18\b \x01(\tR\anetwork\x129\n" +
+	"\x19final_expiry_delta_blocks\x18\t \x01(\rR\x16finalExpiryDeltaBlocks\x126\n" +
+	"\vroute_hints\x18\n" +
+	" \x03(\v2\x15.spliced.v1.RouteHintR\n" +
+	"routeHints\"1\n" +
+	"\tRouteHint\x12$\n" +
+	"\x04hops\x18\x01 \x03(\v2\x10.spliced.v1.HintR\x04hops\"j\n" +
+	"\x13QuotePaymentRequest\x12\x18\n" +
+	"\ainvoice\x18\x01 \x01(\tR\ainvoice\x12\x1f\n" +
+	"\vamount_msat\x18\x02 \x01(\x03R\n" +
+	"amountMsat\x12\x18\n" +
+	"\achannel\x18\x03 \x01(\tR\achannel\"R\n" +
+	"\x14QuotePaymentResponse\x12\x1f\n" +
+	"\vamount_msat\x18\x01 \x01(\x03R\n" +
+	"amountMsat\x12\x19\n" +
+	"\bfee_msat\x18\x02 \x01(\x03R\afeeMsat\"I\n" +
+	"\x13PruneHistoryRequest\x122\n" +
+	"\x06before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"f\n" +
+	"\x14PruneHistoryResponse\x12\x1a\n" +
+	"\bpayments\x18\x01 \x01(\x03R\bpayments\x12\x1a\n" +
+	"\binvoices\x18\x02 \x01(\x03R\binvoices\x12\x16\n" +
+	"\x06events\x18\x03 \x01(\x03R\x06events\"C\n" +
 	"\x12GetInvoiceResponse\x12-\n" +
 	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xb7\x01\n" +
 	"\x11PayInvoiceRequest\x12'\n" +
@@ -4560,18 +5114,26 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x15GetSettlementResponse\x126\n" +
 	"\n" +
 	"settlement\x18\x01 \x01(\v2\x16.spliced.v1.SettlementR\n" +
-	"settlement\"Q\n" +
+	"settlement\"\xa5\x02\n" +
 	"\x13ListInvoicesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"o\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12=\n" +
+	"\fcreated_from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vcreatedFrom\x12?\n" +
+	"\rcreated_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\fcreatedUntil\x121\n" +
+	"\x06status\x18\x05 \x01(\x0e2\x19.spliced.v1.InvoiceStatusR\x06status\x12\x1f\n" +
+	"\vexternal_id\x18\x06 \x01(\tR\n" +
+	"externalId\"o\n" +
 	"\x14ListInvoicesResponse\x12/\n" +
 	"\binvoices\x18\x01 \x03(\v2\x13.spliced.v1.InvoiceR\binvoices\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"Q\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x84\x02\n" +
 	"\x13ListPaymentsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"o\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12=\n" +
+	"\fcreated_from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vcreatedFrom\x12?\n" +
+	"\rcreated_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\fcreatedUntil\x121\n" +
+	"\x06status\x18\x05 \x01(\x0e2\x19.spliced.v1.PaymentStatusR\x06status\"o\n" +
 	"\x14ListPaymentsResponse\x12/\n" +
 	"\bpayments\x18\x01 \x03(\v2\x13.spliced.v1.PaymentR\bpayments\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd7\x01\n" +
@@ -4601,7 +5163,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xc9\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xc5\x1d\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -4635,13 +5197,16 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rCancelInvoice\x12 .spliced.v1.CancelInvoiceRequest\x1a!.spliced.v1.CancelInvoiceResponse\x12K\n" +
 	"\n" +
 	"GetInvoice\x12\x1d.spliced.v1.GetInvoiceRequest\x1a\x1e.spliced.v1.GetInvoiceResponse\x12Q\n" +
-	"\fListInvoices\x12\x1f.spliced.v1.ListInvoicesRequest\x1a .spliced.v1.ListInvoicesResponse\x12K\n" +
+	"\fListInvoices\x12\x1f.spliced.v1.ListInvoicesRequest\x1a .spliced.v1.ListInvoicesResponse\x12T\n" +
+	"\rDecodeInvoice\x12 .spliced.v1.DecodeInvoiceRequest\x1a!.spliced.v1.DecodeInvoiceResponse\x12Q\n" +
+	"\fQuotePayment\x12\x1f.spliced.v1.QuotePaymentRequest\x1a .spliced.v1.QuotePaymentResponse\x12K\n" +
 	"\n" +
 	"PayInvoice\x12\x1d.spliced.v1.PayInvoiceRequest\x1a\x1e.spliced.v1.PayInvoiceResponse\x12B\n" +
 	"\aKeysend\x12\x1a.spliced.v1.KeysendRequest\x1a\x1b.spliced.v1.KeysendResponse\x12K\n" +
 	"\n" +
 	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12Q\n" +
-	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12N\n" +
+	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12Q\n" +
+	"\fPruneHistory\x12\x1f.spliced.v1.PruneHistoryRequest\x1a .spliced.v1.PruneHistoryResponse\x12N\n" +
 	"\vQuoteSplice\x12\x1e.spliced.v1.QuoteSpliceRequest\x1a\x1f.spliced.v1.QuoteSpliceResponse\x12E\n" +
 	"\bSpliceIn\x12\x1b.spliced.v1.SpliceInRequest\x1a\x1c.spliced.v1.SpliceInResponse\x12H\n" +
 	"\tSpliceOut\x12\x1c.spliced.v1.SpliceOutRequest\x1a\x1d.spliced.v1.SpliceOutResponse\x12K\n" +
@@ -4669,7 +5234,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
@@ -4712,201 +5277,227 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*CancelInvoiceRequest)(nil),       // 38: spliced.v1.CancelInvoiceRequest
 	(*CancelInvoiceResponse)(nil),      // 39: spliced.v1.CancelInvoiceResponse
 	(*GetInvoiceRequest)(nil),          // 40: spliced.v1.GetInvoiceRequest
-	(*GetInvoiceResponse)(nil),         // 41: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),          // 42: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),         // 43: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),             // 44: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),            // 45: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),          // 46: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),         // 47: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),            // 48: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),           // 49: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),           // 50: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),          // 51: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),        // 52: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),       // 53: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),          // 54: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),         // 55: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),         // 56: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),        // 57: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),       // 58: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),      // 59: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),      // 60: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),     // 61: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),     // 62: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil),    // 63: spliced.v1.ListSettlementsResponse
-	(*ListSpliceRequestsRequest)(nil),  // 64: spliced.v1.ListSpliceRequestsRequest
-	(*ListSpliceRequestsResponse)(nil), // 65: spliced.v1.ListSpliceRequestsResponse
-	(*GetSettlementRequest)(nil),       // 66: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),      // 67: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),        // 68: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),       // 69: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),        // 70: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),       // 71: spliced.v1.ListPaymentsResponse
-	(*BuyInboundRequest)(nil),          // 72: spliced.v1.BuyInboundRequest
-	(*BuyInboundResponse)(nil),         // 73: spliced.v1.BuyInboundResponse
-	(*QuoteSpliceRequest)(nil),         // 74: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 75: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 76: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 77: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 78: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 79: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 80: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 81: spliced.v1.Peer
-	(*Coin)(nil),                       // 82: spliced.v1.Coin
-	(*Transaction)(nil),                // 83: spliced.v1.Transaction
-	(*Channel)(nil),                    // 84: spliced.v1.Channel
-	(*Invoice)(nil),                    // 85: spliced.v1.Invoice
-	(*Payment)(nil),                    // 86: spliced.v1.Payment
-	(*Hint)(nil),                       // 87: spliced.v1.Hint
-	(SpliceMode)(0),                    // 88: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 89: spliced.v1.Splice
-	(*Settlement)(nil),                 // 90: spliced.v1.Settlement
-	(*timestamppb.Timestamp)(nil),      // 91: google.protobuf.Timestamp
-	(*SpliceRequest)(nil),              // 92: spliced.v1.SpliceRequest
-	(*Event)(nil),                      // 93: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 94: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 95: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 96: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),     // 97: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),         // 98: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 99: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 100: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 101: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 102: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),        // 103: spliced.v1.ExportBooksResponse
+	(*DecodeInvoiceRequest)(nil),       // 41: spliced.v1.DecodeInvoiceRequest
+	(*DecodeInvoiceResponse)(nil),      // 42: spliced.v1.DecodeInvoiceResponse
+	(*RouteHint)(nil),                  // 43: spliced.v1.RouteHint
+	(*QuotePaymentRequest)(nil),        // 44: spliced.v1.QuotePaymentRequest
+	(*QuotePaymentResponse)(nil),       // 45: spliced.v1.QuotePaymentResponse
+	(*PruneHistoryRequest)(nil),        // 46: spliced.v1.PruneHistoryRequest
+	(*PruneHistoryResponse)(nil),       // 47: spliced.v1.PruneHistoryResponse
+	(*GetInvoiceResponse)(nil),         // 48: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),          // 49: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),         // 50: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),             // 51: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),            // 52: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),          // 53: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),         // 54: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),            // 55: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),           // 56: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),           // 57: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),          // 58: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),        // 59: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),       // 60: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),          // 61: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),         // 62: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),         // 63: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),        // 64: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),       // 65: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),      // 66: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),      // 67: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),     // 68: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),     // 69: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),    // 70: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),  // 71: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil), // 72: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),       // 73: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),      // 74: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),        // 75: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),       // 76: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),        // 77: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),       // 78: spliced.v1.ListPaymentsResponse
+	(*BuyInboundRequest)(nil),          // 79: spliced.v1.BuyInboundRequest
+	(*BuyInboundResponse)(nil),         // 80: spliced.v1.BuyInboundResponse
+	(*QuoteSpliceRequest)(nil),         // 81: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 82: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 83: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 84: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 85: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 86: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 87: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 88: spliced.v1.Peer
+	(*Coin)(nil),                       // 89: spliced.v1.Coin
+	(*Transaction)(nil),                // 90: spliced.v1.Transaction
+	(*Channel)(nil),                    // 91: spliced.v1.Channel
+	(*Invoice)(nil),                    // 92: spliced.v1.Invoice
+	(*timestamppb.Timestamp)(nil),      // 93: google.protobuf.Timestamp
+	(*Hint)(nil),                       // 94: spliced.v1.Hint
+	(*Payment)(nil),                    // 95: spliced.v1.Payment
+	(SpliceMode)(0),                    // 96: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 97: spliced.v1.Splice
+	(*Settlement)(nil),                 // 98: spliced.v1.Settlement
+	(*SpliceRequest)(nil),              // 99: spliced.v1.SpliceRequest
+	(InvoiceStatus)(0),                 // 100: spliced.v1.InvoiceStatus
+	(PaymentStatus)(0),                 // 101: spliced.v1.PaymentStatus
+	(*Event)(nil),                      // 102: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 103: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 104: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 105: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 106: spliced.v1.OverrideRestartRequest
+	(*ExportBooksRequest)(nil),         // 107: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 108: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 109: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 110: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 111: spliced.v1.OverrideRestartResponse
+	(*ExportBooksResponse)(nil),        // 112: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	78,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	79,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	80,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	81,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	80,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	82,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	83,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	85,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	86,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	87,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	88,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	87,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	89,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	90,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
 	23,  // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	84,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	84,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	84,  // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	91,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	91,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	91,  // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
 	33,  // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
-	85,  // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	85,  // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	85,  // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	85,  // 15: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	86,  // 16: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	87,  // 17: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	86,  // 18: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	86,  // 19: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	88,  // 20: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	89,  // 21: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	88,  // 22: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	89,  // 23: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	89,  // 24: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	84,  // 25: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	89,  // 26: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	90,  // 27: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	90,  // 28: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	90,  // 29: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	91,  // 30: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	92,  // 31: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	90,  // 32: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	85,  // 33: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	86,  // 34: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	89,  // 35: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
-	48,  // 36: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	50,  // 37: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	93,  // 38: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,   // 39: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	94,  // 40: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	95,  // 41: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	96,  // 42: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	97,  // 43: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,   // 44: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	76,  // 45: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	98,  // 46: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 47: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 48: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 49: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 50: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 51: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 52: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 53: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 54: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 55: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 56: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 57: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 58: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	29,  // 59: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	31,  // 60: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	34,  // 61: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	36,  // 62: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	38,  // 63: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	40,  // 64: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	68,  // 65: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	42,  // 66: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	44,  // 67: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	46,  // 68: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	70,  // 69: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	74,  // 70: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	48,  // 71: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	50,  // 72: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	72,  // 73: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	52,  // 74: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	54,  // 75: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	56,  // 76: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	58,  // 77: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	60,  // 78: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	62,  // 79: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	66,  // 80: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	64,  // 81: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 82: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	99,  // 83: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	100, // 84: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	101, // 85: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	102, // 86: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,   // 87: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	77,  // 88: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	103, // 89: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 90: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 91: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 92: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 93: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 94: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 95: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 96: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 97: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 98: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 99: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 100: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 101: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	30,  // 102: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	32,  // 103: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	35,  // 104: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	37,  // 105: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	39,  // 106: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	41,  // 107: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	69,  // 108: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	43,  // 109: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	45,  // 110: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	47,  // 111: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	71,  // 112: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	75,  // 113: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	49,  // 114: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	51,  // 115: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	73,  // 116: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	53,  // 117: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	55,  // 118: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	57,  // 119: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	59,  // 120: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	61,  // 121: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	63,  // 122: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	67,  // 123: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	65,  // 124: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	82,  // [82:125] is the sub-list for method output_type
-	39,  // [39:82] is the sub-list for method input_type
-	39,  // [39:39] is the sub-list for extension type_name
-	39,  // [39:39] is the sub-list for extension extendee
-	0,   // [0:39] is the sub-list for field type_name
+	92,  // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	92,  // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	92,  // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	93,  // 15: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
+	93,  // 16: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
+	43,  // 17: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
+	94,  // 18: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
+	93,  // 19: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
+	92,  // 20: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	95,  // 21: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	94,  // 22: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	95,  // 23: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	95,  // 24: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	96,  // 25: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	97,  // 26: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	96,  // 27: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	97,  // 28: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	97,  // 29: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	91,  // 30: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	97,  // 31: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	98,  // 32: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	98,  // 33: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	98,  // 34: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	93,  // 35: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	99,  // 36: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	98,  // 37: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	93,  // 38: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
+	93,  // 39: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
+	100, // 40: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
+	92,  // 41: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	93,  // 42: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
+	93,  // 43: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
+	101, // 44: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
+	95,  // 45: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	97,  // 46: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	55,  // 47: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	57,  // 48: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	102, // 49: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,   // 50: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	103, // 51: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	104, // 52: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	105, // 53: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	106, // 54: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	2,   // 55: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	83,  // 56: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	107, // 57: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 58: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 59: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 60: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 61: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 62: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 63: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 64: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 65: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 66: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 67: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 68: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 69: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	29,  // 70: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	31,  // 71: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	34,  // 72: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	36,  // 73: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	38,  // 74: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	40,  // 75: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	75,  // 76: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	41,  // 77: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	44,  // 78: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	49,  // 79: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	51,  // 80: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	53,  // 81: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	77,  // 82: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	46,  // 83: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	81,  // 84: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	55,  // 85: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	57,  // 86: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	79,  // 87: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	59,  // 88: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	61,  // 89: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	63,  // 90: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	65,  // 91: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	67,  // 92: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	69,  // 93: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	73,  // 94: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	71,  // 95: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 96: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	108, // 97: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	109, // 98: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	110, // 99: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	111, // 100: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	3,   // 101: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	84,  // 102: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	112, // 103: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 104: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 105: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 106: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 107: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 108: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 109: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 110: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 111: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 112: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 113: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 114: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 115: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	30,  // 116: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	32,  // 117: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	35,  // 118: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	37,  // 119: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	39,  // 120: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	48,  // 121: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	76,  // 122: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	42,  // 123: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	45,  // 124: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	50,  // 125: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	52,  // 126: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	54,  // 127: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	78,  // 128: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	47,  // 129: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	82,  // 130: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	56,  // 131: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	58,  // 132: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	80,  // 133: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	60,  // 134: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	62,  // 135: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	64,  // 136: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	66,  // 137: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	68,  // 138: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	70,  // 139: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	74,  // 140: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	72,  // 141: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	96,  // [96:142] is the sub-list for method output_type
+	50,  // [50:96] is the sub-list for method input_type
+	50,  // [50:50] is the sub-list for extension type_name
+	50,  // [50:50] is the sub-list for extension extendee
+	0,   // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -4917,7 +5508,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[74].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[81].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -4927,7 +5518,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   78,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

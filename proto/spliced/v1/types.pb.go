@@ -1710,7 +1710,10 @@ type Invoice struct {
 	// The part of received_msat that went back.
 	ReversedMsat int64 `protobuf:"varint,10,opt,name=reversed_msat,json=reversedMsat,proto3" json:"reversed_msat,omitempty"`
 	// The most that the hub may keep of the payment, for opening a channel.
-	OpeningFeeMsat int64 `protobuf:"varint,11,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
+	OpeningFeeMsat int64                  `protobuf:"varint,11,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
+	IdempotencyKey string                 `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	ExternalId     string                 `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	PaidAt         *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1820,6 +1823,27 @@ func (x *Invoice) GetOpeningFeeMsat() int64 {
 		return x.OpeningFeeMsat
 	}
 	return 0
+}
+
+func (x *Invoice) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *Invoice) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *Invoice) GetPaidAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PaidAt
+	}
+	return nil
 }
 
 // Payment is one that we sent.
@@ -2964,7 +2988,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\tlock_sent\x18\b \x01(\bR\blockSent\x12#\n" +
 	"\rlock_received\x18\t \x01(\bR\flockReceived\x12\x12\n" +
 	"\x04dead\x18\n" +
-	" \x01(\bR\x04dead\"\xba\x03\n" +
+	" \x01(\bR\x04dead\"\xb9\x04\n" +
 	"\aInvoice\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x121\n" +
@@ -2980,7 +3004,11 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"expires_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12#\n" +
 	"\rreversed_msat\x18\n" +
 	" \x01(\x03R\freversedMsat\x12(\n" +
-	"\x10opening_fee_msat\x18\v \x01(\x03R\x0eopeningFeeMsat\"\xfd\x02\n" +
+	"\x10opening_fee_msat\x18\v \x01(\x03R\x0eopeningFeeMsat\x12'\n" +
+	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vexternal_id\x18\r \x01(\tR\n" +
+	"externalId\x123\n" +
+	"\apaid_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x06paidAt\"\xfd\x02\n" +
 	"\aPayment\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x17\n" +
@@ -3189,33 +3217,34 @@ var file_spliced_v1_types_proto_depIdxs = []int32{
 	1,  // 8: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
 	29, // 9: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
 	29, // 10: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 11: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 12: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	29, // 13: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 14: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	29, // 15: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 16: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	23, // 17: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	24, // 18: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	29, // 19: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	29, // 20: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	29, // 21: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	16, // 22: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	21, // 23: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	22, // 24: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	19, // 25: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	20, // 26: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	26, // 27: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	28, // 28: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	12, // 29: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	27, // 30: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	29, // 31: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 32: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 11: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	2,  // 12: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 13: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	29, // 14: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 15: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	29, // 16: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 17: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	23, // 18: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	24, // 19: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	29, // 20: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	29, // 21: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	29, // 22: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	16, // 23: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	21, // 24: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	22, // 25: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	19, // 26: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	20, // 27: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	26, // 28: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	28, // 29: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	12, // 30: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	27, // 31: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	29, // 32: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 33: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }

@@ -102,6 +102,12 @@ const (
 	// NodeServiceListInvoicesProcedure is the fully-qualified name of the NodeService's ListInvoices
 	// RPC.
 	NodeServiceListInvoicesProcedure = "/spliced.v1.NodeService/ListInvoices"
+	// NodeServiceDecodeInvoiceProcedure is the fully-qualified name of the NodeService's DecodeInvoice
+	// RPC.
+	NodeServiceDecodeInvoiceProcedure = "/spliced.v1.NodeService/DecodeInvoice"
+	// NodeServiceQuotePaymentProcedure is the fully-qualified name of the NodeService's QuotePayment
+	// RPC.
+	NodeServiceQuotePaymentProcedure = "/spliced.v1.NodeService/QuotePayment"
 	// NodeServicePayInvoiceProcedure is the fully-qualified name of the NodeService's PayInvoice RPC.
 	NodeServicePayInvoiceProcedure = "/spliced.v1.NodeService/PayInvoice"
 	// NodeServiceKeysendProcedure is the fully-qualified name of the NodeService's Keysend RPC.
@@ -111,6 +117,9 @@ const (
 	// NodeServiceListPaymentsProcedure is the fully-qualified name of the NodeService's ListPayments
 	// RPC.
 	NodeServiceListPaymentsProcedure = "/spliced.v1.NodeService/ListPayments"
+	// NodeServicePruneHistoryProcedure is the fully-qualified name of the NodeService's PruneHistory
+	// RPC.
+	NodeServicePruneHistoryProcedure = "/spliced.v1.NodeService/PruneHistory"
 	// NodeServiceQuoteSpliceProcedure is the fully-qualified name of the NodeService's QuoteSplice RPC.
 	NodeServiceQuoteSpliceProcedure = "/spliced.v1.NodeService/QuoteSplice"
 	// NodeServiceSpliceInProcedure is the fully-qualified name of the NodeService's SpliceIn RPC.
@@ -198,6 +207,10 @@ type NodeServiceClient interface {
 	GetInvoice(context.Context, *v1.GetInvoiceRequest) (*v1.GetInvoiceResponse, error)
 	// ListInvoices lists newest first, with the keysends that this node received.
 	ListInvoices(context.Context, *v1.ListInvoicesRequest) (*v1.ListInvoicesResponse, error)
+	// DecodeInvoice reads a BOLT 11 invoice of any node's, and checks its signature.
+	DecodeInvoice(context.Context, *v1.DecodeInvoiceRequest) (*v1.DecodeInvoiceResponse, error)
+	// QuotePayment says what paying an invoice would cost now, and changes nothing.
+	QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error)
 	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
@@ -205,6 +218,9 @@ type NodeServiceClient interface {
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
 	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// PruneHistory deletes finished payments and invoices, and events, from before a time. The export keeps
+	// their sums. It is safe to repeat, and a repeat goes on from where the last call stopped.
+	PruneHistory(context.Context, *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error)
 	// QuoteSplice says what a request would cost now, and changes nothing.
 	QuoteSplice(context.Context, *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error)
 	// SpliceIn stores a request to add wallet coins to a channel. The wallet pays the fee.
@@ -404,6 +420,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ListInvoices")),
 			connect.WithClientOptions(opts...),
 		),
+		decodeInvoice: connect.NewClient[v1.DecodeInvoiceRequest, v1.DecodeInvoiceResponse](
+			httpClient,
+			baseURL+NodeServiceDecodeInvoiceProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("DecodeInvoice")),
+			connect.WithClientOptions(opts...),
+		),
+		quotePayment: connect.NewClient[v1.QuotePaymentRequest, v1.QuotePaymentResponse](
+			httpClient,
+			baseURL+NodeServiceQuotePaymentProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("QuotePayment")),
+			connect.WithClientOptions(opts...),
+		),
 		payInvoice: connect.NewClient[v1.PayInvoiceRequest, v1.PayInvoiceResponse](
 			httpClient,
 			baseURL+NodeServicePayInvoiceProcedure,
@@ -426,6 +454,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceListPaymentsProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
+			connect.WithClientOptions(opts...),
+		),
+		pruneHistory: connect.NewClient[v1.PruneHistoryRequest, v1.PruneHistoryResponse](
+			httpClient,
+			baseURL+NodeServicePruneHistoryProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PruneHistory")),
 			connect.WithClientOptions(opts...),
 		),
 		quoteSplice: connect.NewClient[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse](
@@ -532,10 +566,13 @@ type nodeServiceClient struct {
 	cancelInvoice      *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
 	getInvoice         *connect.Client[v1.GetInvoiceRequest, v1.GetInvoiceResponse]
 	listInvoices       *connect.Client[v1.ListInvoicesRequest, v1.ListInvoicesResponse]
+	decodeInvoice      *connect.Client[v1.DecodeInvoiceRequest, v1.DecodeInvoiceResponse]
+	quotePayment       *connect.Client[v1.QuotePaymentRequest, v1.QuotePaymentResponse]
 	payInvoice         *connect.Client[v1.PayInvoiceRequest, v1.PayInvoiceResponse]
 	keysend            *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
 	getPayment         *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
 	listPayments       *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	pruneHistory       *connect.Client[v1.PruneHistoryRequest, v1.PruneHistoryResponse]
 	quoteSplice        *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
 	spliceIn           *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
 	spliceOut          *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
@@ -785,6 +822,24 @@ func (c *nodeServiceClient) ListInvoices(ctx context.Context, req *v1.ListInvoic
 	return nil, err
 }
 
+// DecodeInvoice calls spliced.v1.NodeService.DecodeInvoice.
+func (c *nodeServiceClient) DecodeInvoice(ctx context.Context, req *v1.DecodeInvoiceRequest) (*v1.DecodeInvoiceResponse, error) {
+	response, err := c.decodeInvoice.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// QuotePayment calls spliced.v1.NodeService.QuotePayment.
+func (c *nodeServiceClient) QuotePayment(ctx context.Context, req *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error) {
+	response, err := c.quotePayment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PayInvoice calls spliced.v1.NodeService.PayInvoice.
 func (c *nodeServiceClient) PayInvoice(ctx context.Context, req *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error) {
 	response, err := c.payInvoice.CallUnary(ctx, connect.NewRequest(req))
@@ -815,6 +870,15 @@ func (c *nodeServiceClient) GetPayment(ctx context.Context, req *v1.GetPaymentRe
 // ListPayments calls spliced.v1.NodeService.ListPayments.
 func (c *nodeServiceClient) ListPayments(ctx context.Context, req *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
 	response, err := c.listPayments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PruneHistory calls spliced.v1.NodeService.PruneHistory.
+func (c *nodeServiceClient) PruneHistory(ctx context.Context, req *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error) {
+	response, err := c.pruneHistory.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -984,6 +1048,10 @@ type NodeServiceHandler interface {
 	GetInvoice(context.Context, *v1.GetInvoiceRequest) (*v1.GetInvoiceResponse, error)
 	// ListInvoices lists newest first, with the keysends that this node received.
 	ListInvoices(context.Context, *v1.ListInvoicesRequest) (*v1.ListInvoicesResponse, error)
+	// DecodeInvoice reads a BOLT 11 invoice of any node's, and checks its signature.
+	DecodeInvoice(context.Context, *v1.DecodeInvoiceRequest) (*v1.DecodeInvoiceResponse, error)
+	// QuotePayment says what paying an invoice would cost now, and changes nothing.
+	QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error)
 	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
@@ -991,6 +1059,9 @@ type NodeServiceHandler interface {
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
 	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// PruneHistory deletes finished payments and invoices, and events, from before a time. The export keeps
+	// their sums. It is safe to repeat, and a repeat goes on from where the last call stopped.
+	PruneHistory(context.Context, *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error)
 	// QuoteSplice says what a request would cost now, and changes nothing.
 	QuoteSplice(context.Context, *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error)
 	// SpliceIn stores a request to add wallet coins to a channel. The wallet pays the fee.
@@ -1186,6 +1257,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ListInvoices")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceDecodeInvoiceHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceDecodeInvoiceProcedure,
+		svc.DecodeInvoice,
+		connect.WithSchema(nodeServiceMethods.ByName("DecodeInvoice")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceQuotePaymentHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceQuotePaymentProcedure,
+		svc.QuotePayment,
+		connect.WithSchema(nodeServiceMethods.ByName("QuotePayment")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServicePayInvoiceHandler := connect.NewUnaryHandlerSimple(
 		NodeServicePayInvoiceProcedure,
 		svc.PayInvoice,
@@ -1208,6 +1291,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceListPaymentsProcedure,
 		svc.ListPayments,
 		connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServicePruneHistoryHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePruneHistoryProcedure,
+		svc.PruneHistory,
+		connect.WithSchema(nodeServiceMethods.ByName("PruneHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceQuoteSpliceHandler := connect.NewUnaryHandlerSimple(
@@ -1338,6 +1427,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceListInvoicesProcedure:
 			nodeServiceListInvoicesHandler.ServeHTTP(w, r)
+		case NodeServiceDecodeInvoiceProcedure:
+			nodeServiceDecodeInvoiceHandler.ServeHTTP(w, r)
+		case NodeServiceQuotePaymentProcedure:
+			nodeServiceQuotePaymentHandler.ServeHTTP(w, r)
 		case NodeServicePayInvoiceProcedure:
 			nodeServicePayInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceKeysendProcedure:
@@ -1346,6 +1439,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetPaymentHandler.ServeHTTP(w, r)
 		case NodeServiceListPaymentsProcedure:
 			nodeServiceListPaymentsHandler.ServeHTTP(w, r)
+		case NodeServicePruneHistoryProcedure:
+			nodeServicePruneHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceQuoteSpliceProcedure:
 			nodeServiceQuoteSpliceHandler.ServeHTTP(w, r)
 		case NodeServiceSpliceInProcedure:
@@ -1487,6 +1582,14 @@ func (UnimplementedNodeServiceHandler) ListInvoices(context.Context, *v1.ListInv
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListInvoices is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) DecodeInvoice(context.Context, *v1.DecodeInvoiceRequest) (*v1.DecodeInvoiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.DecodeInvoice is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.QuotePayment is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PayInvoice is not implemented"))
 }
@@ -1501,6 +1604,10 @@ func (UnimplementedNodeServiceHandler) GetPayment(context.Context, *v1.GetPaymen
 
 func (UnimplementedNodeServiceHandler) ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListPayments is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PruneHistory(context.Context, *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PruneHistory is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) QuoteSplice(context.Context, *v1.QuoteSpliceRequest) (*v1.QuoteSpliceResponse, error) {

@@ -1,0 +1,39 @@
+package feed
+
+import (
+	"encoding/binary"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/op"
+)
+
+// PruneBatch bounds what one Step prunes.
+const PruneBatch = 128
+
+// PruneEvents deletes some of the events from before a time, oldest first, and counts them.
+func (f *Feed) PruneEvents(before time.Time) (count int64) {
+	n := f.oldest()
+	for ; count < PruneBatch && n < f.next && codec.Stored[op.Event](f.env.Get(eventKey(n))).At.Before(before); n, count = n+1, count+1 {
+		f.env.Delete(eventKey(n))
+	}
+	if count > 0 {
+		f.first = n
+		f.env.Put(firstKey, binary.BigEndian.AppendUint64(nil, n))
+	}
+	return count
+}
+
+// Fold deletes the row of a value, and adds the money that it moved at that time to the sums of its day.
+func (f *Feed) Fold(value any, at time.Time, moved op.Pruned) {
+	f.env.Delete(rowKey(value))
+	if moved == (op.Pruned{}) {
+		return
+	}
+	moved.Day = at.UTC().Truncate(24 * time.Hour)
+	if data := f.env.Get(rowKey(&moved)); data != nil {
+		sum := codec.Stored[op.Pruned](data)
+		moved.Paid, moved.Fees, moved.Received = moved.Paid+sum.Paid, moved.Fees+sum.Fees, moved.Received+sum.Received
+	}
+	f.File(&moved)
+}

@@ -1,0 +1,81 @@
+package htlcswitch
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// prune deletes one batch. What is not finished stays, however old.
+func (sw *Switch) prune(r *op.Prune) *op.Pruning {
+	done := &op.Pruning{}
+	if sw.cfg.Feed == nil {
+		return done
+	}
+	if r.Table == 0 {
+		done.Count = sw.cfg.Feed.PruneEvents(r.Before)
+		if done.Count == feed.PruneBatch {
+			done.Next = []byte{0}
+		}
+		return done
+	}
+	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: r.Before}})
+	for _, row := range page.Rows {
+		var gone bool
+		if r.Table == op.PaymentTable {
+			gone = sw.prunePayment(codec.Stored[op.Payment](row.Value))
+		} else {
+			gone = sw.pruneInvoice(codec.Stored[op.Invoice](row.Value), r.Before)
+		}
+		if gone {
+			done.Count++
+		}
+	}
+	if page.More {
+		done.Next = page.Last()
+	}
+	return done
+}
+
+// prunePayment leaves a mark of one that succeeded, since its hash must never be paid again.
+func (sw *Switch) prunePayment(row *op.Payment) bool {
+	var moved op.Pruned
+	switch row.Status {
+	case op.PaymentSucceeded:
+		moved.Paid, moved.Fees = row.Amount, row.Fee
+		sw.env.Put(hashKey(prunedPrefix, row.Hash), []byte{0})
+		if !sw.hasPruned {
+			sw.hasPruned = true
+			sw.env.Put([]byte(prunedPrefix), []byte{0})
+		}
+	case op.PaymentFailed:
+	default:
+		return false
+	}
+	if latest := load[payment](sw.env, hashKey(paymentPrefix, row.Hash)); latest != nil && latest.Key == row.Key {
+		sw.env.Delete(hashKey(paymentPrefix, row.Hash))
+	}
+	sw.env.Delete(earlierPaymentKey(row.Hash, row.Key))
+	sw.cfg.Feed.Fold(row, row.Created, moved)
+	return true
+}
+
+// prunedPayment is not not_found, which would say that the money never went.
+func (sw *Switch) prunedPayment(hash ln.Hash) *op.Error {
+	if sw.hasPruned && sw.env.Get(hashKey(prunedPrefix, hash)) != nil {
+		return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "this payment succeeded, and its record has been pruned"}
+	}
+	return nil
+}
+
+func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
+	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || !row.Paid.Before(before) {
+		return false
+	}
+	sw.env.Delete(hashKey(invoicePrefix, row.Hash))
+	sw.cfg.Feed.Fold(row, row.Paid, op.Pruned{Received: row.Received})
+	return true
+}

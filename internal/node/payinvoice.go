@@ -1,0 +1,115 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// PayInvoice asks to pay a BOLT 11 invoice. Its other fields mean what they do in op.Pay.
+type PayInvoice struct {
+	Key     string
+	Invoice string
+	// Amount is for an invoice that leaves it to the payer.
+	Amount   ln.Msat
+	FeeLimit ln.Msat
+	Channel  ln.ShortID
+}
+
+// DecodeInvoice reads an invoice of any network's.
+func DecodeInvoice(text string) (*invoice.Invoice, error) {
+	if text == "" {
+		return nil, op.BadField("invoice", "is required")
+	}
+	inv, err := invoice.Decode(text)
+	if err != nil {
+		return nil, op.BadField("invoice", "%v", err)
+	}
+	return inv, nil
+}
+
+// PayInvoice pays an invoice, as Pay does.
+func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, error) {
+	pay, err := n.payFor(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return n.Pay(ctx, pay)
+}
+
+// PaymentQuote is what a payment would cost.
+type PaymentQuote struct{ Amount, Fee ln.Msat }
+
+// QuotePayment prices the first route that one of our channels could begin now.
+func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, error) {
+	pay, err := n.payFor(ctx, r)
+	if err == nil {
+		err = n.checkPay(pay)
+	}
+	if err != nil {
+		return nil, err
+	}
+	refusal := op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
+	for _, way := range htlcswitch.Ways(n.ID(), pay) {
+		channels, err := n.ListChannels(ctx, &op.ListChannels{Alias: way.Channel, Peer: way.Peer, Live: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range channels {
+			if c.Status == op.ChannelOpen && c.Spendable >= pay.Amount+way.Fee {
+				return &PaymentQuote{pay.Amount, way.Fee}, nil
+			} else if c.Status == op.ChannelOpen {
+				refusal = op.Errorf(op.InsufficientFunds, "it takes %d msat, and channel %v can send %d", pay.Amount+way.Fee, c.Alias, c.Spendable)
+			}
+		}
+	}
+	return nil, refusal
+}
+
+func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
+	inv, err := DecodeInvoice(r.Invoice)
+	switch {
+	case err != nil:
+		return nil, err
+	case inv.Network != invoice.Network(n.cfg.Params):
+		return nil, op.BadField("invoice", "is for another network than %s", n.cfg.Params.Name)
+	case inv.Amount == 0 && r.Amount == 0:
+		return nil, op.BadField("amount_msat", "is required, because the invoice has no amount")
+	case inv.Amount != 0 && r.Amount != 0 && r.Amount != inv.Amount:
+		return nil, op.BadField("amount_msat", "differs from the invoice's %d msat", inv.Amount)
+	}
+	if time.Now().After(inv.Expires()) {
+		if err := n.checkSent(ctx, inv); err != nil {
+			return nil, err
+		}
+	}
+	short := inv.TakesShortOnions()
+	if short {
+		if short, err = n.usesShortOnions(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &op.Pay{
+		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
+		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+		ShortOnion: short,
+	}, nil
+}
+
+// checkSent refuses an expired invoice, unless it was paid in time: a late retry must hear the
+// truth, or its caller would pay again another way.
+func (n *Node) checkSent(ctx context.Context, inv *invoice.Invoice) error {
+	sent, err := n.GetPayment(ctx, &op.GetPayment{Hash: inv.Hash})
+	if err != nil && !hasCode(err, op.NotFound) {
+		return err
+	}
+	if sent == nil || sent.Status == op.PaymentFailed {
+		return op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
+	}
+	return nil
+}
