@@ -23,7 +23,7 @@ We had guessed that most followed a round's last revocation. Only 11% do.
 
 ## What was decided
 
-**No ping was removed.** The third row is the only one that protects nobody as a rule. It is 1.7% of the writes, and writes are a tenth of the hub,
+**No ping was removed** then; [some were later](sessions.md). The third row is the only one that protects nobody as a rule. It is 1.7% of the writes, and writes are a tenth of the hub,
 so it is worth 0.2%, and some of it would come back as pings for quiet. And a link cannot tell which revocations
 are last. One that makes a failure or a keysend irrevocable looks the same, and its payer would wait 10 s for a dead machine in place of 1 s.
 The channel could say, through the shard's outbox and every kind of link. That is too much for the gain.

@@ -42,7 +42,7 @@ a thousand a second, and each would have waited. So the poller counts different 
 too, so a socket counts only if it was also heard in the last 5 s. The mesh's sockets count, so a cluster of some dozens of machines may never look idle.
 
 **Writes** are made by the caller of `Send`. Handing them to the poller could merge a few, but the shard already puts a step's messages in one.
-Not built. Nor was our own `accept`: the whole accept loop, with the three extra calls that move a socket to our poller, is under 1% of a hub's profile.
+Not built. Nor was our own `accept`: the whole accept loop, with the three extra calls that move a socket to our poller, is under 1% of a hub's profile. It [came later](sessions.md).
 
 **Taps** may stall a read or a write, so a tapped link keeps its goroutines. In a run with faults that is every lab peer.
 
