@@ -84,5 +84,5 @@ settlement needs none, since `attempt_start` pauses both ends.
 
 The last row is the prototype's rule, and has most of its 13%. It was not kept, nor run with suspensions. A phone that is put away within 4 s of
 its second payment would leave an HTLC, and so need waking. The middle row ends a channel's HTLCs at the same moment as before. On `pockets.toml` at scale
-0.03 it had 3,164 wakes against 3,163, and neither closed a channel. The longer wait would be safe between two servers, but a node that is no hub has no way yet
-to say that it is one.
+0.03 it had 3,164 wakes against 3,163, and neither closed a channel. A longer wait needs a node that
+says it will not stop without notice: see [staying](staying.md).
