@@ -22,6 +22,9 @@ import (
 // drainTimeout is how long API callers have to read their last answers at a stop.
 const drainTimeout = 5 * time.Second
 
+// noticeTimeout is how long a server waits for its peers at a stop.
+const noticeTimeout = 3 * time.Second
+
 // Setup is all that a directory says about the process that runs it.
 type Setup struct {
 	machine.Setup
@@ -115,6 +118,7 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
 		d.log.Info("stopping")
+		d.giveNotice(context.WithoutCancel(ctx))
 	case <-d.Host.Done():
 		err = fmt.Errorf("the node stopped: %w", cmp.Or(d.Host.Err(), errors.New("its host was closed")))
 	case cause := <-failed:
@@ -140,5 +144,17 @@ func logEvent(log *slog.Logger, event any) {
 		log.Debug("wake", "node_id", e.Peer.String(), "channel", e.Channel.String(), "until", e.Until)
 	case *op.Channel:
 		log.Debug("channel", "channel", e.Alias.String(), "status", e.Status, "online", e.Online, "candidates", len(e.Candidates))
+	}
+}
+
+// giveNotice keeps the promise of peer.always_on. A node of several machines goes on without this one.
+func (d *Daemon) giveNotice(ctx context.Context) {
+	if !d.setup.Config.Peer.AlwaysOn || d.Host.Machines() > 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	if err := d.Node.GiveNotice(ctx); err != nil {
+		d.log.Warn("some payments are still in their channels, and are finished at the next start", "error", err)
 	}
 }

@@ -86,7 +86,7 @@ func (s *shard) call(call *group.Call) {
 
 // setForeground is not stored, since an app that restarts may be in the background.
 func (s *shard) setForeground(foreground bool) {
-	s.shared.Stays = foreground
+	s.shared.Stays = foreground || s.Coordinator
 	for _, e := range s.channels {
 		if e.HasHTLCs() {
 			s.touch(e)

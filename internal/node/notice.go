@@ -1,0 +1,29 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+// GiveNotice is for a server that is about to stop. It ends the foreground, and waits until the settled
+// payments that were staying have left the channels whose peers are online.
+func (n *Node) GiveNotice(ctx context.Context) error {
+	const recheck = 20 * time.Millisecond
+	if err := n.SetForeground(ctx, &op.SetForeground{}); err != nil {
+		return err
+	}
+	for {
+		channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+		if err != nil || !slices.ContainsFunc(channels, func(c op.Channel) bool { return c.Online && !c.Settled }) {
+			return err
+		}
+		select {
+		case <-time.After(recheck):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
