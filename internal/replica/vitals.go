@@ -63,6 +63,9 @@ func (f *flushTimer) take() (mean, underWay time.Duration) {
 // Meter counts this machine's elections and handovers since it started.
 func (h *Host) Meter() *core.Meter { return &h.meter }
 
+// RoundTrip is the usual one to the other machines, with the waits of both ends' links.
+func (h *Host) RoundTrip() time.Duration { return h.health(h.cfg.Self).Vitals.RoundTrip }
+
 // Verdict is a machine's last word on its own speed. Nothing is known of one that cannot be reached.
 func (h *Host) Verdict(machine int) balance.Verdict { return h.health(machine).Verdict }
 
@@ -132,15 +135,17 @@ func (h *Host) measureRound() (v balance.Vitals, ok bool) {
 }
 
 // usableThreads allows for each group's Steps running on one thread.
-func (h *Host) usableThreads() int {
-	leads := 0
+func (h *Host) usableThreads() int { return max(min(h.Leads(), h.cfg.Workers), 1) }
+
+// Leads counts the groups that this machine leads.
+func (h *Host) Leads() (leads int) {
 	h.leaders.Range(func(_, machine any) bool {
 		if machine == h.cfg.Self {
 			leads++
 		}
 		return true
 	})
-	return max(min(leads, h.cfg.Workers), 1)
+	return leads
 }
 
 // recentReports returns those of the machines that are running.

@@ -94,6 +94,7 @@ type Result struct {
 	Reconnections  int   `json:"reconnections_checked"`
 	Closed         int   `json:"channels_closed"`
 
+	Machines   []Machine   `json:"machines"`
 	Outages    []Outage    `json:"outages"`
 	Broadcasts []Broadcast `json:"broadcasts"`
 	Timeline   []Second    `json:"timeline"`
@@ -212,6 +213,7 @@ func (a *auditor) measureUsage() {
 	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
 	r.Opening, r.ClockDoubt = a.run.Opening.Seconds(), Millis(a.run.ClockDoubt)
 	r.Scrapes, r.Events, r.Wakes = a.run.Scrapes, a.run.Events, a.run.Wakes
+	r.Machines = machines(a.run.Machines)
 	r.LoneRSS = sizes(a.run.Lone, func(m record.Memory) int64 { return m.RSS })
 	r.LonePrivate = sizes(a.run.Lone, func(m record.Memory) int64 { return m.Private })
 	var bytes, peerSeconds, logged, allocations, allocated float64

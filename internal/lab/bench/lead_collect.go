@@ -82,6 +82,7 @@ func (l *lead) gatherReports(ctx context.Context) error {
 	}
 	for _, m := range l.machines {
 		l.run.PeakRSS += m.peakRSS
+		l.run.Machines = append(l.run.Machines, m.measured)
 	}
 	return nil
 }

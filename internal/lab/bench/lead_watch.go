@@ -24,9 +24,10 @@ const (
 // machineView is what the lead has heard from a hub host, and when it last did.
 type machineView struct {
 	status
-	heard   time.Duration
-	lives   lives
-	peakRSS int64
+	heard    time.Duration
+	lives    lives
+	peakRSS  int64
+	measured record.MachineUsage
 }
 
 type crowdView struct {
@@ -52,6 +53,12 @@ func (l *lead) takePulses(ctx context.Context) error {
 			l.run.Overrides += p.Overrides
 			l.run.Scrapes += p.Scrapes
 			l.use(p.Usage)
+			for _, u := range p.Usage {
+				if end := time.Duration(u.Second) * time.Second; end > l.Plan.Warmup && end <= l.Plan.Duration {
+					m.measured.Seconds++
+					m.measured.Add(u.Usage)
+				}
+			}
 		})
 		for _, line := range p.News {
 			l.say("%s", line)

@@ -53,6 +53,7 @@ type machine struct {
 	heap      gctuner.Heap
 	// pastCounts and counts are the like of what they counted themselves.
 	pastCounts, counts record.Counters
+	standing           record.Standing
 	// unsent is the next pulse.
 	unsent pulse
 }

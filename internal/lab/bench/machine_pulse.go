@@ -73,7 +73,7 @@ func (m *machine) watch(ctx context.Context, child *proc.Child) error {
 	seen, err := hub.Watch.Call(ctx, child, clock)
 	m.alter(func() {
 		m.unsent.Add(seen.Watched)
-		m.heap, m.leads = seen.Heap, seen.Settler
+		m.heap, m.leads, m.standing = seen.Heap, seen.Settler, seen.Standing
 		if err == nil {
 			m.counts = seen.Counters
 		}
@@ -103,12 +103,18 @@ func (m *machine) measure() record.Usage {
 	m.unsent.Status.PeakRSS = total.PeakRSS
 	return record.Usage{
 		CPU: total.CPU, Wait: total.Wait, DiskBytes: total.DiskBytes, Counters: m.pastCounts.Plus(1, m.counts),
-		RSS: m.now.RSS, Heap: m.heap.InUse, LiveHeap: m.heap.Live,
+		RSS: m.now.RSS, Heap: m.heap.InUse, LiveHeap: m.heap.Live, Standing: m.standing,
 	}
 }
 
 func (m *machine) keepMeter(ctx context.Context) error {
-	m.meter(ctx, m.measure, func(u usage) { m.locked(func() { m.unsent.Usage = append(m.unsent.Usage, u) }) })
+	traffic := proc.TrafficAt(m.config.PeerAddrs[m.number])
+	measure := func() record.Usage {
+		u := m.measure()
+		u.Packets, u.NetworkBytes = traffic()
+		return u
+	}
+	m.meter(ctx, measure, func(u usage) { m.locked(func() { m.unsent.Usage = append(m.unsent.Usage, u) }) })
 	return nil
 }
 

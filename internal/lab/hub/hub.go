@@ -46,6 +46,7 @@ type Sight struct {
 	Heap gctuner.Heap
 	// Counters count from the start of the process.
 	Counters record.Counters
+	Standing record.Standing
 	// Settler says that it leads the control group, which drives settlements.
 	Settler bool
 }
@@ -170,6 +171,8 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 		n, meter := &sight.Counters, host.Meter()
 		sight.Settler, n.Logged = ok && leader == host.Self(), host.Logged()
 		n.Elections, n.Handovers, n.SlowHandovers = meter.Elections.Load(), meter.Handovers.Load(), meter.SlowHandovers.Load()
+		n.StepTime, n.Events, n.GateTime, n.Effects = meter.StepTime.Load(), meter.Events.Load(), meter.GateTime.Load(), meter.Effects.Load()
+		sight.Standing = record.Standing{Leads: host.Leads(), RoundTrip: host.RoundTrip()}
 	}
 	return sight, nil
 }

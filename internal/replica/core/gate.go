@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // gate is the one place where anything that an App sends, answers or defers is let out.
 //
@@ -18,12 +21,13 @@ type gate struct {
 type heldStep struct {
 	index   uint64
 	effects int
+	began   time.Time
 }
 
 // hold copies the list.
-func (g *gate) hold(index uint64, effects []func()) {
+func (g *gate) hold(index uint64, effects []func(), began time.Time) {
 	if len(effects) > 0 {
-		g.held, g.effects = append(g.held, heldStep{index, len(effects)}), append(g.effects, effects...)
+		g.held, g.effects = append(g.held, heldStep{index, len(effects), began}), append(g.effects, effects...)
 	}
 }
 
@@ -38,6 +42,17 @@ func (g *gate) released() (steps, effects int) {
 		effects += g.held[steps].effects
 	}
 	return steps, effects
+}
+
+// count adds the waits of the effects that open would let out.
+func (g *gate) count(m *Meter, now time.Time) {
+	steps, effects := g.released()
+	var waited time.Duration
+	for _, step := range g.held[:steps] {
+		waited += now.Sub(step.began) * time.Duration(step.effects)
+	}
+	m.GateTime.Add(int64(waited))
+	m.Effects.Add(int64(effects))
 }
 
 func (g *gate) open() {

@@ -119,7 +119,7 @@ func (g *leadership) finishStep() {
 		g.backlogBytes += len(record)
 		r.propose(record)
 	}
-	g.gate.hold(g.proposed, g.effects)
+	g.gate.hold(g.proposed, g.effects, g.Now())
 	g.effects, g.fenced = slices.Delete(g.effects, 0, len(g.effects)), false
 	r.core.alarms.set(g, g.next)
 	g.release()

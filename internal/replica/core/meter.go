@@ -6,6 +6,8 @@ import "sync/atomic"
 type Meter struct {
 	// StepTime is the nanoseconds that Steps took on all threads, for so many Events.
 	StepTime, Events atomic.Int64
+	// GateTime is the nanoseconds from the start of a turn until its effects left, for so many Effects.
+	GateTime, Effects atomic.Int64
 	// Elections counts the leads won by a campaign, and not handed over.
 	Elections atomic.Int64
 	// Handovers counts the leads that it began to hand over, and SlowHandovers those of them that were

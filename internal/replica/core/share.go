@@ -146,6 +146,7 @@ func (c *Core) openGates() {
 	}
 	c.each(c.deal(c.opening, shareEffects, func(g *leadership) int { return g.gate.passed() }), func(_ int, s share) {
 		for _, g := range s.leaderships {
+			g.gate.count(c.Meter, c.now)
 			g.gate.open()
 		}
 	})
