@@ -14,3 +14,11 @@ func (b Bell) Ring() {
 	default:
 	}
 }
+
+// Silence takes back a ring that nobody has heard.
+func (b Bell) Silence() {
+	select {
+	case <-b:
+	default:
+	}
+}

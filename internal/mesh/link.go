@@ -23,10 +23,11 @@ type link struct {
 	mesh    *Mesh
 	machine int
 	addr    atomic.Pointer[string]
-	ready   bell.Bell
-	heard   atomic.Int64 // the mesh's age when the machine's last bytes came
-	hungUp  atomic.Bool  // the machine's connection to us has ended, and no other has come
-	refused atomic.Bool  // of the last dial
+	// ready is rung for messages that must leave at once, and gathering for those that may wait.
+	ready, gathering bell.Bell
+	heard            atomic.Int64 // the mesh's age when the machine's last bytes came
+	hungUp           atomic.Bool  // the machine's connection to us has ended, and no other has come
+	refused          atomic.Bool  // of the last dial
 
 	mu         sync.Mutex
 	up         bool
@@ -35,8 +36,10 @@ type link struct {
 	endInbound context.CancelFunc
 }
 
-func (l *link) queue(messages [][]byte) {
+// queue rings under the lock, so that the write which takes the messages can silence the bell.
+func (l *link) queue(messages [][]byte, b bell.Bell) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, message := range messages {
 		if len(message) > MaxMessage {
 			l.mesh.Log.Error("dropped a message that is too large for a cluster link", "bytes", len(message))
@@ -44,8 +47,17 @@ func (l *link) queue(messages [][]byte) {
 			l.queued = append(binary.AppendUvarint(l.queued, uint64(len(message))), message...)
 		}
 	}
-	l.mu.Unlock()
-	l.ready.Ring()
+	b.Ring()
+}
+
+// take returns all that is queued, in exchange for the buffer of the last write.
+func (l *link) take(used []byte) (queued []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready.Silence()
+	l.gathering.Silence()
+	queued, l.queued, l.wrote = l.queued, used[:0], time.Now()
+	return queued
 }
 
 // replaceInbound ends the machine's previous connection to us, which it has given up.
@@ -148,15 +160,13 @@ func (l *link) connect(addr string) error {
 	defer l.setUp(false)
 	m.Log.Info("linked to a machine", "machine", l.machine)
 
+	turn := time.NewTimer(0)
+	defer turn.Stop()
 	for buffer := []byte(nil); ; {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-l.ready:
+		if err := l.awaitWrite(ctx, turn); err != nil {
+			return err
 		}
-		l.mu.Lock()
-		buffer, l.queued, l.wrote = l.queued, buffer[:0], time.Now()
-		l.mu.Unlock()
+		buffer = l.take(buffer)
 		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}

@@ -65,6 +65,8 @@ type Mesh struct {
 	running  sync.WaitGroup
 	closing  sync.Mutex // keeps Relist from adding to running once Close waits for it
 	refusals rate.Sometimes
+	// allowance paces the writes that hold only gathered messages.
+	allowance *rate.Limiter
 }
 
 // Start begins to accept and to dial.
@@ -73,7 +75,7 @@ func Start(cfg Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("deriving the cluster's key: %w", err)
 	}
-	m := &Mesh{Config: cfg, tls: config, born: time.Now(), refusals: rate.Sometimes{Interval: 10 * time.Second}}
+	m := &Mesh{Config: cfg, tls: config, born: time.Now(), refusals: rate.Sometimes{Interval: 10 * time.Second}, allowance: newAllowance()}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Relist(cfg.Machines)
 	m.running.Go(m.accept)
@@ -97,13 +99,23 @@ func (m *Mesh) Relist(addrs []string) {
 
 func (m *Mesh) link(machine int) *link {
 	if m.links[machine].Load() == nil {
-		m.links[machine].CompareAndSwap(nil, &link{mesh: m, machine: machine, ready: bell.New()})
+		m.links[machine].CompareAndSwap(nil, &link{mesh: m, machine: machine, ready: bell.New(), gathering: bell.New()})
 	}
 	return m.links[machine].Load()
 }
 
 // Send queues messages for a machine, or drops them. It never blocks.
-func (m *Mesh) Send(to int, messages [][]byte) { m.link(to).queue(messages) }
+func (m *Mesh) Send(to int, messages [][]byte) {
+	l := m.link(to)
+	l.queue(messages, l.ready)
+}
+
+// Gather is Send for messages that may wait for others, if this machine has many links to write to.
+// They keep their order, and the next Send takes them along.
+func (m *Mesh) Gather(to int, messages [][]byte) {
+	l := m.link(to)
+	l.queue(messages, l.gathering)
+}
 
 // Connected reports whether the link to a machine is up.
 func (m *Mesh) Connected(to int) bool {
@@ -122,7 +134,7 @@ func (m *Mesh) HungUp(machine int) bool { return m.link(machine).hungUp.Load() }
 // Pulse sends a machine an empty message, if it has been sent nothing for some time.
 func (m *Mesh) Pulse(to int, after time.Duration) {
 	if l := m.link(to); l.idleFor(after) {
-		l.queue([][]byte{nil})
+		l.queue([][]byte{nil}, l.ready)
 	}
 }
 

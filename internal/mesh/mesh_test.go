@@ -122,7 +122,7 @@ func TestQueueIsBounded(t *testing.T) {
 	l := &link{up: true}
 	message := [][]byte{make([]byte, maxQueued/2)}
 	for range 4 {
-		l.queue(message)
+		l.queue(message, l.ready)
 	}
 	require.Less(t, len(l.queued), maxQueued+100)
 }

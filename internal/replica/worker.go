@@ -132,7 +132,13 @@ func (w *worker) Background(job func() error) {
 	w.jobs.put(job)
 }
 
-func (w *worker) Send(machine int, packets [][]byte) { w.mesh.Send(machine, packets) }
+func (w *worker) Send(machine int, packets [][]byte) {
+	if slices.ContainsFunc(packets, core.Pressing) {
+		w.mesh.Send(machine, packets)
+	} else {
+		w.mesh.Gather(machine, packets)
+	}
+}
 
 func (w *worker) SetLeader(id GroupID, machine int) {
 	w.leaders.Store(id, machine)

@@ -64,6 +64,9 @@ func PacketGroup(packet []byte) (id GroupID, ok bool) {
 // ForApp reports whether only an App's Step can act on a packet, so that it need not end a rest.
 func ForApp(packet []byte) bool { return packetKind(packet[0]) == messagePacket }
 
+// Pressing reports whether a packet must leave at once. Letters and notices go to every machine, so they may gather.
+func Pressing(packet []byte) bool { return !ForApp(packet) && packetKind(packet[0]) != noticePacket }
+
 func (r *replica) send(machine int, kind packetKind, body any) {
 	r.core.outbox.add(machine, pack(kind, r.id, body))
 }
