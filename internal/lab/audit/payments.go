@@ -40,7 +40,7 @@ const (
 type tally struct {
 	latencies              map[Class]*histogram
 	besideBacklogs         []histogram
-	lags                   histogram
+	lags, admitted         histogram
 	undisturbed, succeeded int
 	dust                   int
 }
@@ -247,6 +247,7 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		a.result.Payments++
 	}
 	t.latencies[class].add(latency)
+	t.countAdmitted(pay, class, sent.Attempts)
 	if s := a.second(pay.At); s != nil && (class == Clear || class == Splicing) && latency > a.plan.Limits.P99 {
 		s.Late++
 	}
@@ -284,6 +285,7 @@ func (a *auditor) judgeTally(t *tally) {
 		judge("clear payments just after a backlog", &t.besideBacklogs[i], limits.P99)
 	}
 
+	a.reportOverload(t)
 	r.SettledShare = 1
 	if t.undisturbed > 0 {
 		r.SettledShare = float64(t.succeeded) / float64(t.undisturbed)

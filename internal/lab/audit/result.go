@@ -46,6 +46,8 @@ type Result struct {
 	ClassPayments    map[Class]int    `json:"class_payments"`
 	P50              map[Class]Millis `json:"p50_ms"`
 	P99              map[Class]Millis `json:"p99_ms"`
+	P99Admitted      Millis           `json:"p99_admitted_ms"`
+	LeastPerS        float64          `json:"least_payments_per_s"`
 	P99Lag           Millis           `json:"p99_generator_lag_ms"`
 	MaxLag           Millis           `json:"max_generator_lag_ms"`
 
