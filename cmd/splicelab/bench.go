@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/lab/bench"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/op"
 )
 
 // errInterrupted is the failure of a run that a signal stopped.
@@ -153,6 +154,9 @@ func summarise(w io.Writer, r *audit.Result) {
 		if n := r.ClassPayments[class]; n > 0 {
 			fmt.Fprintf(w, "  %-10s %d, p50 %v, p99 %v\n", class, n, r.P50[class], r.P99[class])
 		}
+	}
+	if r.Refusals[op.Busy] > 0 {
+		fmt.Fprintf(w, "  admitted   p99 %v; %.1f a second in the leanest 5 s\n", r.P99Admitted, r.LeastPerS)
 	}
 	if len(r.Refusals) > 0 {
 		fmt.Fprintf(w, "  refusals   %s\n", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(r.Refusals), "map["), "]"))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -53,7 +54,7 @@ func errorMessage(e *op.Error) *pb.Error {
 	}
 	return &pb.Error{
 		Code: string(e.Code), Field: text(e.Field), Message: text(e.Message),
-		Retryable: e.Code.Retryable() || e.Code == NoAnswer, RetryAfterMs: int32(retryAfter[e.Code].Milliseconds()),
+		Retryable: e.Code.Retryable() || e.Code == NoAnswer, RetryAfterMs: int32(cmp.Or(e.RetryAfter, retryAfter[e.Code]).Milliseconds()),
 	}
 }
 

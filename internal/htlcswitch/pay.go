@@ -43,6 +43,8 @@ type flight struct {
 	Route       uint32
 	Secrets     []onion.Secret
 	FinalExpiry uint32
+	// Retry says that the last round was refused as busy.
+	Retry bool `cbor:",omitzero"`
 }
 
 func (p *payment) attempt() attemptID {
@@ -134,7 +136,8 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		sw.await(p, c)
 		request := *pay
 		request.Key, request.Bind = "", nil
-		p.Status, p.Failure, p.Flight = op.PaymentPending, nil, &flight{Request: &request}
+		retry := p.Failure != nil && p.Failure.Code == op.Busy
+		p.Status, p.Failure, p.Flight = op.PaymentPending, nil, &flight{Request: &request, Retry: retry}
 		p.Rounds++
 		sw.tryRoutes(p, sw.routes(pay))
 		if p.Status == op.PaymentPending {
@@ -176,7 +179,7 @@ func (sw *Switch) await(p *payment, c *group.Call) {
 // tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
 func (sw *Switch) tryRoutes(p *payment, routes []route) {
 	for f := p.Flight; int(f.Route) < len(routes); {
-		if err := sw.barred(routes[f.Route]); err != nil {
+		if err := sw.barred(routes[f.Route], f.Retry); err != nil {
 			p.refused(routes, err)
 		} else if offer, err := sw.prepare(p, routes[f.Route]); err != nil {
 			p.skip(err)
@@ -194,10 +197,10 @@ func (sw *Switch) tryRoutes(p *payment, routes []route) {
 }
 
 // barred asks a route's first channel, if that is on this shard.
-func (sw *Switch) barred(rt route) *op.Error {
+func (sw *Switch) barred(rt route, retry bool) *op.Error {
 	peer := rt.node(0)
 	if to, named := sw.shardOfChannel(rt.channel, peer); named && to == sw.env.Self() {
-		return sw.channels.Bars(rt.channel, peer)
+		return sw.channels.Bars(rt.channel, peer, retry)
 	}
 	return nil
 }

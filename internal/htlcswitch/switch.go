@@ -52,7 +52,7 @@ type Channels interface {
 	HoldForOrder(htlc.Offer) *op.Error
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
-	Bars(channel ln.ShortID, peer ln.NodeID) *op.Error
+	Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has

@@ -54,11 +54,29 @@ const WholeShare = 1<<16 - 1
 
 // Throttle asks the receiver to send only a share of its new payments, and to refuse the rest itself.
 type Throttle struct {
-	Share uint16
+	Share  uint16
+	Ration *Ration
 	Extension
 }
 
-func (m *Throttle) layout(c *Coder) { c.U16(&m.Share) }
+// Ration is the rest of a Throttle's terms.
+type Ration struct {
+	// RetryShare is the part of the Share that is for payments that have been refused as busy before.
+	RetryShare uint16
+	// RetryAfterMs is how long a payment that is refused should wait.
+	RetryAfterMs uint16
+	// PerSecond is the most payments to send. Zero sets no limit.
+	PerSecond uint16
+}
+
+func (m *Throttle) layout(c *Coder) {
+	c.U16(&m.Share)
+	if Optional(c, extensionRecord, &m.Ration) {
+		c.U16(&m.Ration.RetryShare)
+		c.U16(&m.Ration.RetryAfterMs)
+		c.U16(&m.Ration.PerSecond)
+	}
+}
 
 // SpliceRequest asks the coordinator for a place in a settlement. A negative Amount takes money out.
 type SpliceRequest struct {

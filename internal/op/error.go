@@ -4,6 +4,7 @@ package op
 
 import (
 	"fmt"
+	"time"
 
 	"harborlane.example/spliced/internal/codec"
 )
@@ -44,6 +45,8 @@ type Error struct {
 	// Field names the part of the request that is at fault, if one is, as the API spells it.
 	Field   string
 	Message string
+	// RetryAfter is how long to wait before a retry, if more is known than the Code says.
+	RetryAfter time.Duration `cbor:",omitzero"`
 }
 
 // Errorf makes an Error that blames no field.

@@ -52,7 +52,9 @@ func beginsSplice(m lnwire.Message) bool {
 // input and on a sender's unacknowledged letters limit it.
 type intake struct {
 	waiting, taken []arrival
-	quota          int
+	// resting holds the peers that are flooding us, and have unread messages.
+	resting []*remote
+	quota   int
 	// spent is the work of the last Step, which began at began.
 	spent int
 	began time.Time
@@ -60,9 +62,31 @@ type intake struct {
 
 func newIntake() intake { return intake{quota: mostQuota} }
 
+// add queues a peer that had nothing unread.
+func (q *intake) add(r *remote, now time.Time) {
+	if r.resting(now) {
+		q.resting = append(q.resting, r)
+	} else {
+		q.waiting = append(q.waiting, arrival{peer: r, at: now})
+	}
+}
+
+// endRests queues the peers whose rest is over, or would hold up a splice.
+func (q *intake) endRests(now time.Time) {
+	q.resting = slices.DeleteFunc(q.resting, func(r *remote) bool {
+		a := arrival{peer: r, at: now}
+		if r.resting(now) && !a.urgent() {
+			return false
+		}
+		q.waiting = append(q.waiting, a)
+		return true
+	})
+}
+
 // take returns this Step's part. It is good until the next call.
 func (q *intake) take(now time.Time) []arrival {
 	q.resize(now.Sub(q.began))
+	q.endRests(now)
 	clear(q.taken)
 	q.taken, q.spent, q.began = q.taken[:0], 0, now
 	if !q.fits() {
@@ -107,12 +131,13 @@ func (q *intake) resize(took time.Duration) {
 	q.quota = min(max(fits, leastQuota), mostQuota)
 }
 
-// wake is when the next Step is wanted: at once for what is left, and soon after a large one, to time it.
+// wake is when the next Step is wanted: at once for what is left, and soon after a large one, to time it,
+// or while a peer rests.
 func (q *intake) wake() (at time.Time) {
 	switch {
 	case len(q.waiting) > 0:
 		return q.began
-	case q.spent >= leastQuota:
+	case q.spent >= leastQuota || len(q.resting) > 0:
 		return q.began.Add(longestStep / 2)
 	}
 	return at

@@ -1,81 +1,227 @@
 package shard
 
-import "time"
+import (
+	"math"
+	"sync"
+	"time"
+)
 
+// journal/overload.md has the runs and the model behind these.
 const (
 	probeEvery = 50 * time.Millisecond
-	// The share is revised once a period, from the shortest wait seen in it, so that a burst counts for nothing.
-	loadPeriod = 300 * time.Millisecond
-	// A shard is behind when events wait longer than behindAt. It aims to clear the excess within clearIn.
-	behindAt = 60 * time.Millisecond
-	clearIn  = 2 * time.Second
-	// Past swampedAt it does not rely on its peers, and refuses every new payment itself.
-	swampedAt = 2 * time.Second
+	// The ration is revised once a period, from the mean wait of the period's probes.
+	loadPeriod = 100 * time.Millisecond
+	// aimedWait is what a machine that is rationing holds the wait at. It then always has work, in full batches.
+	aimedWait = 40 * time.Millisecond
+	// A queue can drain only so fast, so a wait further than mostExcess over the aim steers no harder.
+	mostExcess = 100 * time.Millisecond
+	// Growth counts half as much at a wait of softWait, since advice then takes longer to act.
+	softWait = 200 * time.Millisecond
 
-	leastShare = 1.0 / 4096
-	// One period cuts the share to no less than deepestCut. Each calm one in a row raises it by riseStep more.
-	deepestCut = 0.3
-	riseStep   = 0.015
-	// cutTakes is how long a cut needs to reach the peers and come back as fewer payments.
-	cutTakes = 800 * time.Millisecond
+	// Rationing begins once the wait has been over behindAt for patience. Time at over twice that wait counts
+	// hurry times. The backlog of a stall mostly clears by itself, so a stall buys stallGrace times its length,
+	// and a wait that has come down from its worst has until longPatience.
+	behindAt               = 60 * time.Millisecond
+	patience, longPatience = 2 * time.Second, 16 * time.Second
+	hurry                  = 4
+	stallGrace             = 2
+	longestStall           = 2 * time.Second
+	// A period counts for no longer than this.
+	longestPeriod = 600 * time.Millisecond
+
+	// Each second of wait over the aim lowers the logarithm of the share by levelGain a second, and each
+	// second that the wait grows lowers it by growthGain.
+	levelGain  = 2.0
+	growthGain = 9.0
+	// The spare room moves spareGain times as fast, since it governs only a part of the load.
+	spareGain = 3.5
+	// While new payments are being refused, the logarithm of the spare room falls by this much a second.
+	spareDecay = 0.6
+	// Each second in a row with a wait under calmWait adds calmGain to the rise a second. The wait includes
+	// the worker's rest between turns, so calmWait must be longer than that.
+	calmWait = 30 * time.Millisecond
+	calmGain = 0.1
+
+	leastShare, leastSpare = 1.0 / 1024, 1.0 / 128
+	// leastPerPeer is what any peer may send in a second.
+	leastPerPeer = 2
+	// rateMemory is what the rate of payments is averaged over, and peakMemory how long its peak counts.
+	rateMemory, peakMemory = time.Second, 30 * time.Second
+
+	// A machine is swamped when its wait is past swampedAt although it has cut its share below swampedShare.
+	swampedAt, swampedShare = 2 * time.Second, 0.05
 )
+
+// ration is what a hub's machine takes of the payments on offer.
+type ration struct {
+	// share is the part of all payments that it takes.
+	share float64
+	// spare is how much room is left over, from 0 to 1. Retries of refused payments get only that part of the
+	// share, and one peer only that part of peak.
+	spare float64
+	// peak is the most payments a second that the machine has lately taken.
+	peak float64
+	// swamped says that it refuses every new payment itself, since its peers do not.
+	swamped bool
+}
+
+var wholeRation = ration{share: 1, spare: 1}
+
+func (r ration) whole() bool { return r.share == 1 && r.spare == 1 }
+
+// Load works out the ration for the shards that one machine leads. They share a worker, so they wait
+// together, and all their probes make a steadier measure than one shard's.
+type Load struct {
+	mu sync.Mutex
+	course
+}
+
+// course is all that a Load remembers.
+type course struct {
+	ration ration
+
+	// These are of the period that began at began.
+	began  time.Time
+	sample loadSample
+
+	// wait is the last period's, heeded what that period steered by, and worst the longest since falling behind.
+	wait, heeded, worst time.Duration
+	// behind is how long the wait has been over behindAt, less any grace, and calm how long well under its aim.
+	behind, calm time.Duration
+	rate         float64
+}
+
+// NewLoad returns the Load of a machine that keeps up.
+func NewLoad() *Load { return &Load{course: course{ration: wholeRation}} }
+
+// loadSample is what shards have seen.
+type loadSample struct {
+	waited           time.Duration
+	probes, admitted int
+}
+
+// report takes a shard's sample, and returns the ration.
+func (l *Load) report(now time.Time, s loadSample) ration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.began).Abs() > adviceLasts {
+		l.course = course{ration: wholeRation, began: now} // It has led nothing, or had nothing to do.
+	}
+	l.sample = loadSample{l.sample.waited + s.waited, l.sample.probes + s.probes, l.sample.admitted + s.admitted}
+	if length := now.Sub(l.began).Abs(); length >= loadPeriod {
+		l.revise(length)
+		l.began, l.sample = now, loadSample{}
+	}
+	return l.ration
+}
+
+func (l *Load) revise(length time.Duration) {
+	wait := l.sample.waited / time.Duration(max(l.sample.probes, 1))
+	if l.sample.probes == 0 && l.wait > length {
+		wait = l.wait - length // The probes are still queued, or the queue has run out.
+	}
+	l.measureRate(length)
+	before := l.heeded
+	l.noteWait(wait, min(length, longestPeriod))
+	if l.ration.whole() {
+		if !l.overloaded() {
+			return
+		}
+		before = aimedWait
+	}
+	seconds := min(length, longestPeriod).Seconds()
+	excess := min(l.heeded-aimedWait, mostExcess).Seconds()
+	growth := softWait.Seconds() * math.Log(float64(softWait+l.heeded)/float64(softWait+before))
+	push := (calmGain*l.calm.Seconds()-levelGain*excess)*seconds - growthGain*growth
+	l.steer(push, seconds)
+	l.ration.swamped = wait > swampedAt && l.ration.share < swampedShare
+}
+
+func (l *Load) measureRate(length time.Duration) {
+	fade := func(memory time.Duration) float64 { return math.Exp(-length.Seconds() / memory.Seconds()) }
+	rate := float64(l.sample.admitted) / length.Seconds()
+	l.rate = rate + (l.rate-rate)*fade(rateMemory)
+	if l.heeded > aimedWait {
+		l.ration.peak *= fade(peakMemory) // A lull says nothing of what the machine can carry.
+	}
+	l.ration.peak = max(l.rate, l.ration.peak)
+}
+
+func (l *Load) noteWait(wait, length time.Duration) {
+	switch {
+	case wait <= behindAt:
+		l.behind, l.worst = 0, 0
+	case l.wait <= behindAt:
+		l.behind = -hurry * stallGrace * min(max(wait-4*behindAt, 0), longestStall)
+	case wait > 2*behindAt:
+		l.behind += hurry * length
+	default:
+		l.behind += length
+	}
+	l.calm += length
+	if min(wait, l.wait) > calmWait || l.ration.whole() {
+		l.calm = 0
+	}
+	// The lesser of two periods steers, so that one late turn counts for nothing.
+	l.wait, l.heeded, l.worst = wait, min(wait, l.wait), max(wait, l.worst)
+}
+
+// overloaded reports whether there is a queue that will not clear by itself.
+func (l *Load) overloaded() bool {
+	return l.behind >= patience && l.wait >= l.worst*3/4 || l.behind >= longPatience
+}
+
+// steer changes the logarithm of what is let in. Retries and the busiest peers are the first to lose, and the last to gain.
+func (l *Load) steer(push, seconds float64) {
+	r := &l.ration
+	spare, began := spareGain*push, r.whole()
+	if r.share < 1 || push < 0 && (l.heeded > behindAt || r.spare == leastSpare) {
+		r.share = min(max(r.share*math.Exp(push), leastShare), 1)
+		if !began {
+			// What a passing wait takes from the share, it gives back. The spare room would not get it back.
+			spare = -spareDecay * seconds
+		}
+	}
+	r.spare = min(max(r.spare*math.Exp(spare), leastSpare), 1)
+}
 
 // probe is an event that a shard posts to itself, to see how long events wait for a Step. It does
 // not pass the gate, because a disk that is merely slow is no reason to take fewer payments.
-type probe struct{}
+type probe struct{ sent time.Time }
 
-// load works out what share of new payments a hub's shard can carry.
-type load struct {
-	share float64
-	// probes holds when each one under way was sent, and probed when the last was.
-	probes []time.Time
-	probed time.Time
-
-	began, cut time.Time
-	// shortest is the least wait of this period, or negative, and standing that of the last.
-	shortest, standing time.Duration
-	calm               int
+// gauge is a shard's end of its machine's Load.
+type gauge struct {
+	ration
+	sample           loadSample
+	probed, reported time.Time
 }
 
-func newLoad() load { return load{share: 1, shortest: -1} }
+func (s *shard) startGauge() {
+	if s.Load == nil {
+		s.Load = NewLoad()
+	}
+	s.load.ration = wholeRation
+}
 
 // sendProbe is for a Step that has read from peers, so that an idle shard stays idle.
 func (s *shard) sendProbe() {
-	if l, now := &s.load, s.shared.Now; s.Coordinator && now.Sub(l.probed).Abs() >= probeEvery {
-		l.probes, l.probed = append(l.probes, now), now
-		s.env.Post(&probe{})
+	if g, now := &s.load, s.shared.Now; s.Coordinator && now.Sub(g.probed).Abs() >= probeEvery {
+		g.probed = now
+		s.env.Post(&probe{now})
 	}
 }
 
-// probeReturned is also told how long a payment would then wait in the intake.
-func (l *load) probeReturned(now time.Time, queued time.Duration) {
-	if wait := now.Sub(l.probes[0]) + queued; l.shortest < 0 || wait < l.shortest {
-		l.shortest = wait
-	}
-	l.probes = l.probes[1:]
+// probeReturned adds how long a payment would then wait in the intake.
+func (s *shard) probeReturned(p *probe) {
+	now := s.shared.Now
+	s.load.sample.waited += max(0, now.Sub(p.sent)) + s.intake.wait(now)
+	s.load.sample.probes++
 }
 
-// revise ends the period if it is due.
-func (l *load) revise(now time.Time) {
-	length := now.Sub(l.began).Abs()
-	if length < loadPeriod {
-		return
+// reportLoad takes the machine's lock only when there is news, or may be.
+func (s *shard) reportLoad() {
+	if g, now := &s.load, s.shared.Now; g.sample.probes > 0 || now.Sub(g.reported).Abs() >= probeEvery {
+		g.ration = s.Load.report(now, g.sample)
+		g.sample, g.reported = loadSample{}, now
 	}
-	wait := max(l.shortest, 0)
-	if l.shortest < 0 && len(l.probes) > 0 {
-		wait = now.Sub(l.probes[0])
-	}
-	switch {
-	case wait <= behindAt:
-		l.calm++
-		l.share = min(1, l.share*(1+riseStep*float64(l.calm)))
-	case l.standing > behindAt/2 && now.Sub(l.cut).Abs() >= cutTakes:
-		// The growth of the wait is the part of the arrivals that is too much.
-		excess := float64(wait-l.standing)/float64(length) + float64(wait-behindAt)/float64(clearIn)
-		l.calm = 0
-		if excess > 0 {
-			l.share, l.cut = max(leastShare, l.share*max(1-excess, deepestCut)), now
-		}
-	}
-	l.began, l.shortest, l.standing = now, -1, wait
 }

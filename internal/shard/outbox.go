@@ -119,7 +119,7 @@ func (s *shard) flush(r *remote) {
 	if r.conn == nil || !r.conn.Urgent() {
 		return
 	}
-	s.advise(r, 1)
+	s.advise(r)
 	o, out := s.stepOutbox(), r.conn.Out
 	o.writes = append(o.writes, write{r.link, len(o.messages), len(o.messages) + len(out)})
 	o.messages = append(o.messages, out...)

@@ -45,8 +45,8 @@ type remote struct {
 	graceUntil time.Time
 	// parked holds the payments that wait for it.
 	parked []*parked
-	// allowed is what it lets us send, and advised what we let it.
-	allowed, advised advice
+	// throttling is nil unless one end has lately rationed the other.
+	throttling *throttling
 	// fellShort is when the last Shortfall about it was reported.
 	fellShort time.Time
 	// room is what unread and channels usually point to.
@@ -146,7 +146,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	}
 	r := s.remote(link.Peer())
 	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init())}
-	r.allowed, r.advised = advice{}, advice{}
+	r.throttling.reconnected()
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
 	r.disowned = 0

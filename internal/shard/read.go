@@ -23,7 +23,7 @@ func (s *shard) received(e *peer.Received) {
 		return
 	}
 	if len(r.unread) == 0 {
-		s.intake.waiting = append(s.intake.waiting, arrival{peer: r, at: s.shared.Now})
+		s.intake.add(r, s.shared.Now)
 	}
 	r.unread = append(r.unread, e)
 }
@@ -107,7 +107,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		s.learnAddresses(r, m.Addrs)
 		return nil
 	case *lnwire.Throttle:
-		r.allowed = advice{float64(m.Share) / lnwire.WholeShare, s.shared.Now}
+		r.throttled().allowed = termsOf(m, s.shared.Now)
 		return nil
 	case *lnwire.PeerStorage:
 		s.keepBlob(r, m.Blob)

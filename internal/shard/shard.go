@@ -78,6 +78,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Meters has one for each shard, or none.
 	Meters []meter.Meter
+	// Load is shared by the shards of one machine. With none, each goes by its own.
+	Load *Load
 	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
 	KeysByPeer bool
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
@@ -133,7 +135,7 @@ type shard struct {
 	vigils     vigils
 	intake     intake
 	lateness   lateness
-	load       load
+	load       gauge
 	tour       tour
 	survey     survey
 	search     *search
@@ -162,9 +164,10 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cfg.Birth),
-			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), load: newLoad(), intake: newIntake(),
+			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), intake: newIntake(),
 			shortfalls: newShortfalls(),
 		}
+		s.startGauge()
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
 		s.shared = channel.Env{
@@ -298,7 +301,7 @@ func (s *shard) handle(event any) {
 	case *chain.Block:
 		s.block(e)
 	case *probe:
-		s.load.probeReturned(s.shared.Now, s.intake.wait(s.shared.Now))
+		s.probeReturned(e)
 	case *rescanned:
 		s.rescanned(e.block)
 	case *overheard:
