@@ -1,10 +1,5 @@
 package core
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-)
-
 // A machine acts on the newest committed membership that it has heard of, whether from its log or from the
 // stamp on another's packet. So whoever holds a change knows that the one before it is committed, a
 // machine with an old disk is corrected by the first answer that it gets, and one that has lost its
@@ -20,12 +15,9 @@ func (s *raftGroup) note(membership Membership, err error) error {
 	return err
 }
 
-func membershipIn(e *raftpb.Entry) (Membership, error) {
-	step := new(raftpb.ConfChangeV2)
-	if err := proto.Unmarshal(e.Data, step); err != nil {
-		return Membership{}, err
-	}
-	return decodeMembership(step.Context)
+// membership reads an entry that changes it. Format 4 had other fields in front.
+func (e *entry) membership() (Membership, error) {
+	return decodeMembership(e.Membership[max(0, len(e.Membership)-membershipBytes):])
 }
 
 // restore takes the membership from a stored Change, before the replica does anything.
@@ -37,7 +29,7 @@ func (s *raftGroup) restore(encoded []byte) (err error) {
 	return err
 }
 
-// adopt acts on the newest membership. Raft must have nothing ready.
+// adopt acts on the newest membership.
 func (s *raftGroup) adopt() {
 	old, wasMember := s.membership, s.member()
 	if s.newest.Epoch == old.Epoch {
@@ -46,7 +38,7 @@ func (s *raftGroup) adopt() {
 	s.membership, s.proposed = s.newest, s.proposedMembership()
 	s.waived = s.waived && s.membership.Sidelined() != Nobody
 	s.storeMembership()
-	switch step := old.stepTo(s.membership); {
+	switch {
 	case !s.member():
 		if wasMember {
 			s.core.Log.Info("gave up a replica", "group", s.id)
@@ -54,16 +46,14 @@ func (s *raftGroup) adopt() {
 		}
 	case !wasMember || s.polling != nil:
 		s.poll()
-	case s.node == nil: // It has met the restart rule, and joins with this membership.
-	case step == nil:
+	case s.state == outside: // It has met the restart rule, and joins with this membership.
+	case !old.leadsTo(s.membership):
 		s.leave()
 		s.whenFlushed(s.still(func() { s.join(false) }))
-	default:
-		s.node.ApplyConfChange(step)
-		s.stir()
-		if s.leadership != nil {
-			s.announce()
-		}
+	case s.leadership != nil:
+		s.listFollowers()
+		s.announce()
+		s.countCommit()
 	}
 }
 

@@ -110,7 +110,6 @@ type Core struct {
 	ticking  []*replica // all groups, if there are other machines
 	nextTick time.Time
 	changed  []*replica    // since the last checkpoint
-	stirred  []*raftGroup  // Raft may have work for these
 	opening  []*leadership // their gates have effects to let out
 	runnable runQueue
 	stalled  []*replica // would be runnable, but for maxUnflushed
@@ -126,8 +125,8 @@ type Core struct {
 	write     *write // nil if nothing waits for that
 	outbox    outbox
 	// These are places to work.
-	change      Change
-	raftMessage raftMessage
+	change         Change
+	sent, received raftMessage
 }
 
 // New makes a Core. Replay must see the whole log before anything else is called.
@@ -242,12 +241,8 @@ func sooner(a, b time.Time) time.Time {
 	return a
 }
 
-// settle lets Raft finish, and hands over what has gathered for the network and the disk.
+// settle hands over what has gathered for the network and the disk.
 func (c *Core) settle() {
-	for i := 0; i < len(c.stirred) && c.Err() == nil; i++ {
-		c.stirred[i].advance()
-	}
-	c.stirred = c.stirred[:0]
 	if c.Err() != nil {
 		return
 	}

@@ -3,23 +3,33 @@ package core
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"harborlane.example/spliced/internal/codec"
 )
 
-func PackRaft(id GroupID, m *raftpb.Message) []byte {
-	return new(raftMessage).appendPacket(nil, id, FirstMembership(id, 3), m)
+type RaftMessage = raftMessage
+
+const (
+	AppendRequest  = appendRequest
+	PreVoteRequest = preVoteRequest
+	VoteReply      = voteReply
+)
+
+// VoteRequest is that of a replica with some status, for a term. Its stamp is the first membership.
+func VoteRequest(s Status, term uint64, invited bool) []byte {
+	m := raftMessage{Kind: voteRequest, Term: term, At: position{Term: s.Term, Index: s.Last}, Invited: invited}
+	return m.appendPacket(nil, s.ID, FirstMembership(s.ID, 3))
 }
 
 // UnpackRaft returns nil for any other kind of packet.
-func UnpackRaft(packet []byte) *raftpb.Message {
-	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+membershipBytes {
+func UnpackRaft(packet []byte) *raftMessage {
+	m := new(raftMessage)
+	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+membershipBytes || m.unpack(packet[packetHead:len(packet)-membershipBytes]) != nil {
 		return nil
 	}
-	m, _ := unpackRaft(packet[packetHead : len(packet)-membershipBytes])
 	return m
 }
+
+func (m *raftMessage) Is(kind messageKind) bool { return m != nil && m.Kind == kind }
 
 // ChangesMembership reports whether a packet has a well-formed stamp of a later membership than the first.
 func ChangesMembership(packet []byte) bool {
@@ -49,14 +59,6 @@ func SamplePackets(body []byte) [][]byte {
 		stamp(pack(piecePacket, id, &piece{Nonce: 1, Entries: []entry{{Term: 2}}, Final: true})),
 		stamp(pack(wishPacket, id, &Wish{Kind: MoveLead, To: 1})),
 	}
-}
-
-// ForcedVoteRequest is what an heir sends, which no lease holds up. Its stamp is the first membership.
-func ForcedVoteRequest(s Status, from, to int) []byte {
-	return PackRaft(s.ID, &raftpb.Message{
-		Type: raftpb.MsgVote.Enum(), From: new(raftID(from)), To: new(raftID(to)), Term: new(s.Term + 1),
-		LogTerm: &s.Term, Index: &s.Last, Context: []byte("CampaignTransfer"),
-	})
 }
 
 // BeforeTheSideline returns a packet as a release that had no sideline would send it.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/store"
@@ -42,6 +40,8 @@ type leadership struct {
 	fenced  bool
 	next    time.Time
 
+	followers    []progress
+	flushed      uint64 // the last entry that this disk has
 	proposed     uint64 // the last entry
 	backlogBytes int
 	gate         gate
@@ -96,14 +96,14 @@ func (g *leadership) begin() {
 }
 
 // applied is told of each entry as the replica applies it.
-func (g *leadership) applied(e *raftpb.Entry) {
+func (g *leadership) applied(e *entry) {
 	g.stalled = 0
 	switch {
 	case !g.begun:
-		if e.GetTerm() == g.term {
+		if e.Term == g.term {
 			g.begin()
 		}
-	case !changesMembership(e):
+	case !e.changesMembership():
 		g.Retire()
 		g.backlogBytes -= len(e.Data)
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"harborlane.example/spliced/internal/codec"
 )
 
@@ -28,7 +26,7 @@ type entry struct {
 	Membership []byte
 }
 
-func changesMembership(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 }
+func (e entry) changesMembership() bool { return e.Membership != nil }
 
 func (e *entry) walk(w *codec.Walker) {
 	codec.Number(w, &e.Term)
@@ -36,44 +34,19 @@ func (e *entry) walk(w *codec.Walker) {
 	codec.Bytes(w, &e.Data)
 }
 
-func appendPlain(out []entry, entries []*raftpb.Entry) []entry {
-	for _, e := range entries {
-		if changesMembership(e) {
-			out = append(out, entry{Term: e.GetTerm(), Membership: e.Data})
-		} else {
-			out = append(out, entry{Term: e.GetTerm(), Data: e.Data})
-		}
-	}
-	return out
-}
-
-func numbered(after uint64, entries []entry) []*raftpb.Entry {
-	out := make([]*raftpb.Entry, len(entries))
-	for i, e := range entries {
-		// One allocation holds the entry and the numbers that it points to.
-		n := &struct {
-			raftpb.Entry
-			term, index uint64
-		}{term: e.Term, index: after + 1 + uint64(i)}
-		n.Term, n.Index, n.Data = &n.term, &n.index, e.Data
-		if e.Membership != nil {
-			n.Type, n.Data = raftpb.EntryConfChangeV2.Enum(), e.Membership
-		}
-		out[i] = &n.Entry
-	}
-	return out
-}
-
 // entryOverhead is about what an entry takes in memory besides its data.
-const entryOverhead = 160
+const entryOverhead = 80
 
-func weight(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
+func (e *entry) weight() int { return len(e.Data) + entryOverhead }
+
+// maxKeptEntries is the most room that a log keeps after a burst.
+const maxKeptEntries = 256
 
 // memoryLog is the end of a group's log, flushed or not. Nothing is ever read back from the disk
 // while the machine runs.
 type memoryLog struct {
 	base    position // the entry before the first that is held
-	entries []*raftpb.Entry
+	entries []entry
 	bytes   int
 }
 
@@ -88,43 +61,64 @@ func (l *memoryLog) at(index uint64) position {
 	if index == l.base.Index {
 		return l.base
 	}
-	return position{Term: l.after(index - 1)[0].GetTerm(), Index: index}
+	return position{Term: l.after(index - 1)[0].Term, Index: index}
 }
 
-func (l *memoryLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.base.Index:] }
+func (l *memoryLog) holds(p position) bool { return l.covers(p.Index) && l.at(p.Index) == p }
+
+// seek returns the last entry that this log may share with one that has p. Below its base it cannot tell,
+// and returns p.
+func (l *memoryLog) seek(p position) position {
+	if p.Index < l.base.Index {
+		return p
+	}
+	index := min(p.Index, l.lastIndex())
+	for index > l.base.Index && l.at(index).Term > p.Term {
+		index--
+	}
+	return l.at(index)
+}
+
+// after returns a list that is good until the log next changes.
+func (l *memoryLog) after(index uint64) []entry { return l.entries[index-l.base.Index:] }
 
 // replace puts entries in place of all that follow index.
-func (l *memoryLog) replace(index uint64, entries []*raftpb.Entry) {
-	if lost := l.after(index); len(lost) > 0 {
-		for _, e := range lost {
-			l.bytes -= weight(e)
-		}
-		l.entries = slices.Clone(l.entries[:len(l.entries)-len(lost)])
-	}
-	for _, e := range entries {
-		l.bytes += weight(e)
-	}
-	l.entries = append(l.entries, entries...)
+func (l *memoryLog) replace(index uint64, entries []entry) {
+	lost := l.after(index)
+	l.bytes += weigh(entries) - weigh(lost)
+	clear(lost)
+	l.entries = append(l.entries[:len(l.entries)-len(lost)], entries...)
 }
 
 // trim forgets entries up to index, until no more than keep bytes are held.
 func (l *memoryLog) trim(index uint64, keep int) {
-	for l.base.Index < index && l.bytes > keep {
-		l.base = l.at(l.base.Index + 1)
-		l.bytes -= weight(l.entries[0])
-		l.entries[0] = nil
-		l.entries = l.entries[1:]
+	n := 0
+	for ; l.base.Index < index && l.bytes > keep; n++ {
+		l.base = position{Term: l.entries[n].Term, Index: l.base.Index + 1}
+		l.bytes -= l.entries[n].weight()
+	}
+	if n >= len(l.entries)-n && cap(l.entries) <= maxKeptEntries {
+		l.entries = slices.Delete(l.entries, 0, n) // The usual case, in which the room is used again.
+	} else {
+		clear(l.entries[:n])
+		l.entries = l.entries[n:]
 	}
 }
 
-// leading returns how many of the entries fit in size bytes: at least one, if there is one.
-func leading(entries []*raftpb.Entry, size uint64) int {
-	total := uint64(0)
-	for i, e := range entries {
-		total += uint64(len(e.Data)) + 16
-		if total > size && i > 0 {
-			return i
-		}
+func weigh(entries []entry) (bytes int) {
+	for i := range entries {
+		bytes += entries[i].weight()
 	}
-	return len(entries)
+	return bytes
+}
+
+// firstEntries returns those that fit in a limit, and their weight. It takes at least one, if there is one.
+func firstEntries(entries []entry, limit int) (first []entry, bytes int) {
+	for i := range entries {
+		if bytes+entries[i].weight() > limit && i > 0 {
+			return entries[:i], bytes
+		}
+		bytes += entries[i].weight()
+	}
+	return entries, bytes
 }

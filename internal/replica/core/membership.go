@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -129,45 +127,35 @@ func (c Membership) sidelining(machine int) Membership {
 	return Membership{c.Epoch + 1, c.Voters, c.In, c.Out, c.Joint, uint8(1 + slices.Index(c.Voters[:], machine))}
 }
 
-// stepTo says in Raft's terms how next follows from c. It returns nil if that is not one step.
-func (c Membership) stepTo(next Membership) *raftpb.ConfChangeV2 {
-	step := new(raftpb.ConfChangeV2)
-	do := func(kind raftpb.ConfChangeType, machine int) {
-		step.Changes = append(step.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(raftID(machine))})
-	}
-	switch {
-	case c.canMove(next.Out, next.In) && next == c.begun(next.Out, next.In):
-		do(raftpb.ConfChangeAddLearnerNode, next.In)
-	case c.learning() && next == c.cancelled():
-		do(raftpb.ConfChangeRemoveNode, c.In)
-	case c.learning() && next == c.promoted():
-		step.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		do(raftpb.ConfChangeAddNode, c.In)
-		do(raftpb.ConfChangeRemoveNode, c.Out)
-	case c.Joint && next == c.finished():
-	case !c.Joint && next.sideline != c.sideline && next == c.sidelining(next.Sidelined()):
-		do(raftpb.ConfChangeUpdateNode, c.Voters[0]) // Raft's voters stay as they are.
-	default:
-		return nil
-	}
-	return step
+// leadsTo reports whether next follows from c in one step.
+func (c Membership) leadsTo(next Membership) bool {
+	return c.canMove(next.Out, next.In) && next == c.begun(next.Out, next.In) ||
+		c.learning() && (next == c.cancelled() || next == c.promoted()) ||
+		c.Joint && next == c.finished() ||
+		!c.Joint && next.sideline != c.sideline && next == c.sidelining(next.Sidelined())
 }
 
-func (c Membership) confState() *raftpb.ConfState {
-	ids := func(replicas [Replicas]int) (all []uint64) {
-		for _, machine := range replicas {
-			all = append(all, raftID(machine))
-		}
-		return all
+// agreed returns the highest number that a majority has reached: of the voters, and while they decide
+// jointly, of the new ones too.
+func (c Membership) agreed(reached func(machine int) uint64) uint64 {
+	median := func(voters [Replicas]int) uint64 {
+		a, b, c := reached(voters[0]), reached(voters[1]), reached(voters[2])
+		return max(min(a, b), min(max(a, b), c))
 	}
-	state := raftpb.EnsureConfState(nil)
-	state.Voters = ids(c.Voters)
 	if c.Joint {
-		state.Voters, state.VotersOutgoing = ids(c.Goal()), state.Voters
-	} else if c.Moving() {
-		state.Learners = []uint64{raftID(c.In)}
+		return min(median(c.Voters), median(c.Goal()))
 	}
-	return state
+	return median(c.Voters)
+}
+
+// majority reports whether something holds for enough machines to decide.
+func (c Membership) majority(holds func(machine int) bool) bool {
+	return c.agreed(func(machine int) uint64 {
+		if holds(machine) {
+			return 1
+		}
+		return 0
+	}) == 1
 }
 
 const membershipBytes = 4 + 2*(Replicas+2) + 1

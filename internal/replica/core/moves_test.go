@@ -218,7 +218,7 @@ func TestARemovedMachineIsNotListenedTo(t *testing.T) {
 	w.move(2, w.add().number)
 	s := w.machines[0].status()
 	for _, to := range s.Membership.Voters {
-		w.deliver(2, to, core.ForcedVoteRequest(s, 2, to))
+		w.deliver(2, to, core.VoteRequest(s, s.Term+1, true))
 	}
 	w.run(time.Second, nil)
 	require.Equal(t, s.Term, w.machines[0].status().Term)

@@ -1,11 +1,6 @@
 package core
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-)
+import "time"
 
 // notice tells replicas how much log they may forget, and every machine who leads and how the
 // group is doing.
@@ -47,15 +42,14 @@ func (s *raftGroup) raiseFloor(floor uint64) {
 
 func (s *raftGroup) announce() {
 	s.news = notice{Term: s.term, Floor: s.applied, Load: s.load}
-	s.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { s.news.Floor = min(s.news.Floor, p.Match) })
-	s.raiseFloor(s.news.Floor)
 	machines := s.core.known
 	for _, machine := range s.membership.Members() {
-		machines = max(machines, machine+1)
+		machines, s.news.Floor = max(machines, machine+1), min(s.news.Floor, s.matched(machine))
 		if !s.inStep(machine) {
 			s.news.Behind = append(s.news.Behind, machine)
 		}
 	}
+	s.raiseFloor(s.news.Floor)
 	packet := s.membership.appendTo(pack(noticePacket, s.id, &s.news))
 	for machine := range machines {
 		if machine != s.core.Self {
@@ -65,8 +59,7 @@ func (s *raftGroup) announce() {
 }
 
 func (s *raftGroup) onNotice(from int, n *notice) error {
-	s.advance()
-	if s.node != nil {
+	if s.state != outside {
 		s.raiseFloor(min(n.Floor, s.applied))
 	} else if n.Term >= s.leaderTerm {
 		s.silence = 0

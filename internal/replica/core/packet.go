@@ -131,7 +131,6 @@ func (s *raftGroup) hear(stamp []byte) error {
 	if stampEpoch(stamp) <= s.membership.Epoch {
 		return nil
 	}
-	s.advance()
 	err := s.note(decodeMembership(stamp))
 	s.adopt()
 	return err

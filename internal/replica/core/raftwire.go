@@ -1,61 +1,100 @@
 package core
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
+	"fmt"
 
 	"harborlane.example/spliced/internal/codec"
 )
 
-// raftMessage is what travels of one of Raft's. Protobuf would allocate each number, and copy each entry
-// out of its packet.
+type messageKind uint8
+
+const (
+	// appendRequest has the entries that follow At, and the leader's Commit.
+	appendRequest messageKind = iota + 1
+	// appendReply says that the sender has flushed the leader's log up to At.Index. If it is Refused, the
+	// sender lacks the entry at that index, and the logs can agree up to Hint at most.
+	appendReply
+	// heartbeat has a Commit that the leader knows the follower to hold.
+	heartbeat
+	heartbeatReply
+	// A request for a vote has the end of the candidate's log in At. The Term of a pre-vote, and of its
+	// grant, is one that has not begun.
+	preVoteRequest
+	preVoteReply
+	voteRequest
+	voteReply
+	// invitation asks a follower to take over.
+	invitation
+)
+
+func (k messageKind) isReply() bool {
+	return k == appendReply || k == heartbeatReply || k == preVoteReply || k == voteReply
+}
+
+func (k messageKind) fromLeader() bool { return k == appendRequest || k == heartbeat }
+
+// raftMessage is what the replicas of a group say to each other in Raft.
 type raftMessage struct {
-	Type                                               raftpb.MessageType
-	To, From, Term, LogTerm, Index, Commit, RejectHint uint64
-	Reject                                             bool
-	Context                                            []byte
-	// Entries follow Index.
+	Kind         messageKind
+	Term, Commit uint64
+	At, Hint     position
+	Refused      bool
+	// Invited says that the leader has asked for this election, so that nobody need stand by it.
+	Invited bool
 	Entries []entry
 }
 
-// Walk implements codec.Flat.
+// Walk implements codec.Flat. It reads the entries into the room that Entries has.
 func (m *raftMessage) Walk(w *codec.Walker) {
-	codec.Number(w, &m.Type)
-	for _, field := range [...]*uint64{&m.To, &m.From, &m.Term, &m.LogTerm, &m.Index, &m.Commit, &m.RejectHint} {
+	codec.Number(w, &m.Kind)
+	for _, field := range [...]*uint64{&m.Term, &m.Commit, &m.At.Term, &m.At.Index} {
 		codec.Number(w, field)
 	}
-	w.Flags(&m.Reject)
-	codec.Bytes(w, &m.Context)
-	codec.List(w, &m.Entries, (*entry).walk)
-}
-
-// appendPacket fills in f, which is only a place to work, and appends the packet that carries m.
-func (f *raftMessage) appendPacket(data []byte, id GroupID, membership Membership, m *raftpb.Message) []byte {
-	*f = raftMessage{
-		Type: m.GetType(), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
-		Commit: m.GetCommit(), RejectHint: m.GetRejectHint(), Reject: m.GetReject(), Context: m.Context,
-		Entries: appendPlain(f.Entries[:0], m.Entries),
+	w.Flags(&m.Refused, &m.Invited)
+	if m.Refused {
+		codec.Number(w, &m.Hint.Term)
+		codec.Number(w, &m.Hint.Index)
 	}
-	data = membership.appendTo(codec.Append(appendHead(data, raftPacket, id), f))
-	clear(f.Entries)
-	return data
-}
-
-func (s *raftGroup) post(o *outbox, m *raftpb.Message) {
-	o.to(machineOf(m.GetTo())).add(func(data []byte) []byte { return s.core.raftMessage.appendPacket(data, s.id, s.membership, m) })
-}
-
-// unpackRaft leaves the entries' data in body, which must never change.
-func unpackRaft(body []byte) (*raftpb.Message, error) {
-	both := new(struct {
-		fields  raftMessage
-		message raftpb.Message
-	})
-	f, m := &both.fields, &both.message
-	if err := codec.Borrow(body, f); err != nil {
-		return nil, err
+	for i := 0; w.More(i < len(m.Entries)); i++ {
+		if w.Reading() {
+			m.Entries = append(m.Entries, entry{})
+		}
+		m.Entries[i].walk(w)
 	}
-	m.Type, m.To, m.From, m.Term, m.LogTerm, m.Index = &f.Type, &f.To, &f.From, &f.Term, &f.LogTerm, &f.Index
-	m.Commit, m.RejectHint, m.Reject, m.Context = &f.Commit, &f.RejectHint, &f.Reject, f.Context
-	m.Entries = numbered(f.Index, f.Entries)
-	return m, nil
+}
+
+func (m *raftMessage) appendPacket(data []byte, id GroupID, membership Membership) []byte {
+	return membership.appendTo(codec.Append(appendHead(data, raftPacket, id), m))
+}
+
+// unpack leaves the entries' data in body, which must never change.
+func (m *raftMessage) unpack(body []byte) error {
+	clear(m.Entries)
+	*m = raftMessage{Entries: m.Entries[:0]}
+	if err := codec.Borrow(body, m); err != nil {
+		return err
+	}
+	if m.Kind < appendRequest || m.Kind > invitation {
+		return fmt.Errorf("unknown kind of message %d", m.Kind)
+	}
+	return nil
+}
+
+func (s *raftGroup) postTo(o *outbox, machine int, m raftMessage) {
+	sent := &s.core.sent
+	*sent = m
+	o.to(machine).add(func(data []byte) []byte { return sent.appendPacket(data, s.id, s.membership) })
+	sent.Entries = nil
+}
+
+// post sends a message that promises nothing about this disk.
+func (s *raftGroup) post(machine int, m raftMessage) { s.postTo(&s.core.outbox, machine, m) }
+
+// promise sends a vote or an acknowledgement, once all that this replica has logged is durable.
+func (s *raftGroup) promise(machine int, m raftMessage) {
+	if s.writing > 0 {
+		s.postTo(&s.core.nextWrite().packets, machine, m)
+	} else {
+		s.post(machine, m)
+	}
 }

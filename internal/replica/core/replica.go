@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/store"
@@ -25,7 +23,6 @@ type replica struct {
 	floor    uint64 // the last entry that every member is known to have flushed
 	sequence uint64 // of the last Change
 	writing  int    // Changes that are not flushed
-	wrote    func() // counts one of them off
 	changed  bool   // listed in Core.changed
 
 	raft       *raftGroup  // nil on a single machine
@@ -85,7 +82,6 @@ func (c *Core) group(id GroupID) *replica {
 		return r
 	}
 	r := &replica{core: c, id: id, leader: Nobody}
-	r.wrote = func() { r.writing-- }
 	c.groups[id] = r
 	if !c.alone() {
 		c.ticking = append(c.ticking, r)
@@ -115,7 +111,7 @@ func (r *replica) restoreMembership(change *Change) {
 // reset gives the replica a new log, which follows what its data has applied.
 func (r *replica) reset(applied position, entries []entry) {
 	r.log, r.applied, r.soloFlushed = memoryLog{base: applied}, applied.Index, applied.Index
-	r.log.replace(applied.Index, numbered(applied.Index, entries))
+	r.log.replace(applied.Index, entries)
 }
 
 // Replay takes a Change from the log, at start-up.
@@ -125,14 +121,14 @@ func (c *Core) Replay(change *Change) error {
 		return c.Err()
 	}
 	after := change.After.Index
-	if change.Sequence != r.sequence+1 || after < r.applied || !r.log.covers(after) || r.log.at(after) != change.After ||
+	if change.Sequence != r.sequence+1 || after < r.applied || !r.log.holds(change.After) ||
 		change.Commit > after+uint64(len(change.Entries)) {
 		return fmt.Errorf("%w: record %d of group %v does not follow its stored state, which ends at record %d",
 			wal.ErrCorrupt, change.Sequence, r.id, r.sequence)
 	}
 	r.touch()
 	r.term, r.floor = change.Term, change.Floor
-	r.log.replace(after, numbered(after, change.Entries))
+	r.log.replace(after, change.Entries)
 	r.applyTo(change.Commit)
 	r.soloFlushed = r.applied
 	r.restoreMembership(change)
@@ -151,14 +147,14 @@ func (r *replica) markChanged() {
 	}
 }
 
-func (r *replica) appendChange(data []byte, after position, entries []*raftpb.Entry, commit uint64, membership []byte) []byte {
+func (r *replica) appendChange(data []byte, after position, entries []entry, commit uint64, membership []byte) []byte {
 	change := &r.core.change
 	*change = Change{
 		Node: r.id.Node, Index: r.id.Index, Sequence: r.sequence,
-		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: appendPlain(change.Entries[:0], entries), Membership: membership,
+		Term: r.term, Commit: commit, Floor: r.floor, After: after, Entries: entries, Membership: membership,
 	}
 	data = codec.Append(data, change)
-	clear(change.Entries)
+	change.Entries = nil
 	return data
 }
 
@@ -171,19 +167,36 @@ func (r *replica) mark() []byte {
 }
 
 // append puts entries after an index, in memory at once and on disk with the term at the next flush.
-func (r *replica) append(after uint64, entries []*raftpb.Entry, commit uint64) {
+func (r *replica) append(after uint64, entries []entry, commit uint64) {
 	c := r.core
 	r.touch()
 	var membership []byte
 	if s := r.raft; s != nil && s.storedEpoch != s.membership.Epoch {
 		membership, s.storedEpoch = s.membership.appendTo(nil), s.membership.Epoch
 	}
-	size := c.records.add(func(data []byte) []byte { return r.appendChange(data, r.log.at(after), entries, commit, membership) })
+	at := r.log.at(after)
 	r.log.replace(after, entries)
+	size := c.records.add(func(data []byte) []byte { return r.appendChange(data, at, r.log.after(after), commit, membership) })
 	r.writing++
 	c.unflushed += size
 	w := c.nextWrite()
-	w.bytes, w.then = w.bytes+size, append(w.then, r.wrote)
+	w.bytes, w.logs = w.bytes+size, append(w.logs, logEnd{r, r.log.last()})
+}
+
+// onFlushed is told of each Change once it is durable, with where it ended the log.
+func (r *replica) onFlushed(end position) {
+	r.writing--
+	g := r.leadership
+	switch {
+	case r.core.alone():
+		r.soloFlushed = end.Index
+		if g != nil {
+			g.release()
+		}
+	case g != nil && g.term == end.Term:
+		g.flushed = end.Index
+		r.raft.countCommit()
+	}
 }
 
 // whenFlushed runs then once all that this replica has appended is durable.
@@ -199,9 +212,9 @@ func (r *replica) whenFlushed(then func()) {
 // applyTo carries out the entries up to a committed index.
 func (r *replica) applyTo(index uint64) {
 	for r.applied < index {
-		e := r.log.after(r.applied)[0]
+		e := &r.log.after(r.applied)[0]
 		if err := r.apply(e); err != nil {
-			r.core.fail(r.id, fmt.Errorf("entry %d: %w", e.GetIndex(), err))
+			r.core.fail(r.id, fmt.Errorf("entry %d: %w", r.applied+1, err))
 			return
 		}
 		r.applied++
@@ -217,11 +230,11 @@ func (r *replica) applyTo(index uint64) {
 	r.log.trim(r.applied, keep)
 }
 
-func (r *replica) apply(e *raftpb.Entry) error {
+func (r *replica) apply(e *entry) error {
 	if r.raft != nil {
 		r.raft.written += len(e.Data)
-		if changesMembership(e) {
-			return r.raft.note(membershipIn(e))
+		if e.changesMembership() {
+			return r.raft.note(e.membership())
 		}
 	}
 	return r.data.Apply(e.Data)
@@ -240,19 +253,13 @@ func (r *replica) committed() uint64 {
 // A single replica needs no Raft. Nobody can overrule it, so it applies the entry at once, and only
 // the gate waits for the flush.
 func (r *replica) propose(data []byte) {
+	e := entry{Data: bytes.Clone(data)}
 	if r.raft != nil {
-		r.raft.propose(data)
+		r.raft.propose(e)
 		return
 	}
-	index := r.applied + 1
-	r.append(r.applied, numbered(r.applied, []entry{{Data: bytes.Clone(data)}}), index)
-	r.applyTo(index)
-	r.whenFlushed(func() {
-		r.soloFlushed = index
-		if r.leadership != nil {
-			r.leadership.release()
-		}
-	})
+	r.append(r.applied, []entry{e}, r.applied+1)
+	r.applyTo(r.applied + 1)
 }
 
 // follow notes who leads in which term, and turns this machine's calls that way.

@@ -3,8 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
@@ -76,7 +74,6 @@ func (s *raftGroup) ask() {
 }
 
 func (s *raftGroup) report(nonce uint64) *report {
-	s.advance()
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
@@ -214,13 +211,13 @@ var errDiverged = errors.New("this machine has applied records that the others w
 
 // contradicts reports whether a leader has a later term's entry in the place of one that is applied
 // here. Raft takes that to be impossible, and would acknowledge it.
-func (s *raftGroup) contradicts(m *raftpb.Message) bool {
-	if m.GetIndex() > s.applied {
+func (s *raftGroup) contradicts(m *raftMessage) bool {
+	if m.At.Index > s.applied {
 		return false
 	}
-	term := m.GetLogTerm()
-	if n := min(uint64(len(m.Entries)), s.applied-m.GetIndex()); n > 0 {
-		term = m.Entries[n-1].GetTerm()
+	term := m.At.Term
+	if n := min(uint64(len(m.Entries)), s.applied-m.At.Index); n > 0 {
+		term = m.Entries[n-1].Term
 	}
 	return term > s.log.at(s.applied).Term
 }
@@ -233,8 +230,7 @@ func (c *Core) Override(id GroupID) bool {
 		return false
 	}
 	s := r.raft
-	s.advance()
-	needsSidelined := s.node != nil && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
+	needsSidelined := s.state != outside && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
 	if s.polling == nil && !needsSidelined {
 		return false
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"harborlane.example/spliced/internal/replica/core"
 )
@@ -73,10 +72,10 @@ func TestUnformattedDisksStartNothing(t *testing.T) {
 
 func TestNoSecondVoteInATerm(t *testing.T) {
 	w := running(t, 1, 1)
-	var answers []*raftpb.Message
+	var answers []*core.RaftMessage
 	w.intercept = func(from, to int, packet []byte) bool {
 		m := core.UnpackRaft(packet)
-		if from == 2 && m.GetType() == raftpb.MsgVoteResp {
+		if from == 2 && m.Is(core.VoteReply) {
 			answers = append(answers, m)
 		}
 		return m != nil && (from == 2 || to == 2) // It must not learn that the term has a leader.
@@ -86,12 +85,10 @@ func TestNoSecondVoteInATerm(t *testing.T) {
 	require.True(t, w.run(time.Second, func() bool { return !outsideRaft(m.status()) }))
 
 	s := w.machines[0].status()
-	w.deliver(1, 2, core.PackRaft(s.ID, &raftpb.Message{
-		Type: raftpb.MsgVote.Enum(), From: new(uint64(2)), To: new(uint64(3)), Term: &s.Term, LogTerm: &s.Term, Index: &s.Last,
-	}))
+	w.deliver(1, 2, core.VoteRequest(s, s.Term, false))
 	w.run(100*time.Millisecond, nil)
 	require.Len(t, answers, 1)
-	require.True(t, answers[0].GetReject())
+	require.True(t, answers[0].Refused)
 }
 
 func TestReportsToAnEarlierLifeCountForNothing(t *testing.T) {

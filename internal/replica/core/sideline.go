@@ -36,10 +36,10 @@ func (c *Core) SetStopped(machine int, stopped bool) { c.stopped[machine] = stop
 // proposedMembership returns the last membership in the log, committed or not.
 func (s *raftGroup) proposedMembership() Membership {
 	for _, e := range slices.Backward(s.log.after(s.applied)) {
-		if !changesMembership(e) {
+		if !e.changesMembership() {
 			continue
 		}
-		if membership, err := membershipIn(e); err == nil && membership.Epoch > s.newest.Epoch {
+		if membership, err := e.membership(); err == nil && membership.Epoch > s.newest.Epoch {
 			return membership
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"harborlane.example/spliced/internal/replica/core"
 )
@@ -131,7 +130,7 @@ func TestASidelineIsCommittedOnlyByTheOtherTwo(t *testing.T) {
 	w := running(t, 1, 1)
 	w.isolate(2)
 	w.intercept = func(_, to int, packet []byte) bool {
-		return to == 1 && w.seen["sidelined a silent machine"] > 0 && core.UnpackRaft(packet).GetType() == raftpb.MsgApp
+		return to == 1 && w.seen["sidelined a silent machine"] > 0 && core.UnpackRaft(packet).Is(core.AppendRequest)
 	}
 	require.True(t, w.run(2*core.SidelineAfter, func() bool { return w.seen["sidelined a silent machine"] > 0 }))
 	clear(w.cut)
@@ -224,7 +223,7 @@ func TestASidelinedMachineDoesNotCampaign(t *testing.T) {
 	w.sideline(2)
 	w.machines[0].crash()
 	w.intercept = func(from, _ int, packet []byte) bool {
-		require.False(t, from == 2 && core.UnpackRaft(packet).GetType() == raftpb.MsgPreVote)
+		require.False(t, from == 2 && core.UnpackRaft(packet).Is(core.PreVoteRequest))
 		return false
 	}
 	clear(w.cut)

@@ -80,7 +80,7 @@ func (r *replica) status() Status {
 	case s.polling != nil:
 		status.Role, status.Reason = Waiting, s.waiting()
 		status.Blocked = r.leader == Nobody && s.waited > sidelineGraceTicks
-	case s.node == nil:
+	case s.state == outside:
 		status.Role, status.Reason = Copying, s.waiting()
 	case s.stranded() != "":
 		status.Reason, status.Blocked = s.stranded(), s.lacksPartner()

@@ -1,11 +1,6 @@
 package core
 
-import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-)
+import "slices"
 
 // WishKind is what a Wish asks for.
 type WishKind uint8
@@ -50,7 +45,6 @@ func (s *raftGroup) onWish(_ int, w *Wish) error {
 }
 
 func (s *raftGroup) grant(w *Wish) {
-	s.advance()
 	if !s.settled() || w.Epoch != s.membership.Epoch {
 		return
 	}
@@ -76,11 +70,9 @@ func (s *raftGroup) settled() bool {
 }
 
 func (s *raftGroup) change(next Membership) {
-	step := s.membership.stepTo(next)
-	step.Context = next.appendTo(nil)
 	s.leadership.proposed++
 	s.leadership.change = s.leadership.proposed
-	s.check(s.node.ProposeConfChange(step))
+	s.propose(entry{Membership: next.appendTo(nil)})
 }
 
 // steer is the leader's part in a move, at each tick.
@@ -104,19 +96,9 @@ func (s *raftGroup) steer() {
 	}
 }
 
-// progress is what this leader knows of a member's log. Match is the last entry that it has flushed.
-func (s *raftGroup) progress(machine int) (progress tracker.Progress) {
-	s.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == raftID(machine) {
-			progress = p
-		}
-	})
-	return progress
-}
-
 // inStep reports whether a member answers this leader, and is less than about a second behind.
 func (s *raftGroup) inStep(machine int) bool {
-	return machine == s.core.Self || s.ticks < s.contact(machine).heardUntil && s.progress(machine).Match >= max(s.horizon[0], 1)
+	return machine == s.core.Self || s.ticks < s.contact(machine).heardUntil && s.matched(machine) >= max(s.horizon[0], 1)
 }
 
 func (s *raftGroup) canInherit(machine int) bool {
@@ -156,14 +138,20 @@ func (s *raftGroup) handOver(heir int) {
 
 func (s *raftGroup) offerLead() {
 	if g := s.leadership; g.handover != nil && !g.handover.offered && g.proposed == s.applied {
-		g.handover.offered, s.abdicated = true, true
-		s.node.TransferLeader(raftID(g.handover.heir))
-		s.stir()
+		g.handover.offered, g.handover.until, s.abdicated = true, s.ticks+electionTicks, true
+		s.invite(g.handover.heir)
+	}
+}
+
+// invite has a member campaign, if it is the heir and has the whole log.
+func (s *raftGroup) invite(machine int) {
+	if h := s.leadership.handover; h != nil && h.offered && h.heir == machine && s.matched(machine) == s.log.lastIndex() {
+		s.post(machine, raftMessage{Kind: invitation, Term: s.term})
 	}
 }
 
 func (s *raftGroup) watchHandover() {
-	if g := s.leadership; s.ticks >= g.handover.until && s.node.BasicStatus().LeadTransferee == raft.None {
+	if g := s.leadership; s.ticks >= g.handover.until {
 		g.ready, g.handover = true, nil
 		s.schedule()
 	}
@@ -173,14 +161,13 @@ func (s *raftGroup) watchHandover() {
 // again. It reports whether there is nothing more to wait for.
 func (c *Core) Retire(id GroupID) (done bool) {
 	r := c.groups[id]
-	if r == nil || r.raft == nil || r.raft.node == nil {
+	if r == nil || r.raft == nil || r.raft.state == outside {
 		return true
 	}
 	s := r.raft
 	if !s.retiring {
 		s.retiring, s.abdicated = true, false
 	}
-	s.advance()
 	if s.leadership == nil {
 		return !s.abdicated || s.leader != Nobody // The heir may still need this machine's vote.
 	}

@@ -1,11 +1,6 @@
 package core
 
-import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "slices"
 
 // A leader's heartbeats come from its worker, which may be busy, so Raft's timers are long. A machine
 // that has died as a whole is noticed much sooner, by its pulse. Its followers then ask each other for
@@ -37,14 +32,12 @@ func (c *Core) Miss(machine int) {
 }
 
 func (s *raftGroup) miss(machine int) {
-	s.advance()
-	if s.node == nil || machine == s.core.Self {
+	if s.state == outside || machine == s.core.Self {
 		return
 	}
-	if s.soft.Lead == raftID(machine) {
+	if s.leader == machine {
 		s.vacancy = vacancy{machine, s.term}
-		s.check(s.node.ForgetLeader())
-		s.advance()
+		s.forgetLeader()
 	}
 	if s.vacancy.leader == machine && s.succeeds() {
 		s.campaign()
@@ -53,16 +46,16 @@ func (s *raftGroup) miss(machine int) {
 
 // succeeds reports whether this replica is after the place of a leader that it misses.
 func (s *raftGroup) succeeds() bool {
-	return s.vacancy.term == s.term && s.soft.Lead == raft.None && s.mayLead() && s.core.fitness.reluctance() == 0
+	return s.vacancy.term == s.term && s.leader == Nobody && s.mayLead() && s.core.fitness.reluctance() == 0
 }
 
 // precedes reports whether to ignore a pre-vote, because this replica is first in line and its log is as
 // good. If each heir granted the other's, they would split the vote. It gives way once Raft's own
 // timer would have run out, in case it cannot be heard.
-func (s *raftGroup) precedes(preVote *raftpb.Message) bool {
+func (s *raftGroup) precedes(theirs position) bool {
 	if !s.succeeds() || s.silentTicks(s.vacancy.leader) > electionTicks {
 		return false
 	}
 	heirs := s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines)
-	return heirs[0] == s.core.Self && s.log.last().compare(position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()}) >= 0
+	return heirs[0] == s.core.Self && s.log.last().compare(theirs) >= 0
 }

@@ -3,8 +3,6 @@ package core
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"harborlane.example/spliced/internal/store"
 )
 
@@ -50,7 +48,7 @@ type piece struct {
 type source struct {
 	piece    piece // the last one sent, in case it was lost
 	snapshot *store.Snapshot
-	entries  []*raftpb.Entry
+	entries  []entry
 	idle     int
 }
 
@@ -108,7 +106,6 @@ func (s *raftGroup) common(f *fetch) (index uint64, ok bool) {
 }
 
 func (s *raftGroup) openSource(f *fetch) *source {
-	s.advance()
 	src := &source{piece: piece{Nonce: f.Nonce, Origin: s.core.rand.Uint64(), Number: -1, Commit: s.applied}}
 	after, ok := s.common(f)
 	if !ok {
@@ -135,8 +132,8 @@ func (s *raftGroup) onFetch(from int, f *fetch) error {
 			p.State = src.snapshot.Read(pieceBytes)
 		}
 		if p.State == nil {
-			n := leading(src.entries, pieceBytes)
-			p.Entries, src.entries, src.snapshot = appendPlain(nil, src.entries[:n]), src.entries[n:], nil
+			p.Entries, _ = firstEntries(src.entries, pieceBytes)
+			src.entries, src.snapshot = src.entries[len(p.Entries):], nil
 			p.Final = len(src.entries) == 0
 		}
 	}
@@ -148,11 +145,10 @@ func (s *raftGroup) onFetch(from int, f *fetch) error {
 }
 
 func (s *raftGroup) onBehind(from int, b *behind) error {
-	s.advance()
-	if s.node == nil || b.Term < s.term {
+	if s.state == outside || b.Term < s.term {
 		return nil
 	}
-	if s.applied < b.Base.Index && (!s.log.covers(b.Base.Index) || s.log.at(b.Base.Index) != b.Base) {
+	if s.applied < b.Base.Index && !s.log.holds(b.Base) {
 		s.copyFrom(from, position{})
 	}
 	return nil
@@ -233,7 +229,7 @@ func (s *raftGroup) install(final *piece) {
 		s.abandonCopy()
 		return
 	}
-	if after.Index < s.applied || !final.Snapshot && (!s.log.covers(after.Index) || s.log.at(after.Index) != after) {
+	if after.Index < s.applied || !final.Snapshot && !s.log.holds(after) {
 		s.core.fail(s.id, errDiverged)
 		return
 	}
@@ -245,7 +241,7 @@ func (s *raftGroup) install(final *piece) {
 		s.replaceState(c.state, after, c.entries, join)
 		return
 	}
-	s.append(after.Index, numbered(after.Index, c.entries), final.Commit)
+	s.append(after.Index, c.entries, final.Commit)
 	s.applyTo(final.Commit)
 	s.whenFlushed(join)
 	s.adopt()

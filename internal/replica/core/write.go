@@ -7,9 +7,16 @@ type write struct {
 	outside Outside
 	bytes   int
 	packets outbox
+	logs    []logEnd
 	then    []func()
 	// durable is what the log calls, on its own goroutine.
 	durable func()
+}
+
+// logEnd is how far a Change took a replica's log.
+type logEnd struct {
+	replica *replica
+	end     position
 }
 
 var writes = sync.Pool{New: func() any {
@@ -42,6 +49,9 @@ func (c *Core) submitWrite() {
 // Enter says that the records are durable.
 func (w *write) Enter(c *Core) {
 	c.unflushed -= w.bytes
+	for _, log := range w.logs {
+		log.replica.onFlushed(log.end)
+	}
 	for _, then := range w.then {
 		then()
 	}
@@ -51,7 +61,8 @@ func (w *write) Enter(c *Core) {
 		r.queued = false
 		r.schedule()
 	}
+	clear(w.logs)
 	clear(w.then)
-	w.outside, w.bytes, w.then = nil, 0, w.then[:0]
+	w.outside, w.bytes, w.logs, w.then = nil, 0, w.logs[:0], w.then[:0]
 	writes.Put(w)
 }

@@ -1,0 +1,95 @@
+package core
+
+import "slices"
+
+// Elections are Raft's, with pre-votes. A replica that has a leader answers no candidate, unless that
+// leader has invited it. A vote is not stored, only its term: see join.
+
+func (s *raftGroup) mayLead() bool {
+	return s.membership.votes(s.core.Self) && !s.sidelines(s.core.Self)
+}
+
+// rewind restarts the election timer.
+func (s *raftGroup) rewind(ticks int) {
+	s.silence, s.timeout = 0, ticks+int(s.core.rand.Uint64()%jitterTicks)
+}
+
+func (s *raftGroup) hearLeader() { s.silence, s.timeout = 0, max(s.timeout, electionTicks) }
+
+// forgetLeader frees a follower to vote for another.
+func (s *raftGroup) forgetLeader() {
+	if s.state == following {
+		s.become(following, s.term, Nobody)
+	}
+}
+
+// campaign asks whether this replica would be elected, which changes no term.
+func (s *raftGroup) campaign() {
+	s.invited = false
+	s.rewind(preVoteTicks)
+	s.become(preCandidate, s.term, Nobody)
+	s.requestVotes(preVoteRequest, s.term+1)
+}
+
+func (s *raftGroup) stand() {
+	s.become(candidate, s.term+1, Nobody)
+	s.vote = s.core.Self
+	s.requestVotes(voteRequest, s.term)
+}
+
+func (s *raftGroup) onInvitation() {
+	if s.state == following && s.mayLead() && !s.retiring {
+		s.invited = true
+		s.stand()
+	}
+}
+
+func (s *raftGroup) requestVotes(kind messageKind, term uint64) {
+	s.supporters = s.supporters[:0]
+	for _, machine := range s.membership.Members() {
+		if machine != s.core.Self && s.membership.votes(machine) {
+			s.post(machine, raftMessage{Kind: kind, Term: term, At: s.log.last(), Invited: s.invited})
+		}
+	}
+	state := s.state
+	s.whenFlushed(s.still(func() { s.countVote(s.core.Self, state, term) }))
+}
+
+// onVoteRequest answers for a vote or a pre-vote.
+func (s *raftGroup) onVoteRequest(from int, m *raftMessage, reply messageKind) {
+	free := m.Term > s.term || m.Term == s.term && (s.vote == from || s.vote == Nobody && s.leader == Nobody)
+	if !free || m.At.compare(s.log.last()) < 0 {
+		s.promise(from, raftMessage{Kind: reply, Term: s.term, Refused: true})
+		return
+	}
+	if reply == voteReply {
+		s.vote = from
+	}
+	s.promise(from, raftMessage{Kind: reply, Term: m.Term})
+}
+
+// countVote takes a machine's support for a term, if this replica is still in the state that asked for it.
+func (s *raftGroup) countVote(from int, state raftState, term uint64) {
+	sought := s.term
+	if state == preCandidate {
+		sought++
+	}
+	if s.state != state || term != sought || slices.Contains(s.supporters, from) {
+		return
+	}
+	s.supporters = append(s.supporters, from)
+	if !s.membership.majority(func(machine int) bool { return slices.Contains(s.supporters, machine) }) {
+		return
+	}
+	if state == preCandidate {
+		s.stand()
+		return
+	}
+	s.state = leading
+	s.rewind(electionTicks)
+	s.core.Log.Info("leading", "group", s.id, "term", s.term)
+	s.lead()
+	s.listFollowers()
+	s.announce()
+	s.propose(entry{}) // Its commit is that of all earlier leaders' entries.
+}
