@@ -33,17 +33,19 @@ func (h *heirs) update(n *Node) (changed bool) {
 	if h.byShard == nil {
 		h.byShard = map[group.Index]*lnwire.Heirs{}
 	}
+	members := n.members()
+	var addrs []string
 	for i := range n.cfg.Shards {
 		shard := group.Shard(i)
 		machines, cutOff := n.cfg.Host.Heirs(n.groupID(shard))
-		var addrs []string
+		addrs = addrs[:0]
 		for _, machine := range machines {
-			if addr := n.peerAddr(machine); addr != "" {
-				addrs = append(addrs, addr)
+			if machine < len(members) && members[machine].Peer != "" {
+				addrs = append(addrs, members[machine].Peer)
 			}
 		}
 		if old := h.byShard[shard]; len(addrs) > 0 && (old == nil || old.CutOff != cutOff || !slices.Equal(old.Addrs, addrs)) {
-			h.byShard[shard], changed = &lnwire.Heirs{CutOff: cutOff, Addrs: addrs}, true
+			h.byShard[shard], changed = &lnwire.Heirs{CutOff: cutOff, Addrs: slices.Clone(addrs)}, true
 		}
 	}
 	return changed

@@ -1,14 +1,25 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+)
 
 // notice tells replicas how much log they may forget, and every machine who leads and how the
 // group is doing.
 type notice struct {
-	_           struct{} `cbor:",toarray"`
 	Term, Floor uint64
 	Load        int
 	Behind      []int
+}
+
+// Walk implements codec.Flat.
+func (n *notice) Walk(w *codec.Walker) {
+	codec.Number(w, &n.Term)
+	codec.Number(w, &n.Floor)
+	codec.Number(w, &n.Load)
+	codec.List(w, &n.Behind, func(machine *int, w *codec.Walker) { codec.Number(w, machine) })
 }
 
 const (
@@ -50,15 +61,22 @@ func (s *raftGroup) announce() {
 		}
 	}
 	s.raiseFloor(s.news.Floor)
-	packet := s.membership.appendTo(pack(noticePacket, s.id, &s.news))
+	build := func(data []byte) []byte {
+		return s.membership.appendTo(codec.Append(appendHead(data, noticePacket, s.id), &s.news))
+	}
 	for machine := range machines {
 		if machine != s.core.Self {
-			s.core.outbox.add(machine, packet)
+			s.core.outbox.to(machine).add(build)
 		}
 	}
 }
 
-func (s *raftGroup) onNotice(from int, n *notice) error {
+func (s *raftGroup) onNotice(from int, body []byte) error {
+	n := &s.lastNotice
+	*n = notice{}
+	if err := codec.Borrow(body, n); err != nil {
+		return err
+	}
 	if s.state != outside {
 		s.raiseFloor(min(n.Floor, s.applied))
 	} else if n.Term >= s.leaderTerm {

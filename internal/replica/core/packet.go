@@ -145,7 +145,7 @@ func (s *raftGroup) receive(from int, kind packetKind, body []byte) error {
 	case !s.membership.Has(from):
 		return nil
 	case kind == noticePacket:
-		return handle(from, body, s.onNotice)
+		return s.onNotice(from, body)
 	case !s.member():
 		if kind == raftPacket { // This machine may be the only one to know that it has left, and its vote is waited for.
 			s.tell(from, reportPacket, s.report(0))

@@ -70,10 +70,11 @@ type raftGroup struct {
 	// invited says that the last campaign was at a leader's request.
 	invited bool
 
-	news    notice    // the leader's last
-	horizon [2]uint64 // what was applied at the last two marks, the older first
-	written int       // bytes applied since the last tick
-	load    int       // bytes a second
+	news       notice    // the leader's last
+	lastNotice notice    // from any machine
+	horizon    [2]uint64 // what was applied at the last two marks, the older first
+	written    int       // bytes applied since the last tick
+	load       int       // bytes a second
 }
 
 // contact is what a replica keeps about another machine, beside Raft.
