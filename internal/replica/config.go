@@ -47,7 +47,8 @@ type Config struct {
 	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
 	CacheBytes int64
 	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
-	// that machine needs a copy of the group's state. The default is 16 MiB.
+	// that machine needs a copy of the group's state. The default is 16 MiB. A machine with more than 48
+	// replicas shares out what that many would have.
 	RetainBytes int
 	// ReplaceAfter is how long a machine may be unreachable before its replicas go to others, if there
 	// are any to take them. The default is 10 minutes.

@@ -37,6 +37,7 @@ func (s *raftGroup) adopt() {
 	}
 	s.membership, s.proposed = s.newest, s.proposedMembership()
 	s.waived = s.waived && s.membership.Sidelined() != Nobody
+	s.core.countReplicas()
 	s.storeMembership()
 	switch {
 	case !s.member():

@@ -76,7 +76,8 @@ type Config struct {
 	// Beat, if set, is a time on which the ticks fall. Cores that share one wake together, and their
 	// heartbeats leave in few packets.
 	Beat time.Time
-	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind.
+	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind, unless
+	// the Core has many: see allowance.
 	RetainBytes int
 	// Threads is how many tasks Parallel can run at once. Parallel calls task(0) to task(n-1), beginning
 	// them in that order, and returns the sum of the times that they took. Without it, they run one after
@@ -108,6 +109,7 @@ type Core struct {
 
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
+	replicas int        // of those, the ones that this machine is a member of
 	nextTick time.Time
 	changed  []*replica    // since the last checkpoint
 	opening  []*leadership // their gates have effects to let out
@@ -164,6 +166,7 @@ func (c *Core) Add(id GroupID, start group.Start) {
 		return
 	}
 	r.raft.retiring, r.raft.written = false, 0
+	c.countReplicas()
 	if r.raft.member() {
 		r.raft.poll()
 	}

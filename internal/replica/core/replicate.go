@@ -4,14 +4,6 @@ import "slices"
 
 // The leader's half of replication. A record costs it one copy, and nothing else is allocated.
 
-const (
-	// windowBytes is how much of a group's log may be on its way to one member. All groups catch up at once,
-	// and the pulse and the mail wait behind what they send.
-	windowBytes = 1 << 20
-	// maxAppendBytes bounds one message, unless its first entry is larger.
-	maxAppendBytes = windowBytes / 4
-)
-
 // progress is what a leader knows of another member's log.
 type progress struct {
 	machine int
@@ -27,8 +19,10 @@ type progress struct {
 	appended, acknowledged bool
 }
 
-// ready reports whether the member may be sent more entries.
-func (p *progress) ready() bool { return !p.paused && !p.window.full() }
+// maySend reports whether a member may be sent more entries.
+func (s *raftGroup) maySend(p *progress) bool {
+	return !p.paused && p.window.older+p.window.newer < s.core.windowLimit()
+}
 
 // window bounds the bytes that a member has not acknowledged. It counts them in two lots, so that it
 // needs no list.
@@ -36,8 +30,6 @@ type window struct {
 	older, newer int
 	olderEnd     uint64 // the last entry of the older lot
 }
-
-func (w *window) full() bool { return w.older+w.newer >= windowBytes }
 
 func (w *window) acknowledge(match, sent uint64) {
 	if match == sent {
@@ -90,7 +82,7 @@ func (s *raftGroup) propose(e entry) {
 
 // replicate sends a member as much of what it lacks as it may have.
 func (s *raftGroup) replicate(p *progress) {
-	for p.next <= s.log.lastIndex() && p.ready() {
+	for p.next <= s.log.lastIndex() && s.maySend(p) {
 		s.sendAppend(p)
 	}
 }
@@ -106,7 +98,7 @@ func (s *raftGroup) sendAppend(p *progress) {
 	}
 	m := raftMessage{Kind: appendRequest, Term: s.term, At: s.log.at(p.next - 1), Commit: s.applied}
 	size := 0
-	if p.ready() {
+	if s.maySend(p) {
 		m.Entries, size = firstEntries(s.log.after(p.next-1), maxAppendBytes)
 	}
 	s.post(p.machine, m)

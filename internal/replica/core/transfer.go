@@ -69,15 +69,6 @@ type copying struct {
 	idle    int
 }
 
-// retention is how much applied log to keep. A copy is of use only if the log still reaches back to
-// its end when it has arrived.
-func (s *raftGroup) retention() int {
-	if len(s.sources) > 0 {
-		return 4 * s.core.RetainBytes
-	}
-	return s.core.RetainBytes
-}
-
 func (s *raftGroup) closeSource(machine int) {
 	if src := s.sources[machine]; src != nil && src.snapshot != nil {
 		src.snapshot.Close()
