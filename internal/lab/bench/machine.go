@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -204,6 +205,9 @@ func (m *machine) boot(ctx context.Context, first bool) error {
 	child, err := m.mount(ctx, first)
 	if child == nil || err != nil {
 		return err
+	}
+	if m.Profile && m.hasBegun() && m.file.Warmup <= m.clock.Now() && m.clock.Now() < m.file.Duration {
+		_, _ = proc.StartProfile.Call(ctx, child, filepath.Join(m.Dir, m.name+".pprof")) // The next fault may have hit it.
 	}
 	access, err := hub.Start.Call(ctx, child, proc.None{})
 	m.alter(func() {
