@@ -10,8 +10,12 @@ import (
 	"harborlane.example/spliced/internal/replica/core"
 )
 
-// handOverPatience bounds a clean stop's wait for other machines to take its groups.
-const handOverPatience = 3 * time.Second
+const (
+	// handOverPatience bounds a clean stop's wait for other machines to take its groups.
+	handOverPatience = 3 * time.Second
+	// failoverTakes is how long the peers of a machine that falls silent need to reach its heirs.
+	failoverTakes = 10 * time.Second
+)
 
 // steer keeps this machine's list current. On the adviser, it also evens out the cluster.
 func (h *Host) steer() {
@@ -41,6 +45,9 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	conditions := h.conditions(len(members))
 	if balance.Adviser(standings, conditions) != h.cfg.Self {
 		return
+	}
+	for machine := range conditions {
+		conditions[machine].JustLost = machine != h.cfg.Self && h.Suspect(machine) && h.mesh.Silence(machine) < failoverTakes
 	}
 	for _, wish := range balance.Plan(standings, groups, conditions...) {
 		h.worker(wish.Group).Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))

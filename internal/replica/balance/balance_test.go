@@ -104,6 +104,25 @@ func TestANewClusterIsLeftAlone(t *testing.T) {
 	}
 }
 
+func TestCountsAreNotEvenedOutDuringAFailover(t *testing.T) {
+	c := newCluster(t, 4, 49)
+	for i := range c.groups {
+		if g := &c.groups[i]; g.Leader == 3 {
+			g.Leader = slices.Min(g.Membership.Voters[:])
+		}
+	}
+	c.standings[3] = balance.Absent
+	conditions := c.crowds()
+	require.NotEmpty(t, balance.Plan(c.standings, c.groups, conditions...))
+	conditions[3].JustLost = true
+	require.Empty(t, balance.Plan(c.standings, c.groups, conditions...))
+
+	for i := range c.groups {
+		c.groups[i].Load = oneIf(c.groups[i].Leader == 0) << 20
+	}
+	require.NotEmpty(t, balance.Plan(c.standings, c.groups, conditions...), "a hot machine is still relieved")
+}
+
 func TestGrowingTo24AndBackMovesLittleAndStaysEven(t *testing.T) {
 	const groups = 97
 	c := newCluster(t, 3, groups)

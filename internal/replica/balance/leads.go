@@ -51,6 +51,9 @@ type move struct {
 // gain ranks handovers. It is zero for one that is not worth making.
 type gain [5]int
 
+// relieves reports whether a leadGain is more than an evening out of the count.
+func (g gain) relieves() bool { return g[0] > 0 || g[1] > 0 }
+
 // bestMove returns the handover of one of a machine's groups that gains most.
 func (p *planner) bestMove(from int, worth func(g core.Status, to int) gain) (best move, ok bool) {
 	for _, g := range p.groups {
@@ -110,6 +113,8 @@ func (p *planner) shedLead(from int) {
 	if m := p.machines[from]; m.Slow != "" && !m.Full() {
 		return
 	}
+	// A failover leaves the counts uneven, but a handover then would add its peers to the crowd at the doors.
+	failingOver := slices.ContainsFunc(p.machines, func(m machine) bool { return m.JustLost })
 	best, ok := p.bestMove(from, func(g core.Status, to int) gain {
 		if pinned(g) {
 			return gain{}
@@ -120,7 +125,11 @@ func (p *planner) shedLead(from int) {
 		} else if from == g.Home {
 			homeward = -1
 		}
-		return leadGain(p.machines[from], p.machines[to], g.Load, homeward)
+		worth := leadGain(p.machines[from], p.machines[to], g.Load, homeward)
+		if failingOver && !worth.relieves() {
+			return gain{}
+		}
+		return worth
 	})
 	if ok {
 		p.moveLead(best)
