@@ -47,11 +47,19 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 		return
 	}
 	for machine := range conditions {
-		conditions[machine].JustLost = machine != h.cfg.Self && h.Suspect(machine) && h.mesh.Silence(machine) < failoverTakes
+		conditions[machine].Shaken = h.shaken(machine)
 	}
 	for _, wish := range balance.Plan(standings, groups, conditions...) {
 		h.worker(wish.Group).Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
 	}
+}
+
+// shaken reports whether a machine has just fallen silent, or is this one and has just started, as all may have.
+func (h *Host) shaken(machine int) bool {
+	if machine == h.cfg.Self {
+		return time.Since(h.gossip.born) < failoverTakes
+	}
+	return h.Suspect(machine) && h.mesh.Silence(machine) < failoverTakes
 }
 
 // Unsettled says what the cluster is still doing or waiting for, as this machine sees it. If it says

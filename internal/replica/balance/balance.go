@@ -43,8 +43,8 @@ type Condition struct {
 	Verdict
 	// Busy is as in its Vitals.
 	Busy float64
-	// JustLost is the adviser's own finding, that the machine has fallen silent and its peers are on the move.
-	JustLost bool
+	// Shaken is the adviser's own finding, that the machine's peers have just lost their links.
+	Shaken bool
 }
 
 // Adviser returns the machine that should run Plan: the first that is present, and not slow if any is not.

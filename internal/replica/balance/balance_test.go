@@ -114,7 +114,7 @@ func TestCountsAreNotEvenedOutDuringAFailover(t *testing.T) {
 	c.standings[3] = balance.Absent
 	conditions := c.crowds()
 	require.NotEmpty(t, balance.Plan(c.standings, c.groups, conditions...))
-	conditions[3].JustLost = true
+	conditions[3].Shaken = true
 	require.Empty(t, balance.Plan(c.standings, c.groups, conditions...))
 
 	for i := range c.groups {

@@ -114,7 +114,7 @@ func (p *planner) shedLead(from int) {
 		return
 	}
 	// A failover leaves the counts uneven, but a handover then would add its peers to the crowd at the doors.
-	failingOver := slices.ContainsFunc(p.machines, func(m machine) bool { return m.JustLost })
+	failingOver := slices.ContainsFunc(p.machines, func(m machine) bool { return m.Shaken })
 	best, ok := p.bestMove(from, func(g core.Status, to int) gain {
 		if pinned(g) {
 			return gain{}
