@@ -105,6 +105,22 @@ func TestSilentConnectionsGiveWayToARealPeer(t *testing.T) {
 	hungUp(t, mute[0])
 }
 
+func TestCallersWaitInABoundedLineAndNotInTheKernel(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey, limited(Limits{Handshakes: 1, Handshake: time.Hour}))
+	for range 2 * linePerHandshake {
+		hub.socket()
+	}
+	taken := func() int {
+		open, _ := hub.Sockets()
+		return open
+	}
+	// One has the place, one is next, and one waits to join the line.
+	require.Eventually(t, func() bool { return taken() >= linePerHandshake+3 }, time.Minute, time.Millisecond)
+	time.Sleep(moment)
+	require.Equal(t, linePerHandshake+3, taken())
+}
+
 func TestSocketsAreBounded(t *testing.T) {
 	t.Parallel()
 	hub := start(t, hubKey, limited(Limits{Sockets: 1}))

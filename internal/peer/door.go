@@ -12,8 +12,13 @@ import (
 	"harborlane.example/spliced/internal/socket"
 )
 
-// acceptRetry is the pause after a failed accept, which usually means no descriptors are left.
-const acceptRetry = 100 * time.Millisecond
+const (
+	// acceptRetry is the pause after a failed accept, which usually means no descriptors are left.
+	acceptRetry = 100 * time.Millisecond
+	// Callers wait in line for a place among the handshakes, this many for each place. The kernel's queue is
+	// too short for a storm, and those that it drops come back only when TCP's back-off lets them.
+	linePerHandshake = 12
+)
 
 // Serve accepts peers until the Manager closes, and then returns nil. It closes listener.
 func (m *Manager) Serve(listener net.Listener) error {
@@ -28,11 +33,18 @@ func (m *Manager) Serve(listener net.Listener) error {
 	defer m.running.Done()
 	defer context.AfterFunc(m.ctx, func() { listener.Close() })()
 
+	line := make(chan net.Conn, linePerHandshake*m.cfg.Limits.Handshakes)
+	defer close(line)
+	m.running.Go(func() {
+		for socket := range line {
+			m.admit(socket)
+		}
+	})
 	for m.ctx.Err() == nil {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			m.admit(socket.Adopt(accepted))
+			m.lineUp(socket.Adopt(accepted), line)
 		case m.ctx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -44,13 +56,17 @@ func (m *Manager) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (m *Manager) admit(socket net.Conn) {
+func (m *Manager) lineUp(socket net.Conn, line chan<- net.Conn) {
 	if !m.accept(socket) {
 		m.crowded.Do(func() {
 			m.cfg.Log.Warn("refusing peers: too many connections; add a machine, or raise the limit on open files", "limit", m.cfg.Limits.Sockets)
 		})
 		return
 	}
+	line <- socket
+}
+
+func (m *Manager) admit(socket net.Conn) {
 	leave := m.handshakes.enter(socket, m.ctx.Done())
 	if leave == nil {
 		m.release(socket)

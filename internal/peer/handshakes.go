@@ -21,10 +21,10 @@ const (
 
 // handshakes bounds the accepted connections that have not yet said who they are.
 //
-// At the bound a newcomer waits, and those behind it wait in the kernel's queue, so a storm of honest
+// At the bound a newcomer waits, and those behind it wait in line, so a storm of honest
 // peers is served in order. It takes the oldest one's place once that has had its grace, so silent
 // connections cannot keep the door shut. Nobody waits for a source that crowds the door: others take
-// its places, and its own newcomers are turned away, so that they do not hold up the kernel's queue.
+// its places, and its own newcomers are turned away, so that they do not hold up the line.
 type handshakes struct {
 	most  int
 	grace time.Duration
