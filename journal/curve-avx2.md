@@ -88,7 +88,7 @@ whole. They make start-up take 9 to 12 ms, where it took 2.
 
 ## Costed and not built
 
-- **Tables for busy keys.** Only funding keys and revocation basepoints recur as multiplied points, in 4.6 of a payment's 12 multiplications. We put the busy channels' share at 1.4, which is
+- **Tables for busy keys,** [since built](busy-keys.md). Only funding keys and revocation basepoints recur as multiplied points, in 4.6 of a payment's 12 multiplications. We put the busy channels' share at 1.4, which is
   5% of the curve before making the tables. They would miss the cache as the wide table did, and leave the other lanes emptier.
 - **Jacobian doublings.** Five in a row save about 1,800 operations, converting both ways costs 1,200, and infinity needs a special case.
 - **Affine sums in the fixed-base ladder,** with shared inversions. No exception can arise within one half of a scalar. They would save about 6% of the curve, from three full vectors up.

@@ -54,4 +54,7 @@ Full channels gain nothing. `pockets.toml` passes, and only its merchants stay.
 - A payment that was refused as `busy` for staying money did not advance its channel, so nothing ended the wait. A test found it.
 - When both ends signed at once to end a wait, it took three commitments. Now the end that owes only an answer lets the other go first.
 - A hub would have sold a second channel to a wallet whose first had the money, still staying. That was found by reading.
-- At first a channel stayed between the rounds of a splice. STORM
+- At first a channel stayed between the rounds of a splice. `restart-storm.toml` at scale 0.35, which bumps 2,450 splices at once, then had pauses of 2.1 s, over its limit. Now nothing
+  stays on a channel that is being spliced (d03c3c4). In that file's first 50 s the longest pause is 769 ms, and 859 with `--no-foreground`. Both miss its p99 on our one machine, by as much.
+
+A hub that fails over has more HTLCs to finish: up to three commitments for each channel that was staying, as its peer returns.
