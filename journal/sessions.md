@@ -90,4 +90,5 @@ These were reasoned, and not built:
 ## Faults
 
 With all the changes, `restart-storm.toml --scale 0.15 --load 0.7` passed and converged in 3.7 s, and `gray.toml --scale 0.1 --load 0.7` passed on four machines.
+Its disturbed payments had a p99 of 4,655 ms, against 4,643 without the changes, and it converged in 10.6 s against 10.7. The storm was not run without them.
 `pockets.toml --scale 0.02` passed with and without them, on a busy host: the p99 of clear payments was 548 ms against 556, and of waking ones 1,019 against 1,009.
