@@ -23,7 +23,7 @@ type Call struct {
 
 	// id names the one sending that counts, and term is that of the leader that it went to.
 	id, term uint64
-	waited   int // ticks since it was sent
+	sent     int // the tick
 }
 
 // caller is what a leader knows of the calls from one life of another machine.
@@ -64,7 +64,7 @@ func (r *replica) renumber(call *Call) {
 func (c *Core) Cancel(call *Call) { delete(c.group(call.Group).calls, call.id) }
 
 func (r *replica) dispatch(call *Call) {
-	call.waited = 0
+	call.sent = r.ticks
 	if r.leader == Nobody {
 		return
 	}
@@ -78,13 +78,15 @@ func (r *replica) dispatch(call *Call) {
 	}
 }
 
-// repeatCalls sends again the calls that have waited for more than patience ticks.
+// repeatCalls sends again the calls that have waited for patience ticks or more.
 func (r *replica) repeatCalls(patience int) {
 	var late []*Call
+	r.oldestCall = r.ticks
 	for _, call := range r.calls {
-		call.waited++
-		if call.waited > patience {
+		if r.ticks-call.sent >= patience {
 			late = append(late, call)
+		} else {
+			r.oldestCall = min(r.oldestCall, call.sent)
 		}
 	}
 	slices.SortFunc(late, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })

@@ -48,7 +48,6 @@ type raftGroup struct {
 	erasing   bool
 	// turn changes whenever the replica leaves what it was doing, and voids the callbacks from before.
 	turn   int
-	ticks  int
 	waited int // ticks outside Raft
 
 	membership, newest Membership

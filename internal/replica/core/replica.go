@@ -34,7 +34,9 @@ type replica struct {
 	leader     int
 	leaderTerm uint64
 	silence    int // ticks since the leader was heard
+	ticks      int
 	calls      map[uint64]*Call
+	oldestCall int // a tick before which none of them was sent
 }
 
 // Change is a record of the write-ahead log. With the whole unapplied log in it, it is also the
@@ -282,7 +284,7 @@ func (r *replica) tick() {
 	}
 	r.silence++
 	r.raft.tick()
-	if r.leader != r.core.Self {
+	if r.leader != r.core.Self && r.ticks-r.oldestCall >= callPatience {
 		r.repeatCalls(callPatience)
 	}
 }
