@@ -74,3 +74,11 @@ func BeforeTheSideline(packet []byte) []byte {
 	}
 	return slices.Concat(packet[:packetHead], codec.Marshal(fields), packet[end:])
 }
+
+// LogBytes is what all groups hold in memory.
+func (c *Core) LogBytes() (bytes int) {
+	for _, r := range c.groups {
+		bytes += r.log.bytes
+	}
+	return bytes
+}
