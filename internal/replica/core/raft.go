@@ -262,7 +262,7 @@ func (s *raftGroup) hearFollower(machine int) *progress {
 	}
 	p := s.leadership.progressOf(machine)
 	if p != nil {
-		p.active = true
+		p.active, p.answered = true, true
 	}
 	return p
 }

@@ -17,6 +17,9 @@ type progress struct {
 	active bool
 	// appended and acknowledged say what has passed since a heartbeat was last due.
 	appended, acknowledged bool
+	// sent is the tick of the last message to it, and answered says that it has spoken since.
+	sent     int
+	answered bool
 }
 
 // maySend reports whether a member may be sent more entries.
@@ -102,7 +105,7 @@ func (s *raftGroup) sendAppend(p *progress) {
 		m.Entries, size = firstEntries(s.log.after(p.next-1), maxAppendBytes)
 	}
 	s.post(p.machine, m)
-	p.appended = p.appended || size > 0
+	p.appended, p.sent, p.answered = p.appended || size > 0, s.ticks, false
 	if p.probing {
 		p.paused = true
 	} else {
@@ -177,9 +180,13 @@ func (s *raftGroup) tickLeader() {
 }
 
 func (s *raftGroup) beat(p *progress) {
-	// Records and their acknowledgements tell both ends all that a heartbeat would.
-	if !p.appended || !p.acknowledged {
+	// Records and their acknowledgements tell both ends all that a heartbeat would. And one that lacks nothing
+	// can do with every other, for as long as it answers them.
+	busy := p.appended && p.acknowledged
+	idle := p.match == s.log.lastIndex() && p.answered && s.ticks-p.sent <= heartbeatTicks
+	if !busy && !idle {
 		s.post(p.machine, raftMessage{Kind: heartbeat, Term: s.term, Commit: min(p.match, s.applied)})
+		p.sent, p.answered = s.ticks, false
 	}
 	p.appended, p.acknowledged = false, false
 }
