@@ -5,10 +5,15 @@ import (
 	"harborlane.example/spliced/internal/prefetch"
 )
 
+// fewLinks is as many as are worth loading the whole list for, since a Step uses only one or two.
+const fewLinks = 64
+
 // Prefetch starts to load what every Step uses.
 func (b *Box) Prefetch() {
 	prefetch.Value(b)
-	prefetch.Slice(b.links)
+	if len(b.links) <= fewLinks {
+		prefetch.Slice(b.links)
+	}
 	prefetch.Slice(b.busy)
 }
 
