@@ -74,7 +74,7 @@ bound, to 200,000 sat at 200 sat/vB. For our own payments it now stays where it 
 
 ## Where the use of raft departs from its documentation
 
-Each of these is deliberate, and we found no way for it to lose a record.
+Each of these was deliberate, and we found no way for it to lose a record. The library has since been [replaced](own-raft.md), and they hold for ours.
 
 | It says | We do | Why that holds |
 | --- | --- | --- |
