@@ -14,6 +14,7 @@ import (
 
 	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/machine"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
@@ -28,15 +29,37 @@ type Chain struct {
 
 // Create makes a new node in dir, which must be empty or absent. It is the directory that
 // `spliced init` makes. Have the user keep a copy of the file "seed" in it.
-func Create(dir string, chain Chain) error {
+func Create(dir string, chain Chain) error { return create(dir, chain, config.NewSecrets(), 0) }
+
+// CreateWith is Create for a new seed that the app keeps. It is written nowhere, so start the node with
+// [StartWith]. A seed that has been used before needs [Restore].
+func CreateWith(dir string, chain Chain, seed Seed) error { return createWith(dir, chain, seed, 0) }
+
+// Restore is CreateWith for the seed of a node whose directory is lost. The node reads the chain from a
+// height before its first coin or channel, or from the start if that is zero. Its old channels close.
+func Restore(dir string, chain Chain, seed Seed, height int32) error {
+	return createWith(dir, chain, seed, cmp.Or(height, 1))
+}
+
+func createWith(dir string, chain Chain, seed Seed, restoreHeight int32) error {
+	if seed == (Seed{}) {
+		return errors.New("the seed is all zeros")
+	}
+	secrets := config.NewSecrets()
+	secrets.Seed, secrets.KeptElsewhere = keys.Seed(seed), true
+	return create(dir, chain, secrets, restoreHeight)
+}
+
+func create(dir string, chain Chain, secrets config.Secrets, restoreHeight int32) error {
 	c := config.Default(config.Phone)
+	c.Wallet.RestoreHeight = int64(restoreHeight)
 	c.Chain.URL, c.Chain.User, c.Chain.Password = chain.URL, chain.User, chain.Password
 	c.Chain.Fees = cmp.Or(chain.Fees, c.Chain.Fees)
 	c.Trim()
 	if err := c.Check(); err != nil {
 		return err
 	}
-	return config.Dir(dir).Create(c, config.NewSecrets())
+	return config.Dir(dir).Create(c, secrets)
 }
 
 // Phone is a running node. It is safe for concurrent use.
@@ -46,14 +69,25 @@ type Phone struct {
 	machine *machine.Machine
 }
 
-// Start runs the node in dir, and returns once it answers. It reconnects to its peers and goes on with
-// whatever was under way. ctx bounds only the start, and log may be nil.
+// Start runs the node in dir, and returns once it can show its balance, with or without a network. It then
+// reads the chain, reconnects to its peers and goes on with whatever was under way. ctx bounds only the
+// start, and log may be nil.
 func Start(ctx context.Context, dir string, log *slog.Logger) (*Phone, error) {
+	return start(ctx, dir, config.Dir(dir).Seed, log)
+}
+
+// StartWith is Start for a seed that the app keeps. It refuses another node's.
+func StartWith(ctx context.Context, dir string, seed Seed, log *slog.Logger) (*Phone, error) {
+	return start(ctx, dir, func() (keys.Seed, error) { return keys.Seed(seed), nil }, log)
+}
+
+func start(ctx context.Context, dir string, seed func() (keys.Seed, error), log *slog.Logger) (*Phone, error) {
 	log = cmp.Or(log, slog.New(slog.DiscardHandler))
-	setup, err := machine.Load(config.Dir(dir))
+	setup, err := machine.LoadWith(config.Dir(dir), seed)
 	if err != nil {
 		return nil, err
 	}
+	setup.InApp = true
 	m, err := setup.Start(ctx, log, nil)
 	if err != nil {
 		return nil, err

@@ -16,6 +16,17 @@ const poll = 200 * time.Millisecond
 // hubsTurn is the time for a hub to say what it wants of a phone that has just connected.
 const hubsTurn = 2 * time.Second
 
+// WaitCurrent waits until the node sees the chain and has read it, and returns the balance.
+func (p *Phone) WaitCurrent(ctx context.Context) (*pb.GetBalanceResponse, error) {
+	return await(ctx, func() (*pb.GetBalanceResponse, error) {
+		balance, err := p.GetBalance(ctx, &pb.GetBalanceRequest{})
+		if err != nil || balance.Stale != "" {
+			return nil, err
+		}
+		return balance, nil
+	})
+}
+
 // WaitOpen waits until a channel can carry payments, which it cannot just after a start either. It
 // fails if the channel is closing or closed.
 func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, error) {

@@ -4,11 +4,13 @@ package blockcursor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	holdFor = 5 * time.Second
 	// lookEvery is the time between looks while events wait, since a server that fails sends no event.
 	lookEvery = 50 * time.Millisecond
+	// glanceAfter is long enough for the few blocks that most starts have to read.
+	glanceAfter = 500 * time.Millisecond
 	// syncPace is the most that a server takes for each block when it catches up.
 	syncPace = time.Second
 )
@@ -28,6 +32,9 @@ var cursorKey = []byte("B")
 // Reader posts each *chain.Block to its group, and asks for the next when told that it is Done.
 // Each Step begins with Look.
 type Reader struct {
+	// Glances lets calls that only read through a catch-up that takes long.
+	Glances bool
+
 	env    group.Env
 	source chain.Source
 	at     chain.Cursor
@@ -43,6 +50,8 @@ type Reader struct {
 	known    int32
 	caughtUp bool
 	held     []any
+	// holdBegan is zero while events flow.
+	holdBegan time.Time
 }
 
 // Open starts from the stored cursor. A new group starts at birth, or at the tip if that is zero.
@@ -146,14 +155,32 @@ func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 		}
 	}
 	if r.holding() {
+		r.letGlance(handle)
 		return false
 	}
 	held := r.held
-	r.held = nil
+	r.held, r.holdBegan = nil, time.Time{}
 	for _, event := range held {
 		handle(event)
 	}
 	return true
+}
+
+func (r *Reader) letGlance(handle func(event any)) {
+	if r.holdBegan.IsZero() {
+		r.holdBegan = r.env.Now()
+	}
+	if !r.Glances || r.env.Now().Sub(r.holdBegan).Abs() < glanceAfter {
+		return
+	}
+	r.held = slices.DeleteFunc(r.held, func(event any) bool {
+		call, ok := event.(*group.Call)
+		if !ok || !op.Glances(call.Request) {
+			return false
+		}
+		handle(call)
+		return true
+	})
 }
 
 // holding reports whether blocks are on their way that events should wait for. Without a server that

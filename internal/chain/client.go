@@ -32,7 +32,10 @@ type Config struct {
 	// Poll is the time between looks at the tip, and between tries while the server is away. It is
 	// 250 ms if zero.
 	Poll time.Duration
-	Log  *slog.Logger
+	// Offline, if set, is the first block of the chain. Dial then succeeds without a server, and the Client is
+	// blind, with a tip of zero, until one on that chain answers.
+	Offline *chainhash.Hash
+	Log     *slog.Logger
 }
 
 // Client is a Source over JSON-RPC, to be shared by all the nodes of a process.
@@ -58,6 +61,7 @@ type Client struct {
 	feesRead time.Time
 	dates    dates
 	refusing bool
+	greeted  bool
 	// Only the broadcasting goroutine uses this.
 	cheap cheapTxs
 
@@ -76,7 +80,10 @@ type Client struct {
 
 var _ Source = (*Client)(nil)
 
-// Dial fails if no server can be reached now, but waits for one that is warming up. Later the Client
+// offlineAfter is how long Dial waits for a server that it can do without.
+const offlineAfter = time.Second
+
+// Dial fails if no server can be reached now, unless it may be Offline, but waits for one that is warming up. Later the Client
 // waits out any absence.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	log, poll := cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(max(cfg.Poll, 0), 250*time.Millisecond)
@@ -96,7 +103,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
 	}
-	if err := c.greetAny(ctx); err != nil {
+	if err := c.meet(ctx, cfg.Offline); err != nil {
 		c.rpc.Close()
 		return nil, fmt.Errorf("chain server: %w", err)
 	}
@@ -111,6 +118,22 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		}
 	}
 	return c, nil
+}
+
+// meet fails, if there is a genesis, only for what waiting would not mend.
+func (c *Client) meet(ctx context.Context, genesis *chainhash.Hash) error {
+	if genesis == nil {
+		return c.greetAny(ctx)
+	}
+	c.genesis = *genesis
+	ctx, cancel := context.WithTimeout(ctx, offlineAfter)
+	defer cancel()
+	err := c.greetAny(ctx)
+	if err == nil || errors.Is(err, errWrongNetwork) || errors.Is(err, errPassword) || HasCode(err, CodeNoMethod) {
+		return err
+	}
+	c.lookout.Absent(time.Now(), err)
+	return nil
 }
 
 // greetAny settles on the first server that answers.
@@ -142,8 +165,14 @@ func (c *Client) greetAny(ctx context.Context) error {
 }
 
 func (c *Client) greet(ctx context.Context) error {
-	if err := c.rpc.Call(ctx, &c.genesis, "getblockhash", 0); err != nil {
+	var genesis chainhash.Hash
+	if err := c.rpc.Call(ctx, &genesis, "getblockhash", 0); err != nil {
 		return err
+	}
+	if c.genesis == (chainhash.Hash{}) {
+		c.genesis = genesis
+	} else if genesis != c.genesis {
+		return fmt.Errorf("%w, whose first block is %v", errWrongNetwork, genesis)
 	}
 	if err := c.moveTip(ctx); err != nil {
 		return err
@@ -155,6 +184,7 @@ func (c *Client) greet(ctx context.Context) error {
 	if err != nil {
 		c.log.Warn("no fee estimate yet", "assuming_sat_per_vbyte", c.feeRate.SatPerVByte(), "error", err)
 	}
+	c.greeted = true
 	return nil
 }
 

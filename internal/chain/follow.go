@@ -72,7 +72,11 @@ func (c *Client) follow(ctx context.Context) error {
 	c.mu.Lock()
 	c.blocks.trim(time.Now())
 	c.mu.Unlock()
-	if err := c.moveTip(ctx); err != nil {
+	poll := c.moveTip
+	if !c.greeted {
+		poll = c.greet
+	}
+	if err := poll(ctx); err != nil {
 		c.lookout.Failed(err)
 		return err
 	}

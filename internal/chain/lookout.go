@@ -120,6 +120,13 @@ func (l *Lookout) Failed(err error) {
 	l.failure = err
 }
 
+// Absent says that no server has ever answered, so that there is nothing to go on with meanwhile.
+func (l *Lookout) Absent(now time.Time, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open, l.failure = now.Add(-failingFor), err
+}
+
 // Answered takes the Report that was asked for at the given time. The Source's Tip must be r's by now.
 func (l *Lookout) Answered(asked time.Time, r Report) {
 	l.mu.Lock()

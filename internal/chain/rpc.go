@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+var errPassword = errors.New("the chain server refused the user name or password")
+
 // The error codes of bitcoind, which btcd shares.
 const (
 	CodeMisc           = -1
@@ -117,7 +119,7 @@ func (r *RPC) batch(ctx context.Context, calls ...*call) error {
 	switch resp.StatusCode {
 	case http.StatusOK:
 	case http.StatusUnauthorized:
-		return errors.New("the chain server refused the user name or password")
+		return errPassword
 	default:
 		// A server may refuse a whole batch in the way that it does a single call.
 		var reply struct{ Error *RPCError }

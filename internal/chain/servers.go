@@ -19,6 +19,8 @@ const (
 	inspectTimeout = 4 * time.Second
 )
 
+var errWrongNetwork = errors.New("it is on another network")
+
 // Server says how to reach a bitcoind or btcd.
 type Server struct{ URL, User, Password string }
 
@@ -149,7 +151,7 @@ func (one *server) describe(ctx context.Context, genesis chainhash.Hash) (*chain
 		return nil, err
 	}
 	if first != genesis {
-		return nil, fmt.Errorf("it is on another network, whose first block is %v", first)
+		return nil, fmt.Errorf("%w, whose first block is %v", errWrongNetwork, first)
 	}
 	return &info, nil
 }

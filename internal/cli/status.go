@@ -43,6 +43,10 @@ func (a *app) balanceCommand() *cobra.Command {
 		},
 		func(p *page, b *pb.GetBalanceResponse) {
 			c := b.Channels
+			if b.Stale != "" {
+				p.row("This may be out of date: " + b.Stale)
+				p.gap()
+			}
 			p.row("In channels", msat(c.GetLocalMsat()))
 			p.row("  spendable", msat(c.GetSpendableMsat()))
 			p.row("  receivable", msat(c.GetReceivableMsat()))

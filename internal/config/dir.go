@@ -33,6 +33,8 @@ const (
 type Secrets struct {
 	Seed  keys.Seed
 	Token string
+	// KeptElsewhere leaves the seed out of the directory.
+	KeptElsewhere bool
 }
 
 // NewSecrets makes the secrets of a new node.
@@ -100,6 +102,9 @@ func (d Dir) Join(c *Config, secrets Secrets) error {
 		{tokenFile, secrets.Token + "\n"},
 		{configFile, string(text)},
 	} {
+		if f.name == seedFile && secrets.KeptElsewhere {
+			continue
+		}
 		if err := writeFile(d.Path(f.name), []byte(f.content)); err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ type Config struct {
 	AnchorReserve ln.Sat
 	// Pool is how many coins the wallet keeps, for openings and settlements.
 	Pool int
+	// Glances is as for a blockcursor.Reader.
+	Glances bool
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -71,6 +73,7 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
+		c.blocks.Glances, c.wallet.Blind = cfg.Glances, c.blocks.Blind
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Resume(c.blocks.Height())

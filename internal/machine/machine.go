@@ -33,7 +33,9 @@ type Setup struct {
 	Config *config.Config
 	// Hardware may be set before Start.
 	Hardware Hardware
-	seed     keys.Seed
+	// InApp may be too. The node then starts without its chain server, and shows what it has while it catches up.
+	InApp bool
+	seed  keys.Seed
 }
 
 // Hardware stands between a machine and its disk and network. What is left zero is the operating system's.
@@ -49,13 +51,16 @@ type Hardware struct {
 }
 
 // Load refuses a directory whose settings, seed and data do not belong together.
-func Load(dir config.Dir) (s Setup, err error) {
+func Load(dir config.Dir) (Setup, error) { return LoadWith(dir, dir.Seed) }
+
+// LoadWith is Load for a seed that is kept elsewhere.
+func LoadWith(dir config.Dir, seed func() (keys.Seed, error)) (s Setup, err error) {
 	s.Dir = dir
 	s.Config, err = dir.Config()
 	if err != nil {
 		return s, err
 	}
-	s.seed, err = dir.Seed()
+	s.seed, err = seed()
 	if err != nil {
 		return s, err
 	}
@@ -80,7 +85,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		return nil, err
 	}
 	m := &Machine{Host: host}
-	m.chain, err = DialChain(ctx, s.Config, log)
+	m.chain, err = dialChain(ctx, s.Config, log, s.InApp)
 	if err != nil {
 		host.Close()
 		return nil, err
@@ -103,6 +108,10 @@ func (m *Machine) Close() error {
 
 // DialChain connects to the chain server that the settings name, and checks them against its chain.
 func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
+	return dialChain(ctx, cfg, log, false)
+}
+
+func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline bool) (*chain.Client, error) {
 	c := cfg.Chain
 	settings := chain.Config{
 		URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
@@ -113,6 +122,9 @@ func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chai
 	}
 	if cfg.Role == config.Hub {
 		settings.Quorum = hubQuorum
+	}
+	if offline {
+		settings.Offline = cfg.Params().GenesisHash
 	}
 	source, err := chain.Dial(ctx, settings)
 	if err != nil {
@@ -153,6 +165,7 @@ func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*n
 	c := s.Config
 	cfg := NodeConfig(c, s.seed)
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
+	cfg.Glances = s.InApp
 	if c.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}

@@ -52,7 +52,7 @@ func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
-	b := &Balance{Wallet: *wallet}
+	b := &Balance{Wallet: *wallet, Totals: op.Totals{Stale: wallet.Stale}}
 	for _, totals := range shards {
 		b.Add(totals)
 	}

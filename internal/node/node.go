@@ -38,6 +38,8 @@ import (
 type Config struct {
 	Seed   keys.Seed
 	Params *chaincfg.Params
+	// Glances has balances and lists answered while the node is still reading the chain.
+	Glances bool
 	// Host and Chain stay the caller's to close, and may be shared by many nodes.
 	Host  *replica.Host
 	Chain chain.Source
@@ -151,13 +153,13 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
-		Pool: pool, Observer: cfg.Observer, Log: cfg.Log,
+		Pool: pool, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Sell: cfg.Sell, Load: shard.NewLoad(), AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
-		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace,
+		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})
 	for i := range cfg.Shards {

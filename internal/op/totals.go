@@ -1,6 +1,10 @@
 package op
 
-import "harborlane.example/spliced/internal/ln"
+import (
+	"cmp"
+
+	"harborlane.example/spliced/internal/ln"
+)
 
 // GetTotals asks one shard for the Totals of its channels.
 type GetTotals struct{}
@@ -20,6 +24,8 @@ type Totals struct {
 	// Opening and Closing are our share of the channels that are not yet, or no longer, open.
 	Opening, Closing ln.Msat
 	Doubts           Doubts
+	// Stale says why they may not be current.
+	Stale string `cbor:",omitzero"`
 }
 
 // Count adds one channel.
@@ -62,4 +68,5 @@ func (t *Totals) Add(o *Totals) {
 	t.Opening += o.Opening
 	t.Closing += o.Closing
 	t.Doubts |= o.Doubts
+	t.Stale = cmp.Or(t.Stale, o.Stale)
 }

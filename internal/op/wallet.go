@@ -27,6 +27,8 @@ type Wallet struct {
 	// AnchorReserve is in none of those. Only the fees of a force-close may use it.
 	AnchorReserve ln.Sat
 	Coins         []Coin
+	// Stale says why it may not be current.
+	Stale string `cbor:",omitzero"`
 	// FreeCoins counts those that make up Spendable.
 	FreeCoins int `cbor:",omitzero"`
 }

@@ -72,6 +72,8 @@ type Config struct {
 	AskHeights bool
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
 	Birth int32
+	// Glances is as for a blockcursor.Reader.
+	Glances bool
 	// NoHistory leaves out the event log and the tables.
 	NoHistory bool
 	Observer  op.Observer
@@ -168,6 +170,7 @@ func Start(cfg Config) group.Start {
 			shortfalls: newShortfalls(),
 		}
 		s.startGauge()
+		s.blocks.Glances = cfg.Glances
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
 		s.shared = channel.Env{

@@ -209,7 +209,9 @@ type GetBalanceResponse struct {
 	Channels *ChannelBalance        `protobuf:"bytes,1,opt,name=channels,proto3" json:"channels,omitempty"`
 	Wallet   *WalletBalance         `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	// Why a node that has lost records may own more than this. Empty on any other.
-	Incomplete    []string `protobuf:"bytes,3,rep,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete []string `protobuf:"bytes,3,rep,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Why it may be out of date, or empty: the node cannot see the chain, or is still reading it.
+	Stale         string `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *GetBalanceResponse) GetIncomplete() []string {
 		return x.Incomplete
 	}
 	return nil
+}
+
+func (x *GetBalanceResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
 }
 
 type ConnectPeerRequest struct {
@@ -4844,13 +4853,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\taddresses\x18\a \x03(\tR\taddresses\x12*\n" +
 	"\x06policy\x18\b \x01(\v2\x12.spliced.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05blind\x18\t \x01(\tR\x05blind\"\x13\n" +
-	"\x11GetBalanceRequest\"\x9f\x01\n" +
+	"\x11GetBalanceRequest\"\xb5\x01\n" +
 	"\x12GetBalanceResponse\x126\n" +
 	"\bchannels\x18\x01 \x01(\v2\x1a.spliced.v1.ChannelBalanceR\bchannels\x121\n" +
 	"\x06wallet\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\x06wallet\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x03(\tR\n" +
-	"incomplete\"_\n" +
+	"incomplete\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\tR\x05stale\"_\n" +
 	"\x12ConnectPeerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x12\n" +
