@@ -136,7 +136,7 @@ func (h *Host) open() (err error) {
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
-			c.Threads, c.Parallel, c.Yield = cfg.Workers, parallel(cfg.Workers), yield
+			c.Threads, c.Parallel, c.Go, c.Yield = cfg.Workers, parallel(cfg.Workers), func(job func()) { go job() }, yield
 		}
 		rand.Read(c.Seed[:])
 		w.core = core.New(c)

@@ -193,12 +193,12 @@ func (w *worker) ask(f func(*core.Core)) bool {
 }
 
 type question struct {
-	f   func(*core.Core)
+	f   core.Do
 	ran chan bool
 }
 
 func (q *question) Enter(c *core.Core) {
-	q.f(c)
+	q.f.Enter(c)
 	q.ran <- true
 }
 
@@ -210,7 +210,7 @@ func (w *worker) receive(from int, packet []byte) {
 		return
 	}
 	w.packetBytes.Add(size)
-	input := core.Do(func(c *core.Core) {
+	input := core.Routine(func(c *core.Core) {
 		w.packetBytes.Add(-size)
 		c.Receive(from, packet)
 	})

@@ -43,8 +43,17 @@ type Input interface {
 // Do is an Input that is only a function.
 type Do func(*Core)
 
+// Enter calls the function, once no Step is running.
+func (do Do) Enter(c *Core) {
+	c.recall()
+	do(c)
+}
+
+// Routine is a Do that does not wait for Steps, because it calls only Submit or Receive.
+type Routine func(*Core)
+
 // Enter calls the function.
-func (do Do) Enter(c *Core) { do(c) }
+func (do Routine) Enter(c *Core) { do(c) }
 
 // Outside is all that a Core can reach. No method may block, and any may be called from the
 // goroutines that run flushed and job.
@@ -84,6 +93,8 @@ type Config struct {
 	// another, and the time is guessed.
 	Threads  int
 	Parallel func(n int, task func(i int)) time.Duration
+	// Go, if set, has a job run soon on another thread. Without it, Run waits for its Steps.
+	Go func(job func())
 	// Yield, if set, is called now and then during long work, to let other goroutines have the thread.
 	// It returns for how long they did.
 	Yield   func() time.Duration
@@ -101,7 +112,7 @@ const maxUnflushed = 32 << 20
 type Core struct {
 	Config
 	rand    *rand.ChaCha8
-	batches []*curve.Batch // one for each share of a turn
+	batches []*curve.Batch // those that no errand has
 	now     time.Time
 	err     error
 	known   int          // how many machines there are by now
@@ -113,6 +124,8 @@ type Core struct {
 	nextTick time.Time
 	changed  []*replica    // since the last checkpoint
 	opening  []*leadership // their gates have effects to let out
+	errands  []*errand
+	gathered time.Time // when Steps were last finished, or began after a gap
 	runnable runQueue
 	stalled  []*replica // would be runnable, but for maxUnflushed
 	cost     cost
@@ -188,6 +201,7 @@ func (c *Core) Remove(id GroupID) {
 
 // Close stops every App, and lets go of the DB.
 func (c *Core) Close() {
+	c.recall()
 	for _, id := range c.sortedIDs() {
 		c.Remove(id)
 	}
@@ -197,19 +211,25 @@ func (c *Core) Close() {
 // even without any, or the zero time.
 func (c *Core) Run(now time.Time) (wake time.Time) {
 	c.now = now
+	if c.gathers().Equal(now) {
+		c.gather()
+	}
 	c.settle() // Other machines wait for this, so it goes before the Apps' long work.
-	if !c.Resting() {
+	if _, resting := c.pace.restsUntil(now); !resting {
 		c.stepApps()
 		c.tick() // Heartbeats leave with the turn's records.
 		c.settle()
 	}
 
+	wake = c.gathers()
 	if next, resting := c.pace.restsUntil(now); resting {
-		return next
+		return sooner(wake, next)
 	}
-	wake = c.nextTick
-	if !c.runnable.empty() {
+	if !c.runnable.empty() && c.running() < c.Threads {
 		return now
+	}
+	if !c.nextTick.IsZero() {
+		wake = sooner(wake, c.nextTick)
 	}
 	if len(c.alarms) > 0 {
 		wake = sooner(wake, c.alarms[0].wake)
@@ -225,7 +245,7 @@ func (c *Core) tick() {
 	c.nextTick = c.tickAfter(c.now)
 	c.fitness.tick()
 	for _, r := range c.ticking {
-		r.tick()
+		r.tickOrPutOff()
 	}
 }
 

@@ -104,10 +104,13 @@ func (s *storm) strike() {
 // weather runs one seed. Safety is checked all along, by the ledger and the world. Afterwards the
 // cluster must recover by itself.
 func weather(t *testing.T, seed uint64) *world {
+	return newWorld(t, seed, []int{3, 3, 3, 3, 3, 4, 1}[seed%7], 2).endure()
+}
+
+func (w *world) endure() *world {
 	const length = 30 * time.Second
-	w := newWorld(t, seed, []int{3, 3, 3, 3, 3, 4, 1}[seed%7], 2)
 	w.retain = []int{0, 8 << 10, 1 << 20}[w.rand.IntN(3)]
-	require.True(t, w.run(10*time.Second, w.whole))
+	require.True(w.t, w.run(10*time.Second, w.whole))
 	w.load(length, []int{10, 100, 1500}[w.rand.IntN(3)])
 	s, calm := &storm{world: w}, 300*time.Millisecond+w.upTo(3*time.Second)
 	for at := w.upTo(calm); at < length; at += w.upTo(calm) {

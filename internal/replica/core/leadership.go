@@ -35,6 +35,12 @@ type leadership struct {
 	alarm   int                // its place there
 	callers map[uint64]*caller // by life
 
+	// While the group is away, its Step has these events and this time, and all else for it is put off.
+	away, tickDue bool
+	events        []any
+	now           time.Time
+	putOff        []func()
+
 	// What the running Step has done.
 	effects []func()
 	fenced  bool
@@ -139,7 +145,7 @@ func (g *leadership) release() {
 }
 
 func (g *leadership) Self() group.Index   { return g.replica.id.Index }
-func (g *leadership) Now() time.Time      { return g.replica.core.now }
+func (g *leadership) Now() time.Time      { return g.now }
 func (g *leadership) Rand() *rand.ChaCha8 { return g.rand }
 func (g *leadership) Curve() *curve.Batch { return &g.curve }
 func (g *leadership) After(effect func()) { g.effects = append(g.effects, effect) }

@@ -62,6 +62,9 @@ func (m *machine) start() {
 	for i := range cfg.Seed {
 		cfg.Seed[i] = byte(m.rand.Uint32())
 	}
+	if m.threaded {
+		l.addThreads(&cfg)
+	}
 	l.core = core.New(cfg)
 	l.core.Grow(len(m.machines))
 	for other := range 8 {
@@ -140,7 +143,7 @@ func (l *life) Resume(input core.Input) {
 }
 
 func (l *life) Submit(id core.GroupID, event any) {
-	l.Resume(core.Do(func(c *core.Core) { c.Submit(id, event) }))
+	l.Resume(core.Routine(func(c *core.Core) { c.Submit(id, event) }))
 }
 
 func (l *life) Append(records [][]byte, flushed func()) {

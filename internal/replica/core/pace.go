@@ -21,6 +21,8 @@ type pace struct {
 	rate float64
 	last time.Time
 	rest time.Duration
+	// full says that the last turn left work for the next.
+	full bool
 
 	thrift thrift
 	// hurried is when an App last had a deadline near.
@@ -52,9 +54,9 @@ func (p *pace) restsUntil(now time.Time) (next time.Time, resting bool) {
 	return next, now.Before(next) && !now.Before(p.last)
 }
 
-// Resting reports whether the last Run asked for another before any App can have a Step. Until
+// Resting reports whether the last Run is sure of another before any App can have a Step. Until
 // then, an event for an App is no reason to call Run.
 func (c *Core) Resting() bool {
 	_, resting := c.pace.restsUntil(c.now)
-	return resting
+	return resting || c.running() == c.Threads
 }

@@ -82,6 +82,10 @@ func (c *Core) Receive(from int, packet []byte) {
 	if !ok || r == nil || r.start == nil {
 		return
 	}
+	if r.isAway() && !ForApp(packet) {
+		r.putOff(func() { c.Receive(from, packet) })
+		return
+	}
 	if err := r.receive(from, packetKind(packet[0]), packet[packetHead:]); err != nil {
 		c.Log.Error("dropped a bad packet", "machine", from, "group", id, "error", err)
 	}

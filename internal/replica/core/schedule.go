@@ -47,7 +47,7 @@ func (r *replica) deliver(event any) {
 
 func (r *replica) wantsStep() bool {
 	g := r.leadership
-	return g != nil && g.ready && (g.due || len(g.inbox) > 0) && g.backlogBytes < maxBacklogBytes &&
+	return g != nil && !g.away && g.ready && (g.due || len(g.inbox) > 0) && g.backlogBytes < maxBacklogBytes &&
 		g.proposed-r.committed() < maxBacklogSteps && len(g.gate.held) < maxBacklogSteps
 }
 
@@ -69,35 +69,42 @@ func (c *Core) stepApps() {
 	if c.unflushed >= maxUnflushed {
 		c.stalled, c.runnable = slices.Concat(c.stalled, c.runnable.hurried, c.runnable.others), runQueue{}
 	}
-	turn, events := c.nextTurn()
+	free := c.Threads - c.running()
+	turn, events := c.nextTurn(free)
 	if len(turn) == 0 || c.Err() != nil {
 		return
 	}
-	done := tally{events: events, work: c.stepAll(turn)}
-	if c.Err() != nil {
-		return // An App may have been told that a key is absent when it could not be read.
-	}
-	for _, g := range turn {
-		before := g.proposed
-		g.finishStep()
-		done.records += int(g.proposed - before)
-	}
 	c.pace.took(c.now, events)
-	if !c.alone() {
-		c.pace.economize(done, slices.ContainsFunc(turn, func(g *leadership) bool { return g.hurried }))
+	c.pace.full = !c.runnable.empty() || slices.ContainsFunc(turn, func(g *leadership) bool { return len(g.inbox) > maxTurnEvents })
+	if c.pace.full {
+		c.pace.rest = 0
 	}
-	if !c.runnable.empty() || slices.ContainsFunc(turn, func(g *leadership) bool { return g.behind }) {
-		c.pace.rest = 0 // The turn was full.
+	shares := c.deal(turn, c.cost.within(shareTime), free, (*leadership).work)
+	if len(c.errands) == 0 {
+		c.gathered = c.now
+	}
+	// A light turn is not worth the waking of a thread.
+	here := c.Go == nil || c.Threads == 1 || len(shares) == 1 && len(c.errands) == 0 && !c.pace.full
+	for _, s := range shares {
+		if e, outside := c.newErrand(s), c.Outside; !here {
+			c.Go(func() {
+				e.run()
+				outside.Resume(e)
+			})
+		}
+	}
+	if here {
+		c.recall()
 	}
 }
 
-// nextTurn takes Apps from the queue until the turn is full.
-func (c *Core) nextTurn() (turn []*leadership, events int) {
+// nextTurn takes Apps from the queue until so many threads have enough to do.
+func (c *Core) nextTurn(threads int) (turn []*leadership, events int) {
 	perThread := maxTurnEvents
 	if !c.alone() {
 		perThread = min(c.cost.within(turnTime), perThread)
 	}
-	for load := 0; !c.runnable.empty() && load < c.Threads*perThread; {
+	for load := 0; !c.runnable.empty() && load < threads*perThread; {
 		r := c.runnable.next()
 		r.queued = false
 		if !r.wantsStep() {
@@ -107,8 +114,7 @@ func (c *Core) nextTurn() (turn []*leadership, events int) {
 		turn = append(turn, g)
 		taken := min(len(g.inbox), maxTurnEvents)
 		c.runnable.charge(g.hurried, max(1, taken))
-		load, events = load+g.work(), events+taken
-		perThread = max(perThread, g.work()) // The other threads may as well be busy for as long.
+		load, events = load+min(g.work(), perThread), events+taken // A Step takes one thread, however long.
 	}
 	return turn, events
 }
@@ -154,21 +160,21 @@ func (q *runQueue) charge(hurried bool, events int) {
 // loads reports whether the next Step begins by loading a replicated group, which is slow.
 func (g *leadership) loads() bool { return g.app == nil && g.replica.raft != nil }
 
+// beginStep gives the next Step its events. From here on the group is away.
+func (g *leadership) beginStep() {
+	g.events, g.inbox = g.inbox, g.events
+	if len(g.events) > maxTurnEvents {
+		g.events, g.inbox = g.events[:maxTurnEvents:maxTurnEvents], g.events[maxTurnEvents:]
+	}
+	g.away, g.due, g.now = true, false, g.replica.core.now
+}
+
 func (g *leadership) step() {
 	if r := g.replica; g.app == nil {
 		g.app = r.start(g)
 		r.core.Outside.SetLeader(r.id, r.core.Self)
 	}
-	events := g.inbox
-	g.inbox = nil
-	if len(events) > maxTurnEvents {
-		events, g.inbox = events[:maxTurnEvents:maxTurnEvents], events[maxTurnEvents:]
-	}
-	g.due = false
-	g.next = g.app.Step(events)
-	if g.inbox == nil {
-		g.inbox = slices.Delete(events, 0, len(events))
-	}
+	g.next = g.app.Step(g.events)
 	g.behind = !g.next.IsZero() && !g.next.After(g.Now())
 	app, ok := g.app.(group.Hurried)
 	g.hurried = ok && app.Hurried()

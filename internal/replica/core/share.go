@@ -19,8 +19,6 @@ const (
 	backlogEvents = 64
 	// A share of effects has about shareEffects or more, which repay the waking of a thread.
 	shareEffects = 96
-	// Weights are rough, so a thread that finishes early finds another share.
-	sharesPerThread = 2
 )
 
 // cost is the time that Steps have lately taken for an event. It differs tenfold between processors.
@@ -52,14 +50,14 @@ type share struct {
 	weight      int
 }
 
-// deal divides leaderships into even shares that weigh about least or more, and puts the heaviest first.
-func (c *Core) deal(leaderships []*leadership, least int, weigh func(*leadership) int) []share {
+// deal divides leaderships into up to most even shares that weigh about least or more, and puts the heaviest first.
+func (c *Core) deal(leaderships []*leadership, least, most int, weigh func(*leadership) int) []share {
 	total := 0
 	for _, g := range leaderships {
 		total += weigh(g)
 	}
-	n := min(total/least, len(leaderships), sharesPerThread*c.Threads)
-	if n < 2 || c.Threads == 1 {
+	n := min(total/least, len(leaderships), most)
+	if n < 2 {
 		return []share{{leaderships, total}}
 	}
 	slices.SortStableFunc(leaderships, func(a, b *leadership) int { return cmp.Compare(weigh(b), weigh(a)) })
@@ -77,38 +75,21 @@ func (c *Core) deal(leaderships []*leadership, least int, weigh func(*leadership
 	return shares
 }
 
-func (c *Core) each(shares []share, run func(i int, s share)) (took time.Duration) {
+func (c *Core) each(shares []share, run func(share)) (took time.Duration) {
 	if c.Parallel != nil {
-		return c.Parallel(len(shares), func(i int) { run(i, shares[i]) })
+		return c.Parallel(len(shares), func(i int) { run(shares[i]) })
 	}
-	for i, s := range shares {
-		run(i, s)
+	for _, s := range shares {
+		run(s)
 		took += time.Duration(s.weight) * guessedCost
 	}
 	return took
 }
 
-// stepAll gives each App a Step, and returns the time that they took on all threads.
-func (c *Core) stepAll(turn []*leadership) time.Duration {
-	shares := c.deal(turn, c.cost.within(shareTime), (*leadership).work)
-	for len(c.batches) < len(shares) {
-		c.batches = append(c.batches, curve.NewBatchFrom(c.newRand()))
-	}
-	took := c.each(shares, func(i int, s share) { c.stepShare(s, c.batches[i]) })
-	events := 0
-	for _, s := range shares {
-		events += s.weight
-	}
-	c.cost.add(took, events)
-	c.Meter.StepTime.Add(int64(took))
-	c.Meter.Events.Add(int64(events))
-	return took
-}
-
 // stepShare runs Steps side by side on one curve batch.
-func (c *Core) stepShare(s share, batch *curve.Batch) {
+func (c *Core) stepShare(s share, batch *curve.Batch, yields bool) {
 	left, tasks := len(s.leaderships), len(s.leaderships)
-	if c.Yield != nil && s.weight >= c.cost.within(shareTime/2) {
+	if yields {
 		tasks++
 	}
 	batch.Each(tasks, func(i int) {
@@ -144,7 +125,7 @@ func (c *Core) openGates() {
 	if len(c.opening) == 0 {
 		return
 	}
-	c.each(c.deal(c.opening, shareEffects, func(g *leadership) int { return g.gate.passed() }), func(_ int, s share) {
+	c.each(c.deal(c.opening, shareEffects, c.Threads, func(g *leadership) int { return g.gate.passed() }), func(s share) {
 		for _, g := range s.leaderships {
 			g.gate.count(c.Meter, c.now)
 			g.gate.open()

@@ -26,12 +26,12 @@ func TestATurnEndsByTheTimeThatItWillTake(t *testing.T) {
 		core *Core
 		want int
 	}{
-		"cheap events all fit":           {waiting(2, 10*time.Microsecond, 30, 30, 30, 30, 30, 30), 6},
-		"dear ones do not":               {waiting(2, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 2},
-		"each thread takes its part":     {waiting(4, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 4},
-		"a long Step leaves nobody idle": {waiting(2, 300*time.Microsecond, 120, 30, 30, 30, 30, 30), 5},
+		"cheap events all fit":         {waiting(2, 10*time.Microsecond, 30, 30, 30, 30, 30, 30), 6},
+		"dear ones do not":             {waiting(2, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 2},
+		"each thread takes its part":   {waiting(4, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 4},
+		"a long Step takes one thread": {waiting(2, 300*time.Microsecond, 120, 20, 20, 20, 20, 20), 3},
 	} {
-		turn, _ := test.core.nextTurn()
+		turn, _ := test.core.nextTurn(test.core.Threads)
 		require.Len(t, turn, test.want, name)
 	}
 }
@@ -39,8 +39,8 @@ func TestATurnEndsByTheTimeThatItWillTake(t *testing.T) {
 func TestSharesAreEvenAndWorthAThread(t *testing.T) {
 	weights := func(threads, least int) (weights []int) {
 		c := waiting(threads, time.Microsecond, 10, 50, 20, 10, 30, 20, 10)
-		turn, _ := c.nextTurn()
-		for _, s := range c.deal(turn, least, (*leadership).work) {
+		turn, _ := c.nextTurn(threads)
+		for _, s := range c.deal(turn, least, threads, (*leadership).work) {
 			weights = append(weights, s.weight)
 		}
 		return weights
@@ -48,5 +48,5 @@ func TestSharesAreEvenAndWorthAThread(t *testing.T) {
 	require.Equal(t, []int{150}, weights(8, 100))
 	require.Equal(t, []int{150}, weights(1, 10))
 	require.Equal(t, []int{50, 50, 50}, weights(8, 50))
-	require.Equal(t, []int{50, 40, 30, 30}, weights(2, 10))
+	require.Equal(t, []int{50, 40, 30, 30}, weights(4, 10))
 }

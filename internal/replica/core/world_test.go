@@ -28,6 +28,8 @@ type world struct {
 	retain   int
 	// hasty has every machine take all others for stopped, so that a second's silence sidelines one.
 	hasty bool
+	// threaded has Steps run apart from their Core, and late.
+	threaded bool
 
 	cut  map[[2]int]bool
 	loss float64 // also the share of packets that are repeated, and of those that are very late
@@ -132,7 +134,7 @@ func (w *world) transmit(from, to int, packet []byte) {
 
 func (w *world) deliver(from, to int, packet []byte) {
 	if l := w.machines[to].life; l != nil {
-		l.Resume(core.Do(func(c *core.Core) { c.Receive(from, packet) }))
+		l.Resume(core.Routine(func(c *core.Core) { c.Receive(from, packet) }))
 	}
 }
 

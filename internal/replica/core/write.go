@@ -48,9 +48,16 @@ func (c *Core) submitWrite() {
 
 // Enter says that the records are durable.
 func (w *write) Enter(c *Core) {
+	if len(w.then) > 0 {
+		c.recall()
+	}
 	c.unflushed -= w.bytes
 	for _, log := range w.logs {
-		log.replica.onFlushed(log.end)
+		if r := log.replica; r.isAway() {
+			r.putOff(func() { r.onFlushed(log.end) })
+		} else {
+			r.onFlushed(log.end)
+		}
 	}
 	for _, then := range w.then {
 		then()

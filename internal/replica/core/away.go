@@ -1,0 +1,147 @@
+package core
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/curve"
+)
+
+// A busy Core does not wait for its Steps. It sends each share away to another thread, and goes on with Raft,
+// the gates and the next turn. So no thread waits for another to finish. See journal/filling-the-cores.md.
+//
+// A group is away from the start of its Step until its record is proposed. Nothing but its inbox may be touched
+// meanwhile, so its packets, flushes and ticks are put off. Whatever is rarer first waits for all groups to return.
+
+// gatherTime is how long Steps that have ended wait for those still running, to share a flush with them.
+const gatherTime = turnTime
+
+// errand is a share of Steps, from when it is dealt until their records are proposed.
+type errand struct {
+	share
+	batch *curve.Batch
+	// run may be called from several goroutines. It returns once the Steps have ended, and the time that they took.
+	run   func() time.Duration
+	ended bool
+}
+
+// Enter says that the Steps have ended.
+func (e *errand) Enter(*Core) { e.ended = true }
+
+func (c *Core) newErrand(s share) *errand {
+	e := &errand{share: s}
+	if last := len(c.batches) - 1; last >= 0 {
+		e.batch, c.batches = c.batches[last], c.batches[:last]
+	} else {
+		e.batch = curve.NewBatchFrom(c.newRand())
+	}
+	yields := c.Yield != nil && s.weight >= c.cost.within(shareTime/2)
+	e.run = sync.OnceValue(func() time.Duration {
+		return c.each([]share{s}, func(s share) { c.stepShare(s, e.batch, yields) })
+	})
+	for _, g := range s.leaderships {
+		g.beginStep()
+	}
+	c.errands = append(c.errands, e)
+	return e
+}
+
+// running counts the threads that have Steps.
+func (c *Core) running() (n int) {
+	for _, e := range c.errands {
+		if !e.ended {
+			n++
+		}
+	}
+	return n
+}
+
+// gathers returns when Steps that have ended will be finished, or the zero time if there are none.
+func (c *Core) gathers() time.Time {
+	switch running := c.running(); {
+	case running == len(c.errands):
+		return time.Time{}
+	case running == 0 || c.now.Sub(c.gathered).Abs() >= gatherTime:
+		return c.now
+	}
+	return c.gathered.Add(gatherTime)
+}
+
+// recall waits for all Steps, and finishes them.
+func (c *Core) recall() {
+	for _, e := range c.errands {
+		e.run()
+		e.ended = true
+	}
+	c.gather()
+}
+
+// gather finishes the Steps that have ended.
+func (c *Core) gather() {
+	var (
+		done            tally
+		hurried, behind bool
+	)
+	c.errands = slices.DeleteFunc(c.errands, func(e *errand) bool {
+		if !e.ended {
+			return false
+		}
+		took := e.run()
+		c.cost.add(took, e.weight)
+		c.Meter.StepTime.Add(int64(took))
+		c.Meter.Events.Add(int64(e.weight))
+		c.batches = append(c.batches, e.batch)
+		done.work += took
+		for _, g := range e.leaderships {
+			done.events += len(g.events)
+			hurried, behind = hurried || g.hurried, behind || g.behind
+			done.records += g.comeBack()
+		}
+		return true
+	})
+	if done == (tally{}) && !behind {
+		return
+	}
+	c.gathered = c.now
+	if !c.alone() {
+		c.pace.economize(done, hurried)
+	}
+	if c.pace.full || behind {
+		c.pace.rest = 0
+	}
+}
+
+// comeBack finishes a Step and does all that was put off. It returns how many records the Step made.
+func (g *leadership) comeBack() (records int) {
+	r, putOff := g.replica, g.putOff
+	g.away, g.events, g.putOff, g.tickDue = false, slices.Delete(g.events, 0, len(g.events)), nil, false
+	if r.core.Err() != nil {
+		return 0 // An App may have been told that a key is absent when it could not be read.
+	}
+	before := g.proposed
+	g.finishStep()
+	records = int(g.proposed - before)
+	for _, do := range putOff {
+		do()
+	}
+	return records
+}
+
+func (r *replica) isAway() bool { return r.leadership != nil && r.leadership.away }
+
+func (r *replica) putOff(do func()) { r.leadership.putOff = append(r.leadership.putOff, do) }
+
+// tickOrPutOff does not let a group miss two ticks. The Core waits for so long a Step, and its Host then
+// sees that it is busy, and speaks for it.
+func (r *replica) tickOrPutOff() {
+	if r.isAway() && r.leadership.tickDue {
+		r.core.recall()
+	}
+	if r.isAway() {
+		r.leadership.tickDue = true
+		r.putOff(r.tick)
+	} else {
+		r.tick()
+	}
+}
