@@ -173,7 +173,7 @@ func (m *Mesh) accept() {
 		}
 		select {
 		case handshakes <- struct{}{}:
-			m.running.Go(func() { m.serve(socket.Adopt(raw), handshakes) })
+			m.running.Go(func() { m.serve(socket.AdoptExpress(raw), handshakes) })
 		default:
 			raw.Close()
 		}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborlane.example/spliced/internal/socket"
 )
 
 // parallel returns a core.Config.Parallel that uses up to so many goroutines, the caller's included.
@@ -35,6 +37,7 @@ func parallel(threads int) func(n int, task func(i int)) time.Duration {
 
 func yield() time.Duration {
 	began := time.Now()
+	socket.Nudge()
 	runtime.Gosched()
 	return time.Since(began)
 }

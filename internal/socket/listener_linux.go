@@ -15,7 +15,7 @@ type listener struct{ socket *tcp }
 
 // pollListener moves a TCP listener to one of our pollers, or returns it as it was.
 func pollListener(l net.Listener) net.Listener {
-	if t := takeOver(l.(*net.TCPListener), l.Addr(), nil); t != nil {
+	if t := takeOver(nextPoller(), l.(*net.TCPListener), l.Addr(), nil); t != nil {
 		return listener{t}
 	}
 	return l

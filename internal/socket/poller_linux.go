@@ -55,11 +55,12 @@ type poller struct {
 	// behindSince is when it began to serve sockets without having caught up, and otherwise zero.
 	behindSince time.Time
 
-	// Its goroutine's own.
-	pace   pace
-	events [maxEvents]unix.EpollEvent
-	ready  [maxEvents]*tcp
-	woken  [maxEvents]Waiter
+	// The rest is its goroutine's own. The express poller's is under serving, since anyone may serve that.
+	serving sync.Mutex
+	pace    pace
+	events  [maxEvents]unix.EpollEvent
+	ready   [maxEvents]*tcp
+	woken   [maxEvents]Waiter
 }
 
 func newPoller() (_ *poller, err error) {
@@ -134,6 +135,7 @@ func (p *poller) ring(events uint32) {
 // serve signals every socket that has news, and reports whether the poller is busy.
 func (p *poller) serve() (busy bool) {
 	for {
+		Nudge()
 		events := p.collect()
 		now := time.Now()
 		busy = p.pace.busy(now)

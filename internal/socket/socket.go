@@ -49,7 +49,12 @@ func Prefetch(conn Conn) {
 }
 
 // Adopt takes charge of conn, which the caller must not use again.
-func Adopt(conn net.Conn) Conn {
+func Adopt(conn net.Conn) Conn { return adopt(conn, poll) }
+
+// AdoptExpress is Adopt for one of the few connections whose input must not wait for a batch.
+func AdoptExpress(conn net.Conn) Conn { return adopt(conn, pollExpress) }
+
+func adopt(conn net.Conn, poll func(net.Conn) Conn) Conn {
 	if adopted, ok := conn.(Conn); ok {
 		return adopted
 	}

@@ -29,12 +29,14 @@ type tcp struct {
 }
 
 // poll moves a TCP connection to one of our pollers. It returns nil, and leaves conn as it was, if it cannot.
-func poll(conn net.Conn) Conn {
+func poll(conn net.Conn) Conn { return pollOn(nextPoller, conn) }
+
+func pollOn(choose func() *poller, conn net.Conn) Conn {
 	original, ok := conn.(*net.TCPConn)
 	if !ok {
 		return nil
 	}
-	if t := takeOver(original, conn.LocalAddr(), conn.RemoteAddr()); t != nil {
+	if t := takeOver(choose(), original, conn.LocalAddr(), conn.RemoteAddr()); t != nil {
 		return &t.conn
 	}
 	return nil
@@ -47,8 +49,7 @@ type descriptor interface {
 }
 
 // takeOver closes original, unless it returns nil.
-func takeOver(original descriptor, local, remote net.Addr) *tcp {
-	poller := nextPoller()
+func takeOver(poller *poller, original descriptor, local, remote net.Addr) *tcp {
 	raw, err := original.SyscallConn()
 	if poller == nil || err != nil {
 		return nil
