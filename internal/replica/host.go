@@ -134,7 +134,7 @@ func (h *Host) open() (err error) {
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
-			c.Threads, c.Parallel, c.Go, c.Yield = cfg.Workers, parallel(cfg.Workers), func(job func()) { go job() }, yield
+			c.Threads, c.Parallel, c.Go, c.Yielder = cfg.Workers, parallel(cfg.Workers), func(job func()) { go job() }, yielder
 		}
 		rand.Read(c.Seed[:])
 		w.core = core.New(c)

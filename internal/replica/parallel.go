@@ -35,9 +35,16 @@ func parallel(threads int) func(n int, task func(i int)) time.Duration {
 	}
 }
 
-func yield() time.Duration {
-	began := time.Now()
-	socket.Nudge()
-	runtime.Gosched()
-	return time.Since(began)
+// yielder gives others up to half of a thread, so that a crowd of handshakes cannot get in ahead of every pass.
+func yielder() func() {
+	resumes := time.Now()
+	return func() {
+		began := time.Now()
+		if began.Before(resumes) {
+			return
+		}
+		socket.Nudge()
+		runtime.Gosched()
+		resumes = resumes.Add(2 * time.Since(began))
+	}
 }

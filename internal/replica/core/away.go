@@ -36,7 +36,7 @@ func (c *Core) newErrand(s share) *errand {
 	} else {
 		e.batch = curve.NewBatchFrom(c.newRand())
 	}
-	yields := c.Yield != nil && s.weight >= c.cost.within(shareTime/2)
+	yields := c.Yielder != nil && s.weight >= c.cost.within(shareTime/2)
 	e.run = sync.OnceValue(func() time.Duration {
 		return c.each([]share{s}, func(s share) { c.stepShare(s, e.batch, yields) })
 	})

@@ -95,9 +95,9 @@ type Config struct {
 	Parallel func(n int, task func(i int)) time.Duration
 	// Go, if set, has a job run soon on another thread. Without it, Run waits for its Steps.
 	Go func(job func())
-	// Yield, if set, is called now and then during long work, to let other goroutines have the thread.
-	// It returns for how long they did.
-	Yield   func() time.Duration
+	// Yielder, if set, is called as long work begins. That calls its result now and then, to let other
+	// goroutines have the thread.
+	Yielder func() (yield func())
 	DB      *store.DB
 	Outside Outside
 	Log     *slog.Logger

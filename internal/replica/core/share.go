@@ -100,9 +100,8 @@ func (c *Core) stepShare(s share, batch *curve.Batch, yields bool) {
 			return
 		}
 		// With Steps on every thread, the log, the sockets and the followers would wait for the turn to end.
-		// But a crowd of handshakes must not get in ahead of every pass.
-		for yielded := time.Duration(0); left > 0 && yielded < shareTime/2; {
-			yielded += c.Yield()
+		for yield := c.Yielder(); left > 0; {
+			yield()
 			batch.Wait()
 		}
 	})
