@@ -38,8 +38,12 @@ type wariness struct {
 	updated time.Time
 }
 
-func newWariness(roundTrip time.Duration) *wariness {
-	return &wariness{doubts: make(chan context.Context, 1), roundTrip: roundTrip, revokesIn: roundTrip}
+// newWariness takes what a handshake needed beyond usual for a slow answer, which is forgotten. It may have
+// waited for seconds at a crowded door.
+func newWariness(handshake, usual time.Duration) *wariness {
+	return &wariness{
+		doubts: make(chan context.Context, 1), roundTrip: min(handshake, usual), lag: handshake, lagAt: time.Now(), revokesIn: handshake,
+	}
 }
 
 func (w *wariness) recentLag() time.Duration {

@@ -97,6 +97,13 @@ func TestASlowMachineKeepsItsLinkAndIsGivenLonger(t *testing.T) {
 	require.Greater(t, s.patience(), 2*moment)
 }
 
+func TestAWaitAtTheDoorMakesALinkPatientOnlyForAWhile(t *testing.T) {
+	w := newWariness(5*time.Second, time.Second)
+	require.Equal(t, 5*time.Second, w.recentLag())
+	w.lagAt = w.lagAt.Add(-lagMemory)
+	require.Equal(t, time.Second, w.recentLag())
+}
+
 func TestALinkThatWaitsForAdmissionIsNotDoubted(t *testing.T) {
 	t.Parallel()
 	other, leader := cluster(t, freeze)

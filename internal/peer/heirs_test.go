@@ -133,7 +133,7 @@ func TestOnlyAnIdlePeerStandsBack(t *testing.T) {
 		m := NewManager(Config{Key: secret(phoneKey)})
 		k := &keeper{m: m, peer: id(hubKey), needed: bell.New()}
 		m.kept[k.peer] = k
-		s := &session{m: m, dialled: true, life: liveness{heard: time.Now(), wary: newWariness(0)}}
+		s := &session{m: m, dialled: true, life: liveness{heard: time.Now(), wary: newWariness(0, 0)}}
 		wait := func() time.Duration {
 			began := time.Now()
 			k.standBack(t.Context(), s)

@@ -64,7 +64,7 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 	c = &s.conn
 	c.Conn, s.stream, s.out.eager.socket = &s.secured, c, s.socket
 	if c.dialled && init.Coordinator && init.Has(lnwire.Settlements) {
-		s.life.wary = newWariness(c.roundTrip)
+		s.life.wary = newWariness(c.roundTrip, m.cfg.Limits.Doubt)
 	}
 	if m.cfg.Tap != nil {
 		s.stream = m.cfg.Tap(peer, c)
