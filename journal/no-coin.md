@@ -87,8 +87,15 @@ the only updates that it could ride on were such HTLCs. An HTLC that is not yet 
 
 An idle channel's update waits 1.5 s after a connection, since most phones connect in order to pay.
 
+## Small channels
+
+The commitment's fee was first held to 3% of its channel, and the phone took payments at two thirds of that bound whatever the market. We had counted this among the
+limits of any node without a coin. It is not one: seed 31000975 lost 7,059 sat in a channel of 100,000 at a steady 12 sat/vB, with a commitment that had been too cheap from the start.
+To refuse alone would have stopped such a channel receiving from 11 sat/vB. So the 3% now bounds only the margin, the fee follows the market up to 15%, and past that the phone refuses
+what would be worth claiming. A peer's estimate counts there for at most half as much again as our own, so it cannot make the opener burn 15% in a calm market.
+
 ## What is left
 
 A market that more than doubles after the phone last heard from its hub, and stays there until the HTLC expires, still beats a phone with no coin.
 Every transaction that it can publish was signed beforehand, and a fee must come from somewhere: that holds for any node without a coin, in any
-channel format. So does the bound of 3% of a small channel. A hub that has never offered the feature is trusted as before.
+channel format. A hub that has never offered the feature is trusted as before.

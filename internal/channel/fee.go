@@ -14,10 +14,11 @@ import (
 // end tells its peer what it takes the market's rate to be, and the opener keeps the commitment ahead of both
 // their estimates. See journal/no-coin.md.
 const (
-	// The commitment of such a channel pays from 5 to 500 sat/vB, but no more than selfPaidPercent of its capacity.
-	minSelfPaidRate ln.FeeRate = 1250
-	maxSelfPaidRate ln.FeeRate = 125_000
-	selfPaidPercent            = 3
+	// The commitment of such a channel pays from 5 to 500 sat/vB. It runs ahead of the market only within
+	// marginPercent of its capacity, and keeps up with it within selfPaidPercent.
+	minSelfPaidRate                ln.FeeRate = 1250
+	maxSelfPaidRate                ln.FeeRate = 125_000
+	marginPercent, selfPaidPercent            = 3, 15
 	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on.
 	greetingWait = 1500 * time.Millisecond
 )
@@ -48,15 +49,21 @@ func (e *Env) maxCommitRateOf(peer *lnwire.Init) ln.FeeRate {
 	return e.maxPeerRate()
 }
 
-// selfPaidCap is the highest rate that a channel of that size pays for an end with no reserve.
-func selfPaidCap(capacity ln.Sat) ln.FeeRate {
-	return min(ln.FeeRate(int64(capacity)*selfPaidPercent*10/int64(bolt3.CommitmentWeight)), maxSelfPaidRate)
+// rateWithin is the highest at which a commitment takes no more than a part of its channel.
+func rateWithin(capacity ln.Sat, percent int64) ln.FeeRate {
+	return min(ln.FeeRate(int64(capacity)*percent*10/int64(bolt3.CommitmentWeight)), maxSelfPaidRate)
 }
 
 // selfPaidRate is the fee rate that an opener aims for if either end has no reserve. peer is its peer's estimate.
 func (e *Env) selfPaidRate(capacity ln.Sat, peer ln.FeeRate) ln.FeeRate {
-	return max(e.commitRate(), min(max(2*e.market(), 3*peer/2, minSelfPaidRate), selfPaidCap(capacity)))
+	ahead := min(max(2*e.market(), 3*peer/2, minSelfPaidRate), rateWithin(capacity, marginPercent))
+	// The peer tells us again when its estimate has risen by an eighth.
+	level := min(9*e.believed(peer)/8, rateWithin(capacity, selfPaidPercent))
+	return max(e.commitRate(), ahead, level)
 }
+
+// believed is the market's rate, or as much of a peer's higher estimate as could be honest.
+func (e *Env) believed(peer ln.FeeRate) ln.FeeRate { return max(e.market(), min(peer, 3*e.market()/2)) }
 
 // openingRate guesses that a peer which is no hub has no reserve. It says so only when the channel is ready.
 func (e *Env) openingRate(peer *lnwire.Init, capacity ln.Sat, push ln.Msat) ln.FeeRate {
@@ -124,6 +131,8 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	}
 	rate = c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate())
 	switch {
+	case rate > now && now < c.env.believed(c.peerEstimate()):
+		return rate, true // The peer refuses payments meanwhile.
 	case 4*rate > 5*now:
 		return rate, 3*rate > 4*now
 	// An HTLC's receiver judges it by the rate of the first commitment that has it, so the rate may not fall from then on.

@@ -83,18 +83,10 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 		return true
 	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(bolt3.SuccessWeight):
 		return true
-	case !c.Opener && c.commits.HeldRate() < min(market, 2*selfPaidCap(c.leastCapacity())/3):
+	case !c.Opener && c.commits.HeldRate() < market && market.Fee(bolt3.SuccessWeight) <= maxClaimFee(&c.Local.Party, h.Amount):
 		return true
 	}
 	return c.underpaid(h) && c.underpaidSum(h) > commitments.MaxDustExposure
-}
-
-func (c *Channel) leastCapacity() ln.Sat {
-	least := c.Funding.Capacity
-	for k := range c.candidates {
-		least = min(least, k.Capacity)
-	}
-	return least
 }
 
 // underpaid reports whether a coin could claim an incoming HTLC at the market's rate, and its own fee cannot.

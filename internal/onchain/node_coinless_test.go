@@ -352,3 +352,26 @@ func TestACommitmentFollowsTheMarketUpAndDown(t *testing.T) {
 	require.EqualValues(t, 3750, w.payee.View().CommitFeeRate)
 	w.payee.Wire.Civil()
 }
+
+// A channel's size once capped its fee under the market's, and the phone gave up its preimage all the same.
+func TestAPhoneIsPaidInASmallChannelOnlyIfItsCommitmentWouldBeMined(t *testing.T) {
+	t.Parallel()
+	const capacity, amount = 100_000, 50_000
+	for market, enforceable := range map[float64]bool{12: true, 45: true, 110: false} {
+		w := rig.New(t, 1)
+		hub, phone := w.Node("hub", rig.Options{Hub: true, Shards: 1, AnchorReserve: anchorReserve}), w.Node("phone", rig.Options{})
+		w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin, rig.Coin)
+		w.Chain.SetFeeRate(1250)
+		ours := w.Open(hub, capacity, 0, phone)[0]
+		w.Chain.SetFeeRate(ln.SatPerVByte(market))
+		w.Mine(1)
+		w.Advance(5 * time.Second)
+		payment := ours.Pay(ours.Far, ln.Sat(amount).Msat())
+		if !enforceable {
+			payment.Fails(op.Busy)
+			continue
+		}
+		payment.Succeeds()
+		require.GreaterOrEqual(t, ours.Far.View().CommitFeeRate, ln.SatPerVByte(market))
+	}
+}
