@@ -1,0 +1,90 @@
+# Cache misses, from the shard to the signature
+
+## The problem
+
+The shard, the channel, its commitments, the switch and the mail took a quarter of the hub: 240 us a payment, in about eight visits to a channel.
+No function was above 1.7%, and the profile's samples sat on loads. `announceSchedule` reads one flag, and took 400 ns a visit.
+
+All runs are `rush.toml` at its peak and without splices, for 33 or 47 s, with `--scale 0.3 --load 0.8 --hub-cores 3 --hub-shards 15`, so that a shard sees
+what it does at full size. The host is an 8-core Zen 5 virtual machine that also ran the peers, with AVX-512 IFMA. Its speed drifts by a fifth between runs.
+So *this code* below is its share of the profile, coroutines included, over the curve's share. One run gives that to about 0.06.
+
+## What memory costs there
+
+A probe of dependent loads at random places, on the same machine:
+
+| Working set | 256 kB | 1 MB | 4 MB | 16 MB | 256 MB |
+| --- | --- | --- | --- | --- | --- |
+| ns a load | 6 | 15 | 70 | 179 | 350 |
+| With huge pages | 6 | 11 | 67 | 173 | 224 |
+
+**The shared third-level cache is as good as absent,** and in a large heap over a third of a miss is the search for its page.
+Then ten cold objects of 4 kB were each asked for and read in 32 places:
+
+| ns an object | Asking | Reading |
+| --- | --- | --- |
+| Nothing asked | 0 | 5,200 |
+| `PREFETCHT0` on each line | 460 | 1,700 |
+| A real load from each line | 800 | 180 |
+| The first byte of all ten, and then those loads | 540 | 170 |
+
+**The processor drops hints** once about 24 are waiting. So `internal/prefetch` hints up to 1 kB, and really reads anything larger.
+The floor for a channel of 4 kB is then 0.7 us a visit, or 6 us a payment, if it stayed in the cache for the whole Step. It does not.
+
+## What each change gained
+
+One run each. A row includes those above it, unless it says otherwise.
+
+| Change | Commit | This code | |
+| --- | --- | --- | --- |
+| Before | | 1.21 | |
+| Hints for all of a Step's channels, level by level; one shared `init` | 7b07ed0 | 1.20 | **Nothing.** Most hints were dropped |
+| The last coroutine first, in place of a queue, and its stack loaded ahead | 9f5960d | 1.16 | The queue went round all the idle stacks |
+| Session, role, events and short lists inside their owner; later acknowledgements | 04be84e, 213edb7 | 1.15 | Lost in the noise |
+| Real loads for large values (without the acknowledgements) | e083768 | 1.19, 1.20 | **Still nothing** |
+| Loading again before advancing and before saving | | 1.06 | The second load cost half of the first |
+| The same after a commitment's waits; its lists shared | 5aa9dbb | 1.05 | |
+| Huge pages, by themselves on e083768 | d104174 | 1.01 | The whole hub 913 us against 981, and the peers 1,400 against 1,506 |
+
+**The wrong guess was that a channel, once loaded, stays.** A Step is up to seven passes of the curve. Their tables, the other channels' stacks and whatever
+the thread yields to push about half of it out of a 1 MB cache between one pass and the next.
+
+These were not timed one by one: each HTLC's RIPEMD kept (5888c2f, at most 0.2% of the hub), a coroutine's closures loaded ahead, and a Step's lists of events and effects reused.
+An HTLC's fields were ordered for `saturate.toml`, where passes over a channel's HTLCs were 6% of the hub.
+
+FINAL
+
+## Huge pages
+
+Most systems give them only to a process that asks, and Go does not. `MADV_HUGEPAGE` would let the kernel refill what the runtime has given back, unknown to it. So a busy process
+asks `mincore` every 3 s which blocks of its heap are wholly resident, and has just those collapsed. It cannot grow by that. It costs 0.4% of a run of half a minute, in which the heap still grows.
+A first try collapsed the whole heap every second, and showed no gain in the whole hub's time.
+
+## Mail
+
+With 48 shards two of them exchange about three letters a second. An acknowledgement waited 100 ms for one to ride on, so most letters cost a second packet.
+It now waits 1.1 s, and in a test of letters 0.3 and 0.6 s apart none travels alone. The packets saved in a hub were not counted.
+
+The sender's first poll must wait as long, and that is the price: a lost packet that no other follows is repeated after 1.25 s, not 0.25. Most losses come with a new leader,
+which asks at once for what it lacks. For 5 s after that, for a link's first letter, and on links with the control group, the old times hold.
+
+FAULTS
+
+## Tried and dropped
+
+| Option | Result | Verdict |
+| --- | --- | --- |
+| No yielding between the curve's passes | This code 1.05, from 1.19 | Loading again gains the same, and yielding is there for latency |
+| Besides that, shares of 20 events, so that they fit the cache | This code 21.9% of the hub from 24.0, and the curve 24.8% from 22.9 | What the cache gains, the lanes lose |
+| Reading the hot functions' code, 640 kB, before each share | This code about 2 points less, at a cost of 1.5 | The code is cold too. It would need a list from a profile |
+| Profile-guided compilation | 955 us against 981, and this code 1.25 | No gain that one run shows |
+| Rests of 25 ms for 10 | 862 us against about 1,000, and the median 70 to 100 ms later | A matter for the turn's pacing |
+
+## Not built
+
+| Option | At most | Why not |
+| --- | --- | --- |
+| A commitment's keys derived one round ahead, which spares one wait in two | 1.4% of the hub | HTLC keys are needed only for some commitments, and guessing costs 0.5% |
+| No digest of the slow state after a payment | 0.3%, and a third of the bytes loaded | It would bring back marks that someone must remember |
+| A heap for the vigils and timers | 0.3% | Their lists are now loaded ahead |
+| Two streams of SHA-256 | 0.2% | Only the tweaks come in pairs. Hashing is 2% in all |
