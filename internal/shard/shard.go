@@ -31,7 +31,6 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/prefetch"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -111,7 +110,7 @@ type shard struct {
 	ready, touched []*entry
 	// advancing is room for the channels that are being advanced, while others become ready.
 	advancing []*entry
-	// warming is room for the channels that are being loaded into the cache.
+	// warming is room for a list of channels that are about to be looked at.
 	warming []*entry
 	// readOne and advanceOne take an index into reading and advancing.
 	readOne, advanceOne func(int)
@@ -119,9 +118,8 @@ type shard struct {
 	outbox *outbox
 	// committed gathers incoming HTLCs for the switch, which peels their onions in one batch.
 	committed []htlc.Incoming
-	// timed holds the channels that have a wake time, the earliest of which is due.
-	timed []*entry
-	due   time.Time
+	// timers has the channels that have a wake time, which may since have moved later.
+	timers agenda
 
 	// leaving holds the links that we have hung up on and that are not down yet. Their Close waits at
 	// the gate, and is discarded with it if leadership ends.
@@ -148,13 +146,14 @@ type shard struct {
 // entry is a channel with the shard's notes on it.
 type entry struct {
 	*channel.Channel
-	remote                   *remote
-	isSplicing, isBackedUp   bool
-	isRepeat                 bool
-	isReady, isTouched       bool
-	isTimed, isWaiting, gone bool
-	wake                     time.Time
-	bumps                    []*group.Call
+	remote                 *remote
+	isSplicing, isBackedUp bool
+	isRepeat               bool
+	isReady, isTouched     bool
+	isWaiting, gone        bool
+	timer                  booking
+	wake                   time.Time
+	bumps                  []*group.Call
 	// logged is the status in its last event.
 	logged op.ChannelStatus
 	vigil  vigil
@@ -283,7 +282,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.sweep()
 	}
 	wake = group.Sooner(wake, group.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
-	s.lateness.asked = group.Sooner(group.Sooner(wake, s.due), s.box.Flush())
+	s.lateness.asked = group.Sooner(group.Sooner(wake, s.timers.next()), s.box.Flush())
 	s.outbox = nil
 	return s.lateness.asked
 }
@@ -337,32 +336,24 @@ func (s *shard) advance() {
 	warm(batch)
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
-		if !e.wake.IsZero() {
-			s.due = group.Sooner(s.due, e.wake)
-			if !e.isTimed {
-				e.isTimed, s.timed = true, append(s.timed, e)
-			}
-		}
+		s.timers.book(e, &e.timer, e.wake)
 	}
 	s.collect(batch)
 	s.advancing = emptied(batch)
 }
 
 func (s *shard) wakeDue() {
-	if s.due.IsZero() || s.shared.Now.Before(s.due) {
-		return
-	}
-	s.due = time.Time{}
-	prefetch.All(s.timed)
-	s.timed = slices.DeleteFunc(s.timed, func(e *entry) bool {
-		e.isTimed = !e.gone && e.wake.After(s.shared.Now)
-		if e.isTimed {
-			s.due = group.Sooner(s.due, e.wake)
-		} else if !e.gone && !e.wake.IsZero() {
+	due := s.timers.take(s.warming, s.shared.Now)
+	for _, e := range due {
+		switch {
+		case e.gone || e.wake.IsZero():
+		case e.wake.After(s.shared.Now):
+			s.timers.book(e, &e.timer, e.wake)
+		default:
 			s.touch(e)
 		}
-		return !e.isTimed
-	})
+	}
+	s.warming = emptied(due)
 }
 
 func (s *shard) save() {
@@ -413,6 +404,7 @@ func (s *shard) block(b *chain.Block) {
 	changed := s.shared.Txs.Connect(b)
 	feeUpdates := 0
 	for e := range warmed(s.channels) {
+		s.vigilSeesBlock(e)
 		if e.Block(b) {
 			changed = true
 			s.touch(e)
@@ -425,7 +417,6 @@ func (s *shard) block(b *chain.Block) {
 	s.sweep()
 	changed = s.findStrays(b) || changed
 	s.htlcSwitch.Block(b.Height)
-	s.vigilsSeeBlock()
 	s.blocks.Done(b, changed)
 }
 

@@ -8,7 +8,6 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/prefetch"
 )
 
 // A hub watches each channel that has HTLCs, because one that expires on a sleeping phone closes it.
@@ -30,14 +29,14 @@ type vigil struct {
 	// since is when the channel last changed, and woken when it last raised a wake.
 	since, woken time.Time
 	// The next look is at due, which is zero if it is not watched, or at the block height.
-	due    time.Time
+	due    booking
 	height int32
 	// needed says that the channel had HTLCs when it was last saved, which spares a look at one that is done.
 	needed bool
 }
 
 type vigils struct {
-	watched []*entry
+	watched agenda
 	due     time.Time
 }
 
@@ -47,7 +46,7 @@ func (s *shard) saveWatched(e *entry) (viewChanged bool) {
 	if !e.vigil.needed {
 		return e.Save()
 	}
-	stirred := e.vigil.due.IsZero() || e.PaymentsChanged()
+	stirred := e.vigil.due.at.IsZero() || e.PaymentsChanged()
 	viewChanged = e.Save()
 	if stirred || viewChanged {
 		s.keepVigil(e)
@@ -57,11 +56,16 @@ func (s *shard) saveWatched(e *entry) (viewChanged bool) {
 
 func (s *shard) keepVigil(e *entry) {
 	v, now := &e.vigil, s.shared.Now
-	if v.due.IsZero() {
-		v.height, s.vigils.watched = math.MaxInt32, append(s.vigils.watched, e)
+	if v.due.at.IsZero() {
+		v.height = math.MaxInt32
 	}
-	v.since, v.due = now, group.Sooner(v.due, now.Add(quietFor))
-	s.vigils.due = group.Sooner(s.vigils.due, v.due)
+	v.since = now
+	s.lookBy(e, now.Add(quietFor))
+}
+
+func (s *shard) lookBy(e *entry, at time.Time) {
+	s.vigils.watched.book(e, &e.vigil.due, at)
+	s.vigils.due = group.Sooner(s.vigils.due, at)
 }
 
 // lookIn visits the channels that are due.
@@ -70,27 +74,19 @@ func (s *shard) lookIn() {
 	if all.due.IsZero() || now.Before(all.due) {
 		return
 	}
-	all.due = time.Time{}
-	prefetch.All(all.watched)
-	all.watched = slices.DeleteFunc(all.watched, func(e *entry) bool {
-		v := &e.vigil
-		if !now.Before(v.due) || s.shared.Height >= v.height {
-			v.due = s.look(e)
-		}
-		all.due = group.Sooner(all.due, v.due)
-		return v.due.IsZero()
-	})
+	due := slices.DeleteFunc(all.watched.take(s.warming, now), func(e *entry) bool { return !e.vigil.needed })
+	warm(due)
+	for _, e := range due {
+		all.watched.book(e, &e.vigil.due, s.look(e))
+	}
+	s.warming, all.due = emptied(due), all.watched.next()
 	if soonest := now.Add(vigilEvery); !all.due.IsZero() && all.due.Before(soonest) {
 		all.due = soonest
 	}
 }
 
-// look probes a quiet peer, and wakes one that is silent or offline. It returns when to look again, or
-// the zero time if the channel has no HTLC left.
+// look probes a quiet peer, and wakes one that is silent or offline. It returns when to look again.
 func (s *shard) look(e *entry) (next time.Time) {
-	if !e.vigil.needed {
-		return next
-	}
 	v, r, now := &e.vigil, e.remote, s.shared.Now
 	h, age := e.Unfinished(), now.Sub(v.since)
 	switch {
@@ -128,9 +124,9 @@ func (s *shard) lookAgainBefore(v *vigil, h channel.Unfinished) {
 	}
 }
 
-// vigilsSeeBlock has the next lookIn compare heights.
-func (s *shard) vigilsSeeBlock() {
-	if len(s.vigils.watched) > 0 {
-		s.vigils.due = s.shared.Now
+// vigilSeesBlock has the next lookIn visit a channel whose height has come.
+func (s *shard) vigilSeesBlock(e *entry) {
+	if v := &e.vigil; !v.due.at.IsZero() && s.shared.Height >= v.height {
+		s.lookBy(e, s.shared.Now)
 	}
 }
