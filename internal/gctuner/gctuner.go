@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,9 +30,17 @@ func Keep(most int64) {
 	if most <= 0 || os.Getenv("GOGC") != "" {
 		return
 	}
+	var gathering atomic.Bool
+	go func() {
+		for range time.Tick(gatherEvery) {
+			if gathering.Load() {
+				gather()
+			}
+		}
+	}()
 	go func() {
 		set, last, recent := 100, Read(), int64(0)
-		needed, gathered := time.Now(), time.Time{}
+		needed := time.Now()
 		for now := range time.Tick(adjustEvery) {
 			heap := Read()
 			recent += heap.Allocated - last.Allocated - recent/int64(collectEvery/adjustEvery)
@@ -48,10 +57,7 @@ func Keep(most int64) {
 				debug.FreeOSMemory()
 				needed = now
 			}
-			if busy(heap, recent) && heap.Held >= leastGathered && now.Sub(gathered) >= gatherEvery {
-				gather()
-				gathered = now
-			}
+			gathering.Store(busy(heap, recent) && heap.Held >= leastGathered)
 		}
 	}()
 }

@@ -1,8 +1,9 @@
 package gctuner
 
 import (
-	"bytes"
 	"os"
+	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,18 +31,22 @@ func gatherArena(start uintptr, resident []byte) bool {
 	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, start, arena, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 {
 		return false
 	}
-	pages := len(resident) / (arena / hugePage)
-	for from := 0; from < len(resident); {
-		full := bytes.IndexByte(resident[from:], 0)
-		if full < 0 {
-			full = len(resident) - from
+	for pages := range slices.Chunk(resident, hugePage/os.Getpagesize()) {
+		if !slices.Contains(pages, 0) {
+			collapse(start)
 		}
-		full -= full % pages
-		if full > 0 {
-			// A refusal, as from a kernel before 6.1, leaves the pages as they are.
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(from*os.Getpagesize()), uintptr(full*os.Getpagesize()), unix.MADV_COLLAPSE)
-		}
-		from += full + pages
+		start += hugePage
 	}
 	return true
+}
+
+// collapse rests after each page that it had to copy. Many in a row would stall the process's page faults.
+func collapse(page uintptr) {
+	const copying, rest = 100 * time.Microsecond, 20 * time.Millisecond
+	began := time.Now()
+	// A refusal, as from a kernel before 6.1, leaves the pages as they are.
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE)
+	if time.Since(began) > copying {
+		time.Sleep(rest)
+	}
 }
