@@ -33,7 +33,7 @@ The floor for a channel of 4 kB is then 0.7 us a visit, or 6 us a payment, if it
 
 ## What each change gained
 
-One run each. A row includes those above it, unless it says otherwise.
+One run each. A row includes those above it, unless it says otherwise. Other work landed between the rows, so the later comparison on one base is the firmer.
 
 | Change | Commit | This code | |
 | --- | --- | --- | --- |
@@ -41,7 +41,7 @@ One run each. A row includes those above it, unless it says otherwise.
 | Hints for all of a Step's channels, level by level; one shared `init` | 7b07ed0 | 1.20 | **Nothing.** Most hints were dropped |
 | The last coroutine first, in place of a queue, and its stack loaded ahead | 9f5960d | 1.16 | The queue went round all the idle stacks |
 | Session, role, events and short lists inside their owner; later acknowledgements | 04be84e, 213edb7 | 1.15 | Lost in the noise |
-| Real loads for large values (without the acknowledgements) | e083768 | 1.19, 1.20 | **Still nothing** |
+| Real loads for large values (without the acknowledgements) | e083768 | 1.19, 1.20 | No gain shown |
 | Loading again before advancing and before saving | | 1.06 | The second load cost half of the first |
 | The same after a commitment's waits; its lists shared | 5aa9dbb | 1.05 | |
 | Huge pages, by themselves on e083768 | d104174 | 1.01 | The whole hub 913 us against 981, and the peers 1,400 against 1,506 |
@@ -52,13 +52,35 @@ the thread yields to push about half of it out of a 1 MB cache between one pass 
 These were not timed one by one: each HTLC's RIPEMD kept (5888c2f, at most 0.2% of the hub), a coroutine's closures loaded ahead, and a Step's lists of events and effects reused.
 An HTLC's fields were ordered for `saturate.toml`, where passes over a channel's HTLCs were 6% of the hub.
 
-FINAL
+## All of it, on one base
+
+25cf9ea, with and without these commits, in turn. The pacing of huge pages and the agenda came later.
+
+| | Before | After |
+| --- | --- | --- |
+| Rush: the hub, us a payment | 957, 845, 1,094 | 894, 765, 828 |
+| This code, % of the hub | 29.6, 29.1, 28.2 | 22.9, 23.2, 23.0 |
+| This code over the curve | 1.58, 1.41, 1.49 | 1.05, 1.07, 1.07 |
+| The peers, us | 1,441, 1,303, 1,582 | 1,394, 1,232, 1,292 |
+| Allocations, which follow the number of turns | 168, 155, 176 | 143, 128, 132 |
+| `saturate.toml --scale 0.01` for 16 s: the hub, us | 222, 230 | 223, 220 |
+| This code, % of the hub | 39.9, 41.1 | 33.2, 33.1 |
+
+**The aim was half, and this is 0.71.** Why this base starts at 1.49 and the first table's at 1.21 was not found. Against that one the gain is an eighth.
+All these runs missed the p99 limit, on three cores that they kept about two thirds busy or more. What is left is flat: loading ahead is 3.7% of the hub, hashing 2%, and nothing else over 0.6%.
+
+## The agenda
+
+Timers and vigils were lists, read whole whenever one was due. That was 0.8% of the hub while few channels waited. Once settled HTLCs could stay for 10 s, a third of
+all channels were on both. Each is now a heap that holds the times itself, so only a channel that is due is touched. It was not timed by itself.
 
 ## Huge pages
 
 Most systems give them only to a process that asks, and Go does not. `MADV_HUGEPAGE` would let the kernel refill what the runtime has given back, unknown to it. So a busy process
-asks `mincore` every 3 s which blocks of its heap are wholly resident, and has just those collapsed. It cannot grow by that. It costs 0.4% of a run of half a minute, in which the heap still grows.
-A first try collapsed the whole heap every second, and showed no gain in the whole hub's time.
+asks `mincore` every 3 s which blocks of its heap are wholly resident, and has just those collapsed. It cannot grow by that.
+
+A first try collapsed the whole heap every second, and showed no gain in the whole hub's time. The second (d104174) collapsed all that was new at once. That cost 0.5% in the rush. But on `saturate.toml`, whose
+heap grows throughout so short a run, it cost 3%, and the payments of every third second fell by a third, with 4,400 and 9,500 retries against 30. It now rests 20 ms after each page. PACED
 
 ## Mail
 
@@ -68,7 +90,7 @@ It now waits 1.1 s, and in a test of letters 0.3 and 0.6 s apart none travels al
 The sender's first poll must wait as long, and that is the price: a lost packet that no other follows is repeated after 1.25 s, not 0.25. Most losses come with a new leader,
 which asks at once for what it lacks. For 5 s after that, for a link's first letter, and on links with the control group, the old times hold.
 
-FAULTS
+On `silent-machine.toml --scale 0.6`, one run each, the p99 of disturbed payments was 3,188 ms before and 3,182 after, and each fault converged within 0.1 s of the same time.
 
 ## Tried and dropped
 
@@ -86,5 +108,4 @@ FAULTS
 | --- | --- | --- |
 | A commitment's keys derived one round ahead, which spares one wait in two | 1.4% of the hub | HTLC keys are needed only for some commitments, and guessing costs 0.5% |
 | No digest of the slow state after a payment | 0.3%, and a third of the bytes loaded | It would bring back marks that someone must remember |
-| A heap for the vigils and timers | 0.3% | Their lists are now loaded ahead |
 | Two streams of SHA-256 | 0.2% | Only the tweaks come in pairs. Hashing is 2% in all |
