@@ -67,12 +67,12 @@ An HTLC's fields were ordered for `saturate.toml`, where passes over a channel's
 | This code, % of the hub | 39.9, 41.1 | 33.2, 33.1 |
 
 **The aim was half, and this is 0.71.** Why this base starts at 1.49 and the first table's at 1.21 was not found. Against that one the gain is an eighth.
-All these runs missed the p99 limit, on three cores that they kept about two thirds busy or more. What is left is flat: loading ahead is 3.7% of the hub, hashing 2%, and nothing else over 0.6%.
+All these runs missed the p99 limit, before and after. What is left is flat: loading ahead is 3.7% of the hub, hashing 2%, and nothing else over 0.6%.
 
 ## The agenda
 
 Timers and vigils were lists, read whole whenever one was due. That was 0.8% of the hub while few channels waited. Once settled HTLCs could stay for 10 s, a third of
-all channels were on both. Each is now a heap that holds the times itself, so only a channel that is due is touched. It was not timed by itself.
+all channels were on both. Each is now a heap that holds the times itself, so only a channel that is due is touched. Together they are 0.5% of the hub. The lists were not timed under that load.
 
 ## Huge pages
 
@@ -80,7 +80,8 @@ Most systems give them only to a process that asks, and Go does not. `MADV_HUGEP
 asks `mincore` every 3 s which blocks of its heap are wholly resident, and has just those collapsed. It cannot grow by that.
 
 A first try collapsed the whole heap every second, and showed no gain in the whole hub's time. The second (d104174) collapsed all that was new at once. That cost 0.5% in the rush. But on `saturate.toml`, whose
-heap grows throughout so short a run, it cost 3%, and the payments of every third second fell by a third, with 4,400 and 9,500 retries against 30. It now rests 20 ms after each page. PACED
+heap grows throughout so short a run, it cost 3%, and the payments of every third second fell by a third, with 4,400 and 9,500 retries against 30. A rest of 20 ms after each page was worse, at 8%.
+It now rests for a hundred times as long as each call took, so it costs at most 1% of a thread, and a heap takes a minute or more to move. **The 7% was measured before this pacing.**
 
 ## Mail
 

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The runtime reserves its heap in arenas that adjoin.
-const hugePage, arena = 2 << 20, 64 << 20
+// The runtime reserves its heap in arenas that adjoin. A block is two huge pages.
+const block, arena = 4 << 20, 64 << 20
 
 // gather asks Linux to back the heap with huge pages. In a heap of hundreds of megabytes, finding a small page
 // takes as long as loading from it. Only what is wholly resident is gathered, so the process does not grow.
@@ -31,22 +31,19 @@ func gatherArena(start uintptr, resident []byte) bool {
 	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, start, arena, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 {
 		return false
 	}
-	for pages := range slices.Chunk(resident, hugePage/os.Getpagesize()) {
+	for pages := range slices.Chunk(resident, block/os.Getpagesize()) {
 		if !slices.Contains(pages, 0) {
 			collapse(start)
 		}
-		start += hugePage
+		start += block
 	}
 	return true
 }
 
-// collapse rests after each page that it had to copy. Many in a row would stall the process's page faults.
-func collapse(page uintptr) {
-	const copying, rest = 100 * time.Microsecond, 20 * time.Millisecond
+// collapse rests so that it takes a hundredth of a thread. At full speed it stalls a process whose heap is growing.
+func collapse(at uintptr) {
 	began := time.Now()
 	// A refusal, as from a kernel before 6.1, leaves the pages as they are.
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE)
-	if time.Since(began) > copying {
-		time.Sleep(rest)
-	}
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, block, unix.MADV_COLLAPSE)
+	time.Sleep(min(100*time.Since(began), time.Second))
 }

@@ -15,7 +15,7 @@ func TestGatheringKeepsTheDataAndMakesNothingResident(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Munmap(room)) }()
 	memory := room[-uintptr(unsafe.Pointer(&room[0]))%arena:][:arena]
-	start, used := uintptr(unsafe.Pointer(&memory[0])), memory[:5*hugePage/2]
+	start, used := uintptr(unsafe.Pointer(&memory[0])), memory[:5*block/4]
 	for i := range used {
 		used[i] = byte(i / 1000)
 	}
