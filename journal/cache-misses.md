@@ -81,7 +81,8 @@ asks `mincore` every 3 s which blocks of its heap are wholly resident, and has j
 
 A first try collapsed the whole heap every second, and showed no gain in the whole hub's time. The second (d104174) collapsed all that was new at once. That cost 0.5% in the rush. But on `saturate.toml`, whose
 heap grows throughout so short a run, it cost 3%, and the payments of every third second fell by a third, with 4,400 and 9,500 retries against 30. A rest of 20 ms after each page was worse, at 8%.
-It now rests for a hundred times as long as each call took, so it costs at most 1% of a thread, and a heap takes a minute or more to move. **The 7% was measured before this pacing.**
+It now rests for a hundred times as long as each call took, so it costs at most 1% of a thread, and a heap takes a minute or more to move. On `saturate.toml` that was 1.1% of the hub, with no retries.
+**The 7% was measured before this pacing,** and a short run now ends before it has the gain: one in the rush, on a later base, had this code at 1.24 of the curve. A long run has yet to confirm it.
 
 ## Mail
 
