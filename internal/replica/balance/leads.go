@@ -14,7 +14,8 @@ const (
 	hotLoad  = 2 << 20
 	hotRatio = 2
 	// One machine in relievedOf at most, and at least one, gives up its leads for being slow. It gives up
-	// reliefs in a round, so that their peers do not all knock at once.
+	// reliefs in a round, so that the heirs' load shows before they get more, and as many again to heirs that
+	// have twice the room. A starved machine takes over a second for each batch.
 	relievedOf = 4
 	reliefs    = 4
 	// An heir has room for more work while it is under roomyBusy.
@@ -90,10 +91,10 @@ func (p *planner) slowest() (slow []int) {
 // relieve takes leads from a slow machine, the busiest first, to those that have the fewest for their speed.
 // One that is full of work already would serve them no better, unless the slow one is fuller still.
 func (p *planner) relieve(from int) {
-	for range reliefs {
+	for given := range 2 * reliefs {
 		best, ok := p.bestMove(from, func(g core.Status, to int) gain {
 			slow, heir := p.machines[from], p.machines[to]
-			if heir.Busy >= roomyBusy && (slow.Slow != CPU || heir.Busy >= slow.Busy) {
+			if heir.Busy >= roomyBusy && (slow.Slow != CPU || heir.Busy >= slow.Busy) || given >= reliefs && heir.Busy >= roomyBusy/2 {
 				return gain{}
 			}
 			if heir.Wary { // It has passed every test since, and must not leave the others all the work.
