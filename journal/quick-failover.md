@@ -91,7 +91,7 @@ A shortened `restart-storm.toml`, with 4,000 peers on four cores. The hub was ba
 
 **The target of 5 s is missed on the whole workload.** At `--scale 0.3` on three cores it took 8.8 s at bc540c6, and 7.5 s at 3f0ab76, of which about 2 s passed before the hub was back.
 Three cores are too few for that load: both runs also broke the p99 limits, and the hub waited for a core for 0.7 to 1.3 times as long as it ran. So the rest is probably the work of
-re-establishing 6,000 channels, half of them mid-splice. That was not profiled, and is the next thing to do.
+re-establishing 6,000 channels, half of them mid-splice. That guess was [wrong](faults-at-full-size.md#a-restart-of-the-whole-hub).
 
 ## The finished code
 
@@ -106,4 +106,4 @@ At 3f0ab76, one run each on one host, and all passed. Every election in them was
 | `gray.toml --scale 0.12`, four machines on four cores | Freeze | 578 | **1,527** | 679, 677 |
 
 `gray.toml`'s starved processor, slow link and hung disk raised no alarm. Idle phones still take 11 s to leave a frozen machine.
-Nothing here ran on separate machines, or with 50,000 peers.
+The runs on separate machines, with 50,000 channels, have [their own entry](faults-at-full-size.md).

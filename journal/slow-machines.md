@@ -77,7 +77,7 @@ copied more than the test of growth allows. The swap stays for hubs that have gr
 
 ## Runs
 
-On one host of 8 cores with AVX-512 IFMA, whose speed drifts. The hub had four machines on four cores, at scale 0.1. These are all the runs of the shared `gray.toml`:
+Those [at full size](faults-at-full-size.md) came later. On one host of 8 cores with AVX-512 IFMA, whose speed drifts. The hub had four machines on four cores, at scale 0.1. These are all such runs of the shared `gray.toml`:
 
 | Code | Hub CPU a payment | p99, ms: clear | Splicing | Hit by the freeze | Moves for slowness | |
 | --- | --- | --- | --- | --- | --- | --- |
