@@ -167,6 +167,9 @@ func summarise(w io.Writer, r *audit.Result) {
 		slowest := slices.MaxFunc(r.Broadcasts, func(a, b audit.Broadcast) int { return cmp.Compare(a.Took, b.Took) })
 		fmt.Fprintf(w, "  broadcast  %v after the first order, and %v at the most\n", r.Broadcasts[0].Took, slowest.Took)
 	}
+	if n := r.Newcomers; n.Paid > 0 {
+		fmt.Fprintf(w, "new users    %d paid within %.1f s, by %d fundings; each in p50 %v, p99 %v; %d retries\n", n.Paid, n.Took, n.Fundings, n.P50, n.P99, n.Retries)
+	}
 	fmt.Fprintf(w, "pauses       longest %v, p99 %v; longest convergence %.1f s; drain %.1f s\n", r.MaxPause, r.P99Pause, r.MaxConverge, r.Drain)
 	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB; ran %.0f s and waited %.0f s for a core\n",
 		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)

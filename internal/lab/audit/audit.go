@@ -42,6 +42,8 @@ type auditor struct {
 	windows    []span
 	recoveries []time.Duration
 	bystanders []*bystanders
+	// firstPayments is what the merchants paid to new users.
+	firstPayments ln.Msat
 
 	mu       sync.Mutex
 	breaches []*breach
@@ -83,6 +85,7 @@ func Judge(plan *workload.Schedule, run *record.Run, pages iter.Seq[record.Page]
 	a.measureConvergence()
 	a.measurePauses()
 	a.judgePayments(pages)
+	a.checkNewcomers()
 	a.checkCommitments()
 	a.checkBalances()
 	a.checkHistories()

@@ -57,7 +57,10 @@ func (a *auditor) balanceBooks() {
 			b.hub -= a.ledger.fee(tx)
 		}
 	}
-	var gain ln.Msat
+	for _, c := range a.run.Onboarding.Channels {
+		b.hub -= a.ledger.unspent(c.Funding)
+	}
+	gain := -a.firstPayments
 	splicing := map[int]bool{}
 	for i := range a.channels {
 		c := &a.channels[i]

@@ -81,6 +81,8 @@ type Result struct {
 	UnfinishedChannels int      `json:"unfinished_channels"`
 	UnfinishedWallets  int      `json:"unfinished_wallets"`
 
+	Newcomers Onboarded `json:"newcomers,omitzero"`
+
 	Suspensions int `json:"suspensions"`
 	Scrapes     int `json:"scrapes"`
 	Events      int `json:"events"`

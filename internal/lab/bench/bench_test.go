@@ -84,20 +84,25 @@ func TestRealRunPassesAndDoctoredOnesDoNot(t *testing.T) {
 	requireNoChildren(t)
 	checkHistory(t, b)
 
-	var honest bytes.Buffer
-	require.NoError(t, gob.NewEncoder(&honest).Encode(b.Record))
-	judge := func(doctor func(*record.Run)) *audit.Result {
-		var run record.Run
-		require.NoError(t, gob.NewDecoder(bytes.NewReader(honest.Bytes())).Decode(&run))
-		doctor(&run)
-		return audit.Judge(b.Plan, &run, slices.Values([]record.Page{run.Page}))
-	}
+	judge := judgeOfCopies(t, b)
 	require.Equal(t, audit.Exact, result.Balances)
 	checkUndrained(t, judge)
 	for _, d := range doctorings {
 		result := judge(d.doctor)
 		require.False(t, result.Pass, d.want)
 		require.Contains(t, strings.Join(result.Failures, "\n"), d.want)
+	}
+}
+
+// judgeOfCopies returns a function that audits a doctored copy of a run's record.
+func judgeOfCopies(t *testing.T, b *Bench) func(doctor func(*record.Run)) *audit.Result {
+	var honest bytes.Buffer
+	require.NoError(t, gob.NewEncoder(&honest).Encode(b.Record))
+	return func(doctor func(*record.Run)) *audit.Result {
+		var run record.Run
+		require.NoError(t, gob.NewDecoder(bytes.NewReader(honest.Bytes())).Decode(&run))
+		doctor(&run)
+		return audit.Judge(b.Plan, &run, slices.Values([]record.Page{run.Page}))
 	}
 }
 

@@ -99,6 +99,8 @@ type stock struct {
 	Settling  int
 	HubWallet *op.Wallet
 	Wallets   []record.Wallet
+	// Onboarding comes from the operator at the stage final, if the workload has new users.
+	Onboarding *record.Onboarding
 	// Doubt is the most by which the host's times may be off the lead's.
 	Doubt time.Duration
 }

@@ -175,6 +175,9 @@ func (l *lead) unfinished(ctx context.Context) (string, error) {
 	if left := int64(l.Plan.Count) - p.Paid - p.Unpaid; left > 0 || p.Splicing > 0 {
 		return fmt.Sprintf("%s and %s unfinished", count(left, "payment"), count(p.Splicing, "splice")), nil
 	}
+	if p.Joining > 0 {
+		return count(p.Joining, "new user") + " not yet paid", nil
+	}
 	for n, s := range l.statuses() {
 		switch {
 		case s.At < l.Plan.Duration:

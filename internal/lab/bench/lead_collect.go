@@ -39,6 +39,9 @@ func (l *lead) collect(ctx context.Context) error {
 		return err
 	}
 	l.run.HubWallet, l.run.ClockDoubt = *s.HubWallet, s.Doubt
+	if s.Onboarding != nil {
+		l.run.Onboarding = *s.Onboarding
+	}
 	for _, gather := range []func(context.Context) error{l.awaitPulses, l.gatherReports, l.gatherOrders, l.gatherFaults, l.countEvents} {
 		if err := gather(ctx); err != nil {
 			return err

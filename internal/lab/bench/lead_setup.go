@@ -26,6 +26,8 @@ const (
 	feeCoin ln.Sat = 100_000_000
 	// spareCoins are for follow-up settlements and the hub's reserves.
 	spareCoins = 16
+	// boughtSpare is more than a new user's channel takes besides the payment.
+	boughtSpare ln.Sat = 300_000
 	// joinTime is how long the lead waits for the other hosts to be started.
 	joinTime = 10 * time.Minute
 )
@@ -116,7 +118,7 @@ func (l *lead) gather(ctx context.Context) (err error) {
 	return nil
 }
 
-// fund gives the hub a coin for each opening and each settlement, and each splice-in its coin.
+// fund gives the hub a coin for each opening and each settlement and one for all new users, and each splice-in its coin.
 func (l *lead) fund(ctx context.Context, opens []*op.Open, identities map[int]peers.Identity) error {
 	// Any opening coin can pay for any opening, so it does not matter which the wallet chooses.
 	var largest ln.Sat
@@ -128,6 +130,13 @@ func (l *lead) fund(ctx context.Context, opens []*op.Open, identities map[int]pe
 		largest = max(largest, sum)
 	}
 	hubCoins := append(slices.Repeat([]ln.Sat{largest + feeCoin}, len(opens)), slices.Repeat([]ln.Sat{feeCoin}, spareCoins)...)
+	var bought ln.Sat
+	for _, n := range l.Plan.Newcomers {
+		bought += 2*n.Amount + boughtSpare
+	}
+	if bought > 0 {
+		hubCoins = append(hubCoins, bought+feeCoin)
+	}
 	var outputs []*wire.TxOut
 	l.run.Funds.Peers = map[int]ln.Sat{}
 	for _, w := range l.Plan.Waves {

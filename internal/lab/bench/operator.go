@@ -135,6 +135,9 @@ func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err err
 		if err = o.readFinals(ctx); err == nil {
 			s.Doubt, err = o.clockDoubt(ctx)
 		}
+		if err == nil && len(o.file.Intakes) > 0 {
+			s.Onboarding, err = o.readOnboarding(ctx)
+		}
 	case closesDue:
 		err = o.forceClose(ctx)
 	}
@@ -235,6 +238,16 @@ func (o *operator) readFinals(ctx context.Context) error {
 		}
 		return hubFinals.Post(ctx, o.board, i, finals)
 	})
+}
+
+func (o *operator) readOnboarding(ctx context.Context) (*record.Onboarding, error) {
+	scheduled := map[ln.ChannelID]bool{}
+	for _, c := range o.channels {
+		scheduled[c.ID] = true
+	}
+	ends, listErr := ask(ctx, o.node, hub.ListChannels, &op.ListChannels{})
+	export, err := ask(ctx, o.node, hub.Export, proc.None{})
+	return &record.Onboarding{Channels: slices.DeleteFunc(ends, func(c op.Channel) bool { return scheduled[c.ID] }), Export: export}, errors.Join(listErr, err)
 }
 
 func (o *operator) forceClose(ctx context.Context) error {

@@ -57,6 +57,8 @@ func TestWorkloads(t *testing.T) {
 				require.Zero(t, result.Overrides)
 			case "pocketed.toml":
 				checkPocketed(t, b, result)
+			case "newcomers.toml":
+				require.Equal(t, 80, result.Newcomers.Paid)
 			}
 			// A misbehaviour whose step never came, or a reorg with nothing to swap, would prove nothing.
 			bad := 0

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/daemon"
 	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/group"
@@ -103,6 +104,8 @@ const (
 	Override proc.Method[proc.None, int] = "override"
 	// Snapshots reads the hub's ends of some channels.
 	Snapshots proc.Method[Reading, []record.Snapshot] = "snapshots"
+	// Export reads the books, and keeps the opening fees.
+	Export proc.Method[proc.None, record.Export] = "export"
 
 	NewAddress      proc.Method[*op.NewAddress, *op.Address]          = "new address"
 	GetWallet       proc.Method[*op.GetWallet, *op.Wallet]            = "get wallet"
@@ -151,6 +154,9 @@ func Register(s *proc.Server) {
 			return r.Clock.Snapshots(len(r.Channels), true, func(i int) (*op.Commitments, error) {
 				return n.ReadCommitments(ctx, &op.ReadCommitments{Channel: r.Channels[i]})
 			})
+		})
+		Export.Handle(s, func(ctx context.Context, _ proc.None) (record.Export, error) {
+			return record.ReadExport(ctx, n.ExportBooks, books.OpeningFee)
 		})
 		Settle.Handle(s, n.Settle)
 		BumpSettlement.Handle(s, n.BumpSettlement)

@@ -23,6 +23,8 @@ type Config struct {
 	Chain           miner.Access
 	// MayLag and MayStall put in the way what those conditions need, which costs a run that has neither.
 	MayLag, MayStall bool
+	// Sell has it open channels for new users.
+	Sell bool
 }
 
 // settings are those of `spliced init --hub`, but for where things are. docs/lab.md lists the overrides.
@@ -32,6 +34,7 @@ func (c Config) settings() *config.Config {
 	s.Shards, s.Peer.Listen = c.Shards, proc.ListenAddr(c.PeerAddrs[c.Self])
 	// The timer goes by the time of day, and a schedule must not.
 	s.Settlement.Every = config.Never
+	s.Liquidity.Sell = c.Sell
 	if len(c.MeshAddrs) > 1 {
 		s.Cluster.Self = c.Self
 		for i, mesh := range c.MeshAddrs {

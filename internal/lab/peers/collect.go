@@ -26,6 +26,10 @@ func (p *process) collect(ctx context.Context, _ proc.None) (report Report, err 
 	if err != nil {
 		return report, err
 	}
+	report.Newcomers, err = p.readNewcomers(ctx)
+	if err != nil {
+		return report, err
+	}
 	report.Watched = p.watcher.Take(p.clock())
 	p.note(func() { report.Clients.Add(p.log) })
 	err = p.eachPeer(func(peer *peer) error {

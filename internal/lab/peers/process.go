@@ -26,6 +26,7 @@ import (
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/machine"
+	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
 )
@@ -64,6 +65,8 @@ type Hub struct {
 type Progress struct {
 	Paid, Unpaid int64
 	Connections  int64
+	// Joining counts the new users whose first payment has not ended.
+	Joining int64
 	// Splicing counts unfinished requests. Waiting counts those of well-behaved members that are in
 	// the queue although their wave has been ordered.
 	Splicing, Waiting, Locked int64
@@ -74,7 +77,7 @@ type Progress struct {
 // Add adds another process's progress.
 func (p *Progress) Add(o Progress) {
 	*p = Progress{
-		p.Paid + o.Paid, p.Unpaid + o.Unpaid, p.Connections + o.Connections,
+		p.Paid + o.Paid, p.Unpaid + o.Unpaid, p.Connections + o.Connections, p.Joining + o.Joining,
 		p.Splicing + o.Splicing, p.Waiting + o.Waiting, p.Locked + o.Locked, append(p.Episodes, o.Episodes...),
 	}
 }
@@ -153,7 +156,8 @@ type process struct {
 	// peers is by their numbers, and owners by those of their channels.
 	peers, owners map[int]*peer
 	// members has the peers that are in a wave.
-	members []*peer
+	members   []*peer
+	newcomers []*newcomer
 	// pocketed has those that are ever woken by the hub's events.
 	pocketed                         map[ln.NodeID]*peer
 	watcher                          record.Watcher
@@ -168,7 +172,7 @@ type process struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	paid, unpaid, connections atomic.Int64
+	paid, unpaid, connections, joining atomic.Int64
 
 	mu    sync.Mutex
 	log   record.Clients
@@ -225,12 +229,17 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	if err != nil {
 		return nil, err
 	}
+	configFor := func(seed [32]byte, tenant int) node.Config {
+		c := machine.NodeConfig(settings, seed)
+		c.Host, c.Tenant, c.Chain, c.Log = host, uint32(tenant), source, log
+		return c
+	}
 	// The Host deals tenants to its workers in turn, so their numbers must have no stride.
 	for tenant, n := range slices.Sorted(maps.Keys(p.plan.Peers)) {
 		peer := newPeer(p, n)
-		peer.config = machine.NodeConfig(settings, record.Derive(p.plan.Seed, "peer", n))
+		peer.config = configFor(record.Derive(p.plan.Seed, "peer", n), tenant)
 		c := &peer.config
-		c.Host, c.Tenant, c.Chain, c.NoHistory = host, uint32(tenant), source, true
+		c.NoHistory = true
 		c.Dial, c.Tap, c.Observer, c.Log = peer.dial, peer.tap, peer.observe, log.With("peer", n)
 		if peer.Suspends() {
 			peer.freezer.fit(c)
@@ -249,6 +258,7 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 			}
 		}
 	}
+	p.expect(configFor)
 	identities := map[int]Identity{}
 	return identities, p.eachPeer(func(peer *peer) error {
 		if err := peer.boot(); err != nil {
@@ -356,6 +366,10 @@ func (p *process) synced(ctx context.Context, height int32) (proc.None, error) {
 }
 
 func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Channel, err error) {
+	all, err = p.newcomersChannels(ctx)
+	if err != nil {
+		return nil, err
+	}
 	err = p.eachPeer(func(peer *peer) error {
 		channels, err := peer.node().ListChannels(ctx, &op.ListChannels{})
 		p.note(func() { all = append(all, channels...) })
@@ -377,13 +391,16 @@ func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error
 			p.spawn(func() { peer.ask(m) })
 		}
 	}
+	for _, n := range p.newcomers {
+		p.spawn(n.join)
+	}
 	p.spawn(p.announcePayments)
 	p.spawn(p.startPayments)
 	return proc.None{}, nil
 }
 
 func (p *process) poll(context.Context, proc.None) (Progress, error) {
-	progress := Progress{Paid: p.paid.Load(), Unpaid: p.unpaid.Load(), Connections: p.connections.Load()}
+	progress := Progress{Paid: p.paid.Load(), Unpaid: p.unpaid.Load(), Connections: p.connections.Load(), Joining: p.joining.Load()}
 	for _, peer := range p.members {
 		peer.countSplices(&progress)
 	}

@@ -37,6 +37,7 @@ type Run struct {
 	// Samples were read while candidates were open, and Finals from both ends of every channel at the end.
 	Samples, Finals []Snapshot
 	HubWallet       op.Wallet
+	Onboarding      Onboarding
 	// Closing is nil unless channels were force-closed after all that.
 	Closing *Closing
 	// Overrides counts the times that the operator told the hub to go on without a machine.
@@ -156,6 +157,7 @@ type Clients struct {
 	DoubleSpends []DoubleSpend
 	Debts        []Debt
 	Recounts     []Recount
+	Newcomers    []Newcomer
 	// Drafts has the inputs of every transaction that a member was shown.
 	Drafts map[chainhash.Hash][]wire.OutPoint
 	// Connections has the start and the end of each connection that was dialled.
@@ -174,6 +176,7 @@ func (c *Clients) Add(o Clients) {
 	c.DoubleSpends = append(c.DoubleSpends, o.DoubleSpends...)
 	c.Debts = append(c.Debts, o.Debts...)
 	c.Recounts = append(c.Recounts, o.Recounts...)
+	c.Newcomers = append(c.Newcomers, o.Newcomers...)
 	if c.Drafts == nil {
 		c.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	}

@@ -57,6 +57,7 @@ func Parse(file []byte) (*Workload, error) {
 		Merchants:  within(t, "merchants", parsePopulation),
 		Flows:      each(t, "flow", parseFlow),
 		Splices:    each(t, "splice", parseSplice),
+		Intakes:    each(t, "newcomers", parseIntake),
 		Chain:      within(t, "chain", parseChain),
 		Faults:     each(t, "fault", parseFault),
 		Limits:     within(t, "limits", parseLimits),
@@ -240,7 +241,13 @@ func (w *Workload) crossCheck(t *table) {
 		}
 		*last = at
 	}
-	var lastWave, lastFault time.Duration
+	var lastWave, lastIntake, lastFault time.Duration
+	for i, in := range w.Intakes {
+		inOrder("newcomers", i, in.At, &lastIntake)
+		if in.At+in.Over > w.Duration {
+			t.fail(fmt.Sprintf("newcomers[%d].over_s", i+1), "must end by duration_s")
+		}
+	}
 	for i, s := range w.Splices {
 		inOrder("splice", i, s.At, &lastWave)
 	}

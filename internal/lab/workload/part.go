@@ -18,6 +18,8 @@ type Part struct {
 	Peers map[int]*Peer
 	// Waves has every wave, with only these peers' members.
 	Waves []Wave
+	// Newcomers has those whom these peers pay.
+	Newcomers []Newcomer
 }
 
 // Part returns the schedule of the peers with the given numbers.
@@ -30,6 +32,7 @@ func (s *Schedule) Part(peers []int) Part {
 		w.Members = slices.DeleteFunc(slices.Clone(w.Members), func(m Member) bool { return part.Peers[s.Channels[m.Channel].Peer] == nil })
 		part.Waves = append(part.Waves, w)
 	}
+	part.Newcomers = slices.DeleteFunc(slices.Clone(s.Newcomers), func(n Newcomer) bool { return part.Peers[s.Channels[n.From].Peer] == nil })
 	return part
 }
 

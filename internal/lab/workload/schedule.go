@@ -28,6 +28,8 @@ type Schedule struct {
 	Channels []Channel
 	Waves    []Wave
 	Backlogs []Backlog
+	// Newcomers are not among the Peers, and their channels not among the Channels.
+	Newcomers []Newcomer
 	// Count is the number of payments. They are not kept, but drawn again by Payments.
 	Count int
 
@@ -117,6 +119,7 @@ const (
 	streamSuspensions
 	streamSleepers
 	streamWakes
+	streamNewcomers
 )
 
 func (w *Workload) stream(id int) *rand.Rand {
@@ -149,6 +152,7 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.drawNewcomers()
 	var total ln.Sat
 	for i := range s.Channels {
 		c := &s.Channels[i]

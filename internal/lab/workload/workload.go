@@ -18,6 +18,7 @@ type Workload struct {
 	Phones, Merchants Population
 	Flows             []Flow
 	Splices           []Splice
+	Intakes           []Intake
 	Chain             Chain
 	Faults            []Fault
 	Limits            Limits
