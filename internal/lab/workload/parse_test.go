@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -107,6 +109,18 @@ func TestBadFilesAreRefusedByKey(t *testing.T) {
 	} {
 		_, err := Parse([]byte(file))
 		require.ErrorContains(t, err, want)
+	}
+}
+
+// The repository's copies let a clone repeat the figures, so they must not drift.
+func TestTheBenchmarksAreThoseOfTheBrief(t *testing.T) {
+	paths, err := filepath.Glob("../../../workloads/benchmark/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		ours, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, string(sharedtest.Read(t, "workloads/"+filepath.Base(path))), string(ours), path)
 	}
 }
 
