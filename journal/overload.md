@@ -107,7 +107,7 @@ Short Steps cost throughput where there are many shards, because each Step sends
 constant, and only 120 was committed. The run with 2,412 ms had peers' queues of 1.2 s, which led to 2 and 3. Those two were not run apart; the test
 of 3 gives a pause of 2,125 ms without it. The runs were on different virtual machines, and swing widely, so only the large differences mean anything.
 
-Still wrong: the share swings between 1 and under 0.01, and an overloaded hub of 48 shards serves well under what it could.
+Still wrong then: the share swung between 1 and under 0.01, and an overloaded hub of 48 shards served well under what it could. [Steady overload](rationing.md) goes on from there.
 
 ### On the finished code
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/overload.md has the runs and the model behind these.
+// journal/rationing.md has the runs and the model behind these.
 const (
 	probeEvery = 50 * time.Millisecond
 	// The ration is revised once a period, from the mean wait of the period's probes.
