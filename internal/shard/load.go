@@ -110,7 +110,8 @@ func (l *Load) report(now time.Time, s loadSample) ration {
 		l.course = course{ration: wholeRation, began: now} // It has led nothing, or had nothing to do.
 	}
 	l.sample = loadSample{l.sample.waited + s.waited, l.sample.probes + s.probes, l.sample.admitted + s.admitted}
-	if length := now.Sub(l.began).Abs(); length >= loadPeriod {
+	// A long Step may report after one that began later.
+	if length := now.Sub(l.began); length >= loadPeriod {
 		l.revise(length)
 		l.began, l.sample = now, loadSample{}
 	}
