@@ -12,9 +12,9 @@ const (
 	// The ration is revised once a period, from the mean wait of the period's probes.
 	loadPeriod = 100 * time.Millisecond
 	// aimedWait is what a machine that is rationing holds the wait at. It then always has work, in full batches.
-	aimedWait = 30 * time.Millisecond
+	aimedWait = 40 * time.Millisecond
 	// A queue can drain only so fast, so a wait further than mostExcess over the aim steers no harder.
-	mostExcess = 200 * time.Millisecond
+	mostExcess = 100 * time.Millisecond
 	// Growth counts half as much at a wait of softWait, since advice then takes longer to act.
 	softWait = 200 * time.Millisecond
 
@@ -39,7 +39,7 @@ const (
 	spareDecay = 0.6
 	// Each second in a row with a wait under calmWait adds calmGain to the rise a second. The wait includes
 	// the worker's rest between turns, so calmWait must be longer than that.
-	calmWait = 25 * time.Millisecond
+	calmWait = 30 * time.Millisecond
 	calmGain = 0.1
 	// The spare room counts only spareCalm of that time, since there is no telling how many retries wait.
 	spareCalm = time.Second
