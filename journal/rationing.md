@@ -40,4 +40,28 @@ The five changes were not run apart, in the model or on a hub.
 
 ## On a hub
 
-RUNS
+`rush.toml` was changed to ramp up by 10 s and fall to a quarter at 40 s, of 60. It ran at scale 0.15 with 48 shards, three hub processes on two cores and the peers on the
+other six, once for each row. The leanest 5 s are from 12 to 40 s. The machine was faster from the fourth row on, and the last two rows also have other changes to Raft and the turn.
+
+| Controller | `load` | Leanest 5 s | p99 admitted | Retries | Longest pause | |
+| --- | --- | --- | --- | --- | --- | --- |
+| a61c54a | 1.6 | 1,895 | 1.02 s | 1,697 | 385 ms | Cores 95% busy, and missed its p99 by 15 ms |
+| Before | 3.2 | 1,989 | 4.28 s | 735,740 | 751 ms | 2% never succeeded |
+| a61c54a | 3.2 | 2,174 | 2.48 s | 987,651 | 697 ms | 11% never succeeded |
+| Aim of 30 ms | 2.2 | 2,661 | 0.89 s | 2,388 | 426 ms | Passes, with cores 96% busy. The machine that we traced never rationed |
+| Aim of 30 ms | 3.2 | 2,980 | 2.15 s | 220,671 | 592 ms | New payments were on time 2 s after the fall |
+| Aim of 30 ms | 4.2 | 2,123 | 2.71 s | 1,676,095 | 833 ms | |
+| a61c54a | 4.2 | 2,372 | 3.42 s | 1,379,018 | 661 ms | |
+| Final | 2.2 | 2,638 | 1.03 s | 2,126 | 443 ms | Cores 94% busy, and missed its p99 by 49 ms |
+| Final | 4.2 | 2,802 | 2.97 s | 939,983 | 1,092 ms | 8% never succeeded |
+
+Every run locked all 300 splices, and each bump went out within 4.5 s. The aim of 30 ms, with a level term on up to 200 ms, is LOSER. It bought a lower p99 with fewer
+payments, and failed the model's 90%. The final code keeps only its slower return of the retries.
+
+**At about twice the passing load the rate is held, at 106%, but the p99 of 1.5 s is missed, at 3 s.** The mean rate was no better than before. Nor was recovery clean there: for the 20 s
+after the fall, about 40% of new payments still took over 1 s. What we know of why:
+
+- The wait comes in bursts, from 15 ms to 350 and back within 1.5 s, and goes on rising after the share has been cut to an eighth. The largest fall on the settlement and its bumps. We did not profile them.
+- The retries kept the peers' six cores 90% busy, and the generator ran 200 ms late. So these runs partly measure the peers.
+
+Not tried: peers on other machines, full scale, a cut made ahead of a settlement, and shorter Steps than 120 ms.
