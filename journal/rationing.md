@@ -55,7 +55,7 @@ other six, once for each row. The leanest 5 s are from 12 to 40 s. The machine w
 | Final | 2.2 | 2,638 | 1.03 s | 2,126 | 443 ms | Cores 94% busy, and missed its p99 by 49 ms |
 | Final | 4.2 | 2,802 | 2.97 s | 939,983 | 1,092 ms | 8% never succeeded |
 
-Every run locked all 300 splices, and each bump went out within 4.5 s. The aim of 30 ms, with a level term on up to 200 ms, is LOSER. It bought a lower p99 with fewer
+Every run locked all 300 splices, and each bump went out within 4.5 s. The aim of 30 ms, with a level term on up to 200 ms, is ef1828d. It bought a lower p99 with fewer
 payments, and failed the model's 90%. The final code keeps only its slower return of the retries.
 
 **At about twice the passing load the rate is held, at 106%, but the p99 of 1.5 s is missed, at 3 s.** The mean rate was no better than before. Nor was recovery clean there: for the 20 s
