@@ -24,9 +24,26 @@ the fixed-base ladder for secrets, which the tables do not touch. With few sampl
 | `three-candidates.toml` cut to 30 s, scale 0.006 | 35.2% to 32.0% | 4.2 to 2.7 |
 | `saturate.toml` cut to 16 s, scale 0.006 | 24.3% to 23.4% | 4.0 to 4.2 |
 | The same with AVX2, scale 0.003 | 38.7% to 38.5% | 5.1 to 3.9 |
+| `rush.toml` cut to 22 s with no splices, scale 0.3, `load` 0.9, 15 shards | 20.1% to 20.9% | 2.6 to 2.9 |
 
 We expected a check with a table to cost a third of one without, and it costs over half. Its 52 entries miss the cache. So this is worth 3% of a hub that checks many
-HTLC signatures, and too little to see elsewhere. With more than about 700 full channels in a process the slots run out, and the gain shrinks.
+HTLC signatures, and too little to see elsewhere. With thousands of full channels in a process the slots run out.
+
+**In the rush they lost.** Counting uses took 0.4% of the hub, and hardly a vector used a table. In these runs (30fb862) every key with a public factor competed. Now only
+HTLC basepoints do, which is a quarter of the counting in the rush and two thirds of the uses with three candidates. That last change was not timed.
+
+## G's wide table
+
+The same cut of the rush, one run each. All missed their p99 on this machine, with or without the change.
+
+| | Waiting in prefetches, % of the hub | Wide ladder, % of the hub |
+| --- | --- | --- |
+| All 96 entries asked for at once, no busy keys | 0.9 | 2.0 |
+| Two windows ahead (acc5503), no busy keys | 0.9 | 0.9 |
+| Two windows ahead, with busy keys | 0.7 | 2.1 |
+| The same with windows of 9 bits: 245 kB for 790, and 30 additions for 24 | 0.7 | 2.3 |
+
+Neither change shows through the noise. We kept the spread hints, which a key's table of 208 entries needs, and the wider windows.
 
 ## Three candidates
 
@@ -56,3 +73,8 @@ The busy peer is the worst. Its profile has nothing of its own: its 400 phones t
 | Sending each point's y | Roots are 5% of the curve, and the onion's point cannot have one. It adds 32 bytes to each revocation |
 | The sender of a short onion gives the next point, so that the hub does not blind | One in ten of the multiplied points, or 4% of the curve, for 33 of the onion's 200 bytes and another format |
 | Leaving out keys that a commitment does not use | Done already: one with no HTLC output derives two of the four |
+
+## How it was checked
+
+At ee39edc, `-run TimingIs -timings 500000` gave a largest |t| of 2.5 with IFMA and 2.6 with AVX2, against a threshold of 4.5, and the controls were all seen.
+611,204 random operations on each target were as in libsecp256k1. The self-test at each start now builds a table and uses it.

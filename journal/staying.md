@@ -55,6 +55,7 @@ Full channels gain nothing. `pockets.toml` passes, and only its merchants stay.
 - When both ends signed at once to end a wait, it took three commitments. Now the end that owes only an answer lets the other go first.
 - A hub would have sold a second channel to a wallet whose first had the money, still staying. That was found by reading.
 - At first a channel stayed between the rounds of a splice. `restart-storm.toml` at scale 0.35, which bumps 2,450 splices at once, then had pauses of 2.1 s, over its limit. Now nothing
-  stays on a channel that is being spliced (d03c3c4). In that file's first 50 s the longest pause is 769 ms, and 859 with `--no-foreground`. Both miss its p99 on our one machine, by as much.
+  stays on a channel that is being spliced (d03c3c4). In that file's first 50 s the longest pause is 769 ms, and 859 with `--no-foreground`. In the whole file it is 1,122 and 1,197 ms.
+  Both miss its p99 on our one machine, at 1.2 to 1.4 s.
 
 A hub that fails over has more HTLCs to finish: up to three commitments for each channel that was staying, as its peer returns.

@@ -48,7 +48,7 @@ func selfTest(b backend) error {
 		err = differ(b, jobs[i:i+1], want[i:i+1])
 	}
 	const busy = 124 // uses that earn a key its table, and leave half a vector
-	return cmp.Or(err, differ(b, slices.Repeat(jobs[:1], busy), slices.Repeat(want[:1], busy)))
+	return cmp.Or(err, differ(b, slices.Repeat(jobs[2:3], busy), slices.Repeat(want[2:3], busy)))
 }
 
 // differ runs a copy of the jobs, and reports the first result that is not as wanted.

@@ -102,7 +102,8 @@ func (p *pass) admit(j *job) {
 	var s lanes.Sum
 	term := func(point Point, factor modular.Int, scaled bool) {
 		t := &s.Terms[s.Count]
-		t.Point, t.Factor, t.Scaled, t.PublicFactor = point, factor, scaled, j.kind != kindMul
+		// Counting the uses of other keys cost more than their tables saved.
+		t.Point, t.Factor, t.Scaled, t.PublicFactor = point, factor, scaled, j.derived
 		s.Count++
 	}
 	base := func(factor modular.Int) { s.Base, s.HasBase = factor, true }

@@ -11,7 +11,7 @@ type Term struct {
 	Point  [33]byte
 	Scaled bool
 	Factor modular.Int
-	// PublicFactor lets the time taken depend on Factor.
+	// PublicFactor lets the time taken depend on Factor, so that the point may earn a table.
 	PublicFactor bool
 
 	value point
