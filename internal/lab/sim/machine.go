@@ -200,6 +200,7 @@ func (l *life) wakeAt(at time.Duration) {
 }
 
 func (l *life) turn() {
+	l.readDisks() // A leader may commit, act and step down within one turn.
 	inputs := l.inputs
 	l.inputs = nil
 	for _, input := range inputs {

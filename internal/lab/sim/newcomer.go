@@ -137,8 +137,17 @@ func (e *end) onTrust() bool { return e.zeroConf() && e.stored.Channel.Unconfirm
 // noteUnpaid takes the hub's leave to close a channel that was not paid for at 144 confirmations, and by force at 288.
 func (e *end) noteUnpaid() {
 	if age := e.depth(e.first.at.Hash); e.stored.Channel.Owed > 0 && age >= 144 && e.status() != op.ChannelOpen && e.status() != op.ChannelOpening {
+		if !e.closing && e.sound() && slices.ContainsFunc(e.sheet().paid[e.side], e.boughtWith) {
+			e.fail("%v is closing as unpaid, and its fee has been paid", e)
+		}
 		e.closing, e.forcing = true, e.forcing || age >= 288 && e.status() == op.ChannelForceClosing
 	}
+}
+
+// boughtWith reports whether an HTLC left the hub all of a channel's price.
+func (c *channel) boughtWith(u update) bool {
+	p := c.byHash[u.hash]
+	return p != nil && p.purchase != nil && p.order.Amount-u.amount == p.purchase.agreed
 }
 
 // welcomeInCalm shows that the storm has wedged nothing: a new phone that is asleep is paid within seconds.
