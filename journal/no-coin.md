@@ -94,6 +94,9 @@ limits of any node without a coin. It is not one: seed 31000975 lost 7,059 sat i
 To refuse alone would have stopped such a channel receiving from 11 sat/vB. So the 3% now bounds only the margin, the fee follows the market up to 15%, and past that the phone refuses
 what would be worth claiming. A peer's estimate counts there for at most half as much again as our own, so it cannot make the opener burn 15% in a calm market.
 
+A second reading found two holes. A phone that had opened the channel itself was exempt from the refusal, though the bound holds for it too, and so does its own balance.
+And a phone told its estimate only when that had risen by an eighth, so it could refuse payments for a rate that its hub had never heard of. It now tells of any rise past the commitment's rate.
+
 ## What is left
 
 A market that more than doubles after the phone last heard from its hub, and stays there until the HTLC expires, still beats a phone with no coin.

@@ -57,7 +57,7 @@ func rateWithin(capacity ln.Sat, percent int64) ln.FeeRate {
 // selfPaidRate is the fee rate that an opener aims for if either end has no reserve. peer is its peer's estimate.
 func (e *Env) selfPaidRate(capacity ln.Sat, peer ln.FeeRate) ln.FeeRate {
 	ahead := min(max(2*e.market(), 3*peer/2, minSelfPaidRate), rateWithin(capacity, marginPercent))
-	// The peer tells us again when its estimate has risen by an eighth.
+	// The eighth spares a round at each small rise.
 	level := min(9*e.believed(peer)/8, rateWithin(capacity, selfPaidPercent))
 	return max(e.commitRate(), ahead, level)
 }
@@ -89,7 +89,7 @@ func (c *Channel) tellEstimate() ln.FeeRate {
 // updateEstimate tells the peer when the market has left the commitment behind, or has halved.
 func (c *Channel) updateEstimate() {
 	told, market := c.session.estimates.ours, c.env.market()
-	if told != 0 && (market > c.commits.Rate() && 8*market > 9*told || 2*market < told) {
+	if told != 0 && (market > max(c.commits.Rate(), told) || 2*market < told) {
 		c.send(&lnwire.FeeEstimate{On: c.on(), Estimate: c.tellEstimate()})
 	}
 }

@@ -83,7 +83,7 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 		return true
 	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(bolt3.SuccessWeight):
 		return true
-	case !c.Opener && c.commits.HeldRate() < market && market.Fee(bolt3.SuccessWeight) <= maxClaimFee(&c.Local.Party, h.Amount):
+	case c.commits.HeldRate() < market && market.Fee(bolt3.SuccessWeight) <= maxClaimFee(&c.Local.Party, h.Amount):
 		return true
 	}
 	return c.underpaid(h) && c.underpaidSum(h) > commitments.MaxDustExposure

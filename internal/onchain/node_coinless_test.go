@@ -375,3 +375,48 @@ func TestAPhoneIsPaidInASmallChannelOnlyIfItsCommitmentWouldBeMined(t *testing.T
 		require.GreaterOrEqual(t, ours.Far.View().CommitFeeRate, ln.SatPerVByte(market))
 	}
 }
+
+func TestAPhoneThatOpenedItsChannelIsPaidOnlyIfItsCommitmentWouldBeMined(t *testing.T) {
+	t.Parallel()
+	const capacity, amount = 100_000, 30_000
+	for _, c := range []struct {
+		left        ln.Sat // to the phone, which pays the commitment's fee
+		market      float64
+		enforceable bool
+	}{{50_000, 45, true}, {50_000, 70, false}, {8000, 45, false}} {
+		w := rig.New(t, 1)
+		hub, phone := w.Node("hub", rig.Options{Hub: true, Shards: 1, AnchorReserve: anchorReserve}), w.Node("phone", rig.Options{})
+		w.Fund([]*rig.Node{phone}, rig.Coin)
+		w.Chain.SetFeeRate(1250)
+		ours := w.Open(phone, capacity, (capacity - c.left).Msat(), hub)[0]
+		w.Chain.SetFeeRate(ln.SatPerVByte(c.market))
+		w.Mine(1)
+		w.Advance(5 * time.Second)
+		payment := ours.Far.Pay(ours, ln.Sat(amount).Msat())
+		if !c.enforceable {
+			require.Less(t, ours.View().CommitFeeRate, ln.SatPerVByte(c.market))
+			payment.Fails(op.Busy)
+			continue
+		}
+		payment.Succeeds()
+		require.GreaterOrEqual(t, ours.View().CommitFeeRate, ln.SatPerVByte(c.market))
+	}
+}
+
+// The phone refuses payments once its estimate is over the commitment's rate, so the hub must hear of the least such rise.
+func TestAPhoneTellsOfEachRiseThatLeavesItsCommitmentBehind(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true, Shards: 1, AnchorReserve: anchorReserve}), w.Node("phone", rig.Options{})
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin, rig.Coin)
+	w.Chain.SetFeeRate(ln.SatPerVByte(20))
+	ours := w.Open(hub, 100_000, 0, phone)[0]
+	for _, estimate := range []float64{22, 23} {
+		ours.Wire.Cut()
+		w.Heal()
+		phone.SetFeeRate(ln.SatPerVByte(estimate))
+		w.Mine(1)
+		w.Advance(5 * time.Second)
+		ours.Pay(ours.Far, ln.Sat(35_000).Msat()).Succeeds()
+	}
+}
