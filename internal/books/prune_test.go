@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -74,4 +75,29 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 	held.Settle()
 	h.Advance(10 * time.Second)
 	require.EqualValues(t, -5000, h.export(alice.Node).by[books.Payment].Amount)
+}
+
+func TestAPrunedInvoiceIsNeitherUnknownNorMadeAgain(t *testing.T) {
+	h := newHarbor(t, 2)
+	alice, bob := h.phones[0], h.phones[1]
+	paid := alice.Hold(bob, 5000)
+	h.Advance(time.Second)
+	paid.Settle()
+	paid.Succeeds()
+	keyed, plain := &op.AddInvoice{Hash: ln.Hash{1}, Key: "order 1"}, &op.AddInvoice{Hash: ln.Hash{2}}
+	for _, add := range []*op.AddInvoice{keyed, plain} {
+		h.askShard(bob.Node, add)
+		h.askShard(bob.Node, &op.CancelInvoice{Hash: add.Hash})
+	}
+	h.Advance(time.Second)
+	require.EqualValues(t, 3, h.prune(bob.Node, h.Now())[1])
+
+	bob.Restart()
+	hash := paid.Preimage.Hash()
+	for _, request := range []any{&op.GetInvoice{Hash: hash}, &op.AddInvoice{Hash: hash}, &op.SettleInvoice{Preimage: paid.Preimage}} {
+		refusal, _ := h.askShard(bob.Node, request).(*op.Error)
+		require.ErrorContains(t, refusal, "was paid, and its record has been pruned")
+	}
+	require.Equal(t, op.Conflict, h.askShard(bob.Node, keyed).(*op.Error).Code)
+	require.Equal(t, op.NotFound, h.askShard(bob.Node, &op.GetInvoice{Hash: plain.Hash}).(*op.Error).Code)
 }

@@ -72,6 +72,9 @@ func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 		}
 		return old.view()
 	}
+	if err := sw.prunedInvoice(inv.Hash); err != nil {
+		return err
+	}
 	if indexed {
 		sw.env.Create(invoiceKeyKey(inv.Key), inv.Hash[:])
 	}
@@ -111,7 +114,7 @@ func (sw *Switch) invoice(hash ln.Hash) *invoice {
 func (sw *Switch) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 	inv := sw.invoice(hash)
 	if inv == nil {
-		return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no invoice has this hash"}
+		return cmp.Or(sw.prunedInvoice(hash), &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no invoice has this hash"})
 	}
 	if err := act(inv); err != nil {
 		return err

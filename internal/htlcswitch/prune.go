@@ -46,11 +46,7 @@ func (sw *Switch) prunePayment(row *op.Payment) bool {
 	switch row.Status {
 	case op.PaymentSucceeded:
 		moved.Paid, moved.Fees = row.Amount, row.Fee
-		sw.env.Put(hashKey(prunedPrefix, row.Hash), []byte{0})
-		if !sw.hasPruned {
-			sw.hasPruned = true
-			sw.env.Put([]byte(prunedPrefix), []byte{0})
-		}
+		sw.mark(hashKey(prunedPrefix, row.Hash), []byte{0})
 	case op.PaymentFailed:
 	default:
 		return false
@@ -63,6 +59,14 @@ func (sw *Switch) prunePayment(row *op.Payment) bool {
 	return true
 }
 
+func (sw *Switch) mark(key, value []byte) {
+	sw.env.Put(key, value)
+	if !sw.hasPruned {
+		sw.hasPruned = true
+		sw.env.Put([]byte(prunedPrefix), []byte{0})
+	}
+}
+
 // prunedPayment is not not_found, which would say that the money never went.
 func (sw *Switch) prunedPayment(hash ln.Hash) *op.Error {
 	if sw.hasPruned && sw.env.Get(hashKey(prunedPrefix, hash)) != nil {
@@ -71,11 +75,27 @@ func (sw *Switch) prunedPayment(hash ln.Hash) *op.Error {
 	return nil
 }
 
+// pruneInvoice leaves a mark of one that must not be made again: its key is used, or its preimage is out,
+// so that any node on the way could keep a second payment.
 func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
 	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || !row.Paid.Before(before) {
 		return false
 	}
+	if row.Received > 0 || row.Key != "" {
+		sw.mark(hashKey(spentPrefix, row.Hash), []byte(row.Status))
+	}
 	sw.env.Delete(hashKey(invoicePrefix, row.Hash))
 	sw.cfg.Feed.Fold(row, row.Paid, op.Pruned{Received: row.Received})
 	return true
+}
+
+// prunedInvoice is not not_found, which would say that the money never came.
+func (sw *Switch) prunedInvoice(hash ln.Hash) *op.Error {
+	if !sw.hasPruned {
+		return nil
+	}
+	if status := sw.env.Get(hashKey(spentPrefix, hash)); status != nil {
+		return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "this invoice was " + string(status) + ", and its record has been pruned"}
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ const (
 	bindingPrefix = "k"  // idempotency key
 	keyedPrefix   = "hk" // idempotency key: the hash of the invoice that was made under it
 	prunedPrefix  = "hp" // hash: a payment that succeeded, and whose record is gone
+	spentPrefix   = "hq" // hash: the last status of an invoice that was paid or had a key, and whose record is gone
 	setPrefix     = "hs" // hash
 	namePrefix    = "hn" // place in the chain: naming
 	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
