@@ -17,7 +17,7 @@ Only the last was built.
 Blocks went before every other event, so that nothing acts on a coin or channel that is already spent. Calls that only read now pass them, after half a second: most starts
 have a few blocks to read, and should not flash an old balance first. The answer says that it is stale. A hub still waits, since its callers are programs that act on what they read.
 
-A first start that is offline has no height to begin from. To begin at the tip of its first contact would miss a coin sent to an address that it gave out meanwhile, so it reads from the first block.
+A first start that is offline has no height to begin from. To begin at the tip of its first contact would miss a coin sent to an address that it gave out meanwhile, so it reads from the first block. A slow network must not cost that much, so only a first start waits 20 s.
 
 ## Phrases
 

@@ -133,3 +133,35 @@ func TestAPhoneStartsOfflineCatchesUpAndIsRestored(t *testing.T) {
 	_, err = phone.Start(ctx, again+"2", nil)
 	require.ErrorContains(t, err, "password")
 }
+
+func TestAFirstStartOnASlowNetworkBeginsAtTheTip(t *testing.T) {
+	w := clitest.NewWorld(t)
+	net := newNetwork(t, w.Server.URL)
+	net.delay.Store(int64(1100 * time.Millisecond))
+	dir := filepath.Join(w.Root, "phone")
+	require.NoError(t, phone.Create(dir, phone.Chain{URL: net.url, User: w.Server.User, Password: w.Server.Password}))
+	p, err := phone.Start(t.Context(), dir, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, p.Close()) }()
+	balance, err := p.GetBalance(t.Context(), &pb.GetBalanceRequest{})
+	require.NoError(t, err)
+	require.Empty(t, balance.Stale)
+}
+
+func TestARestoreHeightPastTheTipIsNoticedAfterAnOfflineStart(t *testing.T) {
+	w := clitest.NewWorld(t)
+	net := newNetwork(t, w.Server.URL)
+	net.delay.Store(-1)
+	dir, seed := filepath.Join(w.Root, "phone"), phone.Seed{1}
+	require.NoError(t, phone.Restore(dir, phone.Chain{URL: net.url, User: w.Server.User, Password: w.Server.Password}, seed, 900_000))
+	p, err := phone.StartWith(t.Context(), dir, seed, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, p.Close()) }()
+	net.delay.Store(0)
+	w.Until("it says why it is empty", func() bool {
+		balance, err := p.GetBalance(t.Context(), &pb.GetBalanceRequest{})
+		require.NoError(t, err)
+		require.NotEmpty(t, balance.Stale)
+		return strings.Contains(balance.Stale, "899999")
+	})
+}

@@ -60,15 +60,15 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 	if data := env.Get(cursorKey); data != nil {
 		r.at = *codec.Stored[chain.Cursor](data)
 		r.stored = r.at.Height
-		if r.at.Height > source.Tip().Height {
-			source.Lookout().Witness(env.Now(), "this node's records", r.at.Height)
-		}
 	} else {
 		r.at = source.Tip()
 		if birth > 0 {
 			r.at = chain.Cursor{Height: birth - 1}
 		}
 		r.store()
+	}
+	if r.at.Height > source.Tip().Height {
+		source.Lookout().Witness(env.Now(), "this node's records", r.at.Height)
 	}
 	r.Look()
 	r.known = r.Tip()
@@ -114,9 +114,26 @@ func (r *Reader) Blind() string {
 	case r.sight.Waking:
 		return "the node has been suspended, and has yet to hear from its chain server"
 	case r.Behind():
-		return fmt.Sprintf("the node has read block %d of %d", r.at.Height, r.tip)
+		return r.progress()
 	}
 	return ""
+}
+
+// Stale says why what the group shows may be out of date, or is empty. A glance can come before the last blocks of a catch-up.
+func (r *Reader) Stale() string {
+	switch blind := r.Blind(); {
+	case blind != "":
+		return blind
+	case r.at.Height-r.tip >= chain.FinalDepth:
+		return fmt.Sprintf("the chain server is at block %d, and this node's records at %d", r.tip, r.at.Height)
+	case r.at.Height < r.known:
+		return r.progress()
+	}
+	return ""
+}
+
+func (r *Reader) progress() string {
+	return fmt.Sprintf("the node has read block %d of %d", r.at.Height, r.tip)
 }
 
 // Behind reports whether the blocks that are not read yet could hold something final.

@@ -23,6 +23,8 @@ type reader struct {
 	seen  []int32
 	// matters is the height of a block that changes something.
 	matters int32
+	// stale has the heights at which it would have called its figures out of date.
+	stale []int32
 }
 
 func newReader(t *testing.T, birth int32) *reader {
@@ -36,6 +38,9 @@ func newReader(t *testing.T, birth int32) *reader {
 				if b, ok := event.(*chain.Block); ok {
 					r.seen = append(r.seen, b.Height)
 					f.Done(b, b.Height == r.matters)
+					if f.Stale() != "" {
+						r.stale = append(r.stale, b.Height)
+					}
 				} else {
 					r.seen = append(r.seen, 0)
 				}
@@ -97,4 +102,14 @@ func TestAReorgWhileStoppedIsReadFromTheFork(t *testing.T) {
 	}
 	r.Restart()
 	r.sees(start+1, start+2, start+3)
+}
+
+func TestFiguresAreStaleUpToTheLastBlockOfACatchUp(t *testing.T) {
+	r := newReader(t, start-3)
+	r.sees(start-3, start-2, start-1, start)
+	r.mine(2)
+	r.sees(start+1, start+2)
+	if want := []int32{start - 3, start - 2, start - 1}; !slices.Equal(r.stale, want) {
+		t.Errorf("stale at %v, want %v", r.stale, want)
+	}
 }

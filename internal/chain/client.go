@@ -32,10 +32,17 @@ type Config struct {
 	// Poll is the time between looks at the tip, and between tries while the server is away. It is
 	// 250 ms if zero.
 	Poll time.Duration
-	// Offline, if set, is the first block of the chain. Dial then succeeds without a server, and the Client is
-	// blind, with a tip of zero, until one on that chain answers.
-	Offline *chainhash.Hash
+	// Offline may be nil.
+	Offline *Offline
 	Log     *slog.Logger
+}
+
+// Offline lets Dial succeed without a server. The Client is then blind, with a tip of zero, until one answers.
+type Offline struct {
+	// Genesis is the first block of the chain that it must be on.
+	Genesis chainhash.Hash
+	// After is how long Dial waits for it.
+	After time.Duration
 }
 
 // Client is a Source over JSON-RPC, to be shared by all the nodes of a process.
@@ -80,9 +87,6 @@ type Client struct {
 
 var _ Source = (*Client)(nil)
 
-// offlineAfter is how long Dial waits for a server that it can do without.
-const offlineAfter = time.Second
-
 // Dial fails if no server can be reached now, unless it may be Offline, but waits for one that is warming up. Later the Client
 // waits out any absence.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
@@ -120,13 +124,13 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	return c, nil
 }
 
-// meet fails, if there is a genesis, only for what waiting would not mend.
-func (c *Client) meet(ctx context.Context, genesis *chainhash.Hash) error {
-	if genesis == nil {
+// meet fails, if it may be offline, only for what waiting would not mend.
+func (c *Client) meet(ctx context.Context, offline *Offline) error {
+	if offline == nil {
 		return c.greetAny(ctx)
 	}
-	c.genesis = *genesis
-	ctx, cancel := context.WithTimeout(ctx, offlineAfter)
+	c.genesis = offline.Genesis
+	ctx, cancel := context.WithTimeout(ctx, offline.After)
 	defer cancel()
 	err := c.greetAny(ctx)
 	if err == nil || errors.Is(err, errWrongNetwork) || errors.Is(err, errPassword) || HasCode(err, CodeNoMethod) {

@@ -73,7 +73,7 @@ func Start(cfg Config) group.Start {
 	return func(env group.Env) group.App {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
-		c.blocks.Glances, c.wallet.Blind = cfg.Glances, c.blocks.Blind
+		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Resume(c.blocks.Height())

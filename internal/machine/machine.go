@@ -85,7 +85,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		return nil, err
 	}
 	m := &Machine{Host: host}
-	m.chain, err = dialChain(ctx, s.Config, log, s.InApp)
+	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host.FirstRun()))
 	if err != nil {
 		host.Close()
 		return nil, err
@@ -99,6 +99,18 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	return m, nil
 }
 
+// offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain.
+func (s Setup) offline(first bool) *chain.Offline {
+	if !s.InApp {
+		return nil
+	}
+	after := time.Second
+	if first {
+		after = 20 * time.Second
+	}
+	return &chain.Offline{Genesis: *s.Config.Params().GenesisHash, After: after}
+}
+
 // Close stops the machine.
 func (m *Machine) Close() error {
 	m.Node.Close()
@@ -108,23 +120,20 @@ func (m *Machine) Close() error {
 
 // DialChain connects to the chain server that the settings name, and checks them against its chain.
 func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
-	return dialChain(ctx, cfg, log, false)
+	return dialChain(ctx, cfg, log, nil)
 }
 
-func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline bool) (*chain.Client, error) {
+func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline *chain.Offline) (*chain.Client, error) {
 	c := cfg.Chain
 	settings := chain.Config{
 		URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
-		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto,
+		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto, Offline: offline,
 	}
 	for _, f := range c.Fallbacks {
 		settings.Fallbacks = append(settings.Fallbacks, chain.Server(f))
 	}
 	if cfg.Role == config.Hub {
 		settings.Quorum = hubQuorum
-	}
-	if offline {
-		settings.Offline = cfg.Params().GenesisHash
 	}
 	source, err := chain.Dial(ctx, settings)
 	if err != nil {

@@ -44,3 +44,6 @@ func (h *Host) openLog() (err error) {
 	}
 	return h.dir.Begin()
 }
+
+// FirstRun reports whether no Host had opened the directory before.
+func (h *Host) FirstRun() bool { return h.dir.Unused }

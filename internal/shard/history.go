@@ -35,7 +35,7 @@ func (s *shard) viewChanged(e *entry) {
 func (s *shard) list(call *group.Call) bool {
 	switch r := call.Request.(type) {
 	case *op.GetTotals:
-		totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Blind()}
+		totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale()}
 		for _, e := range s.channels {
 			if e.Listed() {
 				totals.Count(e.View())

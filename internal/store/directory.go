@@ -53,8 +53,8 @@ type labelFile struct {
 // Directory is a data directory that this process has to itself.
 type Directory struct {
 	Label
-	// Fresh says that the directory held nothing until now.
-	Fresh bool
+	// Fresh says that the directory held nothing until now, and Unused that it held no log.
+	Fresh, Unused bool
 	// Log and State are the folders of the write-ahead log and of the DB.
 	Log, State string
 	use        use
@@ -77,6 +77,7 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 	if err := d.prepare(files, path, label); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
+	d.Unused = d.use.New
 	return d, nil
 }
 

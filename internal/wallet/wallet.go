@@ -101,8 +101,8 @@ type Wallet struct {
 	Decided func(id chainhash.Hash, mined bool)
 	// Feed keeps its mined transactions. It may be set after Load.
 	Feed *feed.Feed
-	// Blind, if set, says why the blocks that it has been given may not be all.
-	Blind func() string
+	// Stale, if set, says why the blocks that it has been given may not be all.
+	Stale func() string
 
 	env    group.Env
 	ring   *keys.Ring
@@ -188,8 +188,8 @@ func (w *Wallet) PrevTx(o wire.OutPoint) []byte { return w.env.Get(txKey(parentP
 // gone, and what they pay back is pending.
 func (w *Wallet) View() *op.Wallet {
 	view := &op.Wallet{Height: w.state.Height}
-	if w.Blind != nil {
-		view.Stale = w.Blind()
+	if w.Stale != nil {
+		view.Stale = w.Stale()
 	}
 	var incoming []op.Coin
 	leaving := map[wire.OutPoint]bool{}
