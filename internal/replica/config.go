@@ -89,7 +89,7 @@ func (c *Config) complete() error {
 		return errors.New("workers, sizes and times cannot be negative")
 	}
 	if c.FS == nil {
-		c.FS = store.System
+		c.FS = vfs.Default
 	}
 	if c.Dial == nil {
 		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {

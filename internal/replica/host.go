@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/mesh"
@@ -108,7 +110,7 @@ func (h *Host) open() (err error) {
 	if len(cfg.Machines) > 1 && cfg.Secret == [32]byte{} {
 		return errors.New("a cluster needs a secret")
 	}
-	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, store.System)}
+	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, vfs.Default)}
 	cfg.FS = h.disk
 	h.dir, err = cfg.claim(false)
 	if err != nil {

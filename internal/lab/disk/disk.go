@@ -22,8 +22,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborlane.example/spliced/internal/store"
-
 	"harborlane.example/spliced/internal/wal"
 )
 
@@ -59,7 +57,7 @@ type Disk struct {
 // Mount takes over root, all of which counts as durable. It keeps its own files beside it.
 func Mount(root string) (*Disk, error) {
 	root = filepath.Clean(root)
-	d := &Disk{FS: store.System, root: root, pins: root + ".pins", named: map[string]*inode{}, pinned: map[*inode]bool{}}
+	d := &Disk{FS: vfs.Default, root: root, pins: root + ".pins", named: map[string]*inode{}, pinned: map[*inode]bool{}}
 	if err := errors.Join(os.RemoveAll(d.pins), os.MkdirAll(d.pins, 0o700), os.MkdirAll(root, 0o700)); err != nil {
 		return nil, err
 	}
