@@ -138,7 +138,7 @@ func (l *link) connect(addr string) error {
 	if err != nil {
 		return err
 	}
-	raw := socket.Adopt(dialled)
+	raw := socket.AdoptExpress(dialled)
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(raw, m.tls)
 	if err := m.greet(conn, l.machine); err != nil {

@@ -88,7 +88,7 @@ type gatedConn struct {
 }
 
 func (g *Gate) guard(conn net.Conn) net.Conn {
-	conn = socket.Adopt(conn) // as its user would, if the gate were not in the way
+	conn = socket.AdoptExpress(conn) // as the mesh would, if the gate were not in the way
 	c := &gatedConn{Conn: conn, gate: g}
 	c.ctx, c.end = context.WithCancel(context.Background())
 	context.AfterFunc(c.ctx, func() {

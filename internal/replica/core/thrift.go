@@ -9,9 +9,11 @@ const (
 	steadyPeriods = 3
 	steadyRate    = 160
 	// A replicated turn costs its three machines over 1 ms, and each record 60 us more. It waits until its
-	// Steps have about three times as much to do, but no longer than thriftyRest.
+	// Steps have about three times as much to do, but no longer than thriftyRest, or than thriftyEvents take
+	// to arrive. Each millisecond of rest adds about five to a payment.
 	turnWorth, recordWorth = 3 * time.Millisecond, 180 * time.Microsecond
 	thriftyRest            = 20 * time.Millisecond
+	thriftyEvents          = 20
 	// After it has held someone up, thrift keeps away for leastRespite, doubled at each relapse.
 	leastRespite, mostRespite = 2 * time.Second, time.Minute
 )
@@ -74,7 +76,7 @@ func (t *thrift) judge(now time.Time, length time.Duration) {
 	if t.steady >= steadyPeriods {
 		worth := turnWorth + recordWorth*time.Duration(t.records)/time.Duration(t.turns)
 		busy := t.work.Seconds() / length.Seconds()
-		t.rest = time.Duration(min(float64(worth)/busy, float64(thriftyRest)))
+		t.rest = time.Duration(min(float64(worth)/busy, float64(thriftyRest), thriftyEvents/rate*float64(time.Second)))
 	}
 }
 

@@ -47,6 +47,11 @@ func TestHeavyTrafficRestsNoLongerThanItNeeds(t *testing.T) {
 	require.InEpsilon(t, int(time.Minute/longestRest), turns, 0.02)
 }
 
+func TestModerateTrafficWaitsOnlyForSoManyEvents(t *testing.T) {
+	turns, events, _ := paced(false, every(700*time.Microsecond))
+	require.InEpsilon(t, thriftyEvents, events/turns, 0.1)
+}
+
 func TestADeadlineSuspendsThrift(t *testing.T) {
 	_, _, waits := paced(true, every(2500*time.Microsecond))
 	require.Zero(t, waits)
