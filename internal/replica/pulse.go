@@ -84,7 +84,9 @@ func (h *Host) keepPulse() {
 					silent = map[int]int{}
 				}
 				silent[machine] = beats
-				h.tellCores(func(c *core.Core) { c.Miss(machine) })
+				for _, w := range h.workers {
+					w.Resume(core.Routine(func(c *core.Core) { c.Miss(machine) }))
+				}
 			}
 		}
 		h.noteSilent(silent)

@@ -158,7 +158,7 @@ func (w *worker) status() []GroupStatus {
 	answer := make(chan []GroupStatus, 1)
 	for asked := false; !w.stuck(); asked = true {
 		if !asked {
-			w.Resume(core.Do(func(c *core.Core) { answer <- c.Status() }))
+			w.Resume(core.Routine(func(c *core.Core) { answer <- c.Status() }))
 		}
 		select {
 		case groups := <-answer:

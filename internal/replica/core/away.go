@@ -132,6 +132,14 @@ func (r *replica) isAway() bool { return r.leadership != nil && r.leadership.awa
 
 func (r *replica) putOff(do func()) { r.leadership.putOff = append(r.leadership.putOff, do) }
 
+func (r *replica) whenBack(do func()) {
+	if r.isAway() {
+		r.putOff(do)
+	} else {
+		do()
+	}
+}
+
 // tickOrPutOff does not let a group miss two ticks. The Core waits for so long a Step, and its Host then
 // sees that it is busy, and speaks for it.
 func (r *replica) tickOrPutOff() {

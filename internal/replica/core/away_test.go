@@ -20,7 +20,7 @@ func (l *life) addThreads(cfg *core.Config) {
 	}
 	cfg.Go = func(job func()) {
 		l.seen["errands"]++
-		l.after(l.upTo([]time.Duration{5, 5, 20, 200}[l.rand.IntN(4)]*time.Millisecond), job)
+		l.after(l.upTo(time.Duration([]int{5, 5, 20, 200}[l.rand.IntN(4)])*time.Millisecond), job)
 	}
 }
 

@@ -49,7 +49,7 @@ func (do Do) Enter(c *Core) {
 	do(c)
 }
 
-// Routine is a Do that does not wait for Steps, because it calls only Submit or Receive.
+// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Miss or Status.
 type Routine func(*Core)
 
 // Enter calls the function.
@@ -296,8 +296,8 @@ func (c *Core) Checkpoint(saved func()) {
 	for i, r := range c.changed {
 		checkpoints[i], r.changed = r.data.Freeze(r.mark()), false
 	}
+	outside, replicas := c.Outside, c.changed
 	c.changed = nil
-	outside := c.Outside
 	c.background(func() error {
 		// Each group gives its memory back as soon as it can, since the next segment is filling meanwhile.
 		for i, checkpoint := range checkpoints {
@@ -305,7 +305,7 @@ func (c *Core) Checkpoint(saved func()) {
 				return err
 			}
 			checkpoints[i] = nil
-			outside.Resume(Do(func(*Core) { checkpoint.Release() }))
+			outside.Resume(Routine(func(*Core) { replicas[i].whenBack(checkpoint.Release) }))
 		}
 		return nil
 	}, saved)

@@ -27,7 +27,9 @@ func (c Membership) Heirs(id GroupID, leader, founders int) []int {
 // Miss says that another machine has no pulse. It should be repeated every tick or so while that lasts.
 func (c *Core) Miss(machine int) {
 	for _, r := range c.ticking {
-		r.raft.miss(machine)
+		if !r.isAway() { // It leads, and so misses no leader.
+			r.raft.miss(machine)
+		}
 	}
 }
 
