@@ -13,7 +13,7 @@ const (
 	// to arrive. Each millisecond of rest adds about five to a payment.
 	turnWorth, recordWorth = 3 * time.Millisecond, 180 * time.Microsecond
 	thriftyRest            = 20 * time.Millisecond
-	thriftyEvents          = 20
+	thriftyEvents          = 64
 	// After it has held someone up, thrift keeps away for leastRespite, doubled at each relapse.
 	leastRespite, mostRespite = 2 * time.Second, time.Minute
 )

@@ -47,9 +47,13 @@ func TestHeavyTrafficRestsNoLongerThanItNeeds(t *testing.T) {
 	require.InEpsilon(t, int(time.Minute/longestRest), turns, 0.02)
 }
 
-func TestModerateTrafficWaitsOnlyForSoManyEvents(t *testing.T) {
-	turns, events, _ := paced(false, every(700*time.Microsecond))
-	require.InEpsilon(t, thriftyEvents, events/turns, 0.1)
+func TestCheapEventsWaitOnlyUntilThereAreEnough(t *testing.T) {
+	const turnEvery = 10 * time.Millisecond
+	var th thrift
+	for turn := range 300 {
+		th.took(time.Unix(1000, 0).Add(time.Duration(turn)*turnEvery), tally{thriftyEvents, 16, time.Millisecond})
+	}
+	require.InEpsilon(t, turnEvery, th.rest, 0.05)
 }
 
 func TestADeadlineSuspendsThrift(t *testing.T) {
