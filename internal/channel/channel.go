@@ -75,7 +75,8 @@ type slowState struct {
 
 // session is what a channel forgets when its connection ends.
 type session struct {
-	conn *Conn
+	rounds rounds
+	conn   *Conn
 	// live is set once the peer's channel_reestablish is handled.
 	live bool
 	// afterReset says that it is not the first on its connection.
@@ -243,6 +244,7 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.CommitmentSigned:
 		return c.receiveCommitmentSigned(m)
 	case *lnwire.RevokeAndAck:
+		c.endRound()
 		return c.commits.Revoke(m.Secret, m.NextPoint)
 	case *lnwire.SpliceLocked:
 		c.splice.receiveLock(m.TxID)

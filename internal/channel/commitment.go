@@ -41,6 +41,7 @@ func (h *host) Removed(list []*commitments.HTLC) {
 // signNext signs all waiting updates in one commitment, if it may.
 func (c *Channel) signNext() {
 	if c.commits.CanSign() {
+		c.session.rounds.began = c.env.Now
 		c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
 	}
 }

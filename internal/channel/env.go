@@ -2,7 +2,6 @@ package channel
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -74,19 +73,28 @@ type Conn struct {
 	// HangUp, once set, says why the connection must end after Out is sent.
 	HangUp string
 	// room is what Out usually points to.
-	room [8]lnwire.Message
+	// riding counts the preimages in Out that wait for a revocation.
+	riding int
+	room   [8]lnwire.Message
 }
 
 // Sent empties Out.
 func (c *Conn) Sent() {
 	clear(c.room[:])
-	c.Out = c.room[:0]
+	c.Out, c.riding = c.room[:0], 0
 }
 
-// Urgent reports whether Out holds anything but new HTLCs. Those are of no use to the peer until the
-// signature that follows them, so they can share its socket write.
+// Urgent reports whether Out holds anything but new HTLCs and riding preimages. The HTLCs are of no use to the
+// peer until the signature that follows them, so they can share its socket write.
 func (c *Conn) Urgent() bool {
-	return slices.ContainsFunc(c.Out, func(m lnwire.Message) bool {
-		return m.Type() != lnwire.TypeUpdateAddHTLC && m.Type() != lnwire.TypeUpdateAddShort
-	})
+	others := 0
+	for _, m := range c.Out {
+		if t := m.Type(); t != lnwire.TypeUpdateAddHTLC && t != lnwire.TypeUpdateAddShort {
+			others++
+		}
+		if others > c.riding {
+			return true
+		}
+	}
+	return false
 }

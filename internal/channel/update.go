@@ -73,6 +73,9 @@ func (c *Channel) sendRemoval(h *commitments.HTLC) {
 	switch o := h.Outcome(); {
 	case o.Preimage != nil:
 		c.send(c.env.slabs.fulfils.New(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
+		if c.mayRide() {
+			c.session.conn.riding++
+		}
 	case o.Malformed != 0:
 		c.send(&lnwire.UpdateFailMalformedHTLC{On: c.on(), HTLC: h.ID, OnionHash: o.OnionHash, Code: o.Malformed})
 	default:
@@ -143,7 +146,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		c.claimed(h, o.Preimage)
-		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o}))
+		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o, Revealed: c.commits.Committed(h)}))
 	}
 	if err := c.mayUpdate(); err != nil {
 		return err

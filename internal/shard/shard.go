@@ -297,7 +297,9 @@ func (s *shard) handle(event any) {
 	case *peer.Down:
 		s.down(e.Link)
 	case *group.Message:
-		s.receiveMail(e)
+		if !s.htlcSwitch.TakeHint(e) {
+			s.receiveMail(e)
+		}
 	case *group.Call:
 		s.call(e)
 	case *chain.Block:

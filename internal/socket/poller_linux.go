@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"harborlane.example/spliced/internal/trial"
 	"os"
 	"runtime"
 	"sync"
@@ -121,7 +122,7 @@ func (p *poller) run() {
 		must(p.bellFile.Read(func(uintptr) bool { return p.serve() }))
 		p.ring(0)
 		for busy := true; busy; busy = p.serve() {
-			time.Sleep(pause)
+			time.Sleep(trial.Or(&trial.Pause, pause))
 		}
 		p.ring(unix.EPOLLIN)
 	}
