@@ -75,8 +75,7 @@ type slowState struct {
 
 // session is what a channel forgets when its connection ends.
 type session struct {
-	rounds rounds
-	conn   *Conn
+	conn *Conn
 	// live is set once the peer's channel_reestablish is handled.
 	live bool
 	// afterReset says that it is not the first on its connection.
@@ -86,6 +85,7 @@ type session struct {
 	synced    bool
 	batch     *batch
 	traffic   traffic
+	rounds    rounds
 	estimates estimates
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash

@@ -46,6 +46,8 @@ type Env struct {
 	Now time.Time
 	// Stays says that the node will not stop without notice.
 	Stays bool
+	// Crowded says that the machine has so many payments that its packets hold each other up.
+	Crowded bool
 	// Late is how long a Step has recently had to wait past its time.
 	Late time.Duration
 	// Height is the last block that the channels were given, and Tip the best one known.

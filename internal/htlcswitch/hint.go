@@ -6,7 +6,6 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/trial"
 )
 
 // A hint takes a forward's preimage to the incoming HTLC without waiting at the gate. It holds only what
@@ -47,7 +46,7 @@ func (sw *Switch) Revealed(origin []byte, preimage *ln.Preimage) {
 	}
 	excess := sw.env.Now().Sub(offered).Abs() - sw.usualForward
 	sw.usualForward += excess / usualForwards
-	if excess > 0 && trial.Hint.Load() == 1 || trial.Hint.Load() == 2 {
+	if excess > 0 {
 		sw.env.SendAhead(to, &hint{incoming, *preimage})
 	}
 }

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"harborlane.example/spliced/internal/trial"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,9 +28,6 @@ func (l *link) awaitWrite(ctx context.Context, turn *time.Timer) error {
 	case <-l.gathering:
 	}
 	now := time.Now()
-	if n := trial.Gather.Load(); n > 0 && rate.Limit(n) != l.mesh.allowance.Limit() {
-		l.mesh.allowance.SetLimit(rate.Limit(n))
-	}
 	place := l.mesh.allowance.ReserveN(now, 1)
 	wait := place.DelayFrom(now)
 	if wait == 0 {

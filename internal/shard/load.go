@@ -50,6 +50,9 @@ const (
 	// rateMemory is what the rate of payments is averaged over, and peakMemory how long its peak counts.
 	rateMemory, peakMemory = time.Second, 30 * time.Second
 
+	// From crowdedRate payments a second, a machine saves packets at some cost in time. See journal/gathering.md.
+	crowdedRate = 12_000
+
 	// A machine is swamped when its wait is past swampedAt although it has cut its share below swampedShare.
 	swampedAt, swampedShare = 2 * time.Second, 0.05
 )
@@ -65,6 +68,8 @@ type ration struct {
 	peak float64
 	// swamped says that it refuses every new payment itself, since its peers do not.
 	swamped bool
+	// crowded says that it is taking crowdedRate or more.
+	crowded bool
 }
 
 var wholeRation = ration{share: 1, spare: 1}
@@ -147,7 +152,7 @@ func (l *Load) measureRate(length time.Duration) {
 	if l.heeded > aimedWait {
 		l.ration.peak *= fade(peakMemory) // A lull says nothing of what the machine can carry.
 	}
-	l.ration.peak = max(l.rate, l.ration.peak)
+	l.ration.peak, l.ration.crowded = max(l.rate, l.ration.peak), l.rate >= crowdedRate
 }
 
 func (l *Load) noteWait(wait, length time.Duration) {

@@ -83,6 +83,8 @@ type Config struct {
 	Load *Load
 	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
 	KeysByPeer bool
+	// Crowded has the shard act as on a machine that is. It is for tests.
+	Crowded bool
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
 	Saved func(*channel.Channel)
 }
@@ -248,6 +250,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.warmEvents(events)
 	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
 	s.shared.Late = s.lateness.begin(s.shared.Now)
+	s.shared.Crowded = s.Crowded || s.load.crowded
 	s.lookAtChain()
 	caughtUp := s.blocks.Deliver(events, s.handle)
 	s.read()

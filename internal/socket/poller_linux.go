@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"harborlane.example/spliced/internal/trial"
 	"os"
 	"runtime"
 	"sync"
@@ -122,7 +121,7 @@ func (p *poller) run() {
 		must(p.bellFile.Read(func(uintptr) bool { return p.serve() }))
 		p.ring(0)
 		for busy := true; busy; busy = p.serve() {
-			time.Sleep(trial.Or(&trial.Pause, pause))
+			time.Sleep(pause)
 		}
 		p.ring(unix.EPOLLIN)
 	}

@@ -248,9 +248,6 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 	}
 	t.latencies[class].add(latency)
 	t.countAdmitted(pay, class, sent.Attempts)
-	if s := a.second(pay.At); s != nil {
-		s.latencies.add(latency)
-	}
 	if s := a.second(pay.At); s != nil && (class == Clear || class == Splicing) && latency > a.plan.Limits.P99 {
 		s.Late++
 	}
@@ -264,10 +261,6 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 
 func (a *auditor) judgeTally(t *tally) {
 	r, limits := a.result, a.plan.Limits
-	for i := range r.Timeline {
-		s := &r.Timeline[i]
-		s.P50, s.P99 = s.latencies.percentile(50), s.latencies.percentile(99)
-	}
 	judge := func(name string, latencies *histogram, limit time.Duration) {
 		if p99 := latencies.percentile(99); latencies.count >= leastJudged && p99 > Millis(limit) {
 			a.fail("The p99 latency of "+name+" is %v, over the limit of %v", p99, Millis(limit))

@@ -168,10 +168,6 @@ type Second struct {
 	HubLiveHeap  int64 `json:"hub_live_heap_bytes"`
 	PeerCPU      int64 `json:"peer_cpu_us"`
 	Leads
-	P50, P99  Millis
-	Counters  record.Counters
-	RoundTrip time.Duration
-	latencies histogram
 }
 
 // Millis is a time that is written in milliseconds, or as null if it is infinite.
@@ -232,7 +228,7 @@ func (a *auditor) measureUsage() {
 		counted := usage[i].Plus(-1, usage[i-1].Counters)
 		r.Leads = leadsOf(usage[i].Plus(-1, usage[0].Counters))
 		if s := a.second(start); s != nil {
-			s.Leads, s.Counters, s.RoundTrip = leadsOf(counted), counted, usage[i].RoundTrip-usage[i-1].RoundTrip
+			s.Leads = leadsOf(counted)
 			s.HubRSS, s.HubHeap, s.HubLiveHeap, s.PeerCPU = usage[i].RSS, usage[i].Heap, usage[i].LiveHeap, peerCPU.Microseconds()
 			s.HubCPU, s.HubWait, s.HubDiskBytes = cpu.Microseconds(), wait.Microseconds(), written
 		}

@@ -117,7 +117,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		}
 		return nil
 	}
-	if err := cmp.Or(inRange("hub-machines", o.HubMachines, 64), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
+	if err := cmp.Or(inRange("hub-machines", o.HubMachines, maxHosts), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
 		inRange("hub-cores", o.HubCores, cmp.Or(mostCores, math.MaxInt16)), inRange("hub-shards", o.HubShards, 1024),
 		inRange("hub-workers", o.HubWorkers, 1024), inRange("lone-peers", o.LonePeers, min(peers, maxProcesses*l.PeerHosts)),
 		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), l.checkPlace()); err != nil {

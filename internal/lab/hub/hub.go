@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"harborlane.example/spliced/internal/trial"
 	"log/slog"
 	"net"
 	"os"
@@ -171,7 +170,6 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 	sight := Sight{Heap: gctuner.Read()}
 	sight.Counters.Allocations, sight.Counters.Allocated = sight.Heap.Allocations, sight.Heap.Allocated
 	if !c.Zero.IsZero() {
-		trial.Set(c.Now(), "")
 		sight.Watched = m.watcher.Take(c)
 	}
 	if host := m.host.Load(); host != nil {

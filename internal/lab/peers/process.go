@@ -5,7 +5,6 @@ package peers
 import (
 	"context"
 	"fmt"
-	"harborlane.example/spliced/internal/trial"
 	"log/slog"
 	"maps"
 	"os"
@@ -385,11 +384,6 @@ func (p *process) brief(_ context.Context, channels map[int]*record.Channel) (pr
 }
 
 func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error) {
-	go func() {
-		for range time.Tick(100 * time.Millisecond) {
-			trial.Set(clock.Now(), "p")
-		}
-	}()
 	p.begun.Store(&clock)
 	for _, peer := range p.peers {
 		p.spawn(peer.attend)

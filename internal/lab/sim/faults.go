@@ -59,7 +59,7 @@ func Faults() (names []string) {
 			names = append(names, f.name)
 		}
 	}
-	return append(names, "sleeping-members", "no-coin", "foreground", "long-storm")
+	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "long-storm")
 }
 
 func (w *world) has(fault string) bool { return !slices.Contains(w.Without, fault) }

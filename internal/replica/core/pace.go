@@ -1,7 +1,6 @@
 package core
 
 import (
-	"harborlane.example/spliced/internal/trial"
 	"math"
 	"time"
 )
@@ -35,7 +34,7 @@ func (p *pace) took(now time.Time, events int) {
 	age := max(0, now.Sub(p.last)).Seconds() / rateMemory.Seconds()
 	p.rate = p.rate*math.Exp(-age) + float64(events)/rateMemory.Seconds()
 	busy := min(max(p.rate-calmRate, 0)/(busyRate-calmRate), 1)
-	p.last, p.rest = now, time.Duration(busy*float64(trial.Or(&trial.Rest, longestRest)))
+	p.last, p.rest = now, time.Duration(busy*float64(longestRest))
 }
 
 // economize lengthens the rest after a replicated turn, if that would otherwise have too little to do.
