@@ -101,9 +101,6 @@ func (x *export) payments() {
 			if l.Amount < 0 {
 				e.Kind = Gain
 			}
-			if l.Hash == (ln.Hash{}) {
-				e.Reference = ""
-			}
 			x.enter(e)
 		})
 		eachRow(x, group.Shard(i), op.FeeTable, func(f *op.OpeningFee) {

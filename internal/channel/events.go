@@ -29,8 +29,6 @@ type (
 	Ended struct {
 		Origin  []byte
 		Outcome Outcome
-		// Revealed says that the peer has sent the preimage of an HTLC that it had acknowledged.
-		Revealed bool
 		// Unsigned is set if a disconnection took it back, so that it may be offered again instead.
 		Unsigned *htlc.Offer
 	}

@@ -146,7 +146,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		c.claimed(h, o.Preimage)
-		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o, Revealed: c.commits.Committed(h)}))
+		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o}))
 	}
 	if err := c.mayUpdate(); err != nil {
 		return err

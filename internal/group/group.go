@@ -52,9 +52,6 @@ type Env interface {
 	// Send passes a registered message through the gate to the leader of another group of this
 	// node. It may be lost. Nobody may change it afterwards, since it may travel as a pointer.
 	Send(to Index, message any)
-	// SendAhead is Send without the gate, so the message may outlive this Step's record. It must say only
-	// what is true even if that record is lost.
-	SendAhead(to Index, message any)
 	// After runs effect once it has passed the gate. effect must not block or touch the App.
 	After(effect func())
 	// Fence makes this Step commit a record even if it wrote nothing, which proves to its effects

@@ -163,7 +163,7 @@ func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome) {
 		sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: o.Preimage})
 		sw.cfg.Feed.Forwarded(f.amount, f.fee)
 	case len(f.secret) == 0:
-		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Fee: f.fee, Outcome: o})
+		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o})
 	default:
 		sw.failForward(upstream{HTLC: f.htlc, Secret: onion.Secret(f.secret)}, f.amount, o)
 	}

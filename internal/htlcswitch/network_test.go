@@ -95,8 +95,6 @@ func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
 
 func (s *testShard) Bars(ln.ShortID, ln.NodeID, bool) *op.Error { return nil }
 func (s *testShard) Recalled(*htlc.Recalled)                    {}
-func (*testShard) ClaimEarly(ln.ShortID, uint64, *ln.Preimage)  {}
-func (*testShard) Claimed(ln.ShortID, uint64) (ln.Hash, bool)   { return ln.Hash{}, false }
 func (s *testShard) Stop()                                      {}
 
 func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {

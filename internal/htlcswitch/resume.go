@@ -87,10 +87,10 @@ type (
 	}
 	// unsealed takes the place of a resolution whose failure has yet to be encrypted for the payer.
 	unsealed struct {
-		_           struct{} `cbor:",toarray"`
-		HTLC        htlcID
-		Amount, Fee ln.Msat
-		Outcome     htlc.Outcome
+		_       struct{} `cbor:",toarray"`
+		HTLC    htlcID
+		Amount  ln.Msat
+		Outcome htlc.Outcome
 	}
 )
 
@@ -105,10 +105,7 @@ func (l *recall) run(sw *Switch, r *repeeled) {
 }
 
 // An HTLC that is over has no secret, and sends nothing more, but its channel waits for the word.
-func (l *unsealed) run(sw *Switch, r *repeeled) {
-	sw.bookKept(l)
-	sw.failForward(r.from, l.Amount, l.Outcome)
-}
+func (l *unsealed) run(sw *Switch, r *repeeled) { sw.failForward(r.from, l.Amount, l.Outcome) }
 
 // Recall asks for the onion of a forward that was loaded for one of this shard's channels.
 func (sw *Switch) Recall(channel ln.ShortID, origin []byte) {

@@ -55,10 +55,6 @@ type Channels interface {
 	Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
-	// ClaimEarly is Resolve for a hint, and may do nothing. Claimed reports whether it has settled an HTLC
-	// that Resolve is still to be called for.
-	ClaimEarly(channel ln.ShortID, id uint64, preimage *ln.Preimage)
-	Claimed(channel ln.ShortID, id uint64) (ln.Hash, bool)
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
 	// since been resolved or its channel is gone.
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
@@ -103,8 +99,6 @@ type Switch struct {
 	nextExpiry time.Time
 	// offeredAt times the forwards in flight, for the Meter.
 	offeredAt map[htlcID]time.Time
-	// usualForward is the time from an offer to its preimage, lately.
-	usualForward time.Duration
 
 	// hasPruned spares each payment a read, on a shard that never has.
 	hasPruned bool

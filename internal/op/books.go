@@ -78,7 +78,6 @@ type Start struct {
 
 // Loss is an incoming payment that went back to the peer, although we had claimed it or its next hop was
 // paid. Its Amount is negative for an outgoing one that came back, although the peer had shown the preimage.
-// If only a deposed leader saw that, the row is of the incoming HTLC, and its Hash may be zero.
 type Loss struct {
 	Channel ln.ShortID
 	HTLC    uint64

@@ -42,9 +42,6 @@ func (s *shard) act(e *entry, event channel.Event) {
 		ev.Refuse = ev.Refuse || !s.admits(e.remote)
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
-		if ev.Revealed {
-			s.htlcSwitch.Revealed(ev.Origin, ev.Outcome.Preimage)
-		}
 		if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
 			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
 		}

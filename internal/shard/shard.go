@@ -300,9 +300,7 @@ func (s *shard) handle(event any) {
 	case *peer.Down:
 		s.down(e.Link)
 	case *group.Message:
-		if !s.htlcSwitch.TakeHint(e) {
-			s.receiveMail(e)
-		}
+		s.receiveMail(e)
 	case *group.Call:
 		s.call(e)
 	case *chain.Block:

@@ -147,7 +147,7 @@ func (s *State) add(h *HTLC) {
 	s.htlcs = append(s.htlcs, h)
 }
 
-// Committed reports whether an incoming HTLC has been given to Host.Committed, or the peer has acknowledged one of ours.
+// Committed reports whether an incoming HTLC has been given to Host.Committed.
 func (s *State) Committed(h *HTLC) bool { return h.addedBy(s.acked.cut) }
 
 // fold retires the fee updates and removals that have become irrevocable. d lends it room.

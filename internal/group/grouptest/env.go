@@ -88,20 +88,16 @@ func (e *env) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 }
 
 func (e *env) Send(to group.Index, message any) {
-	message = overWire(message)
-	e.After(func() { e.deliver(to, message) })
-}
-
-func (e *env) SendAhead(to group.Index, message any) { e.deliver(to, overWire(message)) }
-
-func (e *env) deliver(to group.Index, message any) {
 	node, from := e.group.node, e.group.index
-	if node.Drop != nil && node.Drop(from, to, message) || node.world.Rand.Float64() < node.world.Loss {
-		return
-	}
-	if g := node.groups[to]; g != nil {
-		g.Submit(&group.Message{From: from, Body: message})
-	}
+	message = overWire(message)
+	e.After(func() {
+		if node.Drop != nil && node.Drop(from, to, message) || node.world.Rand.Float64() < node.world.Loss {
+			return
+		}
+		if g := node.groups[to]; g != nil {
+			g.Submit(&group.Message{From: from, Body: message})
+		}
+	})
 }
 
 func (e *env) Post(event any) {

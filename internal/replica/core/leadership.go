@@ -125,7 +125,6 @@ func (g *leadership) finishStep() {
 		g.backlogBytes += len(record)
 		r.propose(record)
 	}
-	r.core.outbox.take(&g.outbox)
 	g.gate.hold(g.proposed, g.effects, g.Now())
 	g.effects, g.fenced = slices.Delete(g.effects, 0, len(g.effects)), false
 	r.core.alarms.set(g, g.next)
@@ -153,16 +152,14 @@ func (g *leadership) After(effect func()) { g.effects = append(g.effects, effect
 func (g *leadership) Fence()              { g.fenced = true }
 
 func (g *leadership) Send(to group.Index, message any) {
-	g.After(func() { g.SendAhead(to, message) })
-}
-
-func (g *leadership) SendAhead(to group.Index, message any) {
-	c, id := g.replica.core, GroupID{g.replica.id.Node, to}
-	if machine, ok := c.Outside.Leader(id); ok && machine != c.Self {
-		g.outbox.to(machine).add(func(data []byte) []byte { return appendLetter(data, id, g.Self(), message) })
-	} else {
-		c.Outside.Submit(id, &group.Message{From: g.Self(), Body: message})
-	}
+	g.After(func() {
+		c, id := g.replica.core, GroupID{g.replica.id.Node, to}
+		if machine, ok := c.Outside.Leader(id); ok && machine != c.Self {
+			g.outbox.to(machine).add(func(data []byte) []byte { return appendLetter(data, id, g.Self(), message) })
+		} else {
+			c.Outside.Submit(id, &group.Message{From: g.Self(), Body: message})
+		}
+	})
 }
 
 func (g *leadership) Post(event any) { g.replica.core.Outside.Resume(&posted{g, event}) }
