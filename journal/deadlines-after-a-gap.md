@@ -23,6 +23,8 @@ The wait is there to give the peer a day in which it can reach us. So a block co
 The evidence is of three kinds: it was there at our start; the server reached it while syncing or silent, or while we were suspended; or it is dated
 before our start, which taints its whole bunch. Taking out either of the last two fails its own cases of `TestCatchingUpDoesNotUseUpAnOldPhonesWait`. A block
 that comes alone, a second after the last, counts whatever its date, or a chain with made-up dates would wait for ever.
+So do blocks whose dates have kept step with our clock for 10 s. Seed 7730221 (`--corner any`, e00a998) had a leader whose clock was 208 s ahead and a block every 0.7 s:
+each looked old and renewed the hearing, and an HTLC stayed open 300 blocks past its expiry. A backlog's dates run ahead of any clock, so that test needs no right one.
 
 The stored height moves on by one for each block that does not count, so the record is unchanged and old records work.
 

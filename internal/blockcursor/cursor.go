@@ -25,6 +25,8 @@ const (
 	glanceAfter = 500 * time.Millisecond
 	// syncPace is the most that a server takes for each block when it catches up.
 	syncPace = time.Second
+	// Blocks are new if their dates have stayed within stepSlack of our clock's pace for stepProof.
+	stepSlack, stepProof = 2 * time.Second, 10 * time.Second
 )
 
 var cursorKey = []byte("B")
@@ -46,6 +48,8 @@ type Reader struct {
 	// opened is when the group started, read when it was given its last block, and lagging since when it
 	// has been too far behind.
 	opened, read, lagging time.Time
+	// step is the date of the block since which dates have kept step with our clock, and when that was read.
+	step struct{ date, read time.Time }
 	// known is the best height that is no news: it has been read, or was found while we were not looking.
 	known    int32
 	caughtUp bool
@@ -145,10 +149,20 @@ func (r *Reader) News(b *chain.Block) bool {
 	// A server that was stalled gives no other sign than the dates. But a test chain may date all its
 	// blocks in the past, so one that comes by itself counts whatever it says.
 	alone := b.Height >= r.tip && r.env.Now().Sub(r.read) >= syncPace
-	if !alone && b.Stamp.Before(r.opened.Truncate(time.Second)) {
+	inStep := r.noteDate(b.Stamp)
+	if !alone && !inStep && b.Stamp.Before(r.opened.Truncate(time.Second)) {
 		r.known = max(r.known, r.tip)
 	}
 	return b.Height > r.known
+}
+
+// noteDate reports whether blocks come as they are found, however wrong our clock is. A backlog's dates run ahead of it.
+func (r *Reader) noteDate(date time.Time) bool {
+	now := r.env.Now()
+	if r.step.read.IsZero() || (date.Sub(r.step.date) - now.Sub(r.step.read)).Abs() > stepSlack {
+		r.step.date, r.step.read = date, now
+	}
+	return now.Sub(r.step.read) >= stepProof
 }
 
 // Done moves past b. changed says that the group has stored something because of it.

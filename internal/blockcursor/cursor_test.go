@@ -25,6 +25,7 @@ type reader struct {
 	matters int32
 	// stale has the heights at which it would have called its figures out of date.
 	stale []int32
+	news  int
 }
 
 func newReader(t *testing.T, birth int32) *reader {
@@ -37,6 +38,9 @@ func newReader(t *testing.T, birth int32) *reader {
 			f.Deliver(events, func(event any) {
 				if b, ok := event.(*chain.Block); ok {
 					r.seen = append(r.seen, b.Height)
+					if f.News(b) {
+						r.news++
+					}
 					f.Done(b, b.Height == r.matters)
 					if f.Stale() != "" {
 						r.stale = append(r.stale, b.Height)
@@ -111,5 +115,23 @@ func TestFiguresAreStaleUpToTheLastBlockOfACatchUp(t *testing.T) {
 	r.sees(start+1, start+2)
 	if want := []int32{start - 3, start - 2, start - 1}; !slices.Equal(r.stale, want) {
 		t.Errorf("stale at %v, want %v", r.stale, want)
+	}
+}
+
+func TestQuickBlocksAreNewsUnderAClockThatIsAheadButABacklogIsNot(t *testing.T) {
+	const blocks, gap = 100, 700 * time.Millisecond
+	for datedApart, want := range map[time.Duration]int{gap: blocks - 15, 0: 0, 3 * gap: 0, 10 * time.Minute: 0} {
+		r := newReader(t, 0)
+		first := r.world.Now()
+		r.world.Advance(24 * time.Hour)
+		r.Crash()
+		r.world.Run()
+		for i := range blocks {
+			r.chain.Mine(first.Add(time.Hour + time.Duration(i)*datedApart))
+			r.world.Advance(gap)
+		}
+		if r.news != want {
+			t.Errorf("%d blocks dated %v apart are news, want %d", r.news, datedApart, want)
+		}
 	}
 }
