@@ -70,3 +70,55 @@ Each was read by someone who did not write it.
 | `TestTheOldestOnThePorchGivesWay` ends its evicted request with its connection | Set-up only |
 | The lab waits for every shard, and not only the wallet, before it judges a force-close | As strict: the same blocks, rounds and assertions |
 | Interop's `awaitClosed` is bounded in blocks, and its phone has twice the balance | Accepted by the outside check's reader |
+
+## Since bc540c6
+
+The whole difference in tests, the simulator, the rig and the audit was read apart from the changes that it came with. No test was deleted, and no limit was raised.
+
+### The simulator's rules
+
+| Change | Was the old rule wrong? | Verdict |
+| --- | --- | --- |
+| `launched`: a forward is dated from the order that its payer sent an HTLC for (20b106b) | Yes. It held a later order, which went nowhere, against the hub | As strict. A payer's own HTLC has the date that it had, and a repeat can only make the date later, which is the harsher side |
+| A replaced leader's HTLC keeps the earlier date | Yes. Such a leader can store no new order | As strict for every first try, and for every leader that can sign |
+| `durable`: a sidelined machine's disk is not one of the two | Yes, and too lax as well: it let effects leave on that disk's flush | Stricter |
+| `unsent`: the HTLC of a payer that has lost its disk | Yes | Adds only an HTLC that was on the wire, with its true expiry |
+| `chargeClose`: a penalty needs a revocation that arrived | Yes. Nobody can punish without the secret | As strict. It counts the most that can have arrived, and a `cheat` picks only stored ones |
+| `pricedOut` begins when the payee has the preimage and has waited 3 blocks | Yes. It priced blocks in which no claim could exist | Looser for hold invoices settled in their last 21 blocks, and for no others |
+| `knownTip`: the 2,016 blocks run from the height that the acceptor could know | Yes | The same while its servers are well |
+| `refillHub` before the last splices | Yes. A settlement needs a coin, and the manual says so | It hides no leak: reserved coins are checked before it, and the deposit is in the count of coins |
+| `hurry` past a funding that its opener has forgotten | Yes. The limit measured the miner, not the node | No assertion changed |
+| Bought channels: open and announced before 3 blocks, the fee kept, the price of capacity | New behaviour | Each needs the channel's type or the exact price. Plain seeds have none |
+| `noteUnpaid`: the hub may close a bought channel that is not paid for | New behaviour | **Too loose:** it believed the node's own `Owed`. It now fails if the wire shows the fee paid |
+| `orderSpent`: `no_route` after a bought channel has closed | New behaviour | It cannot tell a payee's orders apart, so a second order's is excused too. The payment in the calm has no such excuse |
+| `readDisks` before a turn as well as after | Yes (7360123). A thawed leader committed, published and stepped down in one turn, and its disks were never read | As strict: it reads only what two disks have flushed, and both hasty disks are still caught |
+| A funding that its own opener double-spends; missed pulses; phones that claim the foreground; bursts of openings | | New checks and inputs |
+
+### Other tests
+
+| Test | Verdict |
+| --- | --- |
+| `TestAPinnedHTLCHoldsUpNoOtherTimeout` | It asserted the fault: a claim counted at once though our timeout could still win. What it is named for is unchanged |
+| `TestBuildPaysItsRate` | Stricter: the case without change is kept, at another amount |
+| `TestAForwardLogsNoEvent`, `TestEachStepWritesOnlyWhatIsNew` | Still exact, with the new counts and keys |
+| `TestHistoryIsPrunedInSmallRecords` | Stricter: 8 rows where 107 were allowed |
+| `TestCompareNoticesEachRecord`, the commitments' `Withdrawn`, the splice records | The same changes are noticed, in the records that now hold them |
+| `TestATurnEndsByTheTimeThatItWillTake` | One row described the barrier, which is gone. Its successor is as exact |
+| `TestACornerBringsItsFaults` | It tests the draws, not the node, and every seed that it runs must pass |
+| `TestScopedTokensMoveNoMoney` lets the `channels` token open | A push and a chosen fee rate are refused to it, and tested |
+| Raft's tests with our own messages; the balancer's fixture; `LSPS` without extra records | Set-up only |
+| The audit's books with new users | Still exact, and 15 doctored records fail it |
+
+### What a second reading of the code found
+
+Noise's frames agree with RFC 8439 and BOLT 8: the nonce's place, the counters, the padding, and a change of key that no frame spans. The assembly has no branch or address that
+depends on a secret, and nothing is decrypted before its tag is checked. We found nothing in the disk guard, the tokens or the streams either. These were wrong:
+
+| Fault | Test |
+| --- | --- |
+| A phone with no coin that had opened its channel gave up preimages under a commitment that was too cheap to be mined | `TestAPhoneThatOpenedItsChannelIsPaidOnlyIfItsCommitmentWouldBeMined` |
+| A phone refused payments for an estimate that it never told its hub | `TestAPhoneTellsOfEachRiseThatLeavesItsCommitmentBehind` |
+| A paid invoice was unknown once pruned, and its hash could be invoiced again | `TestAPrunedInvoiceIsNeitherUnknownNorMadeAgain` |
+| A balance passed for current two blocks before the end of a catch-up | `TestFiguresAreStaleUpToTheLastBlockOfACatchUp` |
+| So did the empty one of a phone restored offline from a height past the tip | `TestARestoreHeightPastTheTipIsNoticedAfterAnOfflineStart` |
+| A first start read the whole chain if its server took over a second | `TestAFirstStartOnASlowNetworkBeginsAtTheTip` |
