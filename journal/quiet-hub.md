@@ -55,6 +55,7 @@ Changes 4 to 7 are 61318a9 and e4a7f4b. The next table is cd204cf, which has oth
 | **One worker, and threads for the long parts** | Steps and effects touch only their own group. Raft, the log and the gate stay on one goroutine, and the simulator runs them as before |
 
 The price is a barrier. On *full* the two threads were busy for 92% of the time that the Steps took, and the Steps were 91% of the worker's time. Also, one long Step now holds up all the groups that its machine leads.
+The barrier was [later removed](filling-the-cores.md).
 
 A saturated worker starts each turn as the last one ends, and hears of a commit only between them. We measured turns of 15 to 22 ms and gates just as long, so a hop took two and a half turns. Two cures were built:
 
