@@ -37,6 +37,12 @@ Batches of eight overshot in the simulated cluster whose heirs have little room.
 
 A first try starved nothing. Its 160 loops were in another session than the hub, and Linux shares the processor between sessions first.
 
+## A handicap that helped nobody
+
+On `slow-disk.toml` a machine with a sound disk measured 30% of the others' speed for 30 s, and gave seven leads away. These virtual machines do slow down by turns: two others took handicaps of about 45 in other runs.
+But no payment had been late, and the leads came back while all disks were slow, which made 1,500 late. A handicap now needs a quarter of the threads' time in Steps, where a tenth did.
+`TestASlowerMachineWithTimeToSpareKeepsItsLeads` has the case, with the machine's load estimated, since it was not logged. The file has not been run at full size since.
+
 ## A restart of the whole hub
 
 We had guessed at the work of re-establishing channels. The profile has no such peak, and the hub used under half of its cores. The time went in waiting:
@@ -77,9 +83,10 @@ It stays at 10 s. A phone that pays, or has just made an invoice, notices within
 | `restart-storm.toml`, three machines | With the line | Passed | 8.4 s; p99 675 and 679 ms |
 | From outside, at `gray.toml`'s load with settlements open: a link 60 ms late with 2% lost, then a disk of 20 operations and 2 MiB a second | With the balancer's restraint | Passed | p99 986 and 773 ms, the faults' first seconds included. Late for 6 s and for 3 s. No election |
 | The same load, with a starved processor under the control group | 1808eb6 | **Failed** | p99 6.7 s: the lab opens no window for such a fault, and its first 9 s were late. Then under 1% were, until all phones connected for the drain. No election, and exact balances |
+| `slow-disk.toml` | 1808eb6 | Passed, but **moved seven leads for slowness** | p99 1,006 and 1,072 ms, of 1,500. No election but the 49 after its power cut, from which it converged in 10.7 s |
+| Three machines with 2.5 ms added to all that each sends; 20,000 channels, 5,100 payments a second, a settlement | With the faster relief | Passed | p99 745 and 733 ms. No election and no handover |
 
 ## Left open
 
 - Twice, payments were late for about a second with no election or handover. One was 37 s into the throttled disk, and made 850 late; over that fault's last 34 s, 0.8% were. The cause was not found.
-- Twice a sound machine took a handicap of about 45 for a minute or so. These machines do differ that much, so we could not tell whether it was wrong.
 - `gray.toml` was not run at scale 1 on one host, nor `harbor.toml`'s rush for 20 minutes.

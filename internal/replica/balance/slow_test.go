@@ -228,6 +228,14 @@ func TestAMachineOfHalfTheSpeedLeadsAboutHalfAsMuch(t *testing.T) {
 	})
 }
 
+func TestASlowerMachineWithTimeToSpareKeepsItsLeads(t *testing.T) {
+	eachWard(t, func(t *testing.T, w *ward, victim int) {
+		w.busy, w.hardware[victim].speed = 0.06, 0.3
+		w.run(5 * time.Minute)
+		require.Zero(t, w.moves)
+	})
+}
+
 func TestOnlyOneMachineInFourIsRelieved(t *testing.T) {
 	w := newWard(t, 0, 7)
 	for _, m := range []int{1, 3, 5} {

@@ -5,9 +5,9 @@ const (
 	speedRounds = 10 * second
 	lowPeriods  = 3
 	// A machine takes a handicap at lowSpeed or less, if it is at least leastBusy, and busierRatio times
-	// as busy as the others. From fullSpeed it has none.
+	// as busy as the others. From fullSpeed it has none. One that is less busy holds nobody up.
 	lowSpeed, fullSpeed = 0.625, 0.7
-	leastBusy           = 0.1
+	leastBusy           = fullBusy / 2
 	busierRatio         = 1.25
 	// A handicap changes by leastChange or more, and is mostHandicap at most.
 	leastChange, mostHandicap = 15, 75
