@@ -85,6 +85,7 @@ It stays at 10 s. A phone that pays, or has just made an invoice, notices within
 | The same load, with a starved processor under the control group | 1808eb6 | **Failed** | p99 6.7 s: the lab opens no window for such a fault, and its first 9 s were late. Then under 1% were, until all phones connected for the drain. No election, and exact balances |
 | `slow-disk.toml` | 1808eb6 | Passed, but **moved seven leads for slowness** | p99 1,006 and 1,072 ms, of 1,500. No election but the 49 after its power cut, from which it converged in 10.7 s |
 | Three machines with 2.5 ms added to all that each sends; 20,000 channels, 5,100 payments a second, a settlement | With the faster relief | Passed | p99 745 and 733 ms. No election and no handover |
+| `slow-disk.toml` at scale 0.15 on one host, four machines on four cores | With the new bound on handicaps | **Failed** | Splicing p99 1,620 ms, of 1,500. The hub waited for a core twice as long as it ran. No handover |
 
 ## Left open
 
