@@ -118,6 +118,7 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 	if r.raft == nil || end < 0 {
 		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
 	}
+	r.warm()
 	r.raft.noteHeard(from)
 	if err := r.raft.hear(body[end:]); err != nil {
 		return err

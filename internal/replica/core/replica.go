@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/prefetch"
 	"harborlane.example/spliced/internal/store"
 	"harborlane.example/spliced/internal/wal"
 )
@@ -239,6 +240,7 @@ func (r *replica) apply(e *entry) error {
 			return r.raft.note(e.membership())
 		}
 	}
+	prefetch.Slice(e.Data) // It is checked from one length to the next.
 	return r.data.Apply(e.Data)
 }
 
