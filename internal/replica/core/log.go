@@ -97,11 +97,14 @@ func (l *memoryLog) trim(index uint64, keep int) {
 		l.base = position{Term: l.entries[n].Term, Index: l.base.Index + 1}
 		l.bytes -= l.entries[n].weight()
 	}
-	if n >= len(l.entries)-n && cap(l.entries) <= maxKeptEntries {
-		l.entries = slices.Delete(l.entries, 0, n) // The usual case, in which the room is used again.
-	} else {
+	switch {
+	case n < len(l.entries)-n:
 		clear(l.entries[:n])
 		l.entries = l.entries[n:]
+	case cap(l.entries) <= maxKeptEntries:
+		l.entries = slices.Delete(l.entries, 0, n) // The usual case, in which the room is used again.
+	default:
+		l.entries = append([]entry(nil), l.entries[n:]...)
 	}
 }
 
