@@ -75,12 +75,17 @@ type planner struct {
 	wishes []core.Wish
 	// perShard is the connections that go with a shard's lead. A hash spreads peers evenly.
 	perShard int
+	// batch is how many leads move where one of usualShards would, so that peers move at the same pace
+	// however small the shards are.
+	batch int
 }
+
+const usualShards = 48
 
 // Plan returns the next moves, which are none once the cluster is even. The groups are as one
 // machine sees them, and standings and any conditions have the machines by number.
 func Plan(standings []Standing, groups []core.Status, conditions ...Condition) []core.Wish {
-	p := &planner{machines: make([]machine, len(standings))}
+	p := &planner{machines: make([]machine, len(standings)), batch: max(1, len(groups)/usualShards)}
 	for i, standing := range standings {
 		p.machines[i] = machine{Standing: standing, mates: map[int]int{}}
 	}
@@ -99,8 +104,10 @@ func Plan(standings []Standing, groups []core.Status, conditions ...Condition) [
 	for _, from := range p.slowest() {
 		p.relieve(from)
 	}
-	for from := range p.machines {
-		p.shedLead(from)
+	for range p.batch {
+		for from := range p.machines {
+			p.shedLead(from)
+		}
 	}
 	if len(p.wishes) == 0 && len(p.groups) == len(groups) {
 		p.spreadHeirs()

@@ -20,3 +20,17 @@ func TestANewHubOfThreeMachinesGrowsEvenlyTo72(t *testing.T) {
 		require.LessOrEqual(t, c.spread(leads), 2, "%d machines", machines)
 	}
 }
+
+func TestManyLeadsReturnInAsFewRoundsAsAFew(t *testing.T) {
+	firstRound := func(shards int) int {
+		c := newCluster(t, 3, 1+shards)
+		for i := range c.groups {
+			if g := &c.groups[i]; g.Leader == 2 {
+				g.Leader = i % 2
+			}
+		}
+		return len(balance.Plan(c.standings, c.groups))
+	}
+	require.Positive(t, firstRound(48))
+	require.Equal(t, 4*firstRound(48), firstRound(192))
+}

@@ -91,10 +91,10 @@ func (p *planner) slowest() (slow []int) {
 // relieve takes leads from a slow machine, the busiest first, to those that have the fewest for their speed.
 // One that is full of work already would serve them no better, unless the slow one is fuller still.
 func (p *planner) relieve(from int) {
-	for given := range 2 * reliefs {
+	for given := range 2 * reliefs * p.batch {
 		best, ok := p.bestMove(from, func(g core.Status, to int) gain {
 			slow, heir := p.machines[from], p.machines[to]
-			if heir.Busy >= roomyBusy && (slow.Slow != CPU || heir.Busy >= slow.Busy) || given >= reliefs && heir.Busy >= roomyBusy/2 {
+			if heir.Busy >= roomyBusy && (slow.Slow != CPU || heir.Busy >= slow.Busy) || given >= reliefs*p.batch && heir.Busy >= roomyBusy/2 {
 				return gain{}
 			}
 			if heir.Wary { // It has passed every test since, and must not leave the others all the work.
