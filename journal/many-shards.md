@@ -34,15 +34,15 @@ Each is a way to lose money, in code that runs a few times in a hub's life. **We
 | Notices are flat, the heirs are reviewed without garbage, and an idle follower gets five heartbeats a second, not ten | Quiet with 384: 913 became 596. By count, an idle group's 50 packets a second became 30 |
 | A subscriber's waiting calls are looked at only when one can be late | 0.7% of the rush with 384 |
 | A Step does not load a list of more than 64 links ahead | 0.6% of the same |
-| A packet's group, and a record, are loaded ahead | WARM |
+| A packet's group, and a record, are loaded ahead | Receiving fell from 5.4% of the rush with 192 to 4.0 |
 | Groups share what is kept for an absent machine, and what is sent ahead to a slow one | By arithmetic, 0.8 GB a machine at most, where 192 groups could have held 3 |
-| Leads move in batches that grow with the number of shards | BATCH |
+| Leads move in batches that grow with the number of shards | With 192, a machine's leads came back in 4 s, not 16. Before that, `silent-machine.toml` missed its p99, at 1,111 ms, with handovers still under way at its end. It then passed, at 817 |
 
 A block is parsed and indexed once for each machine, so a shard pays only for its own channels. That needed nothing.
 
 ## What a shard costs now
 
-Three hub processes and their peers on one machine of 8 cores, with AVX-512 IFMA; one run each, before the last change of the table. The machine's speed drifted by 40%, so each figure is
+Three hub processes and their peers on one machine of 8 cores, with AVX-512 IFMA; one run each, before the last two changes of the table. The machine's speed drifted by 40%, so each figure is
 **the hub's CPU over the peers'**, which do the same work whatever the shards. That is good to about 5%. Allocations a payment are in brackets.
 
 | Shards | 3 | 48 | 192 | 384 |
@@ -61,11 +61,25 @@ Most of the rushes missed their p99, with every number of shards, in the last se
 overlap the waits with. So the cost follows how few events a Step has. It is highest between quiet and busy: 12% for 192 against 48 at 1,500 payments a second, where the hub has cores to spare.
 In the last row it is lost in the noise, and the profiles put it at 2 to 3%, with 4% more bytes of records. The full-size `harbor.toml` was not run with both.
 
-## The default is 192
+| With faults or a settlement, and all the changes | 48 | 192 |
+| --- | --- | --- |
+| `silent-machine.toml`: p99 over the machine that is frozen, cut off, killed, ms | 1,673, 1,420, 1,075 | 1,636, 1,452, 1,143 |
+| Its CPU | 0.81 | 0.82 |
+| `rush.toml --scale 0.15`: CPU | 0.75 | 0.83 |
+| Its bytes of records a payment | 1,892 | 2,172 |
+| Its late payments, before the last second | About 10 | About 190, nearly all around the first bump |
 
-It is the least that reaches the load with room, at 6,500 a second for each shard, and it divides evenly over 3, 4, 6, 8, 12, 16, 24, 32, 48 and 64 machines. No hub of that size was run for this.
+Both of the last runs missed their p99, at 1,085 and 1,281 ms. A settlement's 300 members are on about 150 shards in place of 48, and each shard keeps its own copy of each candidate. That is the likely cause, and was not profiled.
+It would not shrink at full size, and a bump in the rush is what limits `harbor.toml`.
 
-| What else it costs | |
+## The default stays 48
+
+**So a hub that was founded with the defaults still cannot grow to the whole load.** We built the default of 192 (LOSER), and took it back, because the small hub comes first and we could not show that it costs that nothing.
+It should return once a machine's shards share a candidate, or once `harbor.toml` at full size passes as high a load with 192. Until then, a hub that may grow is founded with `--shards 192`.
+
+That is the least that reaches the load with room, at 6,500 a second for each shard, and it divides evenly over 3, 4, 6, 8, 12, 16, 24, 32, 48 and 64 machines. No hub of that size was run for this.
+
+| What else 192 costs | |
 | --- | --- |
 | Limits that are dealt to the shards | `max_unpaid` is three channels on each, not ten, so a few unpaid ones sooner make a shard's newcomers wait |
 | A listing or a scrape | It asks every shard. An event cursor has 200 bytes or more |
@@ -76,7 +90,7 @@ With three leads a machine, the adviser is too coarse. A lead moves only between
 ## A hub that has 48
 
 It keeps them, and gains all of the above. It can use about 16 machines: 330,000 payments a second by multiplication, where 200,000 have been run. Past that, its operator must found a second hub, and have peers open channels to it.
-A settings file that leaves `shards` out still means 48, so only `init` knows the new number.
+Whatever `init` comes to write, a settings file that leaves `shards` out must still mean 48.
 
 ## Considered and not built
 

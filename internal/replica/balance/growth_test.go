@@ -5,12 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/replica/balance"
 )
 
-func TestANewHubOfThreeMachinesGrowsEvenlyTo72(t *testing.T) {
-	c := newCluster(t, 3, 1+config.NewHubShards)
+func TestAHubOfThreeMachinesGrowsEvenlyTo72(t *testing.T) {
+	c := newCluster(t, 3, 1+192)
 	for _, machines := range []int{6, 16, 64, 72} {
 		for len(c.standings) < machines {
 			c.standings = append(c.standings, balance.Ready)
