@@ -130,7 +130,7 @@ func (l *life) start() {
 	l.hub = l.InitNode("hub", 3, flags...)
 	info := func() *pb.GetInfoResponse { return clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info") }
 	l.alice = &phone{Machine: l.InitNode("alice", 1)[0]}
-	// Payments between the phones must cross shards, and one pair of random keys in 192 would not.
+	// Payments between the phones must cross shards, and one pair of random keys in 48 would not.
 	for i := 0; l.bob == nil || l.shardOf(l.bob.ID) == l.shardOf(l.alice.ID); i++ {
 		l.bob = &phone{Machine: l.InitNode(fmt.Sprint("bob", i), 1)[0]}
 	}
@@ -155,7 +155,7 @@ func (l *life) start() {
 	l.Until("the hub has both peers", func() bool { return strings.Count(l.anyHub().Text("peers"), " yes ") == 2 })
 }
 
-const hubShards = 192
+const hubShards = 48
 
 func (l *life) shardOf(nodeID string) int {
 	key, _ := hex.DecodeString(nodeID)

@@ -49,7 +49,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags := c.Flags()
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
-	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", config.NewHubShards))
+	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", defaults.Shards))
 	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
 	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
 	flags.StringSliceVar(&p.listen, "listen", nil, fmt.Sprintf("the `address` for peers (default 127.0.0.1:%d; none for a phone)", firstPeerPort))
@@ -177,7 +177,6 @@ func (p *plan) base() (*config.Config, error) {
 	c := config.Default(config.Phone)
 	if p.hub {
 		c = config.Default(config.Hub)
-		c.Shards = config.NewHubShards
 	}
 	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)

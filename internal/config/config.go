@@ -108,10 +108,6 @@ func (p Period) Duration() time.Duration {
 	return d
 }
 
-// NewHubShards is how many shards a hub is founded with: enough for 1.25 million payments a second. See
-// journal/many-shards.md. Default's number cannot follow it, since older hubs' files may leave theirs out.
-const NewHubShards = 192
-
 // Default returns the settings that a file for the given role leaves out.
 func Default(role Role) *Config {
 	c := &Config{

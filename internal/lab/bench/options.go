@@ -109,7 +109,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	}
 	l, peers := layout{Options: o, asked: o.Shape, hubCPUs: cpus, peerCPUs: cpus}, w.PeerCount(o.Scale)
 	l.HubMachines, l.PeerHosts = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections))), cmp.Or(o.PeerHosts, 1)
-	l.HubShards = cmp.Or(o.HubShards, config.NewHubShards)
+	l.HubShards = cmp.Or(o.HubShards, config.Default(config.Hub).Shards)
 	mostCores := map[Role]int{All: len(cpus), Hub: len(cpus) * l.HubMachines}[o.Role]
 	inRange := func(name string, n, most int) error {
 		if n < 0 || n > most {
