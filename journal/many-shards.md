@@ -74,7 +74,7 @@ It would not shrink at full size, and a bump in the rush is what limits `harbor.
 
 ## The default stays 48
 
-**So a hub that was founded with the defaults still cannot grow to the whole load.** We built the default of 192 (LOSER), and took it back, because the small hub comes first and we could not show that it costs that nothing.
+**So a hub that was founded with the defaults still cannot grow to the whole load.** We built the default of 192 (23998eb), and took it back, because the small hub comes first and we could not show that it costs that nothing.
 It should return once a machine's shards share a candidate, or once `harbor.toml` at full size passes as high a load with 192. Until then, a hub that may grow is founded with `--shards 192`.
 
 That is the least that reaches the load with room, at 6,500 a second for each shard, and it divides evenly over 3, 4, 6, 8, 12, 16, 24, 32, 48 and 64 machines. No hub of that size was run for this.
