@@ -92,6 +92,7 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 | `noteUnpaid`: the hub may close a bought channel that is not paid for | New behaviour | **Too loose:** it believed the node's own `Owed`. It now fails if the wire shows the fee paid |
 | `orderSpent`: `no_route` after a bought channel has closed | New behaviour | It cannot tell a payee's orders apart, so a second order's is excused too. The payment in the calm has no such excuse |
 | `readDisks` before a turn as well as after | Yes (7360123). A thawed leader committed, published and stepped down in one turn, and its disks were never read | As strict: it reads only what two disks have flushed, and both hasty disks are still caught |
+| `leftByHub`: the count of coins allows a forward that the hub paid for and could collect only for over half of it | Yes (50040083 at 9718c56, and 619267 before it). The manual says so, and `checkAgreement` allowed it, but not once the payer or the payee had had an old disk | Narrower than `checkAgreement`: the chain must show the payee paid and the hub not, and the claim must have been too dear in each of its last 18 blocks |
 | A funding that its own opener double-spends; missed pulses; phones that claim the foreground; bursts of openings | | New checks and inputs |
 
 ### Other tests

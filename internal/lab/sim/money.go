@@ -175,7 +175,7 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 			for side, offered := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open {
 				for _, u := range offered {
 					p, to := c.byHash[u.hash], c.ends[1-side]
-					if p != nil && (p.to == to && p.lostByAbsence() || p.from == to.other() && p.lostByHub(u)) {
+					if p != nil && (p.to == to && p.lostByAbsence() || p.from == to.other() && (p.lostByHub(u) || p.leftByHub(u))) {
 						due[to.node] -= u.amount
 					}
 				}
@@ -202,6 +202,17 @@ func (p *payment) lostByHub(u update) bool {
 	in, _ := p.from.fateOf(u.hash)
 	return !p.followed && p.received && p.from.channel != p.to.channel && in == returned &&
 		p.from.hub.missed(u.expiry-claimAhead, u.expiry) >= claimAhead
+}
+
+// leftByHub reports whether the hub paid for a forward that was not worth collecting. checkAgreement judges
+// those between sound nodes, and outputs that are uneconomic at any price are allowed for already.
+func (p *payment) leftByHub(u update) bool {
+	if p.followed || p.from.channel == p.to.channel || p.to.proposal == nil || u.amount.Sat() <= uneconomic {
+		return false
+	}
+	in, _ := p.from.fateOf(u.hash)
+	out, _ := p.to.other().fateOf(u.hash)
+	return out == delivered && in != delivered && p.from.other().pricedOut(u.amount, u.expiry, 0)
 }
 
 // fundedLate reports whether the funding was mined only when the side that did not open had leave to forget it.

@@ -269,8 +269,11 @@ func (p *payment) payeeWasAway() bool {
 // payment in each of its last blocks. Those begin once it has the preimage and, if the channel is still open,
 // has given its peer 3 blocks to settle.
 func (p *payment) pricedOut() bool {
+	return p.to.pricedOut(p.order.Amount, p.to.other().offered[p.order.Hash].expiry, p.releasedAt)
+}
+
+func (e *end) pricedOut(amount ln.Msat, expiry, preimageAt int32) bool {
 	const claimWeight ln.Weight = 1000 // an HTLC transaction with a coin for its fee weighs a little more
-	e, expiry := p.to, p.to.other().offered[p.order.Hash].expiry
 	_, tx := e.current()
 	if tx == nil {
 		return false
@@ -278,9 +281,9 @@ func (p *payment) pricedOut() bool {
 	_, own := e.numbers[tx.TxHash()]
 	_, depth := e.spender(tx.TxIn[0].PreviousOutPoint)
 	closedAfter := e.chain.Tip().Height - int32(depth)
-	from := max(expiry-claimAhead, p.releasedAt, min(p.releasedAt+3, closedAfter))
+	from := max(expiry-claimAhead, preimageAt, min(preimageAt+3, closedAfter))
 	for height := min(from, expiry); height <= expiry; height++ {
-		if e.market[height].Fee(claimWeight) <= p.order.Amount.Sat()/2 {
+		if e.market[height].Fee(claimWeight) <= amount.Sat()/2 {
 			return false
 		}
 	}
