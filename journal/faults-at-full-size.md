@@ -29,11 +29,13 @@ Probably its 17 handovers began the same flood on one link, whose queue then kep
 
 At the freeze, the p99 of the payments that it spared went from 764 to 1,260 ms. The heirs' counts were uneven, so the adviser moved four more leads in that same second. It did so after a restart
 of the whole hub too. Now counts are not evened out for 10 s after a machine falls silent or the adviser starts. A machine that is full, hot or slow is still relieved.
+In the next run nothing moved until those 10 s were up, and the spared went from 701 to 741 ms. That run also had our own Raft.
 
 ## A starved machine is slow to leave
 
 With 120 busy loops beside it, a machine called itself slow after 4 s, and took 4 s more to hand over three batches of four. Payments were late for 9 s of the 10 allowed.
 Batches of eight overshot in the simulated cluster whose heirs have little room. So the second four go only to heirs that are under a fifth busy.
+`gray.toml`'s starved machine then gave up all 12 leads in one second, where it took two. The busy loops were not run again.
 
 A first try starved nothing. Its 160 loops were in another session than the hub, and Linux shares the processor between sessions first.
 
@@ -85,6 +87,7 @@ It stays at 10 s. A phone that pays, or has just made an invoice, notices within
 | The same load, with a starved processor under the control group | 1808eb6 | **Failed** | p99 6.7 s: the lab opens no window for such a fault, and its first 9 s were late. Then under 1% were, until all phones connected for the drain. No election, and exact balances |
 | `slow-disk.toml` | 1808eb6 | Passed, but **moved seven leads for slowness** | p99 1,006 and 1,072 ms, of 1,500. No election but the 49 after its power cut, from which it converged in 10.7 s |
 | Three machines with 2.5 ms added to all that each sends; 20,000 channels, 5,100 payments a second, a settlement | With the faster relief | Passed | p99 745 and 733 ms. No election and no handover |
+| `gray.toml` | With the faster relief, and our own Raft | Passed | p99 744 and 693 ms. Hit by the freeze: p50 827, p99 1,735, which **misses** the targets of 800 and 1,500 |
 | `slow-disk.toml` at scale 0.15 on one host, four machines on four cores | With the new bound on handicaps | **Failed** | Splicing p99 1,620 ms, of 1,500. The hub waited for a core twice as long as it ran. No handover |
 
 ## Left open
