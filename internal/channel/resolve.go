@@ -66,7 +66,7 @@ func (r *resolver) advance() (wake time.Time) {
 	if r.frozen.Sweep == nil && c.haveScript() {
 		r.frozen.Sweep, r.unsavedFrozen = c.Closing.LocalScript, true
 	}
-	act := r.closer.Act(onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: r.holding(), Unseen: r.unseen()})
+	act := r.closer.Act(onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: r.holding(), Unseen: r.unseen(), Void: c.void()})
 	if act.Look {
 		r.nextPeek = time.Time{}
 		act.Status.NeedsCoins = act.Status.NeedsCoins || c.Closing.Progress.NeedsCoins
@@ -155,6 +155,8 @@ func (r *resolver) outcome(o onchain.Outcome) Outcome {
 		return Outcome{Preimage: o.Preimage}
 	case o.Uncertain:
 		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v closed after its state was lost, and this payment may have been made in that state", c.Alias)}
+	case o.Undecided && c.void():
+		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v was never funded, and its peer may have passed this payment on", c.Alias)}
 	case o.Undecided:
 		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v closed, and this payment is too small to take back on chain; its payee may have it, or may yet claim it", c.Alias)}
 	}
@@ -187,6 +189,9 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
 		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
+	}
+	if c.void() {
+		cl.TxID = chainhash.Hash{}
 	}
 	if s.Final {
 		r.endSplices(s)

@@ -27,6 +27,8 @@ type zeroConf struct {
 	// that, it may abandon the funding.
 	Owed  ln.Msat    `cbor:",omitzero"`
 	Order ln.ShortID `cbor:",omitzero"`
+	// Beaten says that another transaction has spent the funding's coins for good. Only the opener can know.
+	Beaten bool `cbor:",omitzero"`
 }
 
 // Unconfirmed reports whether the channel rests on the opener's word that its funding will be mined.
@@ -91,5 +93,24 @@ func (c *Channel) followZeroConf() {
 }
 
 func (c *Channel) fundingOverdue() bool {
-	return c.Unconfirmed() && c.Opening.Height == 0 && !c.Unfunded() && c.env.Height >= c.Opening.Since+overdueAfter
+	return c.Unconfirmed() && c.Opening.Height == 0 && !c.Unfunded() && !c.Closed() && c.env.Height >= c.Opening.Since+overdueAfter
+}
+
+// LoseFunding ends a channel of ours whose funding will never be mined. One that is in use closes, so that
+// its payments end and the books show what became of the peer's balance.
+func (c *Channel) LoseFunding(reason string) {
+	if c.Opening.ZeroConf == nil || c.Unfunded() {
+		c.Abandon(reason)
+		return
+	}
+	c.Opening.ZeroConf.Beaten = true
+	c.fail(reason)
+	c.Closing.Reason = reason + ", so the peer is still owed its balance"
+}
+
+// void reports whether a closing channel will never reach the chain. The accepter cannot see a double spend,
+// since it is not told the funding's inputs, and so it waits as long as BOLT 2 asks.
+func (c *Channel) void() bool {
+	z := c.Opening.ZeroConf
+	return z != nil && c.Opening.Height == 0 && (z.Beaten || !c.Opener && c.env.Height > c.Opening.Since+forgetAfter)
 }

@@ -145,15 +145,12 @@ func (c *control) publish(f *funding) {
 	_, room := c.wallet.Room()
 	c.nextFunding = c.env.Now().Add(max(minGap, horizon/time.Duration(max(room, 4))))
 	id, channels := f.tx.TxHash(), 0
-	var unused []letters.Abandon
+	var ifLost []letters.Abandon
 	for _, o := range f.opens {
 		channels += len(o.aliases)
-		// A shard's own channel may be in use before it is mined, and so cannot simply be dropped.
-		if o.Asker == nil {
-			unused = append(unused, o.abandonment("another transaction has spent the funding's coins")...)
-		}
+		ifLost = append(ifLost, o.abandonment("another transaction has spent the funding's coins")...)
 	}
-	c.env.Put(publishedKey(id), codec.Marshal(&unused))
+	c.env.Put(publishedKey(id), codec.Marshal(&ifLost))
 	for _, o := range f.opens {
 		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
 		f.fee, channels = f.fee-share, channels-len(o.aliases)

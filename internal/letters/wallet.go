@@ -22,7 +22,7 @@ type (
 		Channel ln.ShortID
 		At      wire.OutPoint
 	}
-	// Abandon drops a channel whose funding transaction will never be signed, or never mined.
+	// Abandon ends a channel whose funding transaction will never be signed, or never mined.
 	Abandon struct {
 		Ticket Ticket
 		Peer   ln.NodeID

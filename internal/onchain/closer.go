@@ -96,6 +96,8 @@ type View struct {
 	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts
 	// wait for that, so that none replaces a claim whose preimage is on its way to us.
 	Unseen bool
+	// Void says that the first funding will never be mined.
+	Void bool
 }
 
 // Result is what the caller must do after an Act.
@@ -137,9 +139,21 @@ type turn struct {
 // Act decides what to do about everything that the Closer has been told.
 func (c *Closer) Act(view View) Result {
 	t := &turn{Closer: c, View: view}
+	if view.Void {
+		t.void()
+	} else {
+		t.resolve()
+	}
+	if encoded := codec.Marshal(&c.state); !bytes.Equal(encoded, c.saved) {
+		c.saved, t.result.State = encoded, encoded
+	}
+	return t.result
+}
+
+func (t *turn) resolve() {
 	t.report()
-	if view.Height >= view.Tip && c.snap.Sweep != nil {
-		if c.state.Close.Kind == Unspent {
+	if t.Height >= t.Tip && t.snap.Sweep != nil {
+		if t.state.Close.Kind == Unspent {
 			t.publish()
 		} else {
 			t.claim()
@@ -151,10 +165,6 @@ func (c *Closer) Act(view View) Result {
 		t.ask()
 	}
 	t.result.Status = t.status()
-	if encoded := codec.Marshal(&c.state); !bytes.Equal(encoded, c.saved) {
-		c.saved, t.result.State = encoded, encoded
-	}
-	return t.result
 }
 
 func (t *turn) broadcast(tx *wire.MsgTx) { t.result.Broadcast = append(t.result.Broadcast, tx) }

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"harborlane.example/spliced/internal/htlc"
@@ -81,14 +82,16 @@ func (s *shard) pursue(o *order, room *int) {
 	if f == nil || s.blocks.Blind() != "" {
 		return
 	}
-	fee, err := o.Quote.Fee(cmp.Or(o.Amount, f.amount))
-	if err != nil || f.amount > 2*o.Quote.MaxPayment.Msat() || f.amount-fee < ln.Msat(f.parts) {
+	ordered := cmp.Or(o.Amount, f.amount)
+	fee, err := o.Quote.Fee(ordered)
+	// The fee is for the order's amount, so no more may come than BOLT 4 lets a payee take: twice that.
+	if err != nil || f.amount > 2*ordered || f.amount-fee < ln.Msat(f.parts) {
 		s.refuseParts(o, errNoChannel, f.has)
 		return
 	}
 	f.openingFee = fee
 	r := s.peers[o.Peer]
-	switch paid, unpaid := r.channelsFor(o, f.amount); {
+	switch paid, unpaid := r.channelsFor(o, f); {
 	case paid != nil:
 		s.deliver(o, f, paid, min(fee, s.Policy.Fee(f.amount)))
 	case s.orders.opening[o.Peer]:
@@ -118,9 +121,9 @@ func (s *shard) resell(e *entry, o *order, fee ln.Msat) {
 	s.touch(e)
 }
 
-// channelsFor returns a channel that can carry an amount, and one that could if the order paid for it. It
-// takes a nil remote.
-func (r *remote) channelsFor(o *order, amount ln.Msat) (paid, unpaid *entry) {
+// channelsFor returns a channel that can carry a payment, and one that could if the order paid for it. None is
+// sold for less than it is owed, or a peer would refuse a large payment and then take a small one. It takes a nil remote.
+func (r *remote) channelsFor(o *order, f *firstPayment) (paid, unpaid *entry) {
 	if r == nil {
 		return nil, nil
 	}
@@ -128,10 +131,11 @@ func (r *remote) channelsFor(o *order, amount ln.Msat) (paid, unpaid *entry) {
 		switch {
 		case e.Closing.Wanted || !e.Stored() || e.Gone():
 		case e.Unpaid():
-			if e.Opening.ZeroConf.Order == o.ID || !o.Opened && e.Funding.Capacity >= capacityFor(amount.Sat()) {
+			z := e.Opening.ZeroConf
+			if f.openingFee >= z.Owed && (z.Order == o.ID || !o.Opened && e.Funding.Capacity >= capacityFor(f.amount.Sat())) {
 				unpaid = e
 			}
-		case e.SoonSpendable() >= amount:
+		case e.SoonSpendable() >= f.amount:
 			paid = e
 		}
 	}
@@ -191,17 +195,27 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	}
 }
 
-// deliver offers a payment less a fee. Each part pays some of it, since an unpaid channel takes no other.
+// deliver offers a payment less a fee. Each part pays its share, since the peer may claim some and fail the rest.
 func (s *shard) deliver(o *order, f *firstPayment, e *entry, fee ln.Msat) {
 	parts := s.takeParts(o, f.has)
 	if !e.Unpaid() && !htlc.IsForward(parts[0].Origin) {
 		fee = 0
 	}
+	left := f.amount
 	for i := range parts {
 		p, later := &parts[i], ln.Msat(len(parts)-1-i)
-		p.ExtraFee = max(0, min(p.Amount-1, fee-later))
-		fee -= p.ExtraFee
+		// Each part passes on something and pays something, since an unpaid channel takes no other.
+		least := max(1, fee-(left-p.Amount-later))
+		p.ExtraFee = max(0, min(max(least, shareOf(fee, p.Amount, left)), p.Amount-1, fee-later))
+		fee, left = fee-p.ExtraFee, left-p.Amount
 		p.Channel, p.Amount = e.Alias, p.Amount-p.ExtraFee
 		s.htlcSwitch.Offer(p)
 	}
+}
+
+// shareOf returns fee * part / whole, rounded down.
+func shareOf(fee, part, whole ln.Msat) ln.Msat {
+	hi, lo := bits.Mul64(uint64(fee), uint64(part))
+	share, _ := bits.Div64(hi, lo, uint64(whole))
+	return ln.Msat(share)
 }

@@ -285,6 +285,25 @@ func TestAPartOfAFirstPaymentWaitsForTheRest(t *testing.T) {
 	m.Advance(3 * time.Second)
 	adds := rig.Sent[*lnwire.UpdateAddHTLC](m.wire.From(m.hub))
 	m.Must(len(adds) == 2 && adds[0].ExtraFee+adds[1].ExtraFee == openingFee && adds[0].Amount+adds[1].Amount == firstAmount-openingFee, "both go, less one fee", adds)
+	rig.Equal(m.World, "the fee of the second half, which could be claimed alone", adds[1].ExtraFee, openingFee/2)
+}
+
+func TestASmallFeeBuysNoLargeChannel(t *testing.T) {
+	const large ln.Msat = 500_000_000
+	m := newMarket(t)
+	overpaid := m.invoice(firstAmount)
+	overpaid.Amount = large
+	m.pay(m.payer.Node, overpaid, 3*time.Second)
+	rig.Equal(m.World, "channels for an order that is paid tenfold", len(m.sold()), 0)
+
+	refused := m.invoice(large)
+	refused.Hash[0]++
+	m.pay(m.payer.Node, refused, 3*time.Second)
+	m.succeeds(m.invoice(firstAmount))
+	m.Must(len(m.sold()) == 2, "the small payment has a channel of its own", m.sold())
+	for _, c := range m.sold() {
+		m.Must(c.Capacity > large.Sat() == (c.Owed == large/100), "the large one is owed its whole fee", c)
+	}
 }
 
 func TestAHubThatSellsNothingSaysSo(t *testing.T) {

@@ -30,7 +30,7 @@ func (s *shard) letter(from group.Index, body any) {
 			for _, e := range r.channels {
 				if e.Opener && e.Opening.Ticket == m.Ticket && !e.Gone() {
 					s.touch(e)
-					e.Abandon(m.Reason)
+					e.LoseFunding(m.Reason)
 				}
 			}
 		}
