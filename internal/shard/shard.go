@@ -12,9 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"harborlane.example/spliced/internal/blockcursor"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
@@ -22,72 +19,15 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/splice"
 )
-
-// Config is the same for all of a node's shards. Observer and Log may be nil.
-type Config struct {
-	Ring   *keys.Ring
-	Params *chaincfg.Params
-	Shards int
-	Chain  chain.Source
-	Dialer peer.Dialer
-	// Prefer, if set, is told which peers are in the middle of a splice.
-	Prefer func(ln.NodeID, bool)
-	// Learn, if set, is told where a hub that the Dialer keeps says that it is.
-	Learn func(ln.NodeID, []string)
-	// Recall, if set, is told which of them served us last, when the Dialer had been given those addresses.
-	Recall func(hub ln.NodeID, given []string, served string)
-	// Coordinator says that the node runs settlements.
-	Coordinator bool
-	// AlwaysOn says that the node is a server, as a hub is.
-	AlwaysOn bool
-	// KeepsReserve says that the wallet keeps coins for the fees of closes.
-	KeepsReserve bool
-	// SettleEvery is the period of their timer, if it has one.
-	SettleEvery time.Duration
-	// Alone says that the node has one machine, so that nothing would notice an old disk.
-	Alone  bool
-	Policy ln.Policy
-	Accept channel.Acceptance
-	// Sell, if set, has a hub sell channels and inbound capacity.
-	Sell *lsps.Terms
-	// HoldFor is how long a forwarded payment waits for a peer that is offline.
-	HoldFor time.Duration
-	// Deadlines are what the node leaves itself in new channels and invoices.
-	Deadlines Deadlines
-	// ShortOfSpace, if set, says whether to refuse new payments before a disk fills.
-	ShortOfSpace func() bool
-	// AskHeights has the shard check its chain server against its peers.
-	AskHeights bool
-	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
-	Birth int32
-	// Glances is as for a blockcursor.Reader.
-	Glances bool
-	// NoHistory leaves out the event log and the tables.
-	NoHistory bool
-	Observer  op.Observer
-	Log       *slog.Logger
-	// Meters has one for each shard, or none.
-	Meters []meter.Meter
-	// Load is shared by the shards of one machine. With none, each goes by its own.
-	Load *Load
-	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
-	KeysByPeer bool
-	// Crowded has the shard act as on a machine that is. It is for tests.
-	Crowded bool
-	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
-	Saved func(*channel.Channel)
-}
 
 type shard struct {
 	Config
@@ -396,39 +336,6 @@ func (s *shard) observe(event any) {
 	if s.Observer != nil {
 		s.env.After(func() { s.Observer(event) })
 	}
-}
-
-// feeUpdatesPerBlock paces the idle channels of a shard that follow a fee spike.
-const feeUpdatesPerBlock = 64
-
-func (s *shard) block(b *chain.Block) {
-	s.checkReorg(b)
-	s.shared.Pass(b.Height, s.blocks.News(b))
-	changed := s.shared.Txs.Connect(b)
-	feeUpdates := 0
-	for e := range warmed(s.channels) {
-		s.vigilSeesBlock(e)
-		if e.Block(b) {
-			changed = true
-			s.touch(e)
-		} else if feeUpdates < feeUpdatesPerBlock && e.FeeIsStale() {
-			feeUpdates++
-			s.touch(e)
-		}
-	}
-	changed = s.makeRoom() || changed
-	s.sweep()
-	changed = s.findStrays(b) || changed
-	s.htlcSwitch.Block(b.Height)
-	s.blocks.Done(b, changed)
-}
-
-func (s *shard) sweep() {
-	s.shared.Txs.Sweep(func(keep func(chainhash.Hash)) {
-		for _, e := range s.channels {
-			e.Watching(keep)
-		}
-	})
 }
 
 // Stop implements group.App.

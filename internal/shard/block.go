@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// feeUpdatesPerBlock paces the idle channels of a shard that follow a fee spike.
+const feeUpdatesPerBlock = 64
+
+func (s *shard) block(b *chain.Block) {
+	s.checkReorg(b)
+	s.shared.Pass(b.Height, s.blocks.News(b))
+	changed := s.shared.Txs.Connect(b)
+	feeUpdates := 0
+	for e := range warmed(s.channels) {
+		s.vigilSeesBlock(e)
+		if e.Block(b) {
+			changed = true
+			s.touch(e)
+		} else if feeUpdates < feeUpdatesPerBlock && e.FeeIsStale() {
+			feeUpdates++
+			s.touch(e)
+		}
+	}
+	changed = s.makeRoom() || changed
+	s.sweep()
+	changed = s.findStrays(b) || changed
+	s.htlcSwitch.Block(b.Height)
+	s.blocks.Done(b, changed)
+}
+
+func (s *shard) sweep() {
+	s.shared.Txs.Sweep(func(keep func(chainhash.Hash)) {
+		for _, e := range s.channels {
+			e.Watching(keep)
+		}
+	})
+}
