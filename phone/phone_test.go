@@ -52,6 +52,8 @@ func TestASleepingPhoneIsWokenAndPaid(t *testing.T) {
 
 	asked, err := p.SpliceOut(ctx, &pb.SpliceOutRequest{IdempotencyKey: "out", Channel: channel.Alias, AmountSat: 50_000})
 	require.NoError(t, err)
+	require.NoError(t, p.WaitUnneeded(ctx, channel.Alias))
+	require.Len(t, clitest.Answer[pb.ListSpliceRequestsResponse](hub, "settlement", "requests").Requests, 1, "the hub has it, so the phone may stop")
 	_, err = p.CancelSplice(ctx, &pb.CancelSpliceRequest{Channel: channel.Alias})
 	require.NoError(t, err)
 	_, err = p.WaitLocked(ctx, asked.Splice)
