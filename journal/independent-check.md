@@ -180,7 +180,7 @@ Each had four rounds, 12 phones and 40 payments a second, or with *large* 24 pho
 | 221601805, in namespaces, two rounds | The same | **Failed:** the plain-text relay, above |
 | 108568; 993917036, in namespaces, two rounds | 60a60ac, with the check unfinished | Held |
 | 577124965 | db3432d | Held |
-| 912521789 | e14a64f | **Failed `signed-kept`:** the judge's. The same record passes the [corrected one](test-changes.md#the-last-round) |
+| 912521789 | e14a64f | **Failed `signed-kept`:** the judge's. The same record passes the [corrected one](test-changes.md#the-last-changes-of-the-round-of-fixes) |
 | 92470295, in namespaces, with hosts killed and cut off | e14a64f | Held |
 | 505877159 | ff897a7 | Held |
 | 228603734 | fe147be | Held |

@@ -98,3 +98,33 @@ The reading left eight. [caveats.md](caveats.md) has what was then fixed, and wh
 - A forward that the chain has not decided is failed just before the incoming HTLC expires, or after 12 blocks if it is under
   10,000 sat and not worth a close. The next hop may still be paid.
 - A short onion tells the hub that a payment between two phones begins and ends with them.
+
+## A second reading, of what changed since bc540c6
+
+A model that had written none of it read the new code at 2b6b0fd, and what came in the next ten minutes.
+
+| Source | Code | Found |
+| --- | --- | --- |
+| Raft's thesis and its errata, from memory | `election.go`, `replicate.go`, `follow.go`, membership and the restart rule | Nothing |
+| Go's memory model, and the gate's order | `away.go`, and each input that does not wait for Steps | Nothing. A gate opens only while its group is back, and the worker waits for that |
+| bLIP 52's forwarding, and an operator's doubts | Orders, first payments and zero-conf channels | The four faults below |
+| Relay: replacement, and limits on ancestors and descendants, from memory | Shared fundings and bumps by a child | One weakness |
+| BOLT 2: retransmission and deadlines, from memory | An HTLC without its onion, the long wait, riding preimages | Nothing but the onion of zeros, which is listed |
+
+| | What was wrong | Fix | Test |
+| --- | --- | --- | --- |
+| 1 | A channel in use whose funding was double-spent stayed open at both ends for good, and took further payments | The hub closes it with nothing to claim, and shows what it owes. The phone does so after 2,016 blocks | `TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds` |
+| 2 | The fee followed the order's amount and the channel followed the payment, which could be twice the hub's largest. So 2,000 sat bought 4,000,000 | Refuse over twice the order | `TestASmallFeeBuysNoLargeChannel` |
+| 3 | An unpaid channel was sold again for the next order's fee. A peer could refuse 2,000,000 sat, and buy that channel with 2,001 | Never for less than it is owed | The same |
+| 4 | The first part of a payment carried the fee, as in bLIP 52's example. A peer could claim the others alone, and have the hub pay them out on chain for nothing | Each part pays its share | `TestAPartOfAFirstPaymentWaitsForTheRest` |
+
+For **1**, dropping the channel like an unused one would have lost its HTLCs and its rows in the books. Keeping it open for the phone to spend from
+would have repaid the user by itself, but any HTLC that expired would then need a close that cannot be mined. The phone cannot see the double spend, since BOLT 2 does not
+tell it the funding's inputs, and an `error` does not say whether the hub will still publish. The simulator does not double-spend such a funding.
+
+These stay:
+
+- Overpaying by up to twice still buys up to twice the channel. A tighter limit would refuse payments that BOLT 4 lets a payee take.
+- bLIP 52 calls an order done once one part is claimed. We call it done when the fee is paid, since we do not collect the parts that the peer failed.
+- A stranger can tie up `max_unpaid` channels' coins at no cost. The manual said that this harmed nobody who had a channel, and now gives the sum.
+- A peer's commitment and its anchor's child count among the descendants of a shared funding, so one peer can use up the room for our child.
