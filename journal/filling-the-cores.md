@@ -33,7 +33,7 @@ All figures are single runs on virtual machines whose speed drifts by 40%. So tr
 | 5. No waiting for Steps to give a status or free a checkpoint (8786414) | | The worker waited 2 to 4% of the time | 0 to 1% |
 
 With all of them, *one machine* passed its whole run. Its last five seconds had 3,140 payments a second, **93% of the two cores busy,** a median of 479 ms and a p99 of 789.
-A run without change 5, from which the host took 3 to 5%, passed at 86% and not beyond. A steady run at 86% was on time for 25 s, and then had 900 late payments, for a reason not found.
+A run without change 5, from which the host took 3 to 5%, passed at 86% and not beyond. A steady run at 86% had 890 late payments in its last second, when the lab reconnects every phone, and 17 before.
 
 *full* had only changes 1 and 2. It reached 91%, where the barrier had stopped at 88%, but its p99 there was 1.2 s. **A pass at 90% was not shown at full size.**
 
