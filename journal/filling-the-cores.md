@@ -37,7 +37,7 @@ A run without change 5, from which the host took 3 to 5%, passed at 86% and not 
 
 *full* had only changes 1 and 2. It reached 91%, where the barrier had stopped at 88%, but its p99 there was 1.2 s. **A pass at 90% was not shown at full size.**
 
-With four cores, libsecp256k1 and 5,000 channels, *one machine* passed at 78% busy, which was as far as its load rose. Eight threads were not timed.
+With four cores, libsecp256k1 and 5,000 channels, *one machine* passed at 78% busy. A harder run had a p99 of 1.05 s at 88%, and got no busier. Eight threads were not timed.
 
 ## No barrier
 
