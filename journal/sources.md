@@ -122,6 +122,9 @@ For **1**, dropping the channel like an unused one would have lost its HTLCs and
 would have repaid the user by itself, but any HTLC that expired would then need a close that cannot be mined. The phone cannot see the double spend, since BOLT 2 does not
 tell it the funding's inputs, and an `error` does not say whether the hub will still publish. The simulator does not double-spend such a funding.
 
+The lab, built with the race detector, then ran `rush-short.toml --scale 0.03` and `quick.toml` on 5 hub cores. It reported no race, and every balance was exact. The first missed its
+latency limit, with a p99 of 1.2 s at that build's 7.8 ms of CPU a payment.
+
 These stay:
 
 - Overpaying by up to twice still buys up to twice the channel. A tighter limit would refuse payments that BOLT 4 lets a payee take.
