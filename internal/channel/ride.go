@@ -18,7 +18,7 @@ type rounds struct {
 
 // mayRide reports whether a preimage that is sent now can wait for the next write.
 func (c *Channel) mayRide() bool {
-	return c.env.Crowded && c.commits.AwaitsRevocation() && c.session.rounds.near && c.session.traffic.steady()
+	return c.env.Crowded && c.commits.AwaitsRevocation() && c.session.rounds.near
 }
 
 // endRound lets out what was riding, whether or not a signature follows.

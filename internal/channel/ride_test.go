@@ -23,19 +23,17 @@ func settleInARound(w *rig.World, alice, bob *rig.End, paid *rig.Payment) (left 
 func TestAPreimageRidesOnlyIfThatSavesMuchAndCostsLittle(t *testing.T) {
 	for name, c := range map[string]struct {
 		crowded bool
-		seconds int
 		delay   time.Duration
 		rides   bool
 	}{
-		"crowded, steady and near": {true, 9, 0, true},
-		"a calm machine":           {false, 9, 0, false},
-		"new traffic":              {true, 1, 0, false},
-		"a distant peer":           {true, 9, 150 * time.Millisecond, false},
+		"crowded and near": {true, 0, true},
+		"a calm machine":   {false, 0, false},
+		"a distant peer":   {true, 150 * time.Millisecond, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, alice, bob := rig.Pair(t, rig.Options{Crowded: c.crowded})
 			alice.Wire.Delay = c.delay
-			for range c.seconds {
+			for range 9 {
 				alice.Pay(bob, some)
 				w.Advance(time.Second)
 			}
