@@ -19,6 +19,7 @@ var (
 	measure    = flag.Duration("measure", 0, "how long TestCompare measures each load; without it, it makes a short check")
 	phoneCount = flag.Int("phones", 2, "phones in TestCompare, each a process with one channel")
 	loads      = flag.String("loads", "8", "TestCompare's loads, with commas between: payments in flight, or IN_FLIGHT@MOST_PER_SECOND")
+	onions     = flag.String("onions", "auto", "the phones' peer.onions in TestCompare; lnd is sent full ones in any case")
 	lndFlags   = flag.String("lnd-flags", "", "more flags for the lnd hub in TestCompare")
 )
 
@@ -33,14 +34,11 @@ const (
 func TestCompare(t *testing.T) {
 	forward := func(m *market) { m.play("forward", m.phones, m.phones) }
 	t.Run("lnd", func(t *testing.T) { forward(aroundLND(t)) })
-	t.Run("spliced", func(t *testing.T) {
-		m, _ := aroundSpliced(t)
-		forward(m)
-	})
+	t.Run("spliced", func(t *testing.T) { forward(aroundSpliced(t)) })
 	t.Run("own", func(t *testing.T) {
-		m, machines := aroundSpliced(t)
-		m.play("send", machines, m.phones)
-		m.play("receive", m.phones, machines)
+		m := aroundSpliced(t)
+		m.play("send", m.machines, m.phones)
+		m.play("receive", m.phones, m.machines)
 	})
 }
 
@@ -66,6 +64,8 @@ type market struct {
 	*clitest.World
 	phones []*trader
 	hub    []int // process ids
+	// machines are the hub's, if it is ours.
+	machines []*trader
 	// atHub returns each phone's balance as the hub has it, by channel id, if nothing is in flight there.
 	atHub func() map[string]int64
 	// slack is how far the hub's figures may be rounded, in millisatoshis.
@@ -76,6 +76,9 @@ func newMarket(w *clitest.World, hubID, hubAddrs string) *market {
 	var machines []*clitest.Machine
 	for i := range *phoneCount {
 		machines = append(machines, w.InitNode(fmt.Sprint("phone", i), 1)...)
+	}
+	for _, phone := range machines {
+		phone.Edit("spliced.toml", `onions = "auto"`, fmt.Sprintf("onions = %q", *onions))
 	}
 	clitest.Start(machines...)
 	for _, phone := range machines {
@@ -112,7 +115,7 @@ func (m *market) check() {
 }
 
 // aroundSpliced makes a hub of three machines with the settings that `spliced init` gives it.
-func aroundSpliced(t *testing.T) (*market, []*trader) {
+func aroundSpliced(t *testing.T) *market {
 	w := clitest.NewWorld(t)
 	machines := w.InitNode("hub", 3, "--hub", "--listen", clitest.FreeAddrs(3))
 	clitest.Start(machines...)
@@ -131,6 +134,7 @@ func aroundSpliced(t *testing.T) (*market, []*trader) {
 	for _, machine := range machines {
 		m.hub = append(m.hub, machine.PID())
 	}
+	m.machines = hub
 	m.atHub = func() map[string]int64 {
 		balances := map[string]int64{}
 		for _, c := range channelsOf(first) {
@@ -141,7 +145,7 @@ func aroundSpliced(t *testing.T) (*market, []*trader) {
 		return balances
 	}
 	m.confirm()
-	return m, hub
+	return m
 }
 
 // aroundLND makes one lnd the hub, with our hub's fees. It flushes as it always does. The rest are

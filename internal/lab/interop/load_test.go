@@ -51,10 +51,12 @@ func (m *market) play(name string, payers, payees []*trader) {
 		m.load(span/10, clients, pace, payers, payees)
 		m.check()
 		hubBefore, phonesBefore := m.usage()
+		endProfiles := m.profile(name + "-" + load)
 		began := time.Now()
 		t := m.load(span, clients, pace, payers, payees)
 		took := time.Since(began)
 		hub, phones := m.usage()
+		endProfiles()
 		m.check()
 
 		paid := int64(len(t.latencies))

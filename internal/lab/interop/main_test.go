@@ -23,7 +23,10 @@ func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == cliName {
 		os.Exit(bitcoinCLI(os.Args[1:]))
 	}
-	clitest.Main(m, func() { os.Exit(cli.Main(context.Background(), os.Args[1:], os.Stdout, os.Stderr)) })
+	clitest.Main(m, func() {
+		go profileOnSignal()
+		os.Exit(cli.Main(context.Background(), os.Args[1:], os.Stdout, os.Stderr))
+	})
 }
 
 // bitcoinCLI makes one call as Core Lightning asks for it: options and the method as arguments, then
