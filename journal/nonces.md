@@ -17,7 +17,7 @@ nothing checked its output. This was found by reading.
 
 The times are the round's earlier measurements of the two jobs. We chose the third. A spoiled signature still leaves, but the peer refuses it and the next connection mends that.
 
-Invoices are the exception. A repeated `CreateInvoice` must return the same text, so they keep the plain nonce and are verified instead.
+Invoices were an exception at first, since we thought that a repeated `CreateInvoice` must make the same text. It returns the stored one, so they now take entropy too. They are checked as well, as a by-product of [finding the recovery id](own-payments.md).
 
 ## What it touched
 

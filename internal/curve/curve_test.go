@@ -97,11 +97,15 @@ func TestAgreesWithBtcec(t *testing.T) {
 		require.Equal(t, Scalar(modN(x).Add(modN(y)).Bytes()), AddScalars(x, y))
 		require.Equal(t, Scalar(modN(x).Mul(modN(y)).Bytes()), MulScalars(x, y))
 
-		recoverable, id := SignRecoverable(x, hash)
+		recoverable, id := SignRecoverable(x, hash, Scalar{})
 		require.Equal(t, append([]byte{31 + id}, recoverable[:]...), ecdsa.SignCompact(key, hash[:], true))
 		recovered, err := Recover(hash, recoverable, id)
 		require.NoError(t, err)
 		require.Equal(t, public, recovered)
+		recoverable, id = SignRecoverable(x, hash, y)
+		theirs, _, err := ecdsa.RecoverCompact(append([]byte{31 + id}, recoverable[:]...), hash[:])
+		require.NoError(t, err)
+		require.Equal(t, public[:], theirs.SerializeCompressed())
 		parsed, err := ParseDER(sig.DER())
 		require.NoError(t, err)
 		require.Equal(t, sig, parsed)
@@ -111,7 +115,7 @@ func TestAgreesWithBtcec(t *testing.T) {
 func TestHazard42HighSIsRefused(t *testing.T) {
 	draw := throwaway()
 	secret, hash := draw(), draw()
-	sig, id := SignRecoverable(secret, hash)
+	sig, id := SignRecoverable(secret, hash, Scalar{})
 	highS := negate(Scalar(sig[32:]))
 	copy(sig[32:], highS[:])
 	key, _ := btcec.PrivKeyFromBytes(secret[:])
@@ -249,6 +253,6 @@ func TestSigningAHashAgainTakesAnotherNonce(t *testing.T) {
 }
 
 func signAlone(secret Scalar, hash [32]byte) Signature {
-	sig, _ := SignRecoverable(secret, hash)
+	sig, _ := SignRecoverable(secret, hash, Scalar{})
 	return sig
 }

@@ -118,27 +118,3 @@ int curve_from_der(uint8_t *sig, const uint8_t *der, size_t len) {
 	return secp256k1_ecdsa_signature_parse_der(ctx, &parsed, der, len) &&
 	       secp256k1_ecdsa_signature_serialize_compact(ctx, sig, &parsed);
 }
-
-// Returns the recovery id. A bad secret gives a zero signature, and so does one that fails its check.
-int curve_sign_recoverable(uint8_t *sig, const uint8_t *secret, const uint8_t *hash) {
-	secp256k1_ecdsa_recoverable_signature made;
-	secp256k1_ecdsa_signature parsed;
-	secp256k1_pubkey key;
-	int id = 0;
-	if (!secp256k1_ecdsa_sign_recoverable(ctx, &made, hash, secret, NULL, NULL) ||
-	    !secp256k1_ecdsa_recoverable_signature_serialize_compact(ctx, sig, &id, &made) ||
-	    !secp256k1_ecdsa_signature_parse_compact(ctx, &parsed, sig) ||
-	    !secp256k1_ec_pubkey_create(ctx, &key, secret) || !secp256k1_ecdsa_verify(ctx, &parsed, hash, &key)) {
-		memset(sig, 0, 64);
-		return 0;
-	}
-	return id;
-}
-
-int curve_recover(uint8_t *p, const uint8_t *hash, const uint8_t *sig, int id) {
-	secp256k1_ecdsa_recoverable_signature parsed;
-	secp256k1_pubkey key;
-	// The library aborts the process on any other id.
-	return id >= 0 && id <= 3 && secp256k1_ecdsa_recoverable_signature_parse_compact(ctx, &parsed, sig, id) &&
-	       secp256k1_ecdsa_recover(ctx, &key, &parsed, hash) && compress(p, &key);
-}

@@ -9,10 +9,6 @@ package curve
 #cgo nocallback curve_to_der
 #cgo noescape curve_from_der
 #cgo nocallback curve_from_der
-#cgo noescape curve_sign_recoverable
-#cgo nocallback curve_sign_recoverable
-#cgo noescape curve_recover
-#cgo nocallback curve_recover
 #include "libsecp.h"
 */
 import "C"
@@ -51,24 +47,6 @@ func (libsecp) run(jobs []job) {
 
 // Valid reports whether p is a point on the curve.
 func Valid(p Point) bool { return C.curve_valid_point(first(p[:])) == 1 }
-
-// SignRecoverable returns a low-S signature, and the id from which Recover finds the public key. Its
-// nonce is plain RFC 6979, so the same hash always gets the same signature. That is safe against a
-// hardware fault only because it is verified here. It is zero if that fails, or secret is not a key.
-func SignRecoverable(secret Scalar, hash [32]byte) (Signature, byte) {
-	var sig Signature
-	id := C.curve_sign_recoverable(first(sig[:]), first(secret[:]), first(hash[:]))
-	return sig, byte(id)
-}
-
-// Recover returns the public key for which sig signs hash. Unlike Verify, it accepts a high S.
-func Recover(hash [32]byte, sig Signature, id byte) (Point, error) {
-	var p Point
-	if C.curve_recover(first(p[:]), first(hash[:]), first(sig[:]), C.int(id)) != 1 {
-		return Point{}, errors.New("no public key matches the signature")
-	}
-	return p, nil
-}
 
 const maxDER = 72
 

@@ -8,7 +8,6 @@
 typedef struct secp256k1_context_struct secp256k1_context;
 typedef struct { uint8_t data[64]; } secp256k1_pubkey;
 typedef struct { uint8_t data[64]; } secp256k1_ecdsa_signature;
-typedef struct { uint8_t data[65]; } secp256k1_ecdsa_recoverable_signature;
 
 enum { CONTEXT_NONE = 1, EC_UNCOMPRESSED = 2, EC_COMPRESSED = 258 };
 
@@ -29,11 +28,6 @@ int secp256k1_ecdsa_signature_serialize_der(const secp256k1_context *, uint8_t *
 int secp256k1_ecdsa_sign(const secp256k1_context *, secp256k1_ecdsa_signature *, const uint8_t *hash, const uint8_t *secret, void *nonce_function, const void *nonce_data);
 int secp256k1_ecdsa_verify(const secp256k1_context *, const secp256k1_ecdsa_signature *, const uint8_t *hash, const secp256k1_pubkey *);
 
-int secp256k1_ecdsa_recoverable_signature_parse_compact(const secp256k1_context *, secp256k1_ecdsa_recoverable_signature *, const uint8_t *in, int id);
-int secp256k1_ecdsa_recoverable_signature_serialize_compact(const secp256k1_context *, uint8_t *out, int *id, const secp256k1_ecdsa_recoverable_signature *);
-int secp256k1_ecdsa_sign_recoverable(const secp256k1_context *, secp256k1_ecdsa_recoverable_signature *, const uint8_t *hash, const uint8_t *secret, void *nonce_function, const void *nonce_data);
-int secp256k1_ecdsa_recover(const secp256k1_context *, secp256k1_pubkey *, const secp256k1_ecdsa_recoverable_signature *, const uint8_t *hash);
-
 // The bundling module leaves out the library's ECDH and adds this: a constant-time multiplication
 // of the point whose x and y are in xy, in place.
 int secp256k1_ext_scalar_mul(const secp256k1_context *, uint8_t *xy, const uint8_t *secret);
@@ -53,5 +47,3 @@ void curve_run(curve_job *jobs, size_t n);
 int curve_valid_point(const uint8_t *p);
 size_t curve_to_der(uint8_t *der, size_t room, const uint8_t *sig);
 int curve_from_der(uint8_t *sig, const uint8_t *der, size_t len);
-int curve_sign_recoverable(uint8_t *sig, const uint8_t *secret, const uint8_t *hash);
-int curve_recover(uint8_t *p, const uint8_t *hash, const uint8_t *sig, int id);

@@ -27,3 +27,6 @@ func MulScalars(a, b Scalar) Scalar {
 	}
 	return modular.N.Mul(x, y).Bytes()
 }
+
+func (s *Signature) r() *Scalar { return (*Scalar)(s[:32]) }
+func (s *Signature) s() *Scalar { return (*Scalar)(s[32:]) }

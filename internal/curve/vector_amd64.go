@@ -146,9 +146,6 @@ func (p *pass) admit(j *job) {
 	p.jobs, p.sums = append(p.jobs, j), append(p.sums, s)
 }
 
-func (s *Signature) r() *Scalar { return (*Scalar)(s[:32]) }
-func (s *Signature) s() *Scalar { return (*Scalar)(s[32:]) }
-
 func xModN(s *lanes.Sum) modular.Int { return (*Scalar)(s.Result[1:]).reduced() }
 
 func (j *job) finishSignature(noncePoint *lanes.Sum, nonceInverse modular.Int) {

@@ -1,6 +1,7 @@
 package invoice
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,11 @@ import (
 
 // Encode signs the invoice with the payee's node key.
 func (inv *Invoice) Encode(key curve.Scalar) (string, error) {
+	return inv.encode(key, curve.NewSecret(rand.Reader))
+}
+
+// encode adds entropy to the signature's nonce. The vector code signs only with some.
+func (inv *Invoice) encode(key, entropy curve.Scalar) (string, error) {
 	if err := inv.check(); err != nil {
 		return "", err
 	}
@@ -43,15 +49,15 @@ func (inv *Invoice) Encode(key curve.Scalar) (string, error) {
 	}
 	w.features(inv.Features)
 
-	text, err := sign("ln"+inv.Network+formatAmount(inv.Amount), w, key)
+	text, err := sign("ln"+inv.Network+formatAmount(inv.Amount), w, key, entropy)
 	if len(text) > MaxLength {
 		return "", fmt.Errorf("the invoice would have %d characters, and the limit is %d", len(text), MaxLength)
 	}
 	return text, err
 }
 
-func sign(prefix string, words []byte, key curve.Scalar) (string, error) {
-	sig, recovery := curve.SignRecoverable(key, signedHash(prefix, words))
+func sign(prefix string, words []byte, key, entropy curve.Scalar) (string, error) {
+	sig, recovery := curve.SignRecoverable(key, signedHash(prefix, words), entropy)
 	if sig == (curve.Signature{}) {
 		return "", errors.New("the invoice's signature failed its check")
 	}

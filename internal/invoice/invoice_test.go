@@ -97,7 +97,7 @@ func TestVectors(t *testing.T) {
 				t.Fatalf("got  %+v\nwant %+v", got, want)
 			}
 			if ourOrder.MatchString(v.Decoded.Order) && inv.Payee == curve.Public(curve.Scalar(key)) {
-				if text, err := inv.Encode(curve.Scalar(key)); text != v.Invoice {
+				if text, err := inv.encode(curve.Scalar(key), curve.Scalar{}); text != v.Invoice {
 					t.Fatalf("encoded as %s (%v)", text, err)
 				}
 			}
@@ -205,7 +205,7 @@ func FuzzDecode(f *testing.F) {
 		for i, b := range data {
 			words[i] = b & 31
 		}
-		text, _ := sign(prefix, words, testKey)
+		text, _ := sign(prefix, words, testKey, curve.Scalar{})
 		inv, err := Decode(text)
 		if err != nil || inv.Expiry == 0 || inv.FinalDelta == 0 || inv.Features == nil {
 			return // Encode would fill in defaults

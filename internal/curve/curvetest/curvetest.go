@@ -3,8 +3,8 @@ package curvetest
 
 import "harborlane.example/spliced/internal/curve"
 
-// Sign is curve.SignRecoverable without the id.
+// Sign is curve.SignRecoverable without entropy or the id.
 func Sign(secret curve.Scalar, hash [32]byte) curve.Signature {
-	sig, _ := curve.SignRecoverable(secret, hash)
+	sig, _ := curve.SignRecoverable(secret, hash, curve.Scalar{})
 	return sig
 }

@@ -27,6 +27,9 @@ func newModulus(prime Int) *Modulus {
 	return m
 }
 
+// Prime returns the modulus itself.
+func (m *Modulus) Prime() Int { return m.m }
+
 // Holds reports whether a, which may be any number, is below the modulus.
 func (m *Modulus) Holds(a Int) bool {
 	_, borrow := a.Sub(m.m)
