@@ -67,6 +67,18 @@ func (w *Walker) end() error {
 // Reading reports whether the fields are being filled in.
 func (w *Walker) Reading() bool { return w.reading }
 
+// WasCBOR begins the Walk of a struct that a release stored as CBOR. If it finds that form, it reads it into v and
+// reports true. A CBOR map never begins with the zero that marks the flat form.
+func (w *Walker) WasCBOR(v any) bool {
+	if w.reading && len(w.data) > 0 && w.data[0] != 0 {
+		w.data, w.broken = nil, decoder.Unmarshal(w.data, v) != nil
+		return true
+	}
+	var mark uint8
+	Number(w, &mark)
+	return false
+}
+
 // SkipRest has a reader ignore the remaining fields.
 func (w *Walker) SkipRest() { w.data = nil }
 

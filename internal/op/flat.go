@@ -42,3 +42,54 @@ func walkHop(h *ln.Hop, w *codec.Walker) {
 	codec.Number(w, &h.Policy.FeePPM)
 	codec.Number(w, &h.Policy.ExpiryDelta)
 }
+
+// Walk implements codec.Flat.
+func (p *Payment) Walk(w *codec.Walker) {
+	if w.WasCBOR(p) {
+		return
+	}
+	codec.Bytes(w, &p.Key)
+	w.Array(p.Hash[:])
+	w.Array(p.Payee[:])
+	codec.Number(w, &p.Amount)
+	codec.Number(w, &p.Fee)
+	codec.Bytes(w, &p.Status)
+	w.Sparse((*[32]byte)(&p.Preimage))
+	if codec.Present(w, &p.Failure) {
+		p.Failure.Walk(w)
+		codec.Number(w, &p.Failure.RetryAfter)
+	}
+	codec.Number(w, &p.Attempts)
+	w.Time(&p.Created)
+	w.Flags(&p.Earlier)
+}
+
+// Walk implements codec.Flat.
+func (i *Invoice) Walk(w *codec.Walker) {
+	if w.WasCBOR(i) {
+		return
+	}
+	w.Array(i.Hash[:])
+	codec.Number(w, &i.Amount)
+	codec.Number(w, &i.Received)
+	codec.Bytes(w, &i.Description)
+	codec.Bytes(w, &i.Status)
+	w.Flags(&i.Keysend)
+	w.Time(&i.Created)
+	w.Time(&i.Expires)
+	w.Time(&i.Paid)
+	codec.Bytes(w, &i.Text)
+	codec.Number(w, &i.Reversed)
+	codec.Number(w, &i.OpeningFee)
+	codec.Bytes(w, &i.Key)
+	codec.Bytes(w, &i.ExternalID)
+}
+
+// Walk implements codec.Flat.
+func (e *Event) Walk(w *codec.Walker) {
+	if w.WasCBOR(e) {
+		return
+	}
+	w.Time(&e.At)
+	codec.Bytes(w, &e.Body)
+}

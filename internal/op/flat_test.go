@@ -1,0 +1,49 @@
+package op
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// requireFull makes a new field fail this test until its sample has it, and so until its Walk does.
+func requireFull(t *testing.T, pointer any) {
+	for field, value := range reflect.ValueOf(pointer).Elem().Fields() {
+		require.False(t, value.IsZero() && field.Tag.Get("cbor") != "-", "%T has no %s", pointer, field.Name)
+	}
+}
+
+func TestRowsAndEventsReadBackFromEitherForm(t *testing.T) {
+	at := time.Unix(1_800_000_000, 5).UTC()
+	failure := &Error{Code: Busy, Field: "field", Message: "message", RetryAfter: time.Second}
+	requireFull(t, failure)
+	released, err := cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode()
+	require.NoError(t, err)
+	for _, sample := range []any{
+		&Payment{
+			Key: "key", Hash: ln.Hash{1}, Payee: ln.NodeID{2}, Amount: 3, Fee: 4, Status: PaymentFailed, Preimage: ln.Preimage{5},
+			Failure: failure, Attempts: 6, Created: at, Earlier: true,
+		},
+		&Invoice{
+			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Created: at,
+			Expires: at.Add(1), Paid: at.Add(2), Text: "text", Reversed: 4, OpeningFee: 5, Key: "key", ExternalID: "order",
+		},
+		&Event{At: at, Body: []byte{1, 2}},
+	} {
+		requireFull(t, sample)
+		old, err := released.Marshal(sample)
+		require.NoError(t, err)
+		for _, data := range [][]byte{old, codec.Marshal(sample)} {
+			read := reflect.New(reflect.TypeOf(sample).Elem()).Interface()
+			require.NoError(t, codec.Unmarshal(data, read))
+			require.Equal(t, sample, read)
+			require.Error(t, codec.Unmarshal(data[:len(data)-1], read))
+		}
+	}
+}
