@@ -37,20 +37,20 @@ type onChain struct {
 
 func (x *export) chain() {
 	c := &onChain{export: x, byID: map[chainhash.Hash]*mined{}, byAlias: map[ln.ShortID]*account{}}
-	eachRow(x, group.Control, op.WalletTable, func(tx *op.WalletTx) {
+	eachControlRow(x, rowsOf(op.WalletTable), func(_ []byte, tx *op.WalletTx) {
 		if tx.Height <= x.summary.Height {
 			m := &mined{WalletTx: tx, left: (tx.Received - tx.Spent).Msat()}
 			c.txs, c.byID[tx.TxID] = append(c.txs, m), m
 		}
 	})
 	c.withdrawals()
-	for i, shard := range x.shards {
+	for _, shard := range x.shards {
 		for _, b := range shard.Channels {
 			c.open(&b)
 		}
-		eachRow(x, group.Shard(i), op.ClosedTable, c.open)
-		eachRow(x, group.Shard(i), op.ResizeTable, c.locked)
 	}
+	eachShardRow(x, op.ClosedTable, func(_ int, b *op.ChannelBooks) { c.open(b) })
+	eachShardRow(x, op.ResizeTable, func(_ int, r *op.Resized) { c.locked(r) })
 	for _, a := range c.accounts {
 		c.pending(a)
 	}
@@ -68,7 +68,7 @@ func (x *export) chain() {
 func (c *onChain) withdrawals() {
 	replaced := map[string]string{}
 	request := func(after []byte) any { return &op.ListWithdrawals{After: after, Limit: pageRows} }
-	eachKeyed(c.export, group.Control, request, func(key []byte, w *op.Withdrawal) {
+	eachControlRow(c.export, request, func(key []byte, w *op.Withdrawal) {
 		if tx := c.byID[w.Answer.TxID]; tx != nil {
 			tx.key, tx.To = string(key), w.Script
 		} else if w.Amount == 0 {

@@ -72,58 +72,76 @@ func ask[A any](x *export, to group.Index, request any) *A {
 	return new(A)
 }
 
-func eachRow[T any](x *export, from group.Index, table op.Table, visit func(*T)) {
-	request := func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: pageRows, Brief: true} }
-	eachKeyed(x, from, request, func(_ []byte, row *T) { visit(row) })
+// pager makes the request for the page after a key.
+type pager func(after []byte) any
+
+func rowsOf(table op.Table) pager {
+	return func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: pageRows, Brief: true} }
 }
 
-func eachKeyed[T any](x *export, from group.Index, request func(after []byte) any, visit func(key []byte, row *T)) {
-	for after, more := []byte(nil), true; more; {
-		page := ask[op.Rows](x, from, request(after))
+// eachControlRow reads one of the control group's lists.
+func eachControlRow[T any](x *export, request pager, visit func(key []byte, row *T)) {
+	readOn(x, group.Control, ask[op.Rows](x, group.Control, request(nil)), request, visit)
+}
+
+// eachShardRow reads a table from every shard. It asks for all the first pages at once, since most are also the last.
+func eachShardRow[T any](x *export, table op.Table, visit func(shard int, row *T)) {
+	if x.err != nil {
+		return
+	}
+	request := rowsOf(table)
+	var firsts []any
+	firsts, x.err = x.source.AskShards(request(nil))
+	for i := 0; i < len(firsts) && x.err == nil; i++ {
+		readOn(x, group.Shard(i), firsts[i].(*op.Rows), request, func(_ []byte, row *T) { visit(i, row) })
+	}
+}
+
+// readOn visits a page, and those after it.
+func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, visit func(key []byte, row *T)) {
+	for {
 		for _, row := range page.Rows {
 			visit(row.Key, codec.Stored[T](row.Value))
-			after = row.Key
 		}
-		more = page.More
+		if !page.More {
+			return
+		}
+		page = ask[op.Rows](x, from, request(page.Last()))
 	}
 }
 
 func (x *export) payments() {
-	for i := range x.shards {
-		eachRow(x, group.Shard(i), op.PaymentTable, func(p *op.Payment) {
-			if p.Status == op.PaymentSucceeded {
-				sums := Sums{Channels: -p.Amount - p.Fee, Amount: -p.Amount, Fee: p.Fee}
-				x.enter(Entry{At: p.Created, Kind: Payment, Reference: p.Hash.String(), Sums: sums, Peer: p.Payee, Key: p.Key})
-			}
-		})
-		eachRow(x, group.Shard(i), op.LossTable, func(l *op.Loss) {
-			e := Entry{At: l.At, Kind: Loss, Channel: l.Channel, Reference: l.Hash.String(), Sums: Sums{Channels: -l.Amount, Amount: -l.Amount}}
-			if l.Amount < 0 {
-				e.Kind = Gain
-			}
-			x.enter(e)
-		})
-		eachRow(x, group.Shard(i), op.FeeTable, func(f *op.OpeningFee) {
-			x.enter(Entry{At: f.At, Kind: OpeningFee, Channel: f.Channel, Reference: f.Hash.String(), Sums: Sums{Channels: f.Amount, Amount: f.Amount}})
-		})
-		eachRow(x, group.Shard(i), op.InvoiceTable, func(inv *op.Invoice) {
-			if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed { // what went back is a Loss
-				sums := Sums{Channels: inv.Received, Amount: inv.Received}
-				x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID})
-			}
-		})
-	}
+	eachShardRow(x, op.PaymentTable, func(_ int, p *op.Payment) {
+		if p.Status == op.PaymentSucceeded {
+			sums := Sums{Channels: -p.Amount - p.Fee, Amount: -p.Amount, Fee: p.Fee}
+			x.enter(Entry{At: p.Created, Kind: Payment, Reference: p.Hash.String(), Sums: sums, Peer: p.Payee, Key: p.Key})
+		}
+	})
+	eachShardRow(x, op.LossTable, func(_ int, l *op.Loss) {
+		e := Entry{At: l.At, Kind: Loss, Channel: l.Channel, Reference: l.Hash.String(), Sums: Sums{Channels: -l.Amount, Amount: -l.Amount}}
+		if l.Amount < 0 {
+			e.Kind = Gain
+		}
+		x.enter(e)
+	})
+	eachShardRow(x, op.FeeTable, func(_ int, f *op.OpeningFee) {
+		x.enter(Entry{At: f.At, Kind: OpeningFee, Channel: f.Channel, Reference: f.Hash.String(), Sums: Sums{Channels: f.Amount, Amount: f.Amount}})
+	})
+	eachShardRow(x, op.InvoiceTable, func(_ int, inv *op.Invoice) {
+		if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed { // what went back is a Loss
+			sums := Sums{Channels: inv.Received, Amount: inv.Received}
+			x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID})
+		}
+	})
 }
 
 // pruned joins the shards' sums into two entries a day.
 func (x *export) pruned() {
 	days := map[int64]op.Pruned{}
-	for i := range x.shards {
-		eachRow(x, group.Shard(i), op.PrunedTable, func(p *op.Pruned) {
-			sum := days[p.Day.Unix()]
-			days[p.Day.Unix()] = op.Pruned{Day: p.Day, Paid: sum.Paid + p.Paid, Fees: sum.Fees + p.Fees, Received: sum.Received + p.Received}
-		})
-	}
+	eachShardRow(x, op.PrunedTable, func(_ int, p *op.Pruned) {
+		sum := days[p.Day.Unix()]
+		days[p.Day.Unix()] = op.Pruned{Day: p.Day, Paid: sum.Paid + p.Paid, Fees: sum.Fees + p.Fees, Received: sum.Received + p.Received}
+	})
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		p := days[day]
 		if p.Paid > 0 {
@@ -144,15 +162,15 @@ func (x *export) forwards() {
 		e.Forwards, e.Forwarded = e.Forwards+f.Count, e.Forwarded+f.Amount
 		hours[f.Hour.Unix()] = e
 	}
-	for i, shard := range x.shards {
+	for _, shard := range x.shards {
 		// The present hour's row has grown since the balances were read.
 		add(&shard.Forwards)
-		eachRow(x, group.Shard(i), op.ForwardTable, func(f *op.Forwards) {
-			if !f.Hour.Equal(shard.Forwards.Hour) {
-				add(f)
-			}
-		})
 	}
+	eachShardRow(x, op.ForwardTable, func(shard int, f *op.Forwards) {
+		if !f.Hour.Equal(x.shards[shard].Forwards.Hour) {
+			add(f)
+		}
+	})
 	for _, hour := range slices.Sorted(maps.Keys(hours)) {
 		if e := hours[hour]; e.Forwards > 0 {
 			e.At, e.Kind = time.Unix(hour, 0), Forwarding
