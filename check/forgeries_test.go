@@ -126,11 +126,13 @@ func editExport(kind pb.EntryKind, change func(*pb.Entry)) func(*forger) {
 	}
 }
 
-var forgeries = []struct {
+type forgery struct {
 	name   string
 	breaks judge.Promise
 	forge  func(*forger)
-}{
+}
+
+var forgeries = []forgery{
 	{"the payee was not paid", judge.OneOutcome, func(f *forger) {
 		editOne(f, func(c *record.Call, a *pb.GetInvoiceResponse) bool {
 			return f.final(c) && paid(a) && refuse(c, "not_found", false)

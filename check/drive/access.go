@@ -16,7 +16,7 @@ import (
 func (c client) trespass(round context.Context) {
 	methods := pb.File_spliced_v1_service_proto.Services().Get(0).Methods()
 	for sleep(round, c.between(20*time.Millisecond, 200*time.Millisecond)) {
-		method, scope := methods.Get(c.IntN(methods.Len())), pick(c, []string{"invoice", "read-only", record.WrongToken})
+		method, scope := methods.Get(c.IntN(methods.Len())), pick(c, []string{"invoice", "read-only", "channels", record.WrongToken})
 		if method.Name() != record.Subscribe && !judge.Allows(scope, string(method.Name())) {
 			c.trespassOn(pick(c, []*rig.Node{c.rig.Hub, pick(c, c.rig.Phones)}), method, scope)
 		}

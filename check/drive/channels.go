@@ -62,6 +62,10 @@ func (c client) splice(round context.Context, phone *rig.Node) {
 }
 
 func (c client) requestSplice(end *rig.Node, channel string) {
+	if end != c.rig.Hub && c.chance(0.15) {
+		c.buyInbound(end, channel)
+		return
+	}
 	mode := pb.SpliceMode_SPLICE_MODE_UNSPECIFIED
 	switch draw := c.IntN(20); {
 	case draw < 6:
@@ -98,6 +102,28 @@ func (c client) settle(round context.Context) {
 	}
 }
 
+// churns reports whether the phone at that place has channels opened and closed. The others' books must be right to the millisatoshi.
+func churns(phone int) bool { return phone%3 == 0 }
+
+// rush has the hub asked for several channels at once, each in a request of its own, so that they may share a funding.
+func (c client) rush(round context.Context) {
+	if !sleep(round, c.between(0, c.config.Round)) {
+		return
+	}
+	c.each(c.rig.Phones, func(c client, phone *rig.Node) {
+		if churns(slices.Index(c.rig.Phones, phone)) {
+			c.openSecond(c.rig.Hub, phone)
+		}
+	})
+}
+
+func (c client) openSecond(opener, peer *rig.Node) {
+	one := c.fork(c.name("open"))
+	one.twice(opener, &pb.OpenChannelsRequest{IdempotencyKey: one.op, Channels: []*pb.NewChannel{
+		{NodeId: c.ids[peer.Name], CapacitySat: 1_000_000 + c.Int64N(500_000), PushMsat: 500_000_000},
+	}})
+}
+
 // churn opens and closes a second channel to a phone, from either end.
 func (c client) churn(round context.Context, phone *rig.Node) {
 	for sleep(round, c.between(time.Second, 6*time.Second)) {
@@ -111,10 +137,7 @@ func (c client) churn(round context.Context, phone *rig.Node) {
 		switch {
 		case !call.OK():
 		case i < 0:
-			one := c.fork(c.name("open"))
-			one.twice(ends[0], &pb.OpenChannelsRequest{IdempotencyKey: one.op, Channels: []*pb.NewChannel{
-				{NodeId: c.ids[ends[1].Name], CapacitySat: 1_000_000 + c.Int64N(500_000), PushMsat: 500_000_000},
-			}})
+			c.openSecond(ends[0], ends[1])
 		case channels[i].Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.chance(0.5):
 			c.insist(ends[0], &pb.CloseChannelRequest{Channel: channels[i].ChannelId})
 		}

@@ -32,6 +32,15 @@ func (v victim) next() victim {
 // outage lasts from less than an election to longer than the pause of a splice.
 func (v victim) outage() { sleep(v.ctx, v.between(100*time.Millisecond, 5*time.Second)) }
 
+// spell outlasts what a node waits before it calls its chain server behind, or a machine slow. A timetable has no room for that.
+func (v victim) spell() {
+	if v.config.Hosts != nil {
+		v.outage()
+		return
+	}
+	sleep(v.ctx, v.between(5*time.Second, 13*time.Second))
+}
+
 // during records that a fault is in force while f runs.
 func (v victim) during(kind string, f func()) {
 	fault := record.Fault{Start: v.now(), Kind: kind, Node: v.node.Name, Machine: v.machine}
@@ -52,10 +61,37 @@ func (v victim) kill()    { v.down("kill", syscall.SIGKILL, v.outage) }
 func (v victim) bounce()  { v.down("kill", syscall.SIGKILL, func() {}) }
 func (v victim) restart() { v.down("restart", syscall.SIGTERM, func() {}) }
 
-func (v victim) freeze() {
+func (v victim) frozen(kind string, meanwhile func()) {
 	v.process().Freeze()
 	defer v.process().Thaw()
-	v.during("freeze", v.outage)
+	v.during(kind, meanwhile)
+}
+
+func (v victim) freeze()  { v.frozen("freeze", v.outage) }
+func (v victim) suspend() { v.frozen("suspend", v.spell) }
+
+// starve lets the process run only in short slices.
+func (v victim) starve(ctx context.Context, kind string, stopped, running time.Duration) {
+	v.during(kind, func() {
+		for sleep(ctx, running) {
+			v.process().Stutter(stopped)
+		}
+	})
+}
+
+func (v victim) slowCPU() {
+	ctx, stop := context.WithCancel(v.ctx)
+	together(func() { v.spell(); stop() }, func() { v.starve(ctx, "slow cpu", 18*time.Millisecond, 2*time.Millisecond) })
+}
+
+func (v victim) slowLink() {
+	defer v.rig.Network.Cut(rig.Cut{Around: v.process(), Routes: rig.Mesh, Delay: 60 * time.Millisecond})()
+	v.during("slow link", v.spell)
+}
+
+func (v victim) lagChain() {
+	defer v.process().Lag()()
+	v.during("lag chain", v.spell)
 }
 
 func (v victim) cut(kind string, cut rig.Cut, meanwhile func()) {
@@ -188,7 +224,7 @@ func (c client) draw() card {
 		}
 		c.deck = append(cards(true, victim.isolate, victim.freeze, victim.killHub), cards(false,
 			victim.kill, victim.kill, victim.bounce, victim.restart, victim.freeze, victim.freezeTwo, victim.isolate,
-			victim.deafen, victim.cutLink, victim.cutPeers, victim.cutChain)...)
+			victim.deafen, victim.cutLink, victim.cutPeers, victim.cutChain, victim.slowCPU, victim.slowLink, victim.lagChain)...)
 	}
 	top := c.deck[0]
 	c.deck = c.deck[1:]
@@ -209,13 +245,14 @@ func (c client) harmHub(round context.Context) {
 	}
 }
 
-// harmPhones does one fault after another to some phones. Their disks are left alone, since a bad one ends the channel.
-func (c client) harmPhones(round context.Context, phones []*rig.Node) {
+// harmPhones does one fault after another to some phones, after a rest that is at least so long. Their disks are left
+// alone, since a bad one ends the channel.
+func (c client) harmPhones(round context.Context, phones []*rig.Node, rest time.Duration) {
 	faults := []func(victim){
 		victim.kill, victim.bounce, victim.bounce, victim.restart, victim.freeze, victim.freeze,
-		victim.cutPeers, victim.cutPeers, victim.deafen, victim.cutChain,
+		victim.cutPeers, victim.cutPeers, victim.deafen, victim.cutChain, victim.suspend, victim.lagChain,
 	}
-	for sleep(round, c.between(500*time.Millisecond, 4*time.Second)) {
+	for sleep(round, c.between(rest, 8*rest)) {
 		pick(c, faults)(victim{c.fork(""), pick(c, phones), 0})
 	}
 }
@@ -232,7 +269,7 @@ func (c client) harm(phones context.Context, hub func(client)) {
 	faults.Go(func() { hub(one) })
 	for some := range slices.Chunk(c.phonesHere(), 6) {
 		one := c.fork("")
-		faults.Go(func() { one.harmPhones(phones, some) })
+		faults.Go(func() { one.harmPhones(phones, some, 500*time.Millisecond) })
 	}
 }
 

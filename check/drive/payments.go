@@ -19,6 +19,7 @@ import (
 const (
 	maxPayments   = 400 // under way at once
 	invoiceExpiry = 7 * 24 * 3600
+	externalIDs   = 20 // which many invoices share
 )
 
 // payment is what is needed to look a payment up at both ends.
@@ -57,7 +58,7 @@ func (c client) payOnce() {
 	case kind < 3:
 		c.keysend(p, amount)
 	case kind < 5:
-		c.payHeld(p, amount)
+		c.payHeld(p, amount, func() {})
 	default:
 		c.payInvoice(p, amount)
 	}
@@ -65,7 +66,7 @@ func (c client) payOnce() {
 
 // route returns the channel that a payer names, if any. A second channel may be closing by now.
 func (c client) route(payer *rig.Node) string {
-	if payer == c.rig.Hub {
+	if !slices.Contains(c.rig.Phones, payer) {
 		return ""
 	}
 	return pick(c, c.usable(payer))
@@ -83,14 +84,28 @@ func (c client) keysend(p payment, amount int64) {
 	}
 }
 
+func externalID(n int) string { return fmt.Sprint("order ", n) }
+
 // invoice has the payee make an invoice, and returns the request that pays it, or nil.
 func (c client) invoice(p *payment, amount int64) *pb.PayInvoiceRequest {
-	call := c.insist(p.payee, &pb.CreateInvoiceRequest{AmountMsat: amount, PaymentHash: p.hash, ExpirySeconds: invoiceExpiry})
-	invoice := answer[*pb.CreateInvoiceResponse](call).GetInvoice()
+	request := &pb.CreateInvoiceRequest{AmountMsat: amount, PaymentHash: p.hash, ExpirySeconds: invoiceExpiry}
+	if c.chance(0.5) {
+		request.IdempotencyKey, request.ExternalId = c.op, externalID(c.IntN(externalIDs))
+	}
+	invoice := answer[*pb.CreateInvoiceResponse](c.insist(p.payee, request)).GetInvoice()
 	if invoice == nil {
 		return nil
 	}
-	p.hash = invoice.PaymentHash
+	if request.IdempotencyKey != "" && c.chance(0.3) {
+		again := proto.CloneOf(request)
+		again.AmountMsat += c.Int64N(2)
+		c.insist(p.payee, again)
+	}
+	if c.chance(0.1) {
+		c.once(p.payer, &pb.DecodeInvoiceRequest{Invoice: invoice.Text})
+		c.once(p.payer, &pb.QuotePaymentRequest{Invoice: invoice.Text})
+	}
+	p.op, p.hash = c.op, invoice.PaymentHash
 	return &pb.PayInvoiceRequest{IdempotencyKey: c.op, Invoice: invoice.Text, Channel: c.route(p.payer)}
 }
 
@@ -117,10 +132,22 @@ func (c client) payInvoice(p payment, amount int64) {
 	}
 }
 
-func (c client) payHeld(p payment, amount int64) {
+// secret makes the payment one that is held, and returns the request that settles it.
+func (c client) secret(p *payment) *pb.SettleInvoiceRequest {
 	preimage := sha256.Sum256(fmt.Append(nil, c.op, c.Uint64()))
 	hash := sha256.Sum256(preimage[:])
 	p.hash = hex.EncodeToString(hash[:])
+	return &pb.SettleInvoiceRequest{Preimage: hex.EncodeToString(preimage[:])}
+}
+
+func (c client) isHeld(p payment) bool {
+	call := c.once(p.payee, &pb.GetInvoiceRequest{PaymentHash: p.hash})
+	return answer[*pb.GetInvoiceResponse](call).GetInvoice().GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD
+}
+
+// payHeld has the payee hold a payment, and then settle or cancel it.
+func (c client) payHeld(p payment, amount int64, onceHeld func()) {
+	settle := c.secret(&p)
 	request := c.invoice(&p, amount)
 	if request == nil {
 		return
@@ -130,14 +157,26 @@ func (c client) payHeld(p payment, amount int64) {
 	go func() { payer.transfer(p, request); paid() }()
 	held := false
 	for !held && sleep(paying, c.between(20*time.Millisecond, 400*time.Millisecond)) {
-		call := c.once(p.payee, &pb.GetInvoiceRequest{PaymentHash: p.hash})
-		held = answer[*pb.GetInvoiceResponse](call).GetInvoice().GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD
+		held = c.isHeld(p)
+	}
+	if held {
+		onceHeld()
 	}
 	sleep(paying, c.between(0, 2*time.Second))
-	if !held || c.chance(0.3) || !c.insist(p.payee, &pb.SettleInvoiceRequest{Preimage: hex.EncodeToString(preimage[:])}).OK() {
+	if !held || c.chance(0.3) || !c.insist(p.payee, settle).OK() {
 		c.insist(p.payee, &pb.CancelInvoiceRequest{PaymentHash: p.hash})
 	}
 	<-paying.Done()
+}
+
+// comeAndGo has a phone enter and leave the foreground, in which its faults may catch it. In a longer run it may stay for the calm.
+func (c client) comeAndGo(round context.Context, phone *rig.Node) {
+	for sleep(round, c.between(time.Second, 8*time.Second)) {
+		c.once(phone, &pb.SetForegroundRequest{Foreground: c.chance(0.7)})
+	}
+	if c.config.Rounds == 1 || c.config.Hosts != nil || c.chance(0.5) {
+		c.insist(phone, &pb.SetForegroundRequest{})
+	}
 }
 
 // track has the final reads look a payment up.

@@ -62,7 +62,8 @@ func (c client) setUp() {
 	for _, n := range c.rig.Nodes() {
 		c.ids[n.Name] = answer[*pb.GetInfoResponse](c.need(n, &pb.GetInfoRequest{})).GetNodeId()
 	}
-	c.each(c.rig.Nodes(), client.fund)
+	c.grant(c.rig.Hub, 16, int64(len(c.rig.Phones))*10_000_000)
+	c.each(c.rig.Phones, func(c client, phone *rig.Node) { c.grant(phone, 4, 5_000_000) })
 	c.must(c.rig.Chain.Command("mine", 3))
 
 	open := &pb.OpenChannelsRequest{IdempotencyKey: c.name("open")}
@@ -109,11 +110,7 @@ func (c client) connect(caller, callee *rig.Node, wait bool) {
 	c.need(caller, request)
 }
 
-func (c client) fund(n *rig.Node) {
-	coins, size := 4, int64(5_000_000)
-	if n == c.rig.Hub {
-		coins, size = 16, int64(len(c.rig.Phones))*10_000_000
-	}
+func (c client) grant(n *rig.Node, coins int, size int64) {
 	for range coins {
 		address := answer[*pb.NewAddressResponse](c.need(n, &pb.NewAddressRequest{})).GetAddress()
 		c.must(c.rig.Chain.Command("fund", address, size))
@@ -132,7 +129,7 @@ func (c client) watch(ctx context.Context) {
 		reading.Go(one.lookBack)
 		machines := c.serving(c.rig.Hub)
 		reading.Go(func() { c.send(c.rig.Hub, machines[turn%len(machines)], "", &pb.ListChannelsRequest{}, patience) })
-		for i, phone := range c.rig.Phones {
+		for i, phone := range slices.Concat(c.rig.Phones, c.rig.Newcomers[:c.arrived.Load()]) {
 			if (i+turn)%2 == 0 {
 				reading.Go(func() { c.watchPhone(phone) })
 			}
@@ -207,7 +204,7 @@ func (c client) converge(clients func()) {
 func (c client) agreed() bool {
 	hub := c.channels(c.rig.Hub)
 	var phones []*pb.Channel
-	for _, phone := range c.rig.Phones {
+	for _, phone := range c.rig.Nodes()[1:] {
 		phones = append(phones, c.channels(phone)...)
 	}
 	return judge.Disagreement(hub, phones) == ""
@@ -257,9 +254,10 @@ func (c client) audit() {
 	c.need(c.rig.Hub, &pb.GetClusterRequest{})
 	c.need(c.rig.Hub, &pb.ListSpliceRequestsRequest{})
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) {
-		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}, &pb.ExportBooksRequest{}} {
+		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}, &pb.ListTransactionsRequest{}} {
 			c.need(n, request)
 		}
+		c.readLists(n)
 		var reading sync.WaitGroup
 		defer reading.Wait()
 		slots := make(chan struct{}, 8)

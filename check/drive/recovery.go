@@ -12,7 +12,7 @@ import (
 // reclaim shows that the nodes' stored commitments are worth what the API says. It leaves each
 // first channel with two candidates and a payment made since, kills everything, and force-closes
 // from either end: some channels while the candidates wait, and the rest once one is in a block.
-// One phone gets an old disk first, and another loses all but its seed.
+// One phone gets an old disk first, and another loses all but its seed. Others hold payments throughout.
 func (c client) reclaim() {
 	if c.ctx.Err() != nil {
 		return
@@ -39,6 +39,8 @@ func (c client) reclaim() {
 	c.blackoutAt(c.config.lastBlackout())
 	c.await("the channels to converge", time.Minute, c.agreed)
 
+	inFlight := c.takeOff(slices.DeleteFunc(slices.Clone(c.rig.Phones), func(n *rig.Node) bool { return n == old.node || n == lost.node }))
+
 	// Nobody orders these two to close: they must get the hub to do it. The exception is a second
 	// channel of the old disk, which may not have changed since the backup and so may go on.
 	for _, ch := range c.channels(old.node) {
@@ -62,14 +64,27 @@ func (c client) reclaim() {
 			second = append(second, phone)
 		}
 	}
-	c.each(first, client.forceClose)
+	close(inFlight.closing)
+	c.each(append(first, c.rig.Newcomers...), client.forceClose)
 	sleep(c.ctx, rig.BlockEvery) // for the commitments to reach the mempool
 	c.must(c.rig.Chain.Command("feerate", 1))
 	c.must(c.rig.Chain.Command("mine", 1))
 	c.each(second, client.forceClose)
 
-	for swept := false; !swept && sleep(c.ctx, 100*time.Millisecond); {
-		c.must(c.rig.Chain.Command("mine", 40))
+	// The first blocks come a few at a time, so that each claim is mined well before its HTLC expires. Once all
+	// have expired, only the delays are left.
+	for step, swept := 0, false; !swept && sleep(c.ctx, 100*time.Millisecond); step++ {
+		blocks := 40
+		if step < 12 {
+			blocks = 4
+			sleep(c.ctx, 400*time.Millisecond)
+		} else if step > 22 {
+			blocks = 200
+		}
+		if step == 2 {
+			close(inFlight.closed)
+		}
+		c.must(c.rig.Chain.Command("mine", blocks))
 		height, err := c.sampleTip()
 		c.must(err)
 		swept = true
@@ -80,6 +95,7 @@ func (c client) reclaim() {
 			swept = !c.unfinished(n) && swept // every node is read, for the record
 		}
 	}
+	c.land(inFlight)
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) { c.need(n, &pb.ExportBooksRequest{}) })
 }
 

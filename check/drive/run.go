@@ -52,6 +52,8 @@ type run struct {
 	deck           []card        // the hub's faults to come
 	joining        sync.Map      // the keys of splices that wait for the peer's
 	added, retired atomic.Int32  // how many of the hub's machines
+	arrived        atomic.Int32  // how many of the newcomers
+	waiting        sync.Map      // by node id, a channel to close at its next wake event
 	keepDisk       atomic.Bool   // another disk may not have caught up
 	joined         time.Duration // when this host began to follow the timetable
 
@@ -72,7 +74,8 @@ func newRun(ctx context.Context, config Config) (r *run, err error) {
 	}
 	r.record = record.Record{Seed: config.Seed, Began: r.began, Cores: runtime.NumCPU(), Nodes: r.ids}
 	r.rig, err = rig.New(rig.Config{
-		Bin: config.Bin, Dir: config.Dir, Phones: config.Phones, Spares: config.Rounds / 2, Hosts: config.Hosts, Here: config.Here, Exited: r.exited,
+		Bin: config.Bin, Dir: config.Dir, Phones: config.Phones, Newcomers: config.Rounds * newKinds, Spares: config.Rounds / 2,
+		Hosts: config.Hosts, Here: config.Here, Exited: r.exited,
 		AutoBump: config.Seed%2 == 0, // in the others, cheap settlements wait for the clients' bumps
 	})
 	if err != nil {
@@ -145,6 +148,8 @@ func (c client) play() {
 	c.begin(c.config.Rounds)
 	c.say("letting splices and closes finish")
 	c.drain()
+	c.each(c.rig.Newcomers, client.withdrawAll)
+	c.drain()
 	if c.config.Rounds > 1 { // the shortest run leaves out what takes longest
 		c.say("paying phones that are asleep")
 		c.paySleepers()
@@ -166,12 +171,16 @@ func (c client) round(number int) {
 		worker := c.fork("")
 		clients.Go(func() { work(worker, load) })
 	}
-	for _, work := range []func(client, context.Context){client.pay, client.settle, client.withdraw, client.market, client.trespass} {
+	for _, work := range []func(client, context.Context){client.pay, client.settle, client.withdraw, client.market, client.trespass, client.rush} {
 		start(work)
 	}
+	start(func(c client, ctx context.Context) { c.welcome(ctx, number) })
 	for i, phone := range c.rig.Phones {
+		if i%2 == 1 {
+			start(func(c client, ctx context.Context) { c.comeAndGo(ctx, phone) })
+		}
 		start(func(c client, ctx context.Context) { c.splice(ctx, phone) })
-		if i%3 == 0 { // the others close nothing, so their books must be right to the millisatoshi
+		if churns(i) {
 			start(func(c client, ctx context.Context) { c.churn(ctx, phone) })
 		}
 	}
@@ -195,6 +204,9 @@ func blacksOut(round int) bool { return round%3 == 0 }
 
 // harmFreely does a round's faults on one host, where each begins when the last is over.
 func (c client) harmFreely(round int) {
+	if c.config.overloads(round) {
+		c.overload()
+	}
 	if c.config.sidelines(round) {
 		c.sidelineOne()
 	}

@@ -1,6 +1,8 @@
 package drive
 
 import (
+	"context"
+	"sync"
 	"syscall"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 )
 
 // paySleepers pays two phones that are off, and restarts a hub machine while the payments wait. One
-// phone is back in time, and the other only once its payment has ended.
+// phone is back in time, and the other only once its payment has ended. Two newcomers are suspended meanwhile.
 func (c client) paySleepers() {
 	here := c.phonesHere()
 	if c.ctx.Err() != nil || len(c.rig.Phones) < 3 {
@@ -31,15 +33,40 @@ func (c client) paySleepers() {
 		return missed == 2
 	})
 	one := early.fork("")
+	idle, holding := victim{c.fork(""), c.rig.Newcomers[eager], 0}, victim{c.fork(c.name("pay")), c.rig.Newcomers[drowsy], 0}
+	c.first[idle.node] = c.roomiest(idle.node)
 	together(
 		func() { late.down("sleep", syscall.SIGKILL, func() { late.payAsleep(payer, late.node) }) },
 		func() { one.payAsleep(payer, early.node) },
 		func() {
 			early.down("sleep", syscall.SIGKILL, func() { sleep(c.ctx, early.between(5*time.Second, 10*time.Second)) })
 		},
+		func() { idle.paySuspended(payer) },
+		func() {
+			holding.payHeld(payment{payer: payer, payee: holding.node}, 1_000_000, holding.suspendUntilWoken)
+		},
 		func() { sleep(c.ctx, 2*time.Second); hub.bounce() },
 	)
 	c.await("the sleepers' channels", time.Minute, c.agreed)
+}
+
+// paySuspended pays a phone that has been frozen for longer than the hub signs to it unasked.
+func (v victim) paySuspended(payer *rig.Node) {
+	var paying sync.WaitGroup
+	defer paying.Wait()
+	one := v.fork("")
+	v.frozen(record.SuspendIdle, func() {
+		sleep(v.ctx, 1700*time.Millisecond)
+		paying.Go(func() { one.payAsleep(payer, v.node) })
+		sleep(v.ctx, v.between(5*time.Second, 10*time.Second))
+	})
+}
+
+func (v victim) suspendUntilWoken() {
+	ctx, stop := context.WithTimeout(v.ctx, time.Minute)
+	defer stop()
+	woken := v.nextWake(v.node)
+	v.frozen(record.SuspendHolding, func() { waitFor(ctx, woken) })
 }
 
 // payAsleep makes each payment with one call, so that the answer is that of one attempt. It makes

@@ -79,6 +79,7 @@ func (c client) listen(ctx context.Context, n *rig.Node, request *pb.SubscribeEv
 	for stream.Receive() && !c.chance(0.02) {
 		call.Result, call.Response, request = record.OK, stream.Msg(), &pb.SubscribeEventsRequest{Cursor: stream.Msg().Cursor}
 		c.finish(call)
+		c.heed(stream.Msg().Events)
 		call = next()
 	}
 	if refused(call, stream.Err()) {

@@ -18,9 +18,7 @@ func (c client) sidelineOne() {
 	if absent.chance(0.5) {
 		absent.down("stay dead", syscall.SIGKILL, absent.restartOthers)
 	} else {
-		absent.process().Freeze()
-		absent.during("stay frozen", absent.restartOthers)
-		absent.process().Thaw()
+		absent.frozen("stay frozen", absent.restartOthers)
 	}
 	for _, machine := range c.serving(c.rig.Hub) {
 		c.await("a sidelined machine to be recalled", time.Minute, func() bool {

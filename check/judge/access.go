@@ -11,9 +11,11 @@ import (
 func Allows(scope, method string) bool {
 	switch scope {
 	case "invoice":
-		return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices"}, method)
+		return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices", "DecodeInvoice"}, method)
 	case "read-only":
-		return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+		return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+	case "channels":
+		return Allows("read-only", method) || method == "ConnectPeer" || method == "OpenChannels"
 	}
 	return false
 }

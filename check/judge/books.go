@@ -27,6 +27,7 @@ func (j *judge) checkBooks() {
 			}
 		}
 	}
+	j.enterBought()
 	j.enterCloses()
 	j.enterBumps()
 	j.enterFees(faucet)
@@ -244,9 +245,19 @@ func (j *judge) enterFees(faucet map[string]bool) {
 			if j.ledger[record.Hub].wallet -= rest; rest != settled[id].HubFeeSat {
 				j.breach(Books, "the members leave the hub %d sat of the fee of {%v}", rest, settled[id])
 			}
+		case j.bought[id] > 0: // what the requests that shared it were not told of
+			if known || j.bought[id] > 1 {
+				j.Seen["first payments that shared a funding"] += j.bought[id]
+			}
+			if j.ledger[record.Hub].wallet -= rest; rest <= 0 {
+				j.breach(Books, "transaction %s pays a fee of %d sat, and the requests in it report %d", id, paid+rest, paid)
+			}
 		case !known && j.isChild(tx, settled[txid(tx.Inputs[0])]):
 			j.Seen["settlement children"]++
 			j.ledger[record.Hub].wallet -= rest
+		case !known && j.isWalletsChild(tx):
+			j.Seen["children of withdrawals and openings"]++
+			j.ledger[j.ownSpends[id]].wallet -= rest
 		case !known && abandoned > 0 && len(tx.Outputs) == 1:
 			abandoned--
 			j.ledger[record.Hub].wallet -= rest

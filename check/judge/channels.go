@@ -28,7 +28,7 @@ func live(ch *pb.Channel) bool {
 func (j *judge) checkChannels() {
 	for at, views := range sorted(j.views) {
 		// One breach of each kind is enough for an end: the same one would show in every later view.
-		for _, check := range []func(end, view) bool{j.addsUp, j.countsOnlyWhatIsFinal, j.closesOnlyIfAsked} {
+		for _, check := range []func(end, view) bool{j.addsUp, j.countsOnlyWhatIsFinal, j.trustsOnlyWhatItOrdered, j.closesOnlyIfAsked} {
 			for _, v := range views {
 				if !check(at, v) {
 					break
@@ -70,8 +70,8 @@ func (j *judge) countsOnlyWhatIsFinal(at end, v view) bool {
 		return true
 	}
 	wrong := ""
-	if j.depth(txid(v.FundingOutpoint), v.call) < finalDepth {
-		wrong = "counts a funding that is not 3 deep"
+	if j.depth(txid(v.FundingOutpoint), v.call) < finalDepth && !v.Unconfirmed {
+		wrong = "counts a funding that is not 3 deep, and does not say so"
 	}
 	shown := v.PendingSat == 0
 	for _, c := range v.Candidates {

@@ -15,6 +15,9 @@ type place struct {
 	reference string
 }
 
+// label is what a row says of the request behind it.
+type label struct{ key, externalID, payee, address string }
+
 func (j *judge) expectRow(node string, kind pb.EntryKind, reference string, amount, fee int64) {
 	at := place{node, kind, reference}
 	j.rows[at] = row{j.rows[at].amount + amount, j.rows[at].fee + fee, j.rows[at].count + 1}
@@ -27,12 +30,15 @@ func (j *judge) checkExports() {
 		for _, e := range j.checkReconciled(node).GetEntries() {
 			j.Seen["rows of exports"]++
 			at, count := place{node, e.Kind, e.Reference}, int64(1)
+			if due, named := j.labels[at]; named && due != (label{e.IdempotencyKey, e.ExternalId, e.NodeId, e.Address}) {
+				j.breach(Export, "%s exports {%v}, and the record has %+v", node, e, due)
+			}
 			switch e.Kind {
 			case pb.EntryKind_ENTRY_KIND_FORWARDING:
 				at.reference, count = "", e.Forwards
 			case pb.EntryKind_ENTRY_KIND_DEPOSIT:
 				at.reference, count = "", 0 // the faucet may pay several grants at once
-			case pb.EntryKind_ENTRY_KIND_PAYMENT, pb.EntryKind_ENTRY_KIND_RECEIPT:
+			case pb.EntryKind_ENTRY_KIND_PAYMENT, pb.EntryKind_ENTRY_KIND_RECEIPT, pb.EntryKind_ENTRY_KIND_OPENING_FEE:
 			case pb.EntryKind_ENTRY_KIND_WITHDRAWAL:
 				minersFees += e.FeeMsat
 			case pb.EntryKind_ENTRY_KIND_LOSS, pb.EntryKind_ENTRY_KIND_GAIN, pb.EntryKind_ENTRY_KIND_UNKNOWN:
@@ -90,10 +96,15 @@ func (j *judge) checkReconciled(node string) *pb.ExportBooksResponse {
 }
 
 // expectRows notes the rows of a payment that succeeded.
-func (j *judge) expectRows(p *payment) {
+func (j *judge) expectRows(p *payment, kept int64) {
 	j.expectRow(p.payer, pb.EntryKind_ENTRY_KIND_PAYMENT, p.sent.PaymentHash, -p.amount, p.fee())
-	j.expectRow(p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash, p.amount, 0)
-	if p.fee() > 0 {
+	j.expectRow(p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash, p.amount-kept, 0)
+	j.labels[place{p.payer, pb.EntryKind_ENTRY_KIND_PAYMENT, p.sent.PaymentHash}] = label{key: p.sent.IdempotencyKey, payee: j.Nodes[p.payee]}
+	j.labels[place{p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash}] = label{key: p.received.GetIdempotencyKey(), externalID: p.received.GetExternalId()}
+	if kept > 0 {
+		j.expectRow(record.Hub, pb.EntryKind_ENTRY_KIND_OPENING_FEE, p.sent.PaymentHash, kept, 0)
+	}
+	if p.payer != record.Hub && p.payee != record.Hub {
 		j.expectRow(record.Hub, pb.EntryKind_ENTRY_KIND_FORWARDING, "", p.fee(), 0)
 	}
 }

@@ -108,6 +108,7 @@ func (h history) addInvoice(c *record.Call) {
 
 func (h history) addSplices(c *record.Call) {
 	for _, s := range splicesIn(c) {
+		h.add(c, "amount of splice", s.IdempotencyKey, 1, true, s.AmountSat, s.InboundSat)
 		switch {
 		case Unfinished(s): // it may go back to the queue
 			h.add(c, "splice", s.IdempotencyKey, 1, false, s.Status)

@@ -42,6 +42,13 @@ const (
 	Held          Promise = "held"
 	Access        Promise = "access"
 	Export        Promise = "export"
+	FirstPayment  Promise = "first-payment"
+	Inbound       Promise = "inbound"
+	Everything    Promise = "everything"
+	Quotes        Promise = "quotes"
+	Lists         Promise = "lists"
+	Suspended     Promise = "suspended"
+	AfterClose    Promise = "after-close"
 )
 
 const (
@@ -87,6 +94,17 @@ type judge struct {
 	// minersFees is the fees of all the nodes' transactions, in sat.
 	minersFees int64
 	rows       map[place]row
+	labels     map[place]label
+	// buying has the calls for an invoice that buys a channel, and openingsPaid counts each node's opening fees.
+	buying       []*record.Call
+	openingsPaid map[string]int
+	// bought counts the newcomers' channels in each transaction.
+	bought map[string]int
+	// purchases counts those of inbound capacity that have locked, less the hub's sales.
+	purchases map[sale]int
+	// bumpable has the withdrawals and openings, and ownSpends the node of each transaction that paid only its own wallet.
+	bumpable  map[string]bool
+	ownSpends map[string]string
 }
 
 // end is one node's end of a channel.
@@ -113,13 +131,18 @@ func Judge(whole *record.Record) Verdict {
 	j.checkMachines()
 	j.checkNeverBack()
 	j.checkChannels()
+	j.checkOffers()
 	j.checkConvergence()
 	if r.Recovery > 0 { // the rest needs the final reads
 		j.checkOperations()
+		j.checkTransactions()
 		j.checkBooks()
+		j.checkLists()
 		j.checkExports()
 		j.checkEvents()
+		j.checkDeposits()
 		j.checkSleepers()
+		j.checkSuspended()
 		j.checkRecovery(whole)
 	}
 	return j.Verdict
@@ -131,14 +154,18 @@ func newJudge(r *record.Record) *judge {
 		Record: r, Verdict: Verdict{Seen: map[string]int{}}, chain: newChain(r.Txs), ops: map[string][]*record.Call{},
 		names: map[string]string{}, views: map[end][]view{}, ledger: map[string]*account{}, paid: map[string]int64{},
 		closing: map[string][]*record.Call{}, settlements: map[uint64]*pb.Settlement{}, replaces: map[string]map[string]bool{},
-		rows: map[place]row{}, members: map[uint64][]*pb.Member{},
+		rows: map[place]row{}, members: map[uint64][]*pb.Member{}, labels: map[place]label{},
+		openingsPaid: map[string]int{}, bought: map[string]int{}, purchases: map[sale]int{}, bumpable: map[string]bool{}, ownSpends: map[string]string{},
 	}
 	for name, id := range r.Nodes {
 		j.names[id], j.ledger[name] = name, &account{}
 	}
 	for _, c := range r.Calls {
 		j.ops[c.Op] = append(j.ops[c.Op], c)
-		if request, ok := c.Request.(*pb.CloseChannelRequest); ok {
+		if request, ok := c.Request.(*pb.CreateInvoiceRequest); ok && request.BuyChannel != nil {
+			j.buying = append(j.buying, c)
+		}
+		if request, ok := c.Request.(*pb.CloseChannelRequest); ok && !strings.HasPrefix(c.Op, record.Promised) {
 			j.closing[request.Channel] = append(j.closing[request.Channel], c)
 		}
 		for _, s := range settlementsIn(c) {
@@ -200,7 +227,7 @@ func (j *judge) checkMajority() {
 		}
 		for _, c := range j.Calls {
 			if c.Node == f.Node && c.Machine == f.Machine && c.Start > f.Start && c.End < f.End &&
-				c.OK() && c.Method != "GetInfo" && c.Method != "GetCluster" && c.Method != record.Subscribe {
+				c.OK() && !slices.Contains([]string{"GetInfo", "GetCluster", "DecodeInvoice", record.Subscribe}, c.Method) {
 				j.breach(Majority, "%v was answered by a machine that was alone from %.3f to %.3f", c, f.Start, f.End)
 			}
 		}
@@ -213,7 +240,7 @@ func final[T proto.Message](j *judge, node string) (found T) {
 		if c.Start < j.Audit {
 			break
 		}
-		if answer, ok := c.Response.(T); ok && c.Node == node {
+		if answer, ok := c.Response.(T); ok && c.Node == node && c.Op != record.Narrowed {
 			return answer
 		}
 	}

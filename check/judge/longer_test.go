@@ -10,7 +10,7 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// The small run has no sleeper, no change of machines and no child, so their records are built by hand.
+// The small run has no sleeper, no suspension, no change of machines and no child, so their records are built by hand.
 
 func TestAHeldPaymentKeepsItsTime(t *testing.T) {
 	for _, test := range []struct {
@@ -40,6 +40,57 @@ func TestAHeldPaymentKeepsItsTime(t *testing.T) {
 			}
 			j := handBuilt(nil, calls...)
 			j.checkSleepers()
+			assert.Equal(t, test.held, len(j.Breaches) == 0, j.Breaches)
+		})
+	}
+}
+
+func TestASuspendedPhoneIsWokenAndNotSignedTo(t *testing.T) {
+	for _, test := range []struct {
+		name, kind string
+		htlcs      int32
+		wake       float64 // it is suspended from 50; 0 is no wake event
+		held       bool
+	}{
+		{"a payment waits at the hub", record.SuspendIdle, 0, 0, true},
+		{"forged: a payment is signed to it", record.SuspendIdle, 1, 0, false},
+		{"it is woken for its HTLC", record.SuspendHolding, 1, 54, true},
+		{"forged: it is never woken", record.SuspendHolding, 1, 0, false},
+		{"forged: it is woken too late", record.SuspendHolding, 1, 91, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			calls := []*record.Call{viewed(55, &pb.Channel{NodeId: "its id", Htlcs: test.htlcs})}
+			if test.wake > 0 {
+				wake := &pb.Event_Wake{Wake: &pb.Wake{NodeId: "its id", Reason: pb.WakeReason_WAKE_REASON_HTLC}}
+				calls = append(calls, answered(test.wake, record.Hub, &pb.SubscribeEventsResponse{Events: []*pb.Event{{At: at(test.wake), Subject: wake}}}))
+			}
+			j := handBuilt(nil, calls...)
+			j.Nodes["suspended"], j.Faults = "its id", []record.Fault{{Start: 50, End: 95, Kind: test.kind, Node: "suspended"}}
+			j.checkSuspended()
+			assert.Equal(t, test.held, len(j.Breaches) == 0, j.Breaches)
+		})
+	}
+}
+
+func TestAWalletsChildIsAccountedFor(t *testing.T) {
+	for _, test := range []struct {
+		name, parent, owner string
+		fee                 int64 // its parent pays out 5,000, and has change of 4,900
+		held                bool
+	}{
+		{"it is within the limit", "withdrawal", record.Hub, 549, true},
+		{"forged: it is over the limit", "withdrawal", record.Hub, 550, false},
+		{"forged: no wallet lists it", "withdrawal", "", 300, false},
+		{"forged: it bumps nothing", "", record.Hub, 300, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			j := handBuilt([]record.Tx{
+				{ID: "grant", Inputs: []string{"coinbase:0"}, Outputs: []record.Output{{Sat: 10_000}}},
+				{ID: "withdrawal", Inputs: []string{"grant:0"}, Outputs: []record.Output{{Sat: 4_900}, {Sat: 5_000}}},
+				{ID: "child", Inputs: []string{"withdrawal:0"}, Outputs: []record.Output{{Sat: 4_900 - test.fee}}},
+			}, answered(101, record.Hub, &pb.ListSettlementsResponse{}))
+			j.paid["withdrawal"], j.bumpable[test.parent], j.ownSpends["child"] = 100, true, test.owner
+			j.enterFees(nil)
 			assert.Equal(t, test.held, len(j.Breaches) == 0, j.Breaches)
 		})
 	}

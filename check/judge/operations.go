@@ -34,6 +34,7 @@ func (j *judge) checkOperations() {
 			j.checkSettle(op, calls)
 		}
 	}
+	j.enterSales(splices)
 	for key := range sorted(splices) {
 		j.breach(SplicedOnce, "nobody asked for the splice %q", key)
 	}
@@ -63,11 +64,18 @@ func (j *judge) checkPaidOutside(p Promise, op, address, tx string, sat int64) {
 func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) {
 	told := j.success(op, calls, func(_, _ proto.Message) bool { return true }) // never-back compares the rest
 	node, amount, limit, address := calls[0].Node, int64(0), int64(0), ""
+	inbound, all := int64(0), false
 	switch request := calls[0].Request.(type) {
 	case *pb.SpliceInRequest:
 		amount, limit = request.AmountSat, request.FeeLimitSat
 	case *pb.SpliceOutRequest:
 		amount, limit, address = -request.AmountSat, request.FeeLimitSat, request.Address
+		if all = request.All; all && len(ends) > 0 { // never-back holds it to the first answer's
+			amount = min(-1, ends[0].AmountSat)
+		}
+	case *pb.BuyInboundRequest:
+		inbound, limit = request.AmountSat, request.FeeLimitSat
+		amount = -(openingFee(inbound*1000) + 999) / 1000
 	}
 	s := &pb.Splice{}
 	switch {
@@ -81,7 +89,7 @@ func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) 
 		if !actedBy(calls, j.Audit) {
 			j.breach(Refusals, "%s is stored, though each call was refused: %v", op, calls)
 		}
-		if Unfinished(s) || s.AmountSat != amount || s.FeeSat > limit {
+		if Unfinished(s) || s.AmountSat != amount || s.InboundSat != inbound || s.FeeSat > limit {
 			j.breach(SplicedOnce, "%s of %d sat ends as {%v}", op, amount, s)
 		}
 	}
@@ -93,8 +101,19 @@ func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) 
 		a.channels += amount * 1000
 		if amount > 0 {
 			a.wallet -= amount + s.FeeSat
-		} else if a.channels -= s.FeeSat * 1000; address == "" {
+		} else {
+			a.channels -= s.FeeSat * 1000
+		}
+		switch {
+		case inbound > 0:
+			j.Seen["purchases of inbound capacity"]++
+			j.purchases[sale{s.Txid, inbound}]++
+			j.ledger[record.Hub].channels -= amount * 1000
+		case amount < 0 && address == "":
 			a.wallet -= amount
+		}
+		if all {
+			j.checkSplicedAll(node, s)
 		}
 	}
 	if address != "" {
@@ -104,14 +123,21 @@ func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) 
 
 func (j *judge) checkWithdrawal(op string, calls []*record.Call) {
 	request, answer := calls[0].Request.(*pb.WithdrawRequest), &pb.WithdrawResponse{}
+	amount := request.AmountSat
 	if told := j.success(op, calls, proto.Equal); told != nil {
 		j.Seen["withdrawals"]++
 		answer = told.Response.(*pb.WithdrawResponse)
+		if request.All {
+			amount = answer.AmountSat
+			j.checkWithdrewAll(op, calls[0], answer)
+		}
 		j.paid[answer.Txid] += answer.FeeSat
-		j.ledger[told.Node].wallet -= request.AmountSat + answer.FeeSat
-		j.expectRow(told.Node, pb.EntryKind_ENTRY_KIND_WITHDRAWAL, answer.Txid, -1000*request.AmountSat, 1000*answer.FeeSat)
+		j.bumpable[answer.Txid] = true
+		j.ledger[told.Node].wallet -= amount + answer.FeeSat
+		j.labels[place{told.Node, pb.EntryKind_ENTRY_KIND_WITHDRAWAL, answer.Txid}] = label{key: op, address: request.Address}
+		j.expectRow(told.Node, pb.EntryKind_ENTRY_KIND_WITHDRAWAL, answer.Txid, -1000*amount, 1000*answer.FeeSat)
 	}
-	j.checkPaidOutside(PaidOnce, op, request.Address, answer.Txid, request.AmountSat)
+	j.checkPaidOutside(PaidOnce, op, request.Address, answer.Txid, amount)
 }
 
 func (j *judge) checkOpen(op string, calls []*record.Call) {
@@ -123,6 +149,10 @@ func (j *judge) checkOpen(op string, calls []*record.Call) {
 	if j.chain.txs[answer.Txid] == nil {
 		j.breach(NeverBack, "%s was answered with transaction %s in %v, which never confirmed", op, answer.Txid, told)
 	}
+	if j.bumpable[answer.Txid] {
+		j.Seen["openings that shared another's funding"]++
+	}
+	j.bumpable[answer.Txid] = true
 	j.paid[answer.Txid] += answer.FeeSat
 	opener.wallet -= answer.FeeSat
 	for _, ch := range told.Request.(*pb.OpenChannelsRequest).Channels {

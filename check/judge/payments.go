@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harborlane.example/spliced/check/record"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -20,6 +22,7 @@ type payment struct {
 	op           string
 	payer, payee string
 	amount       int64
+	openingFee   int64 // that its invoice lets the hub keep
 	calls        []*record.Call
 	sends        []*record.Call // those that ask for the payment
 	sent         *pb.Payment    // in the final reads, like received; nil if unknown
@@ -36,7 +39,14 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 	for _, c := range calls {
 		switch request := c.Request.(type) {
 		case *pb.CreateInvoiceRequest:
-			p.payee, p.amount = c.Node, request.AmountMsat
+			if p.payee == "" {
+				p.payee, p.amount = c.Node, request.AmountMsat
+			}
+			if request.AmountMsat != p.amount {
+				j.checkOtherAmount(op, c)
+			} else if c.OK() {
+				p.openingFee = invoiceIn(c).GetOpeningFeeMsat()
+			}
 		case *pb.PayInvoiceRequest:
 			p.payer, p.sends = c.Node, append(p.sends, c)
 		case *pb.KeysendRequest:
@@ -45,8 +55,8 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 			}
 			if request.AmountMsat == p.amount {
 				p.sends = append(p.sends, c)
-			} else if c.OK() || c.Refused() && c.Result != "conflict" {
-				j.breach(Keys, "%s: its key was used for another amount, and the answer is %v", op, c)
+			} else {
+				j.checkOtherAmount(op, c)
 			}
 		case *pb.GetPaymentRequest:
 			if c.Start >= j.Audit && (c.OK() || c.Result == "not_found") {
@@ -58,6 +68,7 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 			}
 		}
 	}
+	j.checkInvoiceKey(p)
 	if len(p.sends) == 0 {
 		j.Seen["payments: no invoice"]++
 		return
@@ -68,6 +79,29 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 	j.checkOutcome(p)
 	j.checkRepeats(p)
 	j.checkRefusals(p)
+}
+
+func (j *judge) checkOtherAmount(op string, c *record.Call) {
+	if c.OK() || c.Refused() && c.Result != "conflict" {
+		j.breach(Keys, "%s: its key was used for another amount, and the answer is %v", op, c)
+	}
+}
+
+// checkInvoiceKey checks that the repeats of a request for an invoice, under a key, get that invoice.
+func (j *judge) checkInvoiceKey(p *payment) {
+	keyed := slices.DeleteFunc(calling(p.calls, "CreateInvoice"), func(c *record.Call) bool {
+		return keyOf(c) == "" || c.Request.(*pb.CreateInvoiceRequest).AmountMsat != p.amount
+	})
+	first := j.success(p.op, keyed, func(a, b proto.Message) bool {
+		return a.(*pb.CreateInvoiceResponse).Invoice.GetText() == b.(*pb.CreateInvoiceResponse).Invoice.GetText()
+	})
+	if first == nil || p.received == nil {
+		return
+	}
+	j.Seen["invoices with a key"]++
+	if request := first.Request.(*pb.CreateInvoiceRequest); p.received.IdempotencyKey != request.IdempotencyKey || p.received.ExternalId != request.ExternalId {
+		j.breach(Keys, "{%v} ends as {%v}", request, p.received)
+	}
 }
 
 func (j *judge) checkOutcome(p *payment) {
@@ -95,17 +129,28 @@ func (j *judge) checkOutcome(p *payment) {
 		return
 	}
 	j.Seen["payments: succeeded"]++
-	j.expectRows(p)
+	kept := j.kept(p)
+	j.expectRows(p, kept)
 	j.ledger[p.payer].channels -= p.amount + p.fee()
-	j.ledger[p.payee].channels += p.amount
-	j.ledger[record.Hub].channels += p.fee()
+	j.ledger[p.payee].channels += p.amount - kept
+	j.ledger[record.Hub].channels += p.fee() + kept
 }
 
 func (p *payment) fee() int64 {
-	if p.payer == record.Hub || p.payee == record.Hub {
+	if p.payer == record.Hub || p.payee == record.Hub || p.openingFee > 0 {
 		return 0
 	}
-	return baseFeeMsat + p.amount*feePPM/1_000_000
+	return forwardingFee(p.amount)
+}
+
+func forwardingFee(amount int64) int64 { return baseFeeMsat + amount*feePPM/1_000_000 }
+
+// due is what the payee is to get. What the hub keeps of a first payment is taken from the final reads, and judged by kept.
+func (p *payment) due() int64 {
+	if p.openingFee > 0 {
+		return min(p.amount, p.received.GetReceivedMsat())
+	}
+	return p.amount
 }
 
 // checkAnswer holds one answer to what was asked for. A payment is often read more than once, even
@@ -120,8 +165,19 @@ func (j *judge) checkAnswer(p *payment, c *record.Call, succeeded bool) {
 			j.breach(OneOutcome, "%s of %d msat and a fee of %d is {%v} in %v", p.op, p.amount, p.fee(), sent, c)
 		}
 	}
-	if paid && invoice.ReceivedMsat != p.amount {
+	if paid && invoice.ReceivedMsat != p.due() {
 		j.breach(PaidOnce, "%s of %d msat has brought %s %d in %v", p.op, p.amount, p.payee, invoice.ReceivedMsat, c)
+	}
+	switch answer := c.Response.(type) {
+	case *pb.QuotePaymentResponse:
+		j.Seen["quotes"]++
+		if answer.AmountMsat != p.amount || answer.FeeMsat != p.fee() {
+			j.breach(Quotes, "%s of %d msat and a fee of %d is quoted as {%v} in %v", p.op, p.amount, p.fee(), answer, c)
+		}
+	case *pb.DecodeInvoiceResponse:
+		if answer.AmountMsat != p.amount || answer.NodeId != j.Nodes[p.payee] || answer.PaymentHash != p.received.GetPaymentHash() {
+			j.breach(Quotes, "{%v} of %s is decoded as {%v} in %v", p.received, p.payee, answer, c)
+		}
 	}
 	if c.Start < j.Audit || !c.OK() && !c.Refused() {
 		return

@@ -44,7 +44,7 @@ func (j *judge) checkRecovery(whole *record.Record) {
 		if c.Method == "Keysend" && c.Refused() {
 			j.breach(Refusals, "a payment before the force closes was refused for good: %v", c)
 		}
-		if p := paymentIn(c); p != nil {
+		if p := paymentIn(c); p != nil && c.Method == "Keysend" {
 			due[c.Node] -= p.AmountMsat / 1000
 			due[j.names[p.NodeId]] += p.AmountMsat / 1000
 		}
@@ -63,6 +63,7 @@ func (j *judge) checkRecovery(whole *record.Record) {
 	if whole.Stopped != "" {
 		return
 	}
+	claims := j.checkInFlight(whole.Calls[len(j.Calls):], due)
 	for node, sat := range sorted(due) {
 		for _, ch := range final[*pb.ListChannelsResponse](after, node).GetChannels() {
 			if ch.Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED {
@@ -70,7 +71,7 @@ func (j *judge) checkRecovery(whole *record.Record) {
 			}
 		}
 		after.checkReconciled(node)
-		if got := after.walletOf(node); got < sat-channels[node]*closeCost || got > sat+channels[node]*anchors {
+		if got := after.walletOf(node); got < sat-channels[node]*closeCost-claims[node] || got > sat+channels[node]*anchors {
 			j.breach(Recoverable, "%s had %d sat in its wallet and %d channels, and ends with %d in its wallet", node, sat, channels[node], got)
 		}
 	}

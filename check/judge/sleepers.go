@@ -15,6 +15,8 @@ const (
 	// holdSlack is for the hosts' clocks, and answerSlack for a failure or a forward to make its way.
 	holdSlack   = 0.2
 	answerSlack = 5.0
+	// wakeWithin is the longest quiet before a ping, and the wait after a failover.
+	wakeWithin = 30.0 + 10.0
 )
 
 // checkSleepers holds the payments to phones that were off to the time that their wake events named.
@@ -44,6 +46,32 @@ func (j *judge) checkSleepers() {
 	for payee, was := range sorted(woken) {
 		if !was {
 			j.breach(Held, "no payment to %s raised a wake event while it was off", j.names[payee])
+		}
+	}
+}
+
+// checkSuspended checks that nothing is signed to a phone that has stopped, and that one which stops with a payment is woken.
+func (j *judge) checkSuspended() {
+	for _, f := range j.Faults {
+		if f.Kind != record.SuspendIdle && f.Kind != record.SuspendHolding {
+			continue
+		}
+		woken := false
+		for _, c := range j.Calls {
+			signed := c.Start > f.Start && c.End < f.End && slices.ContainsFunc(channelsIn(c), func(ch *pb.Channel) bool {
+				return ch.NodeId == j.Nodes[f.Node] && ch.Htlcs > 0
+			})
+			if signed && f.Kind == record.SuspendIdle {
+				j.breach(Suspended, "%s stopped at %.3f, and has an HTLC in %v", f.Node, f.Start, c)
+				break
+			}
+			woken = woken || slices.ContainsFunc(eventsIn(c), func(e *pb.Event) bool {
+				since := e.At.AsTime().Sub(j.Began).Seconds() - f.Start
+				return e.GetWake().GetNodeId() == j.Nodes[f.Node] && e.GetWake().Reason == pb.WakeReason_WAKE_REASON_HTLC && since > -holdSlack && since < wakeWithin
+			})
+		}
+		if f.Kind == record.SuspendHolding && !woken {
+			j.breach(Suspended, "%s stopped at %.3f with a payment, and no wake came in time", f.Node, f.Start)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	_ "harborlane.example/spliced/proto/spliced/v1" // registers the API's messages
 )
 
-const version = 2
+const version = 3
 
 type header struct {
 	Version int

@@ -10,14 +10,24 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Hub is the name of the hub. Every other node is a phone.
-const Hub = "hub"
+const (
+	// Hub is the name of the hub. Every other node is a phone.
+	Hub = "hub"
+	// Newcomer begins the name of a phone that starts with no coin and no channel.
+	Newcomer = "newcomer"
+)
 
 const (
 	// Subscribe is the method of the calls that stand for the messages of an event stream, one each.
 	Subscribe = "SubscribeEvents"
 	// Asleep begins the name of a payment to a phone that is off.
 	Asleep = "pay-asleep"
+	// InFlight begins the name of one that is held while its channels are force-closed.
+	InFlight = "in-flight"
+	// Narrowed names the final reads that ask for part of a list or an export.
+	Narrowed = "narrowed"
+	// Promised begins the name of the hub's try to close a channel that it has promised to keep.
+	Promised = "promised"
 	// WrongToken is the scope of a token that the node never gave.
 	WrongToken = "wrong"
 )
@@ -93,8 +103,14 @@ type Grant struct {
 	Sat           int64
 }
 
-// Isolate is the kind of fault that cuts a hub machine off from both others.
-const Isolate = "isolate"
+// The kinds of fault that the judge reads.
+const (
+	// Isolate cuts a hub machine off from both others.
+	Isolate = "isolate"
+	// SuspendIdle freezes a phone with no payment under way, and SuspendHolding one that holds a payment, until it is woken.
+	SuspendIdle    = "suspend when idle"
+	SuspendHolding = "suspend in a payment"
+)
 
 // Fault is something done to a machine. It was in force for all of Start to End.
 type Fault struct {

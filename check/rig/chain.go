@@ -22,7 +22,7 @@ const BlockEvery = 2 * time.Second
 // Chain is a running `splicelab chain`.
 type Chain struct{ *Process }
 
-var rpcClient = &http.Client{Timeout: time.Minute, Transport: &http.Transport{}}
+var rpcClient = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 // Command runs one of splicelab's commands on the chain: fund, mine or feerate.
 func (c *Chain) Command(words ...any) error {

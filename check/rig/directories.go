@@ -22,7 +22,7 @@ func (r *Rig) initAll() error {
 		api, peer, mesh = append(api, p.listen), append(peer, p.peer), append(mesh, p.mesh)
 	}
 	args := []string{
-		"init", "--dir", filepath.Join(r.config.Dir, record.Hub), "--hub", "--shards", "6", "--settle-every", "20s",
+		"init", "--dir", filepath.Join(r.config.Dir, record.Hub), "--hub", "--sell-liquidity", "--shards", "6", "--settle-every", "20s",
 		"--machines", strconv.Itoa(Founders), "--api", strings.Join(api, ","), "--listen", strings.Join(peer, ","), "--mesh", strings.Join(mesh, ","),
 	}
 	for _, host := range r.config.Hosts {
@@ -34,7 +34,7 @@ func (r *Rig) initAll() error {
 			err = r.configure(p)
 		}
 	}
-	for _, phone := range r.Phones {
+	for _, phone := range r.Nodes()[1:] {
 		if err == nil {
 			err = r.initPhone(phone.Machines[0])
 		}
@@ -61,7 +61,7 @@ func (r *Rig) readCredentials(n *Node) error {
 		r.Trusted.AppendCertsFromPEM(certificate)
 	}
 	n.Tokens = map[string]string{}
-	for _, scope := range []string{Admin, "invoice", "read-only"} {
+	for _, scope := range []string{Admin, "invoice", "read-only", "channels"} {
 		token, err := exec.Command(r.spliced(), "token", scope, "--dir", n.Machines[0].Dir).Output()
 		if err != nil {
 			return fmt.Errorf("the %s token of %s: %w", scope, n.Name, err)

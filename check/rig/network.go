@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Route is a kind of traffic.
@@ -23,6 +24,8 @@ type Cut struct {
 	Routes Route
 	Reset  bool // close connections; otherwise their bytes wait, as behind a pulled cable
 	Deaf   bool // hold only what is sent to Around
+	// Delay, if set, holds each read of up to 32 KiB for that long, and breaks nothing.
+	Delay time.Duration
 }
 
 // Network is a set of TCP proxies that can be cut.
@@ -51,7 +54,6 @@ func newNetwork() *Network {
 
 // proxy passes a listener's connections on to target.
 func (n *Network) proxy(listener net.Listener, route Route, caller, callee *Process, target string) {
-	n.listeners = append(n.listeners, listener)
 	go func() {
 		for {
 			in, err := listener.Accept()
@@ -106,6 +108,7 @@ func (n *Network) pump(l *link, from, to net.Conn, outward bool) {
 	buffer := make([]byte, 32<<10)
 	for n.pass(l, outward) {
 		size, err := from.Read(buffer)
+		time.Sleep(n.delay(l, outward))
 		if !n.pass(l, outward) || err != nil {
 			break
 		}
@@ -123,13 +126,24 @@ func (n *Network) pass(l *link, outward bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for !l.ended && !n.closed {
-		i := slices.IndexFunc(n.cuts, func(c *Cut) bool { return c.stops(l, outward) })
+		i := slices.IndexFunc(n.cuts, func(c *Cut) bool { return c.Delay == 0 && c.stops(l, outward) })
 		if i < 0 || n.cuts[i].Reset {
 			return i < 0
 		}
 		n.changed.Wait()
 	}
 	return false
+}
+
+func (n *Network) delay(l *link, outward bool) (d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.cuts {
+		if c.stops(l, outward) {
+			d += c.Delay
+		}
+	}
+	return d
 }
 
 func (c *Cut) stops(l *link, outward bool) bool {

@@ -23,6 +23,7 @@ type Process struct {
 	ip                 string              // of its host, if the run has several
 	listen, peer, mesh string              // where it listens for calls, peers and the hub's other machines
 	chain              string              // its proxy to the chain
+	server             *server             // behind that proxy
 	door               string              // the proxy to mesh, for machines that learn its address from the hub
 	machines           []map[string]string // the hub's machines up to itself, as it reaches them
 
@@ -101,6 +102,13 @@ func (p *Process) Freeze() {
 	for p.stirring() {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// Stutter stops the program for a moment. It does not wait for every thread, as Freeze does.
+func (p *Process) Stutter(d time.Duration) {
+	p.signal(syscall.SIGSTOP)
+	time.Sleep(d)
+	p.Thaw()
 }
 
 // Thaw undoes Freeze.

@@ -4,12 +4,15 @@ package rig
 
 import (
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,14 +36,15 @@ const firstPort = 11000
 
 // Config describes a rig.
 type Config struct {
-	Bin      string // holds spliced and splicelab
-	Dir      string // gets the data and the logs
-	Phones   int
-	AutoBump bool                            // leaves the hub its default of bumping settlements by itself
-	Spares   int                             // hub machines that may be added
-	Hosts    []string                        // IP addresses; with none, all runs on this host
-	Here     int                             // this host's place among them, or -1
-	Exited   func(p *Process, status string) // told of a process that ends by itself
+	Bin       string // holds spliced and splicelab
+	Dir       string // gets the data and the logs
+	Phones    int
+	Newcomers int                             // more phones, on the clients' host
+	AutoBump  bool                            // leaves the hub its default of bumping settlements by itself
+	Spares    int                             // hub machines that may be added
+	Hosts     []string                        // IP addresses; with none, all runs on this host
+	Here      int                             // this host's place among them, or -1
+	Exited    func(p *Process, status string) // told of a process that ends by itself
 }
 
 // Node is a hub or a phone.
@@ -53,11 +57,12 @@ type Node struct {
 
 // Rig is the processes of one run. Those of other hosts are there too, and nothing can be done to them.
 type Rig struct {
-	Chain   *Chain
-	Hub     *Node
-	Phones  []*Node
-	Network *Network
-	Trusted *x509.CertPool // the certificates of the nodes' APIs
+	Chain     *Chain
+	Hub       *Node
+	Phones    []*Node
+	Newcomers []*Node
+	Network   *Network
+	Trusted   *x509.CertPool // the certificates of the nodes' APIs
 
 	config   Config
 	loopback string
@@ -138,6 +143,11 @@ func (r *Rig) lay() {
 		r.Phones = append(r.Phones, phone)
 		r.addMachine(phone, phone.Name, phone.Name, host)
 	}
+	for i := range r.config.Newcomers {
+		n := &Node{Name: fmt.Sprint(record.Newcomer, i)}
+		r.Newcomers = append(r.Newcomers, n)
+		r.addMachine(n, n.Name, n.Name, Clients)
+	}
 }
 
 func (r *Rig) here(host int) bool { return r.config.Hosts == nil || host == r.config.Here }
@@ -159,6 +169,11 @@ func (r *Rig) address(host int) string {
 
 // proxy returns an address on a host that leads to target. The caller is nil if many share the address.
 func (r *Rig) proxy(host int, route Route, caller, callee *Process, target string) string {
+	return r.listen(host, func(listener net.Listener) { r.Network.proxy(listener, route, caller, callee, target) })
+}
+
+// listen returns an unused address on a host, and has it served if that is this one.
+func (r *Rig) listen(host int, serve func(net.Listener)) string {
 	address := r.address(host)
 	if !r.here(host) {
 		return address
@@ -171,7 +186,8 @@ func (r *Rig) proxy(host int, route Route, caller, callee *Process, target strin
 			return address
 		}
 	}
-	r.Network.proxy(listener, route, caller, callee, target)
+	r.Network.listeners = append(r.Network.listeners, listener)
+	serve(listener)
 	return address
 }
 
@@ -195,7 +211,11 @@ func (r *Rig) process(name, dir string, host int) *Process {
 func (r *Rig) addMachine(n *Node, name, dir string, host int) *Process {
 	p := r.process(name, dir, host)
 	p.command = []string{r.spliced(), "run", "--dir", p.Dir}
-	p.peer, p.chain = r.address(host), r.proxy(host, Blocks, p, r.Chain.Process, strings.TrimPrefix(r.Chain.URL, "http://"))
+	p.server = &server{chain: r.Chain.URL, tips: map[string]json.RawMessage{}}
+	own := r.listen(host, func(listener net.Listener) {
+		go http.Serve(listener, p.server) //nolint:errcheck // it ends with the listener
+	})
+	p.peer, p.chain = r.address(host), r.proxy(host, Blocks, p, r.Chain.Process, own)
 	door := host
 	if n == r.Hub {
 		door = phonesHost
@@ -206,8 +226,8 @@ func (r *Rig) addMachine(n *Node, name, dir string, host int) *Process {
 
 func (r *Rig) spliced() string { return filepath.Join(r.config.Bin, "spliced") }
 
-// Nodes returns the hub and then the phones.
-func (r *Rig) Nodes() []*Node { return append([]*Node{r.Hub}, r.Phones...) }
+// Nodes returns the hub, the phones and the newcomers.
+func (r *Rig) Nodes() []*Node { return slices.Concat([]*Node{r.Hub}, r.Phones, r.Newcomers) }
 
 // Close kills every process and closes the proxies.
 func (r *Rig) Close() {
