@@ -75,7 +75,7 @@ func (c *Channel) prepareSale() {
 	c.returnCoins()
 	id := c.serial()
 	c.Request = &request{
-		Splice: op.Splice{Key: fmt.Sprintf("sale %x-%d", c.ID[:8], id), Channel: c.Alias, Amount: r.Inbound, FeeLimit: DefaultFeeLimit(r.Inbound), Created: c.env.Now},
+		Splice: op.Splice{Key: fmt.Sprintf("sale %v-%d", c.Alias, id), Channel: c.Alias, Amount: r.Inbound, FeeLimit: DefaultFeeLimit(r.Inbound), Created: c.env.Now},
 		ID:     id, Sale: new(saleFor(r)), c: c,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -114,4 +115,15 @@ func TestAPurchaseThatMustWaitHoldsUpNoSettlement(t *testing.T) {
 	rig.Ask[op.Splice](m.hub, &op.CancelSplice{Channel: m.payer.Far.Alias})
 	m.settle()
 	m.boughtOnce()
+}
+
+func TestSalesOnChannelsOfOneFundingHaveKeysOfTheirOwn(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 2, Sell: &lsps.Terms{MinFee: openingFee, FeePPM: 10_000, MaxPayment: 500_000_000}})
+	m := &market{World: w, hub: hub}
+	for _, m.payer = range phones {
+		m.buy(inbound, inboundPrice)
+	}
+	m.settle()
+	a, b := phones[0].Far.Splice(), phones[1].Far.Splice()
+	m.Must(a.Status == op.SpliceLocked && b.Status == op.SpliceLocked && a.Key != b.Key, "both lock, under two keys", a, b)
 }
