@@ -148,7 +148,8 @@ func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
 	return nil
 }
 
-// Offer implements htlcswitch.Channels. Of several refusals, it reports one that is worth retrying.
+// Offer implements htlcswitch.Channels. Of several refusals, it reports one that is worth retrying, and
+// that a channel is offline only if no other is worth it. A payment waits only for the channel that said so.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {
@@ -157,6 +158,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if e := (*shard)(l).doubted(choices, o); e != nil {
 		return (*shard)(l).awaitAnswer(e, o)
 	}
+	var refuser *entry
 	for _, e := range choices {
 		err := e.Offer(o)
 		if err == nil || e.RegretsStaying() {
@@ -165,14 +167,14 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		if err == nil {
 			return nil
 		}
-		if refusal == nil || err.Code.Retryable() {
-			refusal = err
+		if refusal == nil || err.Code.Retryable() && (err.Code != op.PeerOffline || !refusal.Code.Retryable()) {
+			refusal, refuser = err, e
 		}
 	}
 	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
 		(*shard)(l).shortfall(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
 	}
-	if refusal.Code == op.PeerOffline && ((*shard)(l).awaitReconnection(choices[0].remote, o) || (*shard)(l).hold(choices[0], o)) {
+	if refusal.Code == op.PeerOffline && ((*shard)(l).awaitReconnection(refuser.remote, o) || (*shard)(l).hold(refuser, o)) {
 		return nil
 	}
 	return refusal

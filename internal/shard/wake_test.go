@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -237,4 +238,25 @@ func TestASleepingPayerIsWokenAgainForTheOutcome(t *testing.T) {
 	rig.Equal(w, "wakes", wakes(hub, a, op.WakeHTLC), 2)
 	a.Wire.Resume()
 	p.Succeeds()
+}
+
+func TestAChannelThatIsOpeningWakesNobodyForAnother(t *testing.T) {
+	for want, amount := range map[op.Code]ln.Msat{op.Paused: some, op.PeerOffline: rig.Capacity.Msat()} {
+		t.Run(string(want), func(t *testing.T) {
+			w, hub, _, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
+			hub.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: b.ID, Capacity: 1_000_000}}})
+			w.Run()
+			if want == op.Paused {
+				b.Far.Out.HoldAt(lnwire.TypeSpliceAck)
+				b.Request(300_000, op.SpliceNow)
+				w.Run()
+			}
+			// It names no channel, so both are asked.
+			var preimage ln.Preimage
+			call := hub.Call(&op.Pay{Key: w.Key(), Payee: b.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: amount, FinalDelta: 200})
+			w.Run()
+			rig.Equal(w, "wakes", wakes(hub, b, op.WakePayment), 0)
+			rig.Equal(w, "refusal", rig.Answer[op.Payment](w, call).Failure.Code, want)
+		})
+	}
 }
