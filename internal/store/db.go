@@ -136,16 +136,21 @@ func (db *DB) Close() error {
 	return db.await(db.pebble.Close)
 }
 
-func (db *DB) get(key []byte) []byte {
-	value, closer, err := db.pebble.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			db.fail(err)
+// get does not use pebble's Get, which skips the filters of the lowest level. Each new payment and invoice asks for keys that
+// are absent, and would read a block for each. See journal/own-payments.md.
+func (db *DB) get(key []byte) (value []byte) {
+	stored, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err == nil {
+		if stored.SeekPrefixGE(key) { // A key's prefix is all of it.
+			value = bytes.Clone(stored.Value())
 		}
+		err = stored.Close()
+	}
+	if err != nil {
+		db.fail(err)
 		return nil
 	}
-	defer closer.Close()
-	return bytes.Clone(value)
+	return value
 }
 
 // write commits one batch, all or nothing.
