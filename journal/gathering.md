@@ -62,7 +62,7 @@ While a revocation is due, a preimage waits for the write that answers it. *Near
 | | Near | **40.8** | 46.2 | 891 / 1,264 | 159 |
 
 It takes 23 to 30% off all of a machine's packets. On one host, where packets are free, a prototype had cost 30 to 45 ms of the median. Here it costs nothing that can be told from noise at 15,000 to 20,000, and gains beyond.
-So it is on from 12,000 payments a second on a machine, where it is about free and leaves room for a failover. That figure is a judgement: nothing was compared between 15,000 and the 3,000 to 6,000 of the prototype.
+So it is on from 12,000 payments a second on a machine, where it is about free and leaves room for a failover. It was later lowered to 6,000: see [the large runs](large-runs.md). The first figure was a judgement: nothing was compared between 15,000 and the 3,000 to 6,000 of the prototype.
 
 It only delays a write and keeps the order, so nothing that is stored changes. The simulator's hub rides in half of its runs.
 The prototype also asked for steady traffic, as all these runs had. With that rule the simulator missed a planted fault, a riding preimage that is dropped, in 32 seeds of 32: its traffic is seldom steady. The rule

@@ -52,7 +52,7 @@ func (c *control) tickFunding() (wake time.Time) {
 		c.collect()
 	}
 	for c.funding == nil && !c.crowded && slices.ContainsFunc(c.opens, (*open).ready) {
-		if used, _ := c.wallet.Room(); used >= pacedFrom && c.env.Now().Before(c.nextFunding) {
+		if used, _ := c.wallet.Room(); used >= pacedFrom && c.env.Now().Before(c.nextFunding) && !c.fillsTransaction() {
 			return c.nextFunding
 		}
 		c.fund(c.batch())
@@ -61,6 +61,17 @@ func (c *control) tickFunding() (wake time.Time) {
 		wake = c.signBy()
 	}
 	return wake
+}
+
+// fillsTransaction reports whether so many channels are ready that waiting could bring them no more company.
+func (c *control) fillsTransaction() bool {
+	outputs := 0
+	for _, o := range c.opens {
+		if o.ready() {
+			outputs += len(o.outputs)
+		}
+	}
+	return outputs >= maxOutputs
 }
 
 // signBy is when the peers that have not signed are given up. A request that holds up no other has its full time.

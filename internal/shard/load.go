@@ -51,7 +51,7 @@ const (
 	rateMemory, peakMemory = time.Second, 30 * time.Second
 
 	// From crowdedRate payments a second, a machine saves packets at some cost in time. See journal/gathering.md.
-	crowdedRate = 12_000
+	crowdedRate = 6_000
 
 	// A machine is swamped when its wait is past swampedAt although it has cut its share below swampedShare.
 	swampedAt, swampedShare = 2 * time.Second, 0.05
