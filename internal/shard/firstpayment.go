@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/htlc"
@@ -91,7 +92,12 @@ func (s *shard) pursue(o *order, room *int) {
 	}
 	f.openingFee = fee
 	r := s.peers[o.Peer]
-	switch paid, unpaid := r.channelsFor(o, f); {
+	paid, unpaid := r.channelsFor(o, f)
+	// A channel that was opened for the order would never be paid for if its payment went another way.
+	if o.Opening != 0 || o.Opened && unpaid != nil {
+		paid = nil
+	}
+	switch {
 	case paid != nil:
 		s.deliver(o, f, paid, min(fee, s.Policy.Fee(f.amount)))
 	case s.orders.opening[o.Peer]:
@@ -103,6 +109,7 @@ func (s *shard) pursue(o *order, room *int) {
 			s.resell(unpaid, o, fee)
 			s.deliver(o, f, unpaid, fee)
 		}
+	case s.awaitsRoom(r, f):
 	case *room > 0 && !now.Before(o.retryAt):
 		*room--
 		s.openFor(o, f)
@@ -140,6 +147,17 @@ func (r *remote) channelsFor(o *order, f *firstPayment) (paid, unpaid *entry) {
 		}
 	}
 	return paid, unpaid
+}
+
+// awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too.
+func (s *shard) awaitsRoom(r *remote, f *firstPayment) bool {
+	return slices.ContainsFunc(r.channels, func(e *entry) bool {
+		if !e.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < capacityFor(f.amount.Sat()) {
+			return false
+		}
+		buyer := s.orders.byID[e.Opening.ZeroConf.Order]
+		return e.Offering() || buyer != nil && buyer.complete() != nil
+	})
 }
 
 // rouse reports whether an order's peer is running, and has it woken if it is not.

@@ -341,3 +341,27 @@ func TestAForwardThatLacksCapacityIsReported(t *testing.T) {
 	events := rig.Events[op.Shortfall](hub)
 	w.Must(len(events) == 2 && events[0].Peer == phones[1].ID && events[0].Amount == 100_000_000 && events[1].Unreported == 4, "it is told once in ten minutes", events)
 }
+
+func TestACheaperOrderWaitsForTheChannelThatIsBeingPaidFor(t *testing.T) {
+	m := newMarket(t)
+	first, second := m.invoice(400_000_000), m.invoice(firstAmount)
+	m.wire.Delay = 50 * time.Millisecond
+	call := m.payer.Call(first)
+	m.Advance(100 * time.Millisecond)
+	m.succeeds(second)
+	m.Advance(time.Minute)
+	rig.Equal(m.World, "status", rig.Answer[op.Payment](m.World, call).Status, op.PaymentSucceeded)
+	rig.Equal(m.World, "channels", len(m.sold()), 1)
+}
+
+func TestAnOrderPaysForItsChannelThoughRoomComesMeanwhile(t *testing.T) {
+	m := newMarket(t)
+	small, large := m.invoice(firstAmount), m.invoice(400_000_000)
+	probe := *small
+	probe.Hash[0]++
+	m.pay(m.payer.Node, &probe, 3*time.Second)
+	m.succeeds(large)
+	m.succeeds(small)
+	sold := m.sold()
+	m.Must(len(sold) == 2 && sold[0].Owed+sold[1].Owed == 0, "both channels are paid for", sold)
+}
