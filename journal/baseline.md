@@ -132,7 +132,29 @@ cache, so we quote the smaller figure. Our hub's memory is mostly the collector'
 At lnd's peak rate our three machines spend as much as it does, or more. They use 0.3 of a core when idle, and the rest is
 system calls and wake-ups, for steps that have nothing to share a flush or a packet with.
 
+### Again, with full onions for both
+
+The runs above sent our hub short onions, on a busy host. These are at 3f185a5 with `-onions full -phones 8 -measure 20s`, alternately, on a virtual machine of 8 cores with IFMA that ran
+nothing else. The hub, the phones and the clients shared it. lnd had the settings in bold. Each cell has the three runs in order.
+
+| | lnd, 256 in flight | spliced, 2,048 | lnd, 100 a second | spliced, 100 a second |
+| --- | --- | --- | --- | --- |
+| Payments a second | 139, 152, 162 | 3,471, 3,653, 3,881 | 98, 98, 98 | 100, 100, 99 |
+| Hub CPU per payment, ms | 17.7, 16.8, 15.7 | 0.324, 0.307, 0.308 | 22.8, 22.8, 23.3 | 8.1, 6.0, 6.5 |
+| p50, ms | 1,498, 1,332, 1,256 | 460, 443, 423 | 541, 476, 584 | 125, 125, 123 |
+| p99, ms | 4,218, 5,024, 4,008 | 831, 758, 686 | 858, 720, 902 | 159, 158, 149 |
+| Written per payment, kB | 335, 328, 332 | 6.0 | 425, 446, 410 | 7.2, 7.1, 7.2 |
+| Hub memory, MB | 487, 495, 491 | 869, 870, 910 | 425, 388, 429 | 192, 184, 191 |
+
+At each one's best, lnd spends 55, 55 and 51 times the CPU, where the target was 30. A trial just before gave lnd 21.7 ms with 2,048 in flight, and our hub 0.62 ms with 256, which is 28 times less than lnd's 17.5
+at that load. lnd costs more here than on the other host, whose lowest figure on ext4 was 10.9 ms. We did not search its settings again. Our rate is the machine's limit, and the phones take four times the hub's CPU.
+
+**At 100 a second the ratios are 2.8, 3.8 and 3.6, and the target of 5 is missed.** In a profile of the trial, the shards' steps were under a fifth of the hub's CPU. Go's scheduler and the log were a fifth each,
+and sending a seventh. Those are the cost of turns on three machines, which [only a longer rest](quiet-hub.md) would cut, and lnd has no replicas. The rest is also why our median is 125 ms, where it was 21.
+
 ## Through the public API
+
+[A later entry](own-payments.md) has newer figures.
 
 The first run of the harness found a fault that the lab could not, since the lab adds its invoices without route hints. `CreateInvoice`
 listed the channels for its hints, and the listing scanned the store for closed ones. A scan walks every write that has not been

@@ -17,7 +17,7 @@ We had five suspects. Their shares of the CPU at d80f660:
 | An invoice's signature, alone in libsecp256k1 | 7 to 9% | 14 to 17% | 14 to 15% |
 | CBOR | 5% | 5% | 2 to 3% |
 | Reads of absent keys | 1% | 1% | 2 to 4% |
-| HTTP/2 and Connect, without our methods | 18% | Over 10% | 25% |
+| HTTP/2 and Connect, without our methods | 21% | 21% | 27% |
 | Groups asked in turn | Not in the profile | | |
 
 ## What each change gained
@@ -31,7 +31,10 @@ We had five suspects. Their shares of the CPU at d80f660:
 | | Written for a payment | 17.6 kB | 15.8 and 15.3 |
 | | Encoding and decoding, of a hub that is paid, and that pays | 5.3% and 5.6% | 3.7% and 2.8% |
 | 3. An export asks all shards at once (18d96d3) | An idle hub with 100 invoices | 442 ms | 60 |
-| 4. The lowest level's filters (3f185a5) | An absent key among a million | 24 and 31 us | 5 and 8 |
+| 4. The lowest level's filters (3f185a5) | An absent key among a million | 31 and 24 us | 8 and 5 |
+
+Together, at 3f185a5 in three runs of 20 s, a payment cost the hub 935, 970 and 973 us, and a receipt 719, 757 and 734. A forward in [the runs before them](baseline.md#again-with-full-onions-for-both) cost 307 to 324,
+with eight phones. **So the gap is not closed:** a payment is still three forwards, and a receipt 2.4. The bytes in the table are from runs of 8 s. Longer ones include compactions, and wrote 16.6 and 15.3 kB.
 
 ### Invoices
 
@@ -86,5 +89,5 @@ one call after another, each waiting for a gate.
 | --- | --- |
 | HTTP/2 and Connect | It is spread over the library's goroutines, selects and growing stacks. Our one addition is a flush at the end of each call, which [bounds what a slow reader holds](api-bounds.md). Nothing was built |
 | A hub's payment binds its key on one shard and pays on another | That is a second flush in turn, and [what keeps a reused key from paying](api.md#keys) |
-| A hub's payment writes 15 kB, and a forward 6 | By arithmetic, most of the difference is the full onion, which is stored in the letter to the channel's shard and again in the HTLC. A forward can [recall its onion](one-onion.md), and a payment would have to rebuild it. Not built |
+| A hub's payment writes 17 kB, and a forward 6 | By arithmetic, most of the difference is the full onion, which is stored in the letter to the channel's shard and again in the HTLC. A forward can [recall its onion](one-onion.md), and a payment would have to rebuild it. Not built |
 | No index by `external_id` | It would be one more write for each such invoice. An idempotency key finds an invoice at once |
