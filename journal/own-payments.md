@@ -80,7 +80,7 @@ At 545f382, one run on an idle node, through the API. The invoices had expired u
 | An export by date | 60 ms | 1.8 s | 3 ms | 0.8 s |
 | Pruning them all | 21 ms | 1.3 s | 7 ms | 10.5 s |
 
-We expected the sorting of unsaved keys at each page to make the long lists quadratic. It is a fifth of the phone's profile, and checkpoints bound it. What was gross was the *small* export: six tables of 48 shards,
+We expected the sorting of unsaved keys at each page to make the long lists quadratic. It is a fifth of the phone's profile, and checkpoints bound it. What was gross was the *small* export: eight tables of 48 shards,
 one call after another, each waiting for a gate.
 
 ## What is left
