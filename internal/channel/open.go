@@ -278,6 +278,7 @@ func (o *opening) receiveFundingCreated(m *lnwire.FundingCreated) error {
 	if err := o.begin(m.Signature); err != nil {
 		return err
 	}
+	o.Since = max(o.Since, c.env.Height, c.env.Tip) // The funding can be broadcast only from now.
 	c.ID = ln.NewChannelID(c.Funding.OutPoint)
 	c.send(&lnwire.FundingSigned{On: c.on(), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
 	return nil

@@ -206,6 +206,24 @@ func TestAChannelThatIsNeverFundedIsForgotten(t *testing.T) {
 	rig.Equal(w, "channels", len(b.Channels()), 0)
 }
 
+func TestTheWaitForAFundingBeginsWhenItIsSignedFor(t *testing.T) {
+	t.Parallel()
+	w, a, b := strangers(t)
+	a.Mute = true
+	out := w.Connect(a, b).From(a)
+	out.HoldAt(new(lnwire.FundingCreated).Type())
+	orderOpen(w, a, b, half)
+	w.Run()
+	w.Mine(1)
+	out.Release()
+	w.Run()
+	a.Stop()
+	w.Mine(2016)
+	rig.Equal(w, "channels", len(b.Channels()), 1)
+	w.Mine(1)
+	rig.Equal(w, "channels", len(b.Channels()), 0)
+}
+
 // An opener that has lost its disk gets its money back only through the acceptor's commitment.
 func TestAnAcceptorWithNothingAtStakeStillCloses(t *testing.T) {
 	w, a, b := strangers(t)
