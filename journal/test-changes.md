@@ -73,7 +73,7 @@ Each was read by someone who did not write it.
 
 ## Since bc540c6
 
-The whole difference in tests, the simulator, the rig and the audit was read apart from the changes that it came with. No test was deleted, and no limit was raised.
+The whole difference in tests, the simulator, the rig and the audit was read apart from the changes that it came with. No limit was raised, and the one test that was deleted went with the code that it tested.
 
 ### The simulator's rules
 
@@ -93,7 +93,7 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 | `orderSpent`: `no_route` after a bought channel has closed | New behaviour | It cannot tell a payee's orders apart, so a second order's is excused too. The payment in the calm has no such excuse |
 | `readDisks` before a turn as well as after | Yes (7360123). A thawed leader committed, published and stepped down in one turn, and its disks were never read | As strict: it reads only what two disks have flushed, and both hasty disks are still caught |
 | `leftByHub`: the count of coins allows a forward that the hub paid for and could collect only for over half of it | Yes (50040083 at 9718c56, and 619267 before it). The manual says so, and `checkAgreement` allowed it, but not once the payer or the payee had had an old disk | Narrower than `checkAgreement`: the chain must show the payee paid and the hub not, and the claim must have been too dear in each of its last 18 blocks |
-| A funding that its own opener double-spends; missed pulses; phones that claim the foreground; bursts of openings | | New checks and inputs |
+| A funding that its own opener double-spends; missed pulses; phones that claim the foreground; a crowded hub; bursts of openings | | New checks and inputs |
 
 ### Other tests
 
@@ -109,6 +109,18 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 | `TestScopedTokensMoveNoMoney` lets the `channels` token open | A push and a chosen fee rate are refused to it, and tested |
 | Raft's tests with our own messages; the balancer's fixture; `LSPS` without extra records | Set-up only |
 | The audit's books with new users | Still exact, and 15 doctored records fail it |
+| Raft's adversary played 40 games for 100, with no reason given | **Put back.** A hundred take 3 s |
+| A preimage rides on new traffic too; BOLT 11's vectors are signed with no entropy | The first is the new behaviour. The vectors still match byte for byte |
+
+### The outside check
+
+| Change | Verdict |
+| --- | --- |
+| A funding under 3 deep may count if its view says so | A new rule demands an order on trust, the hub as opener and no splice, and that none is left in the final reads |
+| The books take a wallet's own child, and the hub's part of a funding with bought channels | The child is held to the manual's limit. The hub's part has no bound of its own, but the exports must still give the miners' fees to the satoshi |
+| `DecodeInvoice` is open to more tokens, and answers on a machine that is alone | It reads nothing of the node's |
+| A first payment brings its amount less the opening fee or the forwarding fee | Exact, and any other amount is a breach |
+| A close may cost 25,000 sat more for each payment in flight | Only for those payments, which are new. It is coarse: their outcomes and the exports are what is exact |
 
 ### What a second reading of the code found
 

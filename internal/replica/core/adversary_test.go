@@ -17,7 +17,7 @@ import (
 	"harborlane.example/spliced/internal/store"
 )
 
-var games = flag.Int("games", 40, "how many seeded games the adversary plays against Raft")
+var games = flag.Int("games", 100, "how many seeded games the adversary plays against Raft")
 
 // adversary decides every move of four machines that share one group: which packet arrives, how late and
 // how often, which disk flushes, and who campaigns. Time binds it in nothing. It judges Raft's promises
