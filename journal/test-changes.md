@@ -93,6 +93,7 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 | `orderSpent`: `no_route` after a bought channel has closed | New behaviour | It cannot tell a payee's orders apart, so a second order's is excused too. The payment in the calm has no such excuse |
 | `readDisks` before a turn as well as after | Yes (7360123). A thawed leader committed, published and stepped down in one turn, and its disks were never read | As strict: it reads only what two disks have flushed, and both hasty disks are still caught |
 | `leftByHub`: the count of coins allows a forward that the hub paid for and could collect only for over half of it | Yes (50040083 at 9718c56, and 619267 before it). The manual says so, and `checkAgreement` allowed it, but not once the payer or the payee had had an old disk | Narrower than `checkAgreement`: the chain must show the payee paid and the hub not, and the claim must have been too dear in each of its last 18 blocks |
+| `leftByHub` also allows a small forward that the hub gave up, and that its payee claimed later | Yes (61260822 at 186f83f): 3,221 sat, claimed 56 blocks past its expiry, from a payer with an old disk. The same gap | Narrower than `checkAgreement`: 12,000 sat at most, and mined over 12 blocks late. We tried to demand a `loss` row too, but the export puts this money in the `close`, and its manual now says so |
 | A funding that its own opener double-spends; missed pulses; phones that claim the foreground; a crowded hub; bursts of openings | | New checks and inputs |
 
 ### Other tests

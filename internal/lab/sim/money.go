@@ -204,15 +204,18 @@ func (p *payment) lostByHub(u update) bool {
 		p.from.hub.missed(u.expiry-claimAhead, u.expiry) >= claimAhead
 }
 
-// leftByHub reports whether the hub paid for a forward that was not worth collecting. checkAgreement judges
-// those between sound nodes, and outputs that are uneconomic at any price are allowed for already.
+// leftByHub reports whether the hub paid for a forward that was not worth collecting, or that it had given up at its own
+// risk. checkAgreement judges those between sound nodes, and outputs that are uneconomic at any price are allowed for already.
 func (p *payment) leftByHub(u update) bool {
 	if p.followed || p.from.channel == p.to.channel || p.to.proposal == nil || u.amount.Sat() <= uneconomic {
 		return false
 	}
 	in, _ := p.from.fateOf(u.hash)
-	out, _ := p.to.other().fateOf(u.hash)
-	return out == delivered && in != delivered && p.from.other().pricedOut(u.amount, u.expiry, 0)
+	out, last := p.to.other().fateOf(u.hash)
+	if out != delivered || in == delivered {
+		return false
+	}
+	return p.from.other().pricedOut(u.amount, u.expiry, 0) || p.order.Amount.Sat() <= unenforced && p.claimedLate(last)
 }
 
 // fundedLate reports whether the funding was mined only when the side that did not open had leave to forget it.
