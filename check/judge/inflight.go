@@ -39,15 +39,19 @@ func (j *judge) checkInFlight(calls []*record.Call, due map[string]int64) (cost 
 			}
 		}
 		sends, settled := calling(calls, "PayInvoice"), slices.ContainsFunc(calling(calls, "SettleInvoice"), (*record.Call).OK)
-		payment, invoice := pb.PaymentStatus_PAYMENT_STATUS_FAILED, pb.InvoiceStatus_INVOICE_STATUS_CANCELLED
-		if settled {
-			payment, invoice = pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED, pb.InvoiceStatus_INVOICE_STATUS_PAID
+		p := &payment{op: op, payer: sends[0].Node, payee: calls[0].Node, amount: calls[0].Request.(*pb.CreateInvoiceRequest).AmountMsat, received: received}
+		for _, c := range calls {
+			j.checkQuote(p, c)
 		}
-		if sent.GetStatus() != payment || received.GetStatus() != invoice || slices.ContainsFunc(sends, (*record.Call).OK) != settled {
+		status, invoice := pb.PaymentStatus_PAYMENT_STATUS_FAILED, pb.InvoiceStatus_INVOICE_STATUS_CANCELLED
+		if settled {
+			status, invoice = pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED, pb.InvoiceStatus_INVOICE_STATUS_PAID
+		}
+		if sent.GetStatus() != status || received.GetStatus() != invoice || slices.ContainsFunc(sends, (*record.Call).OK) != settled {
 			j.breach(AfterClose, "%s, settled %v, ends as {%v} at its payer and {%v} at its payee, after %v", op, settled, sent, received, sends[max(0, len(sends)-1):])
 			continue
 		}
-		for _, node := range []string{sends[0].Node, calls[0].Node, record.Hub} {
+		for _, node := range []string{p.payer, p.payee, record.Hub} {
 			cost[node] += claimCost
 		}
 		if !settled {
@@ -55,8 +59,8 @@ func (j *judge) checkInFlight(calls []*record.Call, due map[string]int64) (cost 
 			continue
 		}
 		j.Seen["payments in flight at a close: succeeded"]++
-		due[sends[0].Node] -= (sent.AmountMsat + sent.FeeMsat) / 1000
-		due[calls[0].Node] += sent.AmountMsat / 1000
+		due[p.payer] -= (sent.AmountMsat + sent.FeeMsat) / 1000
+		due[p.payee] += sent.AmountMsat / 1000
 		due[record.Hub] += sent.FeeMsat / 1000
 	}
 	return cost

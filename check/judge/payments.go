@@ -168,6 +168,18 @@ func (j *judge) checkAnswer(p *payment, c *record.Call, succeeded bool) {
 	if paid && invoice.ReceivedMsat != p.due() {
 		j.breach(PaidOnce, "%s of %d msat has brought %s %d in %v", p.op, p.amount, p.payee, invoice.ReceivedMsat, c)
 	}
+	j.checkQuote(p, c)
+	if c.Start < j.Audit || !c.OK() && !c.Refused() {
+		return
+	}
+	undecided := sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD ||
+		sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_REVERSED
+	if undecided || (says || paid) != succeeded {
+		j.breach(OneOutcome, "%s ends as {%v} at %s, and the final read %v says {%v}", p.op, p.sent, p.payer, c, c.Response)
+	}
+}
+
+func (j *judge) checkQuote(p *payment, c *record.Call) {
 	switch answer := c.Response.(type) {
 	case *pb.QuotePaymentResponse:
 		j.Seen["quotes"]++
@@ -178,14 +190,6 @@ func (j *judge) checkAnswer(p *payment, c *record.Call, succeeded bool) {
 		if answer.AmountMsat != p.amount || answer.NodeId != j.Nodes[p.payee] || answer.PaymentHash != p.received.GetPaymentHash() {
 			j.breach(Quotes, "{%v} of %s is decoded as {%v} in %v", p.received, p.payee, answer, c)
 		}
-	}
-	if c.Start < j.Audit || !c.OK() && !c.Refused() {
-		return
-	}
-	undecided := sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_PENDING || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD ||
-		sent.GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN || invoice.GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_REVERSED
-	if undecided || (says || paid) != succeeded {
-		j.breach(OneOutcome, "%s ends as {%v} at %s, and the final read %v says {%v}", p.op, p.sent, p.payer, c, c.Response)
 	}
 }
 
