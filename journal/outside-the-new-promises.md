@@ -53,7 +53,8 @@ Each ran on a virtual machine of 8 cores, two to six side by side, at a load of 
 | 3f185a5 | 447513733 | Held |
 | 3f185a5 | 782365902; 610619196, one round | **Failed `first-payment`: the node's** |
 | 3f185a5, with that mended | 198067393, 704235021; large 203678392, two rounds | Held |
-| 4795e7b | 518308596, 309679543; 304158893 and 304158894, one round | Held |
+| 4795e7b | 518308596, 309679543; 304158893 and 304158894, one round; 193738016 on the timetable | Held |
+| 90ed8e5 | 803141949 and 366047862, two rounds | Held |
 
 The longest pause seen was 1.69 s. The slowest convergence was 10.75 s, probably a settled payment that stayed in the foreground. The timetable was played
 within one machine, so no run this time had a real power cut or partition. The lab's nine workloads passed side by side on 3f185a5 and on 4795e7b.
