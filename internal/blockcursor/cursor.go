@@ -159,7 +159,7 @@ func (r *Reader) News(b *chain.Block) bool {
 // noteDate reports whether blocks come as they are found, however wrong our clock is. A backlog's dates run ahead of it.
 func (r *Reader) noteDate(date time.Time) bool {
 	now := r.env.Now()
-	if r.step.read.IsZero() || (date.Sub(r.step.date) - now.Sub(r.step.read)).Abs() > stepSlack {
+	if r.step.read.IsZero() || (date.Sub(r.step.date)-now.Sub(r.step.read)).Abs() > stepSlack {
 		r.step.date, r.step.read = date, now
 	}
 	return now.Sub(r.step.read) >= stepProof
