@@ -1,0 +1,26 @@
+# Large sweeps
+
+Each row is fresh seeds on one commit, with every fault on. [Dwelling on corners](dwelling-on-corners.md) has the sweeps before these.
+
+| Commit | Plain seeds | Failed | Seeds in corners | Failed |
+| --- | --- | --- | --- | --- |
+| 11f5bfe | 6,000 | 0 | 2,000 | 0 |
+| 9718c56 | 8,000 | 1 | 1,000 | 0 |
+| 2b6b0fd | 200 | 0 | 1,500 | 0 |
+| 4887f2f, and just before it | 12,200 | 0 | 3,000 | 0 |
+| d0fa5ea | | | 2,000 | 0 |
+| f7df627 | 2,000 | 0 | 2,000 | 0 |
+| 3f185a5 | 20,000 | 0 | | |
+| 186f83f | 100,880 | 2 | | |
+| a03f677 | 22,800 | 1 | | |
+| 90ed8e5, with a fix for 51030717 | 20,200 | 2 | | |
+
+Only 3f185a5 has 20,000 clean seeds, and the node has changed since. That was luck: about one plain seed in 32,000 fails, so such a sweep passes about half of the time.
+
+| Seed, commit | Cause | State |
+| --- | --- | --- |
+| 50040083, 9718c56; 61260822, 186f83f | The rule. The count of coins did not allow a small forward at the hub's cost once its payer had had an old disk | [Replaced](test-changes.md#since-bc540c6) |
+| 60530629, 186f83f | The node. An acceptor's 2,016 blocks began before it had signed for the funding | Mended in b669380 |
+| 51030717, a03f677 | The node. A shard that had led for 0.3 s answered a muster before a phone had redialled, so that request waited for the next settlement | Open. With the answer held until 2 s after the shard's start, the seed passes |
+| 52060191, 90ed8e5 | The node, by its trace. A shard held a phone's input for 7 s while it could not read the chain, and then dated it from when it handled it. So it took the phone for awake, and signed a payment to it 4 s after its suspension | Open |
+| 52360931, 90ed8e5 | The rule, by its trace. A leader that had been replaced sent an unsigned forward of the first try, and the rule dated it from the third. It allows for that only at the payer | Open |
