@@ -13,7 +13,7 @@ Each row is fresh seeds on one commit, with every fault on. [Dwelling on corners
 | 3f185a5 | 20,000 | 0 | | |
 | 186f83f | 100,880 | 2 | | |
 | a03f677 | 22,800 | 1 | | |
-| 90ed8e5, with a fix for 51030717 | 20,200 | 2 | | |
+| 90ed8e5, with a fix for 51030717 | 21,400 | 2 | | |
 
 Only 3f185a5 has 20,000 clean seeds, and the node has changed since. That was luck: about one plain seed in 32,000 fails, so such a sweep passes about half of the time.
 
