@@ -123,6 +123,9 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 | A first payment brings its amount less the opening fee or the forwarding fee | Exact, and any other amount is a breach |
 | A close may cost 25,000 sat more for each payment in flight | Only for those payments, which are new. It is coarse: their outcomes and the exports are what is exact |
 
+90ed8e5 only judges more calls. Two late changes to the simulator were read too. One reads the disks before a turn. The other (a03f677) extends to the count of coins an allowance that the rule of agreement had already,
+for a forward of at most 12,000 sat that the hub gave up and its payee claimed late.
+
 ### What a second reading of the code found
 
 Noise's frames agree with RFC 8439 and BOLT 8: the nonce's place, the counters, the padding, and a change of key that no frame spans. The assembly has no branch or address that
