@@ -3,6 +3,7 @@ package settlement_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -39,4 +40,14 @@ func TestOnlySixteenSettlementsAreInARoundAtOnce(t *testing.T) {
 	rig.Equal(h.World, "settlements", len(h.list().Settlements), all)
 	h.Mine(3)
 	h.locked(h.phones...)
+}
+
+func TestAnOrderJustAfterAFailoverWaitsForPhonesToComeBack(t *testing.T) {
+	h := queued(t, 3)
+	h.hub.Crash()
+	h.settle(700 * time.Millisecond)
+	h.phones[0].Wire.Connect()
+	h.phones[1].Wire.Connect()
+	h.Advance(2 * time.Second)
+	rig.Equal(h.World, "members, without the phone that stays away", len(h.last().Members), 2)
 }

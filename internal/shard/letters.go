@@ -45,7 +45,7 @@ func (s *shard) letter(from group.Index, body any) {
 			e.CoinSpent(m.Coin, m.Height)
 		}
 	case *letters.Muster:
-		s.muster(m)
+		s.musters = append(s.musters, m)
 	case *letters.Forewarn:
 		for _, e := range s.channels {
 			// Connected ones too: any may have been suspended.
@@ -71,16 +71,6 @@ func (s *shard) propose(m *letters.Propose) {
 		failure = op.Errorf(op.Invalid, "%v", err)
 	}
 	s.tell(&letters.Opening{Ticket: m.Ticket, Failure: failure})
-}
-
-func (s *shard) muster(m *letters.Muster) {
-	answer := &letters.Mustered{ID: m.ID}
-	for _, e := range s.channels {
-		if e.Waiting() && (e.Online() || m.Sleepers && e.WorthWaitingFor()) {
-			answer.Channels = append(answer.Channels, letters.Waiter{Channel: e.Alias, Peer: e.Peer, Asleep: !e.Online()})
-		}
-	}
-	s.tell(answer)
 }
 
 func (s *shard) obey(o *letters.Order) {

@@ -83,6 +83,8 @@ type shard struct {
 	search     *search
 	orders     orderBook
 	shortfalls shortfalls
+	// musters have yet to be answered.
+	musters []*letters.Muster
 }
 
 // entry is a channel with the shard's notes on it.
@@ -210,6 +212,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.advance()
 		s.htlcSwitch.PeelAgain()
 	}
+	wake = group.Sooner(wake, s.answerMusters())
 	s.save()
 	if caughtUp {
 		s.lookIn()
