@@ -83,6 +83,8 @@ type shard struct {
 	search     *search
 	orders     orderBook
 	shortfalls shortfalls
+	// holding says that the last Step left events waiting for the chain.
+	holding bool
 	// musters have yet to be answered.
 	musters []*letters.Muster
 }
@@ -195,6 +197,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.shared.Crowded = s.Crowded || s.load.crowded
 	s.lookAtChain()
 	caughtUp := s.blocks.Deliver(events, s.handle)
+	s.holding = !caughtUp
 	s.read()
 	s.claimStrays()
 	s.wakeDue()

@@ -55,4 +55,8 @@ func (s *shard) hear(r *remote) {
 		}
 	}
 	r.presence = presence{heard: s.shared.Now}
+	if s.holding {
+		// This input has waited for the chain, and its sender may have been suspended since.
+		r.heard = r.heard.Add(-r.link.Silence())
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -48,6 +49,23 @@ func TestAPaymentIsNotSignedToASuspendedPhone(t *testing.T) {
 			a.Owns(half)
 		})
 	}
+}
+
+func TestInputThatWaitedForTheChainDoesNotVouchForAPhone(t *testing.T) {
+	w, hub, a, b := idle(t)
+	hub.Lose(rig.Pruned)
+	w.Mine(chain.FinalDepth)
+	b.Pay(a, some)
+	w.Run()
+	b.Wire.Suspend()
+	w.Advance(2 * time.Second)
+	hub.See()
+	w.Run()
+	p := a.Pay(b, some)
+	w.Advance(time.Second)
+	w.Must(p.Answer == nil, "it is held", p.Answer)
+	rig.Equal(w, "wakes", wakes(hub, b, op.WakePayment), 1)
+	rig.Equal(w, "HTLCs sent to the phone", adds(b), 0)
 }
 
 func TestAPhoneThatThawsIsPaid(t *testing.T) {
