@@ -89,9 +89,13 @@ const quietFor = 3 * time.Second
 
 // checkOffer judges an HTLC as it leaves. One that was ordered before its connection began may be a
 // repeat, which has to be sent whatever has happened since.
-func (k *link) checkOffer(m *lnwire.UpdateAddHTLC) {
+func (k *link) checkOffer(e *end, m *lnwire.UpdateAddHTLC) {
 	p := k.byHash[m.Hash]
 	if p == nil || p.launched < k.conn.since {
+		return
+	}
+	// A leader that has been replaced may still send what it had for an earlier try, and can sign none of it.
+	if p.tries > 1 && k.replaced(e.shard()) {
 		return
 	}
 	if k.knownBlind(p.launched) {

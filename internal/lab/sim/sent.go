@@ -55,9 +55,9 @@ func (k *link) checkSent(message lnwire.Message) {
 	}
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:
-		k.checkOffer(m)
+		k.checkOffer(e, m)
 	case *lnwire.UpdateAddShort:
-		k.checkOffer(&m.UpdateAddHTLC)
+		k.checkOffer(e, &m.UpdateAddHTLC)
 	case *lnwire.UpdateFulfillHTLC:
 		k.checkClaim(m)
 	case *lnwire.FundingSigned:
