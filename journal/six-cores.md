@@ -8,13 +8,13 @@ Its speed drifts, and each run takes over seven minutes, so there is one run of 
 | Commit | `load` | Payments a second | CPU per payment | p50 / p99 clear, ms | p99 splicing, ms | |
 | --- | --- | --- | --- | --- | --- | --- |
 | c30e0fd, 6 shards | 0.65 | 3,537 | 1,074 us | 378 / 810 | 1,119 | **Failed** |
-BASEROW| bc540c6 | 1 | | 890 us | | | **Failed** |
+| bc540c6 | 1 | | 890 us | | | **Failed** |
 | Just before 186f83f | 0.95 | 5,170 | 757 us | 344 / 692 | 807 | Passed, with the cores 83% busy in the rush |
 | 186f83f | 1.1 | 5,946 | 665 us | 355 / 9,264 | Infinite | **Failed.** It began to refuse at about 8,700 a second, with the cores 87% busy |
 | `rush.toml`, about 545f382 | 1.15 | 7,118 | 650 us | 1,343 / infinite | Infinite | **Failed** |
 | The same, disturbed | 1.3 | 6,197 | 656 us | 4,320 / infinite | Infinite | **Failed** |
 
-RATIO
+**The ratio is not settled.** c30e0fd failed at 0.65 by 12% of one p99, and was not run lower. So it is over 1.46, and 1.6 if c30e0fd passes at 0.6. Twice would need c30e0fd to fail even at 0.5, so we count the target as missed.
 
 ## What holds it
 
@@ -35,6 +35,8 @@ A payment costs 612 us at the rush's peak (45 s of it at `load` 0.85, which pass
 | `saturate.toml`, scale 0.003 | 487, 505, 493 | 389, 391, 373 | 0.79 | 0.65 |
 | `rush.toml` on AVX2, scale 0.08 | 3,886, 3,898, 3,784 | 2,685, 2,596, 2,536 | 0.67 | 0.5 |
 | 103 payments a second | 16,100, 15,800, 9,900 | 8,500, 7,100, 5,400 | 0.45 | 0.2 |
+
+With `--no-foreground`, the first row gave 1,339, 1,252 and 1,352 us, against 1,258, 1,266 and 1,129 in turn on another machine.
 
 All four are missed. The first three are at smaller scales than the targets name, so that they fit a machine of 8 cores.
 

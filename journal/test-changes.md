@@ -126,6 +126,9 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 90ed8e5 only judges more calls. Two late changes to the simulator were read too. One reads the disks before a turn. The other (a03f677) extends to the count of coins an allowance that the rule of agreement had already,
 for a forward of at most 12,000 sat that the hub gave up and its payee claimed late.
 
+The rule on offers now passes over one that a replaced leader sends for a payment that has been tried again. In seed 52360931 that HTLC had the first try's expiry, and the rule dated it from the third.
+Such a leader can store nothing, so it signs nothing. Only its author has read this change.
+
 ### What a second reading of the code found
 
 Noise's frames agree with RFC 8439 and BOLT 8: the nonce's place, the counters, the padding, and a change of key that no frame spans. The assembly has no branch or address that
