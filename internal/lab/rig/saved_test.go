@@ -22,9 +22,11 @@ func (c *complaints) Errorf(format string, args ...any) {
 
 func TestAChangeThatIsNotSavedIsNoticed(t *testing.T) {
 	for want, change := range map[string]func(*channel.Channel){
-		"its Serial":    func(c *channel.Channel) { c.Serial++ },
-		"its Hint":      func(c *channel.Channel) { c.Hint.Channel++ },
-		`its record "i`: func(c *channel.Channel) { require.Nil(t, c.Offer(htlc.Offer{Amount: 1000, Origin: []byte{htlc.OriginPayment}})) },
+		"its Serial": func(c *channel.Channel) { c.Serial++ },
+		"its Hint":   func(c *channel.Channel) { c.Hint.Channel++ },
+		`its record "i`: func(c *channel.Channel) {
+			require.Nil(t, c.Offer(htlc.Offer{Amount: 1000, Origin: []byte{htlc.OriginPayment}}))
+		},
 	} {
 		w, alice, _ := Pair(t, Options{})
 		var saved *channel.Channel
