@@ -89,8 +89,11 @@ It stays at 10 s. A phone that pays, or has just made an invoice, notices within
 | Three machines with 2.5 ms added to all that each sends; 20,000 channels, 5,100 payments a second, a settlement | With the faster relief | Passed | p99 745 and 733 ms. No election and no handover |
 | `gray.toml` | With the faster relief, and our own Raft | Passed | p99 744 and 693 ms. Hit by the freeze: p50 827, p99 1,735, which **misses** the targets of 800 and 1,500 |
 | `slow-disk.toml` at scale 0.15 on one host, four machines on four cores | With the new bound on handicaps | **Failed** | Splicing p99 1,620 ms, of 1,500. The hub waited for a core twice as long as it ran. No handover |
+| `gray.toml` | 186f83f | Passed | p99 673 and 653 ms |
+| `restart-storm.toml`, four machines | Just before 186f83f | Passed | 7.9 s; p99 625 ms |
+| 20 minutes of the rush at `load` 0.85, four machines of two cores | 186f83f | **Failed** | p99 17 s, and 0.5% never succeeded. No election, but **65 moves for slowness**. We had not found the highest passing load there, so this was probably above it, not at 90% |
 
 ## Left open
 
 - Twice, payments were late for about a second with no election or handover. One was 37 s into the throttled disk, and made 850 late; over that fault's last 34 s, 0.8% were. The cause was not found.
-- `gray.toml` was not run at scale 1 on one host, nor `harbor.toml`'s rush for 20 minutes.
+- `gray.toml` was not run at scale 1 on one host, nor `harbor.toml`'s rush for 20 minutes at a load that passes. Whether the 65 moves helped or hurt is not known.

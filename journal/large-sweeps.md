@@ -14,13 +14,14 @@ Each row is fresh seeds on one commit, with every fault on. [Dwelling on corners
 | 186f83f | 100,880 | 2 | | |
 | a03f677 | 22,800 | 1 | | |
 | 90ed8e5, with a fix for 51030717 | 21,400 | 2 | | |
+| f212c0f | 22,000 | 0 | | |
 
-Only 3f185a5 has 20,000 clean seeds, and the node has changed since. That was luck: about one plain seed in 32,000 fails, so such a sweep passes about half of the time.
+Two sweeps of 20,000 were clean, and that is partly luck: about one plain seed in 32,000 has failed, so such a sweep passes about half of the time. The last was the only one of its commit.
 
 | Seed, commit | Cause | State |
 | --- | --- | --- |
 | 50040083, 9718c56; 61260822, 186f83f | The rule. The count of coins did not allow a small forward at the hub's cost once its payer had had an old disk | [Replaced](test-changes.md#since-bc540c6) |
 | 60530629, 186f83f | The node. An acceptor's 2,016 blocks began before it had signed for the funding | Mended in b669380 |
-| 51030717, a03f677 | The node. A shard that had led for 0.3 s answered a muster before a phone had redialled, so that request waited for the next settlement | Open. With the answer held until 2 s after the shard's start, the seed passes |
-| 52060191, 90ed8e5 | The node, by its trace. A shard held a phone's input for 7 s while it could not read the chain, and then dated it from when it handled it. So it took the phone for awake, and signed a payment to it 4 s after its suspension | Open |
-| 52360931, 90ed8e5 | The rule, by its trace. A leader that had been replaced sent an unsigned forward of the first try, and the rule dated it from the third. It allows for that only at the payer | Open |
+| 51030717, a03f677 | The node. A shard that had led for 0.3 s answered a muster before a phone had redialled, so that request waited for the next settlement | Mended in 97afb0f, which holds the answer until 2 s after the shard's start |
+| 52060191, 90ed8e5 | The node, by its trace. A shard held a phone's input for 7 s while it could not read the chain, and then dated it from when it handled it. So it took the phone for awake, and signed a payment to it 4 s after its suspension | Mended in 4f5fd07. Only input that was held is dated by the link: doing that always would make an overloaded shard probe for ever |
+| 52360931, 90ed8e5 | The rule, by its trace. A leader that had been replaced sent an unsigned forward of the first try, and the rule dated it from the third. It allows for that only at the payer | [Replaced](test-changes.md#the-outside-check) in f212c0f |
