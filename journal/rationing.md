@@ -65,3 +65,22 @@ after the fall, about 40% of new payments still took over 1 s. What we know of w
 - The retries kept the peers' six cores 90% busy, and the generator ran 200 ms late. So these runs partly measure the peers.
 
 Not tried: peers on other machines, full scale, a cut made ahead of a settlement, and shorter Steps than 120 ms.
+
+## Deeper overload, on the last code
+
+f212c0f, with `rush.toml --scale 0.3` unchanged and the hub on two cores. Each run had machines of its own, whose speeds differ twofold. `load` 0.6 missed only its p99, so five times the highest that passes is under 3.
+
+| The peers' cores | `load` | Successes a second | Share that succeeded | Longest pause | Slowest broadcast | Locked |
+| --- | --- | --- | --- | --- | --- | --- |
+| The same machine's other 6 | 0.6 | 1,494 | 100% | 360 ms | 1.8 s | 300 |
+| | 0.8 | 1,937 | 98% | 485 | 4.0 | 300 |
+| | 1.6 | 1,923 | 53% | 1,115 | 4.3 | 300 |
+| | 3 | 1,790 | 28% | 1,926 | 9.9 | 300 |
+| | 4 | About 1,200 | 13% | **10,441** | **Two bumps never went out** | 300, in three settlements |
+| 24, on three machines | 1.6 | 1,183 | 34% | 715 | 4.4 | 300 |
+| | 4 | 911 | 10% | 1,330 | 6.4 | 300 |
+
+The books were exact in all. Pauses hold while the peers have cores. With 6 they broke at 4, [as they did before](overload.md#splices-under-overload).
+
+**The last two rows look like a step back.** In that layout, before this controller, the hub carried 2,839 a second at `load` 1.5 and 2,626 at 3.5. The machines were other ones and the commits were not alternated, so it is not proven.
+The suspect is the work of refusing: there were 6 and 16 million retries.
