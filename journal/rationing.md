@@ -76,7 +76,7 @@ f212c0f, with `rush.toml --scale 0.3` unchanged and the hub on two cores. Each r
 | | 0.8 | 1,937 | 98% | 485 | 4.0 | 300 |
 | | 1.6 | 1,923 | 53% | 1,115 | 4.3 | 300 |
 | | 3 | 1,790 | 28% | 1,926 | 9.9 | 300 |
-| | 4 | About 1,200 | 13% | **10,441** | **Two bumps never went out** | 300, in three settlements |
+| | 4 | 806 | 13% | **10,441** | **Two bumps never went out** | 300, in three settlements |
 | 24, on three machines | 1.6 | 1,183 | 34% | 715 | 4.4 | 300 |
 | | 4 | 911 | 10% | 1,330 | 6.4 | 300 |
 
