@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,29 +17,35 @@ import (
 
 func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
 	t.Parallel()
-	for part, slowDown := range map[balance.Part]func(*replica.Config){
-		balance.Disk: func(cfg *replica.Config) {
+	for part, prepare := range map[balance.Part]func(*replica.Config) (slowDown func()){
+		balance.Disk: func(cfg *replica.Config) func() {
+			var flush atomic.Int64
 			cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
-					time.Sleep(400 * time.Millisecond)
+					time.Sleep(time.Duration(flush.Load()))
 				}
 				return nil
 			}))
+			return func() { flush.Store(int64(400 * time.Millisecond)) }
 		},
-		balance.Network: func(cfg *replica.Config) {
+		balance.Network: func(cfg *replica.Config) func() {
 			lag := new(wan.Lag)
-			lag.Set(120 * time.Millisecond)
 			cfg.Dial = lag.Dialer(cfg.Dial)
+			return func() { lag.Set(120 * time.Millisecond) }
 		},
 	} {
 		t.Run(string(part), func(t *testing.T) {
 			t.Parallel()
+			var slowDown func()
 			c := newCluster(t, 3, 6, func(cfg *replica.Config) {
 				if cfg.Self == 0 { // which would otherwise be the adviser
-					slowDown(cfg)
+					slowDown = prepare(cfg)
 				}
 			})
 			c.allSettled()
+			// A machine that is slow from its start may lose every election, and have nothing to give up.
+			eventually(t, "it leads", func() bool { return c.leads(0, 1) > 0 })
+			slowDown()
 			eventually(t, "the others say why, and have its leads", func() bool {
 				c.fill(1, 0, 8)
 				return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
