@@ -73,7 +73,11 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	send(4)
 	require.EqualValues(t, 1, steps.most.Load())
 	require.EqualValues(t, 1, effects.most.Load())
-	send(400)
+	// One burst may end before the scheduler has run all the threads at once.
+	eventually(t, "every thread is at work", func() bool {
+		send(400)
+		return steps.most.Load() >= workers && effects.most.Load() >= workers
+	})
 	require.EqualValues(t, workers, steps.most.Load())
 	require.EqualValues(t, workers, effects.most.Load())
 	require.Zero(t, wrong.Load())
