@@ -24,7 +24,9 @@ import (
 func TestStoredFormatsMidway(t *testing.T) {
 	t.Parallel()
 	dirs, _ := filepath.Glob("testdata/format*")
-	require.Contains(t, dirs, releasedData)
+	for _, format := range releasedFormats {
+		require.Contains(t, dirs, pinnedData(format))
+	}
 	for _, dir := range dirs {
 		t.Run(filepath.Base(dir), func(t *testing.T) {
 			t.Parallel()
@@ -36,9 +38,6 @@ func TestStoredFormatsMidway(t *testing.T) {
 		})
 	}
 }
-
-// releasedData was written by c30e0fd.
-const releasedData = "testdata/format4"
 
 func (w *midway) finish(dir string) {
 	restoreStored(w.World, dir, w.machines())

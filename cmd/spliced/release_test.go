@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,20 +15,34 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// released returns the path of the last release's program.
-func released(t *testing.T) string {
-	path := os.Getenv("SPLICED_RELEASE")
-	if path == "" {
-		t.Skip("set SPLICED_RELEASE to a spliced that was built from c30e0fd")
+// release is a program that has been released, and the format that it wrote.
+type release struct {
+	program string
+	format  int
+}
+
+var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5}
+
+func pinnedData(format int) string { return fmt.Sprint("testdata/format", format) }
+
+// eachRelease runs a test with the program of every release.
+func eachRelease(t *testing.T, test func(*testing.T, release)) {
+	dir := os.Getenv("SPLICED_RELEASES")
+	if dir == "" {
+		t.Skip("set SPLICED_RELEASES to a folder that has COMMIT/spliced for each release")
 	}
 	t.Parallel()
-	return path
+	for commit, format := range releasedFormats {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, release{filepath.Join(dir, commit, "spliced"), format})
+		})
+	}
 }
 
 // mixed runs a test with the release at one end and this code at the other, both ways round.
-func mixed(t *testing.T, test func(t *testing.T, hubProgram, phoneProgram string)) {
-	old := released(t)
-	for name, programs := range map[string][2]string{"old phones": {"", old}, "old hub": {old, ""}} {
+func (r release) mixed(t *testing.T, test func(t *testing.T, hubProgram, phoneProgram string)) {
+	for name, programs := range map[string][2]string{"old phones": {"", r.program}, "old hub": {r.program, ""}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, programs[0], programs[1])
@@ -35,41 +51,50 @@ func mixed(t *testing.T, test func(t *testing.T, hubProgram, phoneProgram string
 }
 
 func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
-	mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
-		newMidway(t, hubProgram, phoneProgram).finish(releasedData)
+	eachRelease(t, func(t *testing.T, old release) {
+		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
+			newMidway(t, hubProgram, phoneProgram).finish(pinnedData(old.format))
+		})
 	})
 }
 
 func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
-	mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
-		l := beginMixed(t, hubProgram, phoneProgram)
-		l.run(l.payInvoices, l.keysend, l.holdInvoices, l.wake, l.standardSplice, l.orderedSettlement, l.close, l.withdraw)
+	eachRelease(t, func(t *testing.T, old release) {
+		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
+			l := beginMixed(t, hubProgram, phoneProgram)
+			l.run(l.payInvoices, l.keysend, l.holdInvoices, l.wake, l.standardSplice, l.orderedSettlement, l.close, l.withdraw)
+		})
 	})
 }
 
 // The hub is upgraded as CHANGELOG.md says, and also one machine at a time, which stops it until the last.
 func TestARunningHubIsUpgraded(t *testing.T) {
-	old := released(t)
-	for name, upgrade := range map[string]func(*life){"all at once": (*life).upgradeAtOnce, "one at a time": (*life).upgradeInTurn} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := &changing{life: beginMixed(t, old, old)}
-			c.whilePaying(func() { upgrade(c.life) })
-			c.run(c.payInvoices, c.orderedSettlement)
+	eachRelease(t, func(t *testing.T, old release) {
+		for name, upgrade := range map[string]func(*life){"all at once": (*life).upgradeAtOnce, "one at a time": (*life).upgradeInTurn} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				old.upgradeRunning(t, upgrade)
+			})
+		}
+	})
+}
 
-			c.alice.Stop(syscall.SIGTERM)
-			c.alice.Program = ""
-			clitest.Start(c.alice.Machine)
-			c.checkBooks()
-			c.run(c.keysend, c.holdInvoices, c.close)
+func (r release) upgradeRunning(t *testing.T, upgrade func(*life)) {
+	c := &changing{life: beginMixed(t, r.program, r.program)}
+	c.whilePaying(func() { upgrade(c.life) })
+	c.run(c.payInvoices, c.orderedSettlement)
 
-			for _, m := range []*clitest.Machine{c.hub[0], c.alice.Machine} {
-				m.Stop(syscall.SIGTERM)
-				require.Equal(t, store.FormatVersion, formatOf(m))
-				m.Program = old
-				refuses(m, "and this program reads version 4", "run")
-			}
-		})
+	c.alice.Stop(syscall.SIGTERM)
+	c.alice.Program = ""
+	clitest.Start(c.alice.Machine)
+	c.checkBooks()
+	c.run(c.keysend, c.holdInvoices, c.close)
+
+	for _, m := range []*clitest.Machine{c.hub[0], c.alice.Machine} {
+		m.Stop(syscall.SIGTERM)
+		require.Equal(t, store.FormatVersion, formatOf(m))
+		m.Program = r.program
+		refuses(m, fmt.Sprint("it has format version ", store.FormatVersion, ", and this program reads"), "run")
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // FormatVersion covers the layout of the directory and every record in it. Upgrade rewrites no record, so
 // a directory of this version may hold those of any since oldestFormat.
 const (
-	FormatVersion = 5
+	FormatVersion = 6
 	oldestFormat  = 4
 )
 
