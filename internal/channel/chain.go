@@ -148,7 +148,7 @@ func (c *Channel) overdue(h *commitments.HTLC) bool {
 	switch {
 	case !h.Incoming:
 		return h.Preimage == nil && left <= -timeoutGrace
-	case h.Preimage == nil || c.Local.Trims(h.Amount) || !onchain.WorthClosingFor(h.Amount, c.env.FeeRate):
+	case h.Preimage == nil || c.Local.Trims(h.Amount) || !onchain.WorthClaiming(h.Amount, c.env.FeeRate):
 		return false
 	case c.splice.candidateCount() > 0:
 		left -= spliceLead

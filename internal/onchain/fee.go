@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -37,12 +38,19 @@ func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
 	return t.FeeRate.Fee(weight) <= budget(amount)
 }
 
-// successWeight is the least that a received HTLC adds to a claim on our own commitment.
-const successWeight ln.Weight = 660
+const (
+	// batchWeight is what a batch of HTLC transactions weighs besides them and its coins: its frame, and P2WPKH change.
+	batchWeight = bolt3.TxBaseWeight + longCountsWeight + 4*(8+1+22)
+	// claimWeight is the most that it takes to claim one HTLC: a success on our own commitment, with a coin.
+	claimWeight = batchWeight + bolt3.SuccessWeight - bolt3.TxBaseWeight + bolt3.KeyInputWeight
+)
 
-// WorthClosingFor reports whether we would claim a received HTLC from our own commitment, at a market rate.
-func WorthClosingFor(amount ln.Msat, market ln.FeeRate) bool {
-	return market.Fee(successWeight) <= budget(amount.Sat())
+// ClaimFee prices the claim of one HTLC, in either direction and on whichever commitment confirms.
+func ClaimFee(market ln.FeeRate) ln.Sat { return market.Fee(claimWeight) }
+
+// WorthClaiming reports whether an HTLC's budget pays for its claim. One that does not may be left to the peer.
+func WorthClaiming(amount ln.Msat, market ln.FeeRate) bool {
+	return ClaimFee(market) <= budget(amount.Sat())
 }
 
 func rateOf(fee ln.Sat, weight ln.Weight) ln.FeeRate {

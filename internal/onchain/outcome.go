@@ -24,12 +24,8 @@ type Outcome struct {
 	Undecided bool
 }
 
-const (
-	// closeWeight is roughly a commitment with one HTLC, and its anchor's transaction.
-	closeWeight ln.Weight = 2000
-	// calmRate, 10 sat/vB, is what fees can be expected to come back to.
-	calmRate ln.FeeRate = 2500
-)
+// worthWaitingFor is the least HTLC for which a spike in fees is waited out, at the risk of the incoming channel.
+const worthWaitingFor ln.Msat = 10_000_000
 
 // report gives each HTLC its outcome as soon as that is known.
 func (t *turn) report() {
@@ -99,12 +95,12 @@ func (t *turn) failed(h *HTLC, o *output) bool {
 
 // hopeless reports whether an HTLC is overdue, and too small for its budget to buy the chain's answer.
 func (t *turn) hopeless(h *HTLC) bool {
-	amount, due := h.Amount.Sat(), h.deadline()
-	if calmRate.Fee(closeWeight) <= budget(amount) {
-		due += patience // only a spike in fees makes it small
+	due := h.deadline()
+	if h.Amount >= worthWaitingFor {
+		due += patience
 	}
 	dust := t.snap.Us.Trims(h.Amount) && t.snap.Them.Trims(h.Amount)
-	return t.reached(due) && (dust || !t.worth(amount, closeWeight))
+	return t.reached(due) && (dust || !WorthClaiming(h.Amount, t.FeeRate))
 }
 
 // reached is false while we are catching up, since a preimage may be in a block that we have not read.

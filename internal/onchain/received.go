@@ -1,13 +1,6 @@
 package onchain
 
-import (
-	"slices"
-
-	"harborlane.example/spliced/internal/ln"
-)
-
-// claimWeight is roughly what it takes to claim one HTLC.
-const claimWeight ln.Weight = 1200
+import "slices"
 
 // reportReceived decides for the HTLC at an index of the snapshot. o is its output, if it has one.
 func (t *turn) reportReceived(index int, o *output) {
@@ -32,7 +25,7 @@ func (t *turn) claimable(h *HTLC, o *output) bool {
 	if t.state.Close.Height != 0 && (o == nil || o.SpentAt != 0) {
 		return false
 	}
-	return !t.state.Behind && t.worth(h.Amount.Sat(), claimWeight)
+	return !t.state.Behind && WorthClaiming(h.Amount, t.FeeRate)
 }
 
 // lapsed reports whether a received HTLC whose preimage we have is, as far as we can tell, failed at its payer.
