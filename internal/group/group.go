@@ -44,6 +44,10 @@ type Store interface {
 type Env interface {
 	Store
 	Self() Index
+	// Overrides grows whenever the operator has the group go on from disks that may lack confirmed records.
+	// It never falls, and stays the same for one App's life. What an App stored under a lower
+	// count may be older than what the node had told its peers.
+	Overrides() uint32
 	// Now is the time at which this Step began.
 	Now() time.Time
 	// Rand is good enough for keys.

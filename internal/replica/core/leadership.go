@@ -145,6 +145,7 @@ func (g *leadership) release() {
 }
 
 func (g *leadership) Self() group.Index   { return g.replica.id.Index }
+func (g *leadership) Overrides() uint32   { return era(g.term) }
 func (g *leadership) Now() time.Time      { return g.now }
 func (g *leadership) Rand() *rand.ChaCha8 { return g.rand }
 func (g *leadership) Curve() *curve.Batch { return &g.curve }

@@ -27,6 +27,7 @@ type truth struct {
 	history     map[uint64]uint64
 	longest     uint64
 	leaders     map[uint64]int             // by term
+	overrides   uint32                     // as the newest App was told
 	memberships map[uint32]core.Membership // by epoch
 	membership  core.Membership            // the newest
 }
@@ -75,6 +76,7 @@ func (tr *truth) start(env group.Env) group.App {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
 	tr.seen["leaderships"]++
+	tr.overrides = env.Overrides()
 	return l
 }
 

@@ -61,3 +61,22 @@ func TestOnlyTheOverruledMachineStops(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryLaterAppIsToldOfAnOverride(t *testing.T) {
+	w := running(t, 1, 1)
+	tr := w.groups[0]
+	w.machines[2].crash()
+	w.machines[1].restartEmpty()
+	require.False(t, w.reads(0, 2*time.Second))
+	require.Zero(t, tr.overrides)
+	require.True(t, w.machines[1].life.core.Override(tr.id))
+	require.True(t, w.reads(0, 5*time.Second))
+	require.EqualValues(t, 1, tr.overrides)
+
+	tr.overrides = 0
+	for _, m := range w.machines {
+		m.restartOn(m.copyDisk())
+	}
+	require.True(t, w.reads(2, 5*time.Second))
+	require.EqualValues(t, 1, tr.overrides)
+}

@@ -25,6 +25,9 @@ const (
 	complainTicks = 200
 )
 
+// era counts the overrides that came before a term.
+func era(term uint64) uint32 { return uint32(term / overrideLeap) }
+
 type question struct {
 	// Nonce keeps out answers from before the restart.
 	Nonce uint64
