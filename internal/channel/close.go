@@ -35,6 +35,10 @@ type closing struct {
 	Rescan *chain.Cursor
 }
 
+// sealed reports whether we may have signed a closing transaction, an offer included. That signature pays out the
+// balances of its day and cannot be revoked, so they must never change again, on any connection.
+func (cl *closing) sealed() bool { return cl.LocalScript != nil }
+
 // Close asks for a cooperative close. It waits for HTLCs to end, and for a signed splice to lock.
 func (c *Channel) Close() {
 	if c.Stage < onChain && !c.Closing.Wanted {

@@ -159,7 +159,7 @@ func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
 	c.raise(c.env.slabs.committed.New(Committed{
 		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
 		ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener,
-		Refuse: overDust || c.session.close.shutdown.has(byUs) || c.uprooted() || c.unenforceable(h),
+		Refuse: overDust || c.Closing.sealed() || c.uprooted() || c.unenforceable(h),
 	}))
 }
 

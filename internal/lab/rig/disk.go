@@ -19,6 +19,7 @@ func (n *Node) Restore(d Disk) {
 	for _, x := range n.world.wires {
 		if x.From(n).from == n {
 			x.Cut()
+			x.From(n).sealed = nil
 		}
 	}
 	for i, g := range n.Groups {

@@ -60,6 +60,8 @@ type Lane struct {
 	link     *link
 	queue    []*Packet
 	holdAt   func(lnwire.Message) bool
+	// sealed lists the channels whose close the sender has signed, as far as its disk can know.
+	sealed []ln.ChannelID
 }
 
 // link is a node's handle on one connection.
@@ -93,6 +95,7 @@ func (l *link) Send(messages ...lnwire.Message) {
 	lane := l.lane
 	for _, m := range messages {
 		lane.from.checkLeaving(lane.to, m)
+		lane.checkSealed(m)
 		if lane.link == l && !l.closed {
 			p := lane.packet(m)
 			lane.queue, lane.wire.Sent = append(lane.queue, p), append(lane.wire.Sent, p)

@@ -5,7 +5,8 @@
 // Nothing crosses a Wire until Run, Advance or Mine is called. Reading a node's state delivers nothing.
 // Two of the node's promises are checked in every test: that no pause lasts over 2 s, and that no input
 // signature leaves a node whose disk lacks a signed commitment for that transaction. So is
-// that each channel's records, whenever it is saved, hold all that it has in memory.
+// that each channel's records, whenever it is saved, hold all that it has in memory, and that no payment
+// follows a signature on a close.
 package rig
 
 import (

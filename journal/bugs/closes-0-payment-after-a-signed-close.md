@@ -1,0 +1,24 @@
+# closes-0: a peer spends its balance after we have signed a cooperative close, and then publishes the close
+
+**Found by** the models that tested closes and a dishonest peer, each by itself.
+
+**How it showed.** A peer kept our `closing_signed`, reconnected, and had an HTLC become irrevocable before our `shutdown` was repeated: in the
+same write as `channel_reestablish`, or behind an `stfu`. The hub forwarded 900,000 sat, and the old close then paid the peer the same money.
+
+**Cause.** The refusal went by whether `shutdown` had been sent *on this connection*. The signature that it guards is good for ever.
+
+**Fix.** An incoming HTLC is failed, after its commit, once `Closing.LocalScript` is stored (`closing.sealed`). That is stored before the first
+`shutdown`, and never cleared, by both earlier releases too. So it also covers a close that was signed before the upgrade, which a new flag would miss.
+
+`Closing.Wanted` was the suggested test. It is set earlier, while a close waits for a splice to lock, and would have stopped such a channel
+receiving for nothing (`TestThePeerKeepsPayingUntilItHearsOfTheClose`). The message itself is not refused: a signed update is repeated for ever.
+
+The other ways to move a balance already went by stored state: our own offers, splices, settlements and sales all stop at `Closing.Wanted`.
+
+**Tests.** `TestNoPaymentIsTakenOverASignedClose`, for an opener's unanswered offer and for an agreed close, with and without a restart. All four
+cases fail without the fix. Every test on the rig checks the rule too (`checkSealed`). It is there and not in the simulator, whose liars only bend
+what an honest node sends, and so never get this far.
+
+**Cost.** None found.
+
+**Left.** A payment that an earlier release has already taken over a signed close cannot be undone. Only a force-close that is mined first saves it.
