@@ -43,7 +43,7 @@ func TestHazard30PaymentsMayNameAPlaceInTheChain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := rig.New(t, 1)
 			o := rig.Options{Features: features}
-			hub, alice, bob := w.Node("hub", rig.Options{Features: features, Shards: 8}), w.Node("alice", o), w.Node("bob", o)
+			hub, alice, bob := w.Node("hub", rig.Options{Features: features, Shards: 8, AlwaysOn: true, AnchorReserve: 1}), w.Node("alice", o), w.Node("bob", o)
 			w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin)
 			w.Connect(hub, alice)
 			w.Connect(hub, bob)

@@ -71,7 +71,7 @@ func loneForward(tb testing.TB) (forward, peel func(), in, out *costShard) {
 	in.other, out.other = out, in
 	for _, s := range []*costShard{in, out} {
 		s.batch = curve.NewBatch()
-		s.sw = New(s, mail.Open(s), s, Config{Ring: ring, Shards: 2, Policy: testPolicy, Feed: feed.Open(s)})
+		s.sw = New(s, mail.Open(s), s, Config{Ring: ring, Shards: 2, Policy: testPolicy, Forwards: true, Feed: feed.Open(s)})
 	}
 	preimage := ln.Preimage{1}
 	hash := preimage.Hash()

@@ -131,6 +131,9 @@ func (sw *Switch) shardOfChannel(channel ln.ShortID, peer ln.NodeID) (group.Inde
 }
 
 func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
+	if !sw.cfg.Forwards && htlc.IsForward(o.Origin) {
+		return op.Errorf(op.NotFound, "this node does not forward")
+	}
 	if err := sw.blind(); err != nil {
 		return err
 	}

@@ -174,7 +174,7 @@ func newNetwork(t *testing.T, seed uint64) *network {
 func (n *network) newNode(shards int) *node {
 	ring := keys.NewRing(keys.Seed{byte(len(n.nodes) + 1)})
 	nd := &node{Node: n.NewNode(), net: n, id: ring.NodeID()}
-	cfg := Config{Ring: ring, Shards: shards, Policy: testPolicy, Observer: func(event any) { nd.events = append(nd.events, event) }}
+	cfg := Config{Ring: ring, Shards: shards, Policy: testPolicy, Forwards: true, Observer: func(event any) { nd.events = append(nd.events, event) }}
 	cfg.ShortOfSpace = func() bool { return nd.shortOfSpace }
 	for i := range shards {
 		nd.shards = append(nd.shards, nd.Add(group.Shard(i), func(env group.Env) group.App {

@@ -71,6 +71,8 @@ type Config struct {
 	Shards int
 	Chain  chainhash.Hash
 	Policy ln.Policy
+	// Forwards says that the node is always running, and has coins to enforce what it forwards.
+	Forwards bool
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
 	FinalDelta uint32
 	// ShortOfSpace, Feed, Meter, Observer and Log may be nil.

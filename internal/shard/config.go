@@ -47,6 +47,8 @@ type Config struct {
 	HoldFor time.Duration
 	// Deadlines are what the node leaves itself in new channels and invoices.
 	Deadlines Deadlines
+	// PhoneClaim, if set, is what a hub takes its members' invoices to ask for.
+	PhoneClaim uint32
 	// ShortOfSpace, if set, says whether to refuse new payments before a disk fills.
 	ShortOfSpace func() bool
 	// AskHeights has the shard check its chain server against its peers.

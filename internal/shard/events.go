@@ -155,7 +155,11 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if len(choices) == 0 {
 		return errNoChannel
 	}
-	if e := (*shard)(l).doubted(choices, o); e != nil {
+	hasty, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
+	if refusal != nil {
+		return refusal
+	}
+	if e := (*shard)(l).doubted(choices, o, hasty); e != nil {
 		return (*shard)(l).awaitAnswer(e, o)
 	}
 	var refuser *entry
@@ -165,6 +169,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			(*shard)(l).touch(e)
 		}
 		if err == nil {
+			if hasty {
+				e.remote.haste.count++
+			}
 			return nil
 		}
 		if refusal == nil || err.Code.Retryable() && (err.Code != op.PeerOffline || !refusal.Code.Retryable()) {

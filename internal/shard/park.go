@@ -51,6 +51,8 @@ type lot struct {
 	probing, held []*parked
 	count         int
 	next          uint64
+	// releasing says that what is offered now has waited for its payee's answer.
+	releasing bool
 }
 
 func (s *shard) addParked(p *parked, r *remote) {
@@ -107,9 +109,9 @@ func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
 
 // doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
 // takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
-func (s *shard) doubted(choices []*entry, o htlc.Offer) *entry {
+func (s *shard) doubted(choices []*entry, o htlc.Offer, hasty bool) *entry {
 	r := choices[0].remote
-	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.heardLately(r) {
+	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.heardLately(r) && (!hasty || s.lot.releasing) {
 		return nil
 	}
 	for _, e := range choices {
@@ -162,6 +164,8 @@ func (s *shard) unpark(p *parked) *htlc.Offer {
 // releaseParked offers again the payments of the given channels whose peers are awake. One that
 // was loaded waits for its onion too.
 func (s *shard) releaseParked(channels []*entry) {
+	s.lot.releasing = true
+	defer func() { s.lot.releasing = false }()
 	for _, e := range channels {
 		if len(e.remote.parked) == 0 || !s.awake(e) {
 			continue

@@ -45,6 +45,7 @@ type remote struct {
 	graceUntil time.Time
 	// parked holds the payments that wait for it.
 	parked []*parked
+	haste  haste
 	// throttling is nil unless one end has lately rationed the other.
 	throttling *throttling
 	// fellShort is when the last Shortfall about it was reported.

@@ -39,6 +39,7 @@ type shard struct {
 	meter      *meter.Meter
 	feed       *feed.Feed
 	started    time.Time
+	steps      uint64
 
 	peers map[ln.NodeID]*remote
 	// channels is in order of alias, and byAlias finds the same.
@@ -135,7 +136,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
-			Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace,
+			Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.Coordinator || cfg.AlwaysOn && cfg.KeepsReserve,
 		})
 		s.loadPeers()
 		for _, c := range channel.Load(&s.shared) {
@@ -191,6 +192,7 @@ func (s *shard) touch(e *entry) {
 
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
+	s.steps++
 	s.warmEvents(events)
 	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
 	s.shared.Late = s.lateness.begin(s.shared.Now)

@@ -13,12 +13,17 @@ const (
 	heardWithin = 1500 * time.Millisecond
 	// answerWithin is how long a probe may take before the peer counts as asleep.
 	answerWithin = time.Second
+	// gapShadow is how long after a gap in our running a link may still be dating old input by when it was read.
+	gapShadow = 5 * time.Second
 )
 
 // presence is what a link has shown of whether its peer is running.
 type presence struct {
 	// heard is when the shard last had input from it, and probed when it was sent a ping that is still unanswered.
 	heard, probed time.Time
+	// probedIn is the Step that sent the ping, and answeredAfter the latest of our gaps that an answer has followed.
+	probedIn      uint64
+	answeredAfter time.Time
 }
 
 // wake asks the operator to start the app of a channel's peer.
@@ -32,13 +37,20 @@ func (s *shard) awake(e *entry) bool { return e.Online() && s.heardLately(e.remo
 
 // heardLately spares a busy peer the look at its link, which also knows of pings.
 func (s *shard) heardLately(r *remote) bool {
-	return r.link != nil && r.probed.IsZero() && (s.shared.Now.Sub(r.heard).Abs() < heardWithin || r.link.Silence() < heardWithin)
+	return r.link != nil && r.probed.IsZero() && !s.shadowed(r) &&
+		(s.shared.Now.Sub(r.heard).Abs() < heardWithin || r.link.Silence() < heardWithin)
+}
+
+// shadowed reports whether a peer's last word may have waited in its socket while we were not running.
+func (s *shard) shadowed(r *remote) bool {
+	awake := s.blocks.Awake()
+	return !awake.Equal(r.answeredAfter) && s.shared.Now.Sub(awake).Abs() < gapShadow
 }
 
 // probe asks a connected peer for a sign of life. Its channels are touched when one comes.
 func (s *shard) probe(r *remote) {
 	if r.link != nil && r.probed.IsZero() {
-		r.probed = s.shared.Now
+		r.probed, r.probedIn = s.shared.Now, s.steps
 		s.env.After(r.link.Probe)
 	}
 }
@@ -50,11 +62,15 @@ func (s *shard) silent(r *remote) bool {
 
 func (s *shard) hear(r *remote) {
 	if !r.probed.IsZero() {
+		if r.probedIn == s.steps {
+			return // the ping has yet to leave
+		}
+		r.answeredAfter = s.blocks.Awake()
 		for _, e := range r.channels {
 			s.touch(e)
 		}
 	}
-	r.presence = presence{heard: s.shared.Now}
+	r.heard, r.probed = s.shared.Now, time.Time{}
 	if s.holding {
 		// This input has waited for the chain, and its sender may have been suspended since.
 		r.heard = r.heard.Add(-r.link.Silence())

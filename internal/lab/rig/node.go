@@ -47,6 +47,9 @@ type Options struct {
 	// Watchful has it judge its chain server, and ask its peers where the chain is.
 	Watchful  bool
 	Deadlines shard.Deadlines
+	// PhoneClaim and AlwaysOn are as in shard.Config.
+	PhoneClaim uint32
+	AlwaysOn   bool
 	// Crowded has it act as a machine with very many payments.
 	Crowded bool
 	// KeysByPeer gives its channels the payment keys of format 4.
@@ -116,7 +119,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
-		SettleEvery: o.SettleEvery, Sell: o.Sell,
+		SettleEvery: o.SettleEvery, Sell: o.Sell, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, Deadlines: o.Deadlines,

@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A forward's payer chooses its expiry, and the channel closes if the payee sleeps past that. So a member is sent
+// what its own invoices ask for. A keysend has no invoice, and other programs give it less, so a few such hasty
+// forwards pass: each only just after the member has answered, and too seldom to catch it falling asleep.
+const (
+	// maxHasty is how many a member is sent in the blocks that a phone asks for.
+	maxHasty = 8
+	// tipSlack is how far a payee's view of the chain may trail ours.
+	tipSlack = 2
+)
+
+// haste counts the hasty forwards that a peer has been sent since a height.
+type haste struct {
+	since int32
+	count int
+}
+
+// judgeExpiry reports whether an offer is hasty, and refuses one that may not be made.
+func (s *shard) judgeExpiry(e *entry, o *htlc.Offer) (hasty bool, refusal *op.Error) {
+	tip := s.blocks.Tip()
+	left := int64(o.Expiry) - int64(tip) + tipSlack
+	if left >= int64(s.PhoneClaim) || !s.Coordinator || !e.Settles || !htlc.IsForward(o.Origin) {
+		return false, nil
+	}
+	h := &e.remote.haste
+	if tip-h.since >= int32(s.PhoneClaim) {
+		*h = haste{since: tip}
+	}
+	// A phone from before prepaid transactions asks for no more than a server does.
+	if left < int64(ServerDeadlines.Claim) || e.Prepays && h.count >= maxHasty {
+		return false, op.Errorf(op.Unavailable, "the payment leaves the phone of channel %v too few blocks", e.Alias)
+	}
+	return e.Prepays, nil
+}

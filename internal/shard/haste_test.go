@@ -1,0 +1,86 @@
+package shard_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// keysend pays through one node with that many blocks left for the payee.
+func keysend(w *rig.World, from, to *rig.End, blocks uint32) *op.Payment {
+	const slack = 6 // that the payer adds
+	key := w.Key()
+	preimage := ln.Preimage(sha256.Sum256([]byte(key)))
+	call := from.Call(&op.Pay{
+		Key: key, Payee: to.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: some, FinalDelta: blocks - slack,
+		Hints: [][]ln.Hop{{{Node: to.Far.ID, Channel: to.Far.Alias, Policy: rig.Policy}}},
+	})
+	w.Advance(2 * holdFor)
+	payment, _ := call.Answer.(*op.Payment)
+	return payment
+}
+
+func withPhoneClaim(t *testing.T) (w *rig.World, a, b *rig.End) {
+	w, _, a, b = apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor, PhoneClaim: 144})
+	return w, a, b
+}
+
+func TestAStrangersExpiryDoesNotCloseASleepersChannel(t *testing.T) {
+	for _, blocks := range []uint32{24, 46, 140} {
+		t.Run(fmt.Sprint(blocks, " blocks"), func(t *testing.T) {
+			w, a, b := withPhoneClaim(t)
+			b.Pay(a, some).Succeeds()
+			b.Wire.Suspend() // the hub has only just heard it
+			keysend(w, a, b, blocks)
+			w.Advance(2 * time.Minute)
+			w.Mine(144)
+			rig.Equal(w, "the sleeper's channel", b.Far.View().Status, op.ChannelOpen)
+			rig.Equal(w, "HTLCs sent to the phone", adds(b), 0)
+		})
+	}
+}
+
+func TestAPhoneIsSentFewForwardsWithLessThanItAsksFor(t *testing.T) {
+	w, a, b := withPhoneClaim(t)
+	paid := func(blocks uint32) bool { return keysend(w, a, b, blocks).Status == op.PaymentSucceeded }
+	w.Must(!paid(24), "no phone's invoice asks for so few")
+	for range 2 {
+		for i := range 8 {
+			w.Must(paid(46), "a keysend of the first release passes", i)
+		}
+		w.Must(!paid(46), "a stream of them does not")
+		w.Must(paid(144), "an invoice's payment always does")
+		w.Mine(144)
+	}
+}
+
+func TestOnlyAServerWithAReserveForwards(t *testing.T) {
+	for name, c := range map[string]struct {
+		middle   rig.Options
+		forwards bool
+	}{
+		"a phone":                 {rig.Options{}, false},
+		"a phone with a reserve":  {rig.Options{AnchorReserve: 100_000}, false},
+		"a server with none":      {rig.Options{AlwaysOn: true}, false},
+		"a server with a reserve": {rig.Options{AlwaysOn: true, AnchorReserve: 100_000}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := rig.New(t, 1)
+			middle, a, b := w.Node("middle", c.middle), w.Node("a", rig.Options{}), w.Node("b", rig.Options{})
+			w.Fund([]*rig.Node{middle}, 4*rig.Capacity)
+			ends := w.Open(middle, rig.Capacity, rig.Half.Msat(), a, b)
+			p := ends[0].Far.Pay(ends[1].Far, some)
+			if c.forwards {
+				p.Succeeds()
+				return
+			}
+			p.Fails(op.NoRoute)
+			rig.Equal(w, "HTLCs passed on", adds(ends[1].Far), 0)
+		})
+	}
+}

@@ -1,0 +1,29 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestInputThatWaitedOutAStallDoesNotVouchForAPhone(t *testing.T) {
+	for name, stale := range map[string]lnwire.Message{"a ping": &lnwire.Ping{}, "a message": &lnwire.AskHeight{}} {
+		t.Run(name, func(t *testing.T) {
+			w, hub, _, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor, Watchful: true})
+			b.Wire.Suspend()
+			w.Sim.Skip(6 * time.Second)
+			hub.Wake()
+			b.Out.Slip(stale)
+			p := b.Far.Pay(b, some)
+			w.Advance(time.Second)
+			rig.Equal(w, "HTLCs sent to the phone", adds(b), 0)
+			rig.Equal(w, "wakes", wakes(hub, b, op.WakePayment), 1)
+			b.Wire.Resume()
+			w.Advance(time.Second)
+			p.Succeeds()
+		})
+	}
+}
