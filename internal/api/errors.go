@@ -19,7 +19,7 @@ const (
 	// Unauthenticated means that the token is missing or wrong.
 	Unauthenticated op.Code = "unauthenticated"
 	// NoAnswer means that the outcome is unknown. Repeating the call under its key finds it out.
-	NoAnswer op.Code = "no_answer"
+	NoAnswer = op.NoAnswer
 	// Internal is a bug.
 	Internal op.Code = "internal"
 )

@@ -138,7 +138,8 @@ func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.
 	case r.IdempotencyKey == "":
 		request.Hash = p.hash(r.PaymentHash)
 	case r.PaymentHash == "":
-		request.Hash = s.node.KeysendHash(r.IdempotencyKey)
+		payment, err := ask(ctx, p, s.node.GetKeysend, &op.FindKey{Key: r.IdempotencyKey}, paymentView)
+		return &pb.GetPaymentResponse{Payment: payment}, err
 	default:
 		p.fail("idempotency_key", "cannot be given together with payment_hash")
 	}

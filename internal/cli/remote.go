@@ -26,6 +26,9 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 		if a.timeout <= 0 {
 			return op.BadField("--timeout", "must be more than zero")
 		}
+		if c.Flags().Changed("key") && a.key == "" {
+			return op.BadField("--key", "is empty; leave it out to have a new key made")
+		}
 		client, err := a.client()
 		if err != nil {
 			return err

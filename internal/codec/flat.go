@@ -162,6 +162,19 @@ func Bytes[T ~string | ~[]byte](w *Walker, field *T) {
 	}
 }
 
+// Packed walks a pointer of any registered type.
+func (w *Walker) Packed(field *any) {
+	var data []byte
+	if !w.reading {
+		data = Pack(*field)
+	}
+	if Bytes(w, &data); w.reading {
+		var err error
+		*field, err = Unpack(data)
+		w.broken = w.broken || err != nil
+	}
+}
+
 // Time walks an instant. It reads back in UTC.
 func (w *Walker) Time(field *time.Time) {
 	set := !field.IsZero()

@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/refusal"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -47,6 +48,8 @@ type Config struct {
 	Pool int
 	// Glances is as for a blockcursor.Reader.
 	Glances bool
+	// Clock is as for a refusal.Ledger.
+	Clock func() time.Time
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -61,6 +64,7 @@ type control struct {
 	feed        *feed.Feed
 	wallet      *wallet.Wallet
 	coordinator *settlement.Coordinator
+	refusals    *refusal.Ledger
 	opener
 }
 
@@ -72,6 +76,7 @@ func Start(cfg Config) group.Start {
 	}
 	return func(env group.Env) group.App {
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c.refusals = refusal.Open(env, cfg.Clock)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
@@ -116,7 +121,9 @@ func (c *control) handle(event any) {
 	case *group.Message:
 		c.box.Receive(e, c.letter)
 	case *group.Call:
-		c.call(e)
+		if call := c.refusals.Admit(e, c.begun); call != nil {
+			c.call(call)
+		}
 	default:
 		c.coordinator.Event(e)
 	}
@@ -139,6 +146,19 @@ func (c *control) call(call *group.Call) {
 	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
+}
+
+// begun is for the ledger of refusals.
+func (c *control) begun(request any) bool {
+	switch r := request.(type) {
+	case *op.Open:
+		return c.env.Get(openedKey(r.Key)) != nil || c.openUnder(r.Key) != nil
+	case *op.Withdraw:
+		return c.wallet.Withdrew(r.Key)
+	case *op.Settle:
+		return c.coordinator.Ordered(r.Key)
+	}
+	return false
 }
 
 func (c *control) tell(shard group.Index, letter letters.ToShard) { c.box.Send(shard, letter) }

@@ -83,11 +83,19 @@ func (c *control) open(r *op.Open, call *group.Call) {
 		call.Reply(codec.Stored[op.Opened](data))
 		return
 	}
-	if i := slices.IndexFunc(c.opens, func(o *open) bool { return o.Asker == nil && o.Request.Key == r.Key }); i >= 0 {
-		c.opens[i].calls = append(c.opens[i].calls, call)
+	if o := c.openUnder(r.Key); o != nil {
+		o.calls = append(o.calls, call)
 		return
 	}
 	c.begin(&open{openRecord: openRecord{Request: *r}, calls: []*group.Call{call}})
+}
+
+// openUnder returns the request that is under way for a caller's key, or nil.
+func (c *control) openUnder(key string) *open {
+	if i := slices.IndexFunc(c.opens, func(o *open) bool { return o.Asker == nil && o.Request.Key == key }); i >= 0 {
+		return c.opens[i]
+	}
+	return nil
 }
 
 func (c *control) openFor(shard group.Index, m *letters.OpenChannel) {

@@ -31,8 +31,8 @@ type payment struct {
 	// Failure is, while the payment is pending, the most useful one of this round so far.
 	Failure *op.Error
 	// Rounds counts the times that the list of routes was begun.
-	Rounds  uint32
-	Created time.Time
+	Rounds         uint32
+	Created, Ended time.Time
 	// Flight is nil unless the payment is pending.
 	Flight *flight
 }
@@ -54,7 +54,7 @@ func (p *payment) attempt() attemptID {
 func (p *payment) view() *op.Payment {
 	v := &op.Payment{
 		Key: p.Key, Hash: p.Hash, Payee: p.Payee, Amount: p.Amount, Fee: p.Fee, Status: p.Status,
-		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created,
+		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created, Ended: p.Ended,
 	}
 	if p.Status != op.PaymentPending {
 		v.Failure = p.Failure
@@ -65,16 +65,6 @@ func (p *payment) view() *op.Payment {
 // final reports whether the request's key may begin no further attempt.
 func (p *payment) final() bool {
 	return p.Status == op.PaymentSucceeded || p.Status == op.PaymentUnknown || p.Status == op.PaymentFailed && !p.Failure.Code.Retryable()
-}
-
-func (sw *Switch) bind(b *op.BindKey) *op.Error {
-	key := append([]byte(bindingPrefix), b.Key...)
-	if digest := sw.env.Get(key); digest == nil {
-		sw.env.Put(key, b.Digest[:])
-	} else if [32]byte(digest) != b.Digest {
-		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for a different request"}
-	}
-	return nil
 }
 
 func (sw *Switch) getPayment(hash ln.Hash) any {
@@ -116,19 +106,10 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		c.Reply(p.view())
 	case p.Status == op.PaymentPending:
 		sw.await(p, c)
-	case pay.Attempt != 0 && pay.Attempt <= int(p.Rounds):
-		earlier := p.view()
-		earlier.Earlier = true
-		c.Reply(earlier)
 	case rival != nil && rival.Status == op.PaymentSucceeded:
 		c.Reply(op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash))
 	case rival != nil && (rival.Status == op.PaymentPending || rival.Status == op.PaymentUnknown):
-		// The refusal uses up the attempt, or a late copy could pay once the rival has failed.
-		const why = "payment %v is already in flight under another idempotency key"
-		p.Status, p.Failure = op.PaymentFailed, op.Errorf(op.Busy, why, pay.Hash)
-		p.Rounds++
-		sw.setAside(p)
-		c.Reply(op.Errorf(op.Conflict, why, pay.Hash))
+		c.Reply(op.Errorf(op.Conflict, "payment %v is already in flight under another idempotency key", pay.Hash))
 	default:
 		if rival != nil {
 			sw.setAside(rival)
@@ -137,7 +118,7 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		request := *pay
 		request.Key, request.Bind = "", nil
 		retry := p.Failure != nil && p.Failure.Code == op.Busy
-		p.Status, p.Failure, p.Flight = op.PaymentPending, nil, &flight{Request: &request, Retry: retry}
+		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request, Retry: retry}
 		p.Rounds++
 		sw.tryRoutes(p, sw.routes(pay))
 		if p.Status == op.PaymentPending {
@@ -150,12 +131,11 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 // rival is the hash's latest payment, if that is another key's.
 func (sw *Switch) paymentFor(pay *op.Pay) (p, rival *payment) {
 	rival = load[payment](sw.env, hashKey(paymentPrefix, pay.Hash))
-	if rival != nil {
-		if rival.Key == pay.Key {
-			return rival, nil
-		}
-		p = load[payment](sw.env, earlierPaymentKey(pay.Hash, pay.Key))
-		if p != nil {
+	if rival != nil && rival.Key == pay.Key {
+		return rival, nil
+	}
+	if rival != nil || sw.hasPruned {
+		if p = load[payment](sw.env, earlierPaymentKey(pay.Hash, pay.Key)); p != nil {
 			return p, rival
 		}
 	}
@@ -283,9 +263,12 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 }
 
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
-	p.Status, p.Flight = status, nil
+	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentFailed {
 		p.Fee = 0
+		if len(sw.waiting[p.Hash]) == 0 {
+			sw.cfg.Refusals.Failed(p.Hash, p.Failure)
+		}
 	}
 	sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
 	view := p.view()

@@ -170,7 +170,7 @@ func TestHashIsPaidOnceUnderAnyKey(t *testing.T) {
 func TestKeyIsBoundToOneRequest(t *testing.T) {
 	_, _, a, b := twoPhones(t)
 	for range 2 {
-		if _, ok := a.group.Ask(&op.BindKey{Key: "k", Digest: [32]byte{1}}).(*op.Done); !ok {
+		if _, ok := a.group.Ask(&op.BindKey{Key: "k", Digest: [32]byte{1}}).(*op.Bound); !ok {
 			t.Fatal("the key was not bound")
 		}
 	}
@@ -188,71 +188,4 @@ func TestLateArrivalIsRetryable(t *testing.T) {
 	n.mine(expirySlack + 1)
 	expect(t, verdict(call.Answer), "unavailable")
 	expect(t, a.node.pay(pay), "succeeded")
-}
-
-func TestLateCopyOfAFailedAttemptDoesNotPay(t *testing.T) {
-	_, _, a, b := twoPhones(t)
-	pay, _ := b.node.bill(nil, b.far.hint())
-	pay.Attempt = 1
-	a.refusal = op.PeerOffline
-	expect(t, a.node.pay(pay), "peer_offline")
-
-	a.refusal = ""
-	late := a.node.ask(pay.Hash, pay).(*op.Payment)
-	if !late.Earlier || late.Attempts != 1 || len(a.offers()) > 0 {
-		t.Fatalf("%+v", late)
-	}
-	next := *pay
-	next.Attempt = 2
-	expect(t, a.node.pay(&next), "succeeded")
-}
-
-func TestLateCopyDoesNotPayAfterAnotherKeyHasTried(t *testing.T) {
-	_, _, a, b := twoPhones(t)
-	pay, _ := b.node.bill(nil, b.far.hint())
-	pay.Attempt = 1
-	other := *pay
-	other.Key = "other"
-	a.refusal = op.PeerOffline
-	expect(t, []string{a.node.pay(pay), a.node.pay(&other)}, "[peer_offline peer_offline]")
-
-	a.refusal = ""
-	expectSpent(t, a, pay)
-	next := *pay
-	next.Attempt, a.refusal = 2, op.Paused
-	expect(t, a.node.pay(&next), "paused")
-
-	a.refusal = ""
-	for _, late := range []*op.Pay{pay, &other, &next} {
-		expectSpent(t, a, late)
-	}
-	other.Attempt, next.Attempt = 2, 3
-	expect(t, []string{a.node.pay(&other), a.node.pay(&next)}, "[succeeded conflict]")
-	expect(t, len(a.offers()), "1")
-}
-
-func TestLateCopyDoesNotPayAfterAConflict(t *testing.T) {
-	n, _, a, b := twoPhones(t)
-	pay, _ := b.node.bill(nil, b.far.hint())
-	pay.Attempt = 1
-	other := *pay
-	other.Key = "other"
-	first, second := a.group.Call(&other), a.group.Call(pay)
-	n.Run()
-	n.mine(expirySlack + 1)
-	expect(t, []string{verdict(first.Answer), verdict(second.Answer)}, "[unavailable conflict]")
-
-	expectSpent(t, a, pay)
-	pay.Attempt = 2
-	expect(t, a.node.pay(pay), "succeeded")
-}
-
-// expectSpent checks that a request's attempt counts as made, so that it sends nothing.
-func expectSpent(t *testing.T, from *end, pay *op.Pay) {
-	t.Helper()
-	before := len(from.offers())
-	late, _ := from.node.ask(pay.Hash, pay).(*op.Payment)
-	if late == nil || !late.Earlier || late.Key != pay.Key || len(from.offers()) > before {
-		t.Fatalf("attempt %d under key %q: %+v", pay.Attempt, pay.Key, late)
-	}
 }

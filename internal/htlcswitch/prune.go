@@ -26,7 +26,7 @@ func (sw *Switch) prune(r *op.Prune) *op.Pruning {
 	for _, row := range page.Rows {
 		var gone bool
 		if r.Table == op.PaymentTable {
-			gone = sw.prunePayment(codec.Stored[op.Payment](row.Value))
+			gone = sw.prunePayment(codec.Stored[op.Payment](row.Value), r.Before)
 		} else {
 			gone = sw.pruneInvoice(codec.Stored[op.Invoice](row.Value), r.Before)
 		}
@@ -40,21 +40,35 @@ func (sw *Switch) prune(r *op.Prune) *op.Pruning {
 	return done
 }
 
-// prunePayment leaves a mark of one that succeeded, since its hash must never be paid again.
-func (sw *Switch) prunePayment(row *op.Payment) bool {
-	var moved op.Pruned
-	switch row.Status {
-	case op.PaymentSucceeded:
-		moved.Paid, moved.Fees = row.Amount, row.Fee
-		sw.mark(hashKey(prunedPrefix, row.Hash), []byte{0})
-	case op.PaymentFailed:
-	default:
+// prunePayment leaves a mark of one that succeeded, since its hash must never be paid again, and of a final failure,
+// which its key must never undo.
+func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
+	if row.Status != op.PaymentSucceeded && row.Status != op.PaymentFailed {
 		return false
 	}
-	if latest := load[payment](sw.env, hashKey(paymentPrefix, row.Hash)); latest != nil && latest.Key == row.Key {
-		sw.env.Delete(hashKey(paymentPrefix, row.Hash))
+	p, rival := sw.paymentFor(&op.Pay{Hash: row.Hash, Key: row.Key})
+	key := hashKey(paymentPrefix, row.Hash)
+	if rival != nil {
+		key = earlierPaymentKey(row.Hash, row.Key)
 	}
+	if p.Ended.IsZero() && p.Rounds > 1 {
+		// Format 5 did not record when a payment was last tried, which may have been today.
+		p.Ended = sw.env.Now()
+		sw.env.Put(key, codec.Marshal(p))
+	}
+	if !p.Ended.Before(before) {
+		return false
+	}
+	sw.env.Delete(key)
 	sw.env.Delete(earlierPaymentKey(row.Hash, row.Key))
+	sw.cfg.Refusals.Prune(row.Hash)
+	var moved op.Pruned
+	if row.Status == op.PaymentSucceeded {
+		moved.Paid, moved.Fees = row.Amount, row.Fee
+		sw.mark(hashKey(prunedPrefix, row.Hash), []byte{0})
+	} else if p.final() {
+		sw.mark(earlierPaymentKey(row.Hash, row.Key), codec.Marshal(p))
+	}
 	sw.cfg.Feed.Fold(row, row.Created, moved)
 	return true
 }

@@ -29,6 +29,9 @@ func (p *payment) Walk(w *codec.Walker) {
 	if codec.Present(w, &p.Flight) {
 		p.Flight.Walk(w)
 	}
+	if w.More(!p.Ended.IsZero()) {
+		w.Time(&p.Ended)
+	}
 }
 
 func (f *flight) Walk(w *codec.Walker) {

@@ -13,7 +13,7 @@ import (
 const (
 	paymentPrefix = "p"  // hash: the latest payment. hash, idempotency key: an earlier one that failed
 	invoicePrefix = "i"  // hash
-	bindingPrefix = "k"  // idempotency key
+	bindingPrefix = "k"  // idempotency key: the digest of its request, and any salt
 	keyedPrefix   = "hk" // idempotency key: the hash of the invoice that was made under it
 	prunedPrefix  = "hp" // hash: a payment that succeeded, and whose record is gone
 	spentPrefix   = "hq" // hash: the last status of an invoice that was paid or had a key, and whose record is gone

@@ -21,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/refusal"
 )
 
 // Limits on expiries, in blocks.
@@ -75,7 +76,8 @@ type Config struct {
 	Forwards bool
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
 	FinalDelta uint32
-	// ShortOfSpace, Feed, Meter, Observer and Log may be nil.
+	// Refusals, ShortOfSpace, Feed, Meter, Observer and Log may be nil.
+	Refusals     *refusal.Ledger
 	ShortOfSpace func() bool
 	Feed         *feed.Feed
 	Meter        *meter.Meter
@@ -148,8 +150,10 @@ func (sw *Switch) Call(c *group.Call) bool {
 		if err := sw.bind(request); err != nil {
 			c.Reply(err)
 		} else {
-			c.Reply(&op.Done{})
+			c.Reply(sw.bound(request.Key))
 		}
+	case *op.FindKey:
+		c.Reply(sw.bound(request.Key))
 	case *op.AddInvoice:
 		c.Reply(sw.addInvoice(request))
 	case *op.GetInvoice:

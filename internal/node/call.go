@@ -2,14 +2,11 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -24,13 +21,19 @@ type caller interface {
 // maxFanOut bounds the goroutines of one request to every shard.
 const maxFanOut = 64
 
-// ask asks one group. A refusal comes back as an error.
-func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error) {
+// send returns a group's answer, which may be a refusal.
+func (n *Node) send(ctx context.Context, to group.Index, request any) (any, error) {
 	answer, err := n.host.Call(ctx, n.groupID(to), request)
 	if hasCode(err, op.Unavailable) {
 		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
 		return nil, fmt.Errorf("%s: %w", err.Error(), context.Canceled)
 	}
+	return answer, err
+}
+
+// ask asks one group. A refusal comes back as an error.
+func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error) {
+	answer, err := n.send(ctx, to, request)
 	if refusal, ok := answer.(*op.Error); ok {
 		return nil, refusal
 	}
@@ -39,14 +42,21 @@ func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error
 
 // call asks one group, which answers with an A or an error.
 func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
-	answer, err := n.ask(ctx, to, request)
+	answer, err := n.send(ctx, to, request)
 	if err != nil {
 		return nil, err
 	}
-	if answer, ok := answer.(*A); ok {
+	return typed[A](to, request, answer)
+}
+
+func typed[A any](from group.Index, request, answer any) (*A, error) {
+	switch answer := answer.(type) {
+	case *op.Error:
+		return nil, answer
+	case *A:
 		return answer, nil
 	}
-	return nil, op.Errorf(op.Unsupported, "group %d answered %T with %T", to, request, answer)
+	return nil, op.Errorf(op.Unsupported, "group %d answered %T with %T", from, request, answer)
 }
 
 // callShards asks every shard, and fails if any does: a partial listing would look complete.
@@ -104,32 +114,6 @@ func (n *Node) shardOfAlias(alias ln.ShortID) (group.Index, error) {
 
 func noChannel(name string) error {
 	return &op.Error{Code: op.NotFound, Field: "channel", Message: "this node has no channel " + name}
-}
-
-// NewKey returns an idempotency key that nobody has used.
-func NewKey() string { return rand.Text() }
-
-// bind makes request, whose Key field is *key, safe to repeat. A caller's key is tied to the
-// request, so that reusing it for another is refused. A missing key is made up, since the Host
-// repeats a request when a leader changes; nobody else knows that one, so it needs no record.
-func (n *Node) bind(ctx context.Context, key *string, request any) error {
-	if *key == "" {
-		*key = NewKey()
-		return nil
-	}
-	if err := checkKey(*key); err != nil {
-		return err
-	}
-	return n.storeBinding(ctx, binding(*key, request))
-}
-
-func binding(key string, request any) *op.BindKey {
-	return &op.BindKey{Key: key, Digest: sha256.Sum256(codec.Pack(request))}
-}
-
-func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) error {
-	_, err := call[op.Done](ctx, n, n.shardOf([]byte(b.Key)), b)
-	return err
 }
 
 func hasCode(err error, code op.Code) bool {

@@ -36,14 +36,14 @@ func (n *Node) SetForeground(ctx context.Context, r *op.SetForeground) error {
 
 // Open funds channels to connected peers with one transaction.
 func (n *Node) Open(ctx context.Context, request *op.Open) (*op.Opened, error) {
-	r := *request
+	r, arrived := *request, n.arrival()
 	if err := cmp.Or(n.checkNewChannels(r.Channels), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
-	return call[op.Opened](ctx, n, group.Control, &r)
+	return callKeyed[op.Opened](ctx, n, arrived, group.Control, &r, nil)
 }
 
 func (n *Node) checkNewChannels(channels []op.NewChannel) error {

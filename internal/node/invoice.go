@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"slices"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -44,57 +46,77 @@ type NewInvoice struct {
 
 // CreateInvoice stores an invoice and returns it with its text.
 func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, error) {
-	expiry := cmp.Or(r.Expiry, DefaultExpiry)
-	if expiry < time.Second || expiry > MaxExpiry {
+	arrived := n.arrival()
+	if expiry := r.expiry(); expiry < time.Second || expiry > MaxExpiry {
 		return nil, op.BadField("expiry_seconds", "must be from 1 to %.0f", MaxExpiry.Seconds())
 	}
-	if err := checkInvoice(r.Amount, r.Description); err != nil {
+	if err := cmp.Or(checkInvoice(r.Amount, r.Description), r.Buy.check(r.Amount)); err != nil {
 		return nil, err
 	}
-	if earlier, err := n.bindInvoice(ctx, r); earlier != nil || err != nil {
-		return earlier, err
-	}
-	hints, receivable, err := n.hints(ctx)
-	if err != nil {
-		return nil, err
-	}
-	short, err := n.usesShortOnions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	inv := invoice.Invoice{
-		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
-		Created: time.Now().Truncate(time.Second), Expiry: expiry.Truncate(time.Second),
-		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
-	}
-	add := &op.AddInvoice{Amount: inv.Amount, Description: inv.Description, FinalDelta: inv.FinalDelta, Key: r.Key, ExternalID: r.ExternalID}
+	stored, err := n.bindInvoice(ctx, r)
 	var warning string
-	if r.Buy != nil {
-		if add.OpeningFee, err = n.buyFor(ctx, &inv, r.Buy, receivable); err != nil {
-			return nil, err
-		}
-	} else if !n.cfg.Coordinator {
-		warning = unpayable(r.Amount, receivable)
+	if stored == nil && err == nil {
+		stored, warning, err = n.makeInvoice(ctx, r, arrived)
 	}
-	rand.Read(inv.Secret[:])
-	if r.Hold != nil {
-		inv.Hash = *r.Hold
-	} else {
-		add.Preimage = n.newPreimage(r.Key)
-		inv.Hash = add.Preimage.Hash()
-	}
-	text, err := inv.Encode(n.ring.NodeKey())
-	if err != nil {
-		return nil, op.Errorf(op.Invalid, "cannot write this invoice: %v", err)
-	}
-	add.Hash, add.Secret, add.Expires, add.Text = inv.Hash, inv.Secret, inv.Expires(), text
-	stored, err := n.AddInvoice(ctx, add)
 	if err != nil {
 		return nil, err
+	}
+	if r.Buy != nil && stored.OpeningFee > r.Buy.FeeLimit {
+		return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for an invoice whose opening fee is above this limit"}
 	}
 	answer := *stored
 	answer.Warning = warning
 	return &answer, nil
+}
+
+func (r *NewInvoice) expiry() time.Duration { return cmp.Or(r.Expiry, DefaultExpiry) }
+
+func (n *Node) makeInvoice(ctx context.Context, r *NewInvoice, arrived time.Time) (stored *op.Invoice, warning string, err error) {
+	add := &op.AddInvoice{Amount: r.Amount, Description: r.Description, Key: r.Key, ExternalID: r.ExternalID}
+	rand.Read(add.Secret[:])
+	if r.Hold != nil {
+		add.Hash = *r.Hold
+	} else {
+		add.Preimage = n.newPreimage(r.Key)
+		add.Hash = add.Preimage.Hash()
+	}
+	warning, err = n.writeInvoice(ctx, r, add)
+	if to := n.shardOf(add.Hash[:]); r.Key != "" {
+		stored, err = callKeyed[op.Invoice](ctx, n, arrived, to, add, err)
+	} else if err == nil {
+		stored, err = call[op.Invoice](ctx, n, to, add)
+	}
+	return stored, warning, err
+}
+
+// writeInvoice gives add its text and the terms in that.
+func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoice) (warning string, err error) {
+	hints, receivable, err := n.hints(ctx)
+	if err != nil {
+		return "", err
+	}
+	short, err := n.usesShortOnions(ctx)
+	if err != nil {
+		return "", err
+	}
+	inv := invoice.Invoice{
+		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
+		Hash: add.Hash, Secret: add.Secret, Created: time.Now().Truncate(time.Second), Expiry: r.expiry().Truncate(time.Second),
+		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
+	}
+	add.FinalDelta = inv.FinalDelta
+	if r.Buy != nil {
+		if add.OpeningFee, err = n.buyFor(ctx, &inv, r.Buy, receivable); err != nil {
+			return "", err
+		}
+	} else if !n.cfg.Coordinator {
+		warning = unpayable(r.Amount, receivable)
+	}
+	if add.Text, err = inv.Encode(n.ring.NodeKey()); err != nil {
+		return "", op.Errorf(op.Invalid, "cannot write this invoice: %v", err)
+	}
+	add.Expires = inv.Expires()
+	return warning, nil
 }
 
 // bindInvoice ties a key to its request. It returns the invoice that a repeat has made already, if another would buy a channel again.
@@ -111,14 +133,16 @@ func (n *Node) bindInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, err
 		terms.Hash, get = *r.Hold, &op.GetInvoice{Hash: *r.Hold}
 	}
 	// The invoice token must not be able to use up a key of the admin's.
-	if err := n.storeBinding(ctx, binding("\x00"+r.Key, terms)); r.Buy == nil || err != nil {
+	b := binding("\x00"+r.Key, terms)
+	// The key also stands for whether it may buy a channel. A repeat may bring another limit or token.
+	b.Former, b.Digest = b.Digest, sha256.Sum256(strconv.AppendBool(b.Digest[:], r.Buy != nil))
+	if _, err := n.storeBinding(ctx, b); r.Buy == nil || err != nil {
 		return nil, err
 	}
-	earlier, err := n.GetInvoice(ctx, get)
-	if hasCode(err, op.NotFound) || err == nil && earlier.Key != r.Key {
-		return nil, nil
+	if earlier, err := n.GetInvoice(ctx, get); err == nil && earlier.Key == r.Key {
+		return earlier, nil
 	}
-	return earlier, err
+	return nil, nil
 }
 
 // newPreimage draws one whose invoice is on the key's shard, which then stores both in one record. One made

@@ -27,6 +27,7 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/refusal"
 	"harborlane.example/spliced/internal/replica"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/shard"
@@ -110,8 +111,10 @@ type Node struct {
 	peers *peer.Manager
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
-	meters []meter.Meter
-	heirs  heirs
+	meters   []meter.Meter
+	heirs    heirs
+	refusals refusal.Front
+	arrivals arrivals
 }
 
 // Start adds the node's groups to the Host and begins to accept peers. It does not wait for the
@@ -153,11 +156,11 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
-		Pool: pool, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Pool: pool, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Sell: cfg.Sell, Load: shard.NewLoad(), AlwaysOn: cfg.AlwaysOn,
+		Recall: n.peers.Recall, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, Alone: cfg.Host.Machines() == 1,
 		PhoneClaim: shard.PhoneDeadlines.Claim, Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
@@ -170,6 +173,7 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Host.Machines() > 1 {
 		cfg.Host.Attach(door{n})
 		go n.compareViews(running)
+		go n.arrivals.watch(running)
 	}
 	if cfg.Listener != nil {
 		go n.serve()

@@ -4,14 +4,12 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -31,10 +29,13 @@ type groups struct {
 func (g *groups) Call(_ context.Context, id replica.GroupID, request any) (any, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if keyed, ok := request.(*op.Keyed); ok {
+		request = keyed.Request
+	}
 	g.to, g.asked = append(g.to, id.Index), append(g.asked, request)
 	switch request.(type) {
 	case *op.BindKey:
-		return &op.Done{}, nil
+		return &op.Bound{}, nil
 	case *op.Pay:
 		return &op.Payment{}, nil
 	case *op.Withdraw:
@@ -70,26 +71,6 @@ func TestAMissingKeyIsMadeUpAndAGivenOneIsBound(t *testing.T) {
 	require.Equal(t, []group.Index{n.shardOf([]byte("k")), group.Control}, g.to[2:4])
 	require.Equal(t, g.asked[2], g.asked[4])
 	require.NotEqual(t, g.asked[2].(*op.BindKey).Digest, g.asked[6].(*op.BindKey).Digest)
-}
-
-func TestKeysendHashDependsOnSeedAndKeyAlone(t *testing.T) {
-	hashOf := func(seed byte, shards int, key string) ln.Hash {
-		n, g := scripted(seed, shards, nil)
-		_, err := n.Keysend(t.Context(), &Keysend{Key: key, Payee: other.NodeID(), Amount: 1000})
-		require.NoError(t, err)
-		last := len(g.asked) - 1
-		pay := g.asked[last].(*op.Pay)
-		require.Equal(t, n.shardOf(pay.Hash[:]), g.to[last])
-		require.Equal(t, n.KeysendHash(pay.Key), pay.Hash)
-		// The binding rides along if the key is on the same shard, and goes first otherwise.
-		require.Equal(t, n.shardOf([]byte(pay.Key)) == g.to[last], pay.Bind != nil)
-		require.Equal(t, last == 0, pay.Bind != nil)
-		return pay.Hash
-	}
-	require.Equal(t, hashOf(1, 1, "k"), hashOf(1, 48, "k"))
-	require.NotEqual(t, hashOf(1, 1, "k"), hashOf(3, 1, "k"))
-	require.NotEqual(t, hashOf(1, 1, "k"), hashOf(1, 1, "l"))
-	require.NotEqual(t, hashOf(1, 1, ""), hashOf(1, 1, ""))
 }
 
 // threeEach gives every even shard three channels.
@@ -157,28 +138,6 @@ func TestBalanceKeepsPendingApart(t *testing.T) {
 		b.Add(&shard)
 	}
 	require.Equal(t, op.Totals{Local: 30, Spendable: 12, Receivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000}, b.Totals)
-}
-
-func TestExpiredInvoiceIsRefusedUnlessItWasSentInTime(t *testing.T) {
-	encode := func(params *chaincfg.Params) string {
-		text, err := (&invoice.Invoice{
-			Network: invoice.Network(params), Payee: other.NodeID(), Amount: 1000, Hash: ln.Hash{1}, Secret: [32]byte{1},
-			Created: time.Now().Add(-2 * time.Hour), Expiry: time.Hour, FinalDelta: 40,
-		}).Encode(other.NodeKey())
-		require.NoError(t, err)
-		return text
-	}
-	pay := func(text string, earlier any) error {
-		n, _ := scripted(1, 1, func(group.Index, any) any { return earlier })
-		_, err := n.PayInvoice(t.Context(), &PayInvoice{Key: "k", Invoice: text})
-		return err
-	}
-	text := encode(&chaincfg.RegressionNetParams)
-	require.ErrorContains(t, pay(text, op.Errorf(op.NotFound, "none")), "invoice: expired")
-	require.ErrorContains(t, pay(text, &op.Payment{Status: op.PaymentFailed}), "invoice: expired")
-	require.NoError(t, pay(text, &op.Payment{Status: op.PaymentSucceeded}))
-	require.True(t, hasCode(pay(text, op.Errorf(op.Busy, "overloaded")), op.Busy), "not knowing is not the same as not sent")
-	require.ErrorContains(t, pay(encode(&chaincfg.MainNetParams), nil), "invoice: is for another network")
 }
 
 func TestCancelNamesTheRequestThatItMeans(t *testing.T) {

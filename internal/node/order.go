@@ -29,6 +29,9 @@ type Purchase struct {
 }
 
 func (p *Purchase) check(amount ln.Msat) error {
+	if p == nil {
+		return nil
+	}
 	if !p.TrustUnconfirmed {
 		return op.BadField("trust_unconfirmed", "must be set to buy a channel: until that confirms, the hub could take the payment back")
 	}
@@ -37,8 +40,8 @@ func (p *Purchase) check(amount ln.Msat) error {
 
 // buyFor orders a channel for an invoice that is more than can be received, and returns its fee.
 func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, p *Purchase, receivable ln.Msat) (ln.Msat, error) {
-	if err := p.check(inv.Amount); err != nil || inv.Amount <= receivable {
-		return 0, err
+	if inv.Amount <= receivable {
+		return 0, nil
 	}
 	order, err := n.OrderChannel(ctx, &op.OrderChannel{Peer: p.Peer, Token: p.Token, Amount: inv.Amount, FeeLimit: p.FeeLimit})
 	if err != nil {
@@ -110,7 +113,9 @@ type BuyInbound struct {
 
 // BuyInbound stores a request to splice, at the price that the hub asks now.
 func (n *Node) BuyInbound(ctx context.Context, r *BuyInbound) (*op.Splice, error) {
-	err := cmp.Or(checkAmount("amount_sat", r.Amount, 1), checkAmount("price_limit_sat", r.PriceLimit, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0))
+	arrived := n.arrival()
+	to, err := n.shardOfAlias(r.Channel)
+	err = cmp.Or(checkAmount("amount_sat", r.Amount, 1), checkAmount("price_limit_sat", r.PriceLimit, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0), err)
 	if err != nil {
 		return nil, err
 	}
@@ -119,27 +124,31 @@ func (n *Node) BuyInbound(ctx context.Context, r *BuyInbound) (*op.Splice, error
 	if err := n.bind(ctx, &request.Key, request); err != nil {
 		return nil, err
 	}
-	made, err := callChannel[op.Splices](ctx, n, r.Channel, &op.ListSplices{Channel: r.Channel})
-	if err != nil {
-		return nil, err
+	// A repeat does not wait for the hub.
+	if made, err := call[op.Splices](ctx, n, to, &op.ListSplices{Channel: r.Channel}); err == nil {
+		if i := slices.IndexFunc(made.Splices, func(s op.Splice) bool { return s.Key == request.Key }); i >= 0 {
+			return &made.Splices[i], nil
+		}
 	}
-	if i := slices.IndexFunc(made.Splices, func(s op.Splice) bool { return s.Key == request.Key }); i >= 0 {
-		return &made.Splices[i], nil
-	}
+	price, err := n.priceInbound(ctx, r)
+	request.Amount = -price
+	return callKeyed[op.Splice](ctx, n, arrived, to, request, err)
+}
+
+func (n *Node) priceInbound(ctx context.Context, r *BuyInbound) (ln.Sat, error) {
 	c, err := n.Channel(ctx, r.Channel)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	quote, err := n.OrderChannel(ctx, &op.OrderChannel{Peer: c.Peer, Token: r.Token, Amount: r.Amount.Msat()})
 	if refusal, ok := errors.AsType[*op.Error](err); ok && refusal.Field == "amount_msat" {
-		return nil, op.BadField("amount_sat", "%s", refusal.Message)
+		return 0, op.BadField("amount_sat", "%s", refusal.Message)
 	} else if err != nil {
-		return nil, err
+		return 0, err
 	}
 	price := lsps.RoundUp(quote.Fee)
 	if price > r.PriceLimit {
-		return nil, op.BadField("price_limit_sat", "the hub asks %d sat, and the limit is %d", price, r.PriceLimit)
+		return 0, op.BadField("price_limit_sat", "the hub asks %d sat, and the limit is %d", price, r.PriceLimit)
 	}
-	request.Amount = -price
-	return callChannel[op.Splice](ctx, n, r.Channel, request)
+	return price, nil
 }

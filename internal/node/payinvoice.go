@@ -35,11 +35,12 @@ func DecodeInvoice(text string) (*invoice.Invoice, error) {
 
 // PayInvoice pays an invoice, as Pay does.
 func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, error) {
+	arrived := n.arrival()
 	pay, err := n.payFor(ctx, r)
-	if err != nil {
+	if pay == nil {
 		return nil, err
 	}
-	return n.Pay(ctx, pay)
+	return n.pay(ctx, arrived, *pay, err)
 }
 
 // PaymentQuote is what a payment would cost.
@@ -71,6 +72,8 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 	return nil, refusal
 }
 
+// payFor returns the payment even with an error, unless the request is malformed. A late retry must hear the truth, and
+// not that the invoice has expired, or its caller would pay again another way.
 func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	inv, err := DecodeInvoice(r.Invoice)
 	switch {
@@ -83,33 +86,15 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	case inv.Amount != 0 && r.Amount != 0 && r.Amount != inv.Amount:
 		return nil, op.BadField("amount_msat", "differs from the invoice's %d msat", inv.Amount)
 	}
-	if time.Now().After(inv.Expires()) {
-		if err := n.checkSent(ctx, inv); err != nil {
-			return nil, err
-		}
-	}
-	short := inv.TakesShortOnions()
-	if short {
-		if short, err = n.usesShortOnions(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return &op.Pay{
+	pay := &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
-		ShortOnion: short,
-	}, nil
-}
-
-// checkSent refuses an expired invoice, unless it was paid in time: a late retry must hear the
-// truth, or its caller would pay again another way.
-func (n *Node) checkSent(ctx context.Context, inv *invoice.Invoice) error {
-	sent, err := n.GetPayment(ctx, &op.GetPayment{Hash: inv.Hash})
-	if err != nil && !hasCode(err, op.NotFound) {
-		return err
 	}
-	if sent == nil || sent.Status == op.PaymentFailed {
-		return op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
+	if time.Now().After(inv.Expires()) {
+		return pay, op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
 	}
-	return nil
+	if inv.TakesShortOnions() {
+		pay.ShortOnion, err = n.usesShortOnions(ctx)
+	}
+	return pay, err
 }

@@ -3,8 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"slices"
+	"time"
 
-	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/shard"
@@ -13,35 +15,33 @@ import (
 // Pay sends a payment and waits until it has succeeded or failed. A payment that was tried and
 // failed is not an error: its Status and Failure say so.
 func (n *Node) Pay(ctx context.Context, request *op.Pay) (*op.Payment, error) {
-	r := *request
+	return n.pay(ctx, n.arrival(), *request, nil)
+}
+
+// pay takes an obstacle as callKeyed does. That leaves the key unbound.
+func (n *Node) pay(ctx context.Context, arrived time.Time, r op.Pay, obstacle error) (*op.Payment, error) {
 	if err := n.checkPay(&r); err != nil {
 		return nil, err
 	}
 	to := n.shardOf(r.Hash[:])
 	r.Bind = nil
-	if r.Key == "" {
+	switch {
+	case r.Key == "":
 		r.Key = NewKey()
-		return n.attempt(ctx, to, r)
+	case obstacle != nil:
+	case n.shardOf([]byte(r.Key)) == to:
+		r.Bind = payBinding(&r)
+	default:
+		if _, err := n.storeBinding(ctx, payBinding(&r)); err != nil {
+			return nil, err
+		}
 	}
-	// The key stands for who gets how much. A retry may bring new hints or another fee limit.
-	b := binding(r.Key, &op.Pay{Payee: r.Payee, Hash: r.Hash, Amount: r.Amount})
-	if n.shardOf([]byte(r.Key)) == to {
-		r.Bind = b
-	} else if err := n.storeBinding(ctx, b); err != nil {
-		return nil, err
-	}
-	return n.attempt(ctx, to, r)
+	return callKeyed[op.Payment](ctx, n, arrived, to, &r, obstacle)
 }
 
-// attempt pays under the first attempt number that has not been used.
-func (n *Node) attempt(ctx context.Context, to group.Index, r op.Pay) (*op.Payment, error) {
-	for r.Attempt = 1; ; {
-		p, err := call[op.Payment](ctx, n, to, new(r))
-		if err != nil || !p.Earlier {
-			return p, err
-		}
-		r.Attempt = p.Attempts + 1
-	}
+// payBinding has the key stand for who gets how much. A retry may bring new hints or another fee limit.
+func payBinding(r *op.Pay) *op.BindKey {
+	return binding(r.Key, &op.Pay{Payee: r.Payee, Hash: r.Hash, Amount: r.Amount})
 }
 
 // checkPay leaves the keys along the route to the switch, which finds a bad one for free when it
@@ -76,25 +76,49 @@ type Keysend struct {
 
 // Keysend pays without an invoice, as Pay does.
 func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
-	key := r.Key
-	if key == "" {
-		key = NewKey()
-	}
-	preimage := n.keysendPreimage(key)
-	return n.Pay(ctx, &op.Pay{
-		Key: key, Payee: r.Payee, Hash: preimage.Hash(), Amount: r.Amount, Keysend: &preimage,
-		Hints: r.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+	arrived := n.arrival()
+	pay := &op.Pay{
+		Key: cmp.Or(r.Key, NewKey()), Payee: r.Payee, Amount: r.Amount, Hints: r.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
 		FinalDelta: shard.PhoneDeadlines.Claim, // no invoice says that the payee needs less
-	})
+	}
+	if err := n.checkPay(pay); err != nil {
+		return nil, err
+	}
+	pay.Hash = n.keysendPreimage(pay.Key, nil).Hash() // the digest cannot depend on the salt
+	b := payBinding(pay)
+	b.Salt = make([]byte, saltSize)
+	rand.Read(b.Salt)
+	bound, err := n.storeBinding(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	pay.Keysend = new(n.keysendPreimage(pay.Key, bound.Salt))
+	pay.Hash = pay.Keysend.Hash()
+	return callKeyed[op.Payment](ctx, n, arrived, n.shardOf(pay.Hash[:]), pay, nil)
 }
 
-// KeysendHash returns the payment hash of the keysend with the given idempotency key.
-func (n *Node) KeysendHash(key string) ln.Hash { return n.keysendPreimage(key).Hash() }
+const saltSize = 16
 
-// keysendPreimage is the same on every machine and after any crash, so a repeated keysend is a
-// repeated hash, which is never paid twice. The seed keeps it from anyone who guesses the key.
-func (n *Node) keysendPreimage(key string) ln.Preimage {
-	return n.ring.Secret("keysend preimage", []byte(key))
+// keysendPreimage is the same on every machine and after any crash, so a repeated keysend is a repeated hash, which
+// is never paid twice. The seed keeps it from anyone who guesses the key. The salt is stored with the key, so a node
+// that has forgotten a key never sends a preimage that its peer has seen. The keys of format 5 have none.
+func (n *Node) keysendPreimage(key string, salt []byte) ln.Preimage {
+	if len(salt) == 0 {
+		return n.ring.Secret("keysend preimage", []byte(key))
+	}
+	return n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
+}
+
+// GetKeysend is GetPayment for the keysend with an idempotency key.
+func (n *Node) GetKeysend(ctx context.Context, r *op.FindKey) (*op.Payment, error) {
+	if err := checkKey(r.Key); err != nil {
+		return nil, err
+	}
+	bound, err := call[op.Bound](ctx, n, n.shardOf([]byte(r.Key)), r)
+	if err != nil {
+		return nil, err
+	}
+	return n.GetPayment(ctx, &op.GetPayment{Hash: n.keysendPreimage(r.Key, bound.Salt).Hash()})
 }
 
 // GetPayment returns a payment that this node sent, as it is now.

@@ -13,7 +13,7 @@ import (
 
 // RequestSplice stores a request to resize a channel.
 func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*op.Splice, error) {
-	r := *request
+	r, arrived := *request, n.arrival()
 	to, err := n.shardOfAlias(r.Channel)
 	if err := cmp.Or(err, checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
@@ -21,10 +21,7 @@ func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*o
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
-	if err := n.checkCoins(ctx, &r); err != nil {
-		return nil, err
-	}
-	return call[op.Splice](ctx, n, to, &r)
+	return callKeyed[op.Splice](ctx, n, arrived, to, &r, n.checkCoins(ctx, &r))
 }
 
 // QuoteSplice says what a request would cost now, and changes nothing.
@@ -50,13 +47,6 @@ func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {
 		return nil
 	}
 	_, refusal := n.price(ctx, &op.QuoteSplice{Request: *r, Admit: true})
-	if refusal == nil {
-		return nil
-	}
-	made, err := n.ListSplices(ctx, &op.ListSplices{Channel: r.Channel})
-	if err != nil || slices.ContainsFunc(made, func(s op.Splice) bool { return s.Key == r.Key }) {
-		return err
-	}
 	return refusal
 }
 
@@ -128,14 +118,14 @@ func (n *Node) ListSplices(ctx context.Context, r *op.ListSplices) ([]op.Splice,
 
 // Settle begins settlements for every waiting request.
 func (n *Node) Settle(ctx context.Context, request *op.Settle) (*op.Settlements, error) {
-	r := *request
+	r, arrived := *request, n.arrival()
 	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, false), checkAmount("fee_budget_sat", r.FeeBudget, 0)); err != nil {
 		return nil, err
 	}
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
-	return call[op.Settlements](ctx, n, group.Control, &r)
+	return callKeyed[op.Settlements](ctx, n, arrived, group.Control, &r, nil)
 }
 
 // BumpSettlement orders a replacement of a settlement at a higher fee rate.

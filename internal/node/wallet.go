@@ -22,14 +22,14 @@ func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, erro
 
 // Withdraw pays from the on-chain wallet.
 func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdrawn, error) {
-	r := *request
+	r, arrived := *request, n.arrival()
 	if err := cmp.Or(checkAll(r.All, r.Amount), checkOutput(r.Script, cmp.Or(r.Amount, leastOfAll(r.All))), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
-	return call[op.Withdrawn](ctx, n, group.Control, &r)
+	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, nil)
 }
 
 func checkAll(all bool, amount ln.Sat) error {

@@ -34,6 +34,9 @@ const (
 // OutcomeUnknown says that a payment may have been made, or may yet be. Paying another way could pay twice.
 const OutcomeUnknown Code = "outcome_unknown"
 
+// NoAnswer says that the outcome is unknown. Repeating the call under its key finds it out.
+const NoAnswer Code = "no_answer"
+
 // Retryable reports whether the same request may succeed later.
 func (c Code) Retryable() bool {
 	return c == Paused || c == PeerOffline || c == Busy || c == Unavailable

@@ -32,7 +32,7 @@ func (p *Pay) Walk(w *codec.Walker) {
 	codec.List(w, &p.Hints, func(hint *[]ln.Hop, w *codec.Walker) { codec.List(w, hint, walkHop) })
 	codec.Number(w, &p.FeeLimit)
 	codec.Number(w, &p.Channel)
-	codec.Number(w, &p.Attempt)
+	codec.Number(w, new(int)) // unused, but stored and in the digests of keys
 }
 
 func walkHop(h *ln.Hop, w *codec.Walker) {
@@ -61,7 +61,10 @@ func (p *Payment) Walk(w *codec.Walker) {
 	}
 	codec.Number(w, &p.Attempts)
 	w.Time(&p.Created)
-	w.Flags(&p.Earlier)
+	ended := !p.Ended.IsZero()
+	if w.Flags(new(bool), &ended); ended { // the first is unused
+		w.Time(&p.Ended)
+	}
 }
 
 // Walk implements codec.Flat.

@@ -28,7 +28,7 @@ func TestRowsAndEventsReadBackFromEitherForm(t *testing.T) {
 	for _, sample := range []any{
 		&Payment{
 			Key: "key", Hash: ln.Hash{1}, Payee: ln.NodeID{2}, Amount: 3, Fee: 4, Status: PaymentFailed, Preimage: ln.Preimage{5},
-			Failure: failure, Attempts: 6, Created: at, Earlier: true,
+			Failure: failure, Attempts: 6, Created: at, Ended: at.Add(1),
 		},
 		&Invoice{
 			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Created: at,

@@ -7,13 +7,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// BindKey ties an idempotency key to the digest of a request, on the key's shard. It answers Done,
-// or Conflict if the key was used for another request.
-type BindKey struct {
-	Key    string
-	Digest [32]byte
-}
-
 // Pay goes to the shard of Hash, and answers with the Payment once it is no longer pending.
 // Repeating it joins a pending attempt, returns a final outcome again, and tries anew after a
 // retryable failure. A hash is never paid twice, under any key.
@@ -37,9 +30,6 @@ type Pay struct {
 	FeeLimit ln.Msat
 	// Channel, if set, is the only one of ours to use.
 	Channel ln.ShortID
-	// Attempt, if set, is the only attempt that this request may begin. A copy of it that comes late,
-	// after its payer has been told of a failure, then cannot pay.
-	Attempt int
 }
 
 // GetPayment answers with the Payment as it is now.
@@ -68,9 +58,8 @@ type Payment struct {
 	Failure     *Error
 	Attempts    int
 	Created     time.Time
-	// Earlier marks a retryable failure that the request did not try to mend, because its Attempt has
-	// been made already. A payer that is still waiting repeats it with the next.
-	Earlier bool
+	// Ended is when it got a Status other than pending. It is zero in the records of format 5.
+	Ended time.Time `cbor:",omitzero"`
 }
 
 // AddInvoice goes to the shard of Hash, and answers with the Invoice.

@@ -33,6 +33,11 @@ type muster struct {
 	waiters  []letters.Waiter
 }
 
+// Ordered reports whether the Settle with a key is under way or done.
+func (c *Coordinator) Ordered(key string) bool {
+	return c.Env.Get(orderKey(key)) != nil || slices.ContainsFunc(c.musters, func(m *muster) bool { return m.key == key })
+}
+
 func (c *Coordinator) settle(r *op.Settle, call *group.Call) {
 	if data := c.Env.Get(orderKey(r.Key)); data != nil {
 		call.Reply(c.views(*codec.Stored[[]uint64](data)))

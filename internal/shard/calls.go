@@ -13,7 +13,7 @@ import (
 
 // call answers a request from outside the groups.
 func (s *shard) call(call *group.Call) {
-	if s.htlcSwitch.Call(call) || s.list(call) {
+	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.list(call) {
 		return
 	}
 	switch r := call.Request.(type) {
@@ -82,6 +82,16 @@ func (s *shard) call(call *group.Call) {
 	default:
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for a shard", r))
 	}
+}
+
+// begun is for the ledger of refusals.
+func (s *shard) begun(request any) bool {
+	r, ok := request.(*op.RequestSplice)
+	if !ok {
+		return s.htlcSwitch.Begun(request)
+	}
+	e := s.use(r.Channel)
+	return e != nil && e.Request != nil && e.Request.Key == r.Key || channel.FinishedSplice(s.env, r.Channel, r.Key) != nil
 }
 
 // setForeground is not stored, since an app that restarts may be in the background.

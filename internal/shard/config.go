@@ -61,6 +61,8 @@ type Config struct {
 	NoHistory bool
 	Observer  op.Observer
 	Log       *slog.Logger
+	// Clock is as for a refusal.Ledger.
+	Clock func() time.Time
 	// Meters has one for each shard, or none.
 	Meters []meter.Meter
 	// Load is shared by the shards of one machine. With none, each goes by its own.

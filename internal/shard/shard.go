@@ -26,6 +26,7 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/refusal"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -36,6 +37,7 @@ type shard struct {
 	box        *mail.Box
 	blocks     *blockcursor.Reader
 	htlcSwitch *htlcswitch.Switch
+	refusals   *refusal.Ledger
 	meter      *meter.Meter
 	feed       *feed.Feed
 	started    time.Time
@@ -113,7 +115,7 @@ func Start(cfg Config) group.Start {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cfg.Birth),
 			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), intake: newIntake(),
-			shortfalls: newShortfalls(),
+			shortfalls: newShortfalls(), refusals: refusal.Open(env, cfg.Clock),
 		}
 		s.startGauge()
 		s.blocks.Glances = cfg.Glances
@@ -136,7 +138,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
-			Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.Coordinator || cfg.AlwaysOn && cfg.KeepsReserve,
+			Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.Coordinator || cfg.AlwaysOn && cfg.KeepsReserve,
 		})
 		s.loadPeers()
 		for _, c := range channel.Load(&s.shared) {

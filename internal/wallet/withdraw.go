@@ -17,6 +17,9 @@ import (
 
 const withdrawalOwner = "withdrawal"
 
+// Withdrew reports whether a withdrawal has been made under a key.
+func (w *Wallet) Withdrew(key string) bool { return w.env.Get([]byte(withdrawalPrefix+key)) != nil }
+
 func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	if r.Key == "" {
 		return nil, op.BadField("idempotency_key", "is required")

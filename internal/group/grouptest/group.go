@@ -110,10 +110,9 @@ func (g *Group) ask(c *Call) {
 			panic("grouptest: a Call was answered twice")
 		}
 		replied = true
-		answer = overWire(answer)
 		e.Fence()
 		e.After(func() {
-			c.Answer = answer
+			c.Answer = overWire(answer) // at the gate, as a Host does
 			g.calls = slices.DeleteFunc(g.calls, func(other *Call) bool { return other == c })
 		})
 	}})

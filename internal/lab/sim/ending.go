@@ -122,8 +122,12 @@ func (w *world) unanswered(excused func(*request) bool) string {
 // needsCoin reports whether a request is a payment that can only be taken back on chain, by a phone that
 // has no coin to do that with until its own balance has waited out its delay.
 func (w *world) needsCoin(r *request) bool {
-	order, ok := r.body.(*op.Pay)
-	return ok && w.byHash[order.Hash].from.node.coinless && w.byHash[order.Hash].from.forcing
+	keyed, ok := r.body.(*op.Keyed)
+	if !ok {
+		return false
+	}
+	order := keyed.Request.(*op.Pay)
+	return w.byHash[order.Hash].from.node.coinless && w.byHash[order.Hash].from.forcing
 }
 
 // openSplice cancels the requests that are left. A standard splice with a coin that has been spent

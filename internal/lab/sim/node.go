@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/refusal"
 	"harborlane.example/spliced/internal/replica/core"
 	"harborlane.example/spliced/internal/shard"
 	"harborlane.example/spliced/internal/wallet"
@@ -30,6 +31,7 @@ type node struct {
 	ring      *keys.Ring
 	shards    int
 	machines  []*machine
+	refusals  refusal.Front
 	histories []*history // by group
 	waiting   []*request // and some that have been answered since
 

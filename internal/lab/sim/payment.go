@@ -120,7 +120,8 @@ func (p *payment) send() {
 	p.answer = nil
 	p.tries++
 	p.ordered, p.height = payer.now, payer.lowestTip()
-	p.attempt(1, func(answer any) {
+	held := p.holdUpACall()
+	p.call(p.arrive(), func(answer any) {
 		got, ok := answer.(*op.Payment)
 		if !ok {
 			payer.fail("%v was answered with: %v", p, answer)
@@ -144,19 +145,8 @@ func (p *payment) send() {
 					p.send()
 				}
 			})
-		}
-	})
-}
-
-// attempt does what package node does for a client.
-func (p *payment) attempt(number int, done func(any)) {
-	order := *p.order
-	order.Attempt = number
-	p.from.node.call(p.from.node.shardOf(order.Hash[:]), &order, func(answer any) {
-		if got, ok := answer.(*op.Payment); ok && got.Earlier {
-			p.attempt(got.Attempts+1, done)
-		} else {
-			done(answer)
+		} else if held != nil && got.Status == op.PaymentFailed {
+			p.release(held)
 		}
 	})
 }

@@ -1,0 +1,39 @@
+package htlcswitch
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+func bindingKey(key string) []byte { return append([]byte(bindingPrefix), key...) }
+
+func (sw *Switch) bind(b *op.BindKey) *op.Error {
+	stored := sw.env.Get(bindingKey(b.Key))
+	if stored == nil {
+		sw.env.Put(bindingKey(b.Key), slices.Concat(b.Digest[:], b.Salt))
+	} else if digest := [sha256.Size]byte(stored); digest != b.Digest && digest != b.Former {
+		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for a different request"}
+	}
+	return nil
+}
+
+func (sw *Switch) bound(key string) *op.Bound {
+	if stored := sw.env.Get(bindingKey(key)); len(stored) > sha256.Size {
+		return &op.Bound{Salt: slices.Clone(stored[sha256.Size:])}
+	}
+	return &op.Bound{}
+}
+
+// Begun reports whether a Pay or an AddInvoice would be answered from what an earlier call did, and begin nothing.
+func (sw *Switch) Begun(request any) bool {
+	switch r := request.(type) {
+	case *op.Pay:
+		p, rival := sw.paymentFor(r)
+		return p.final() || p.Status == op.PaymentPending || rival != nil && rival.Status != op.PaymentFailed || sw.prunedPayment(r.Hash) != nil
+	case *op.AddInvoice:
+		return r.Preimage != nil && sw.env.Get(invoiceKeyKey(r.Key)) != nil || sw.invoice(r.Hash) != nil || sw.prunedInvoice(r.Hash) != nil
+	}
+	return false
+}

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/refusal"
+)
+
+// NewKey returns an idempotency key that nobody has used.
+func NewKey() string { return rand.Text() }
+
+// bind makes request, whose Key field is *key, safe to repeat. A caller's key is tied to the
+// request, so that reusing it for another is refused. A missing key is made up, since the Host
+// repeats a request when a leader changes; nobody else knows that one, so it needs no record.
+func (n *Node) bind(ctx context.Context, key *string, request any) error {
+	if *key == "" {
+		*key = NewKey()
+		return nil
+	}
+	if err := checkKey(*key); err != nil {
+		return err
+	}
+	_, err := n.storeBinding(ctx, binding(*key, request))
+	return err
+}
+
+func binding(key string, request any) *op.BindKey {
+	return &op.BindKey{Key: key, Digest: sha256.Sum256(codec.Pack(request))}
+}
+
+func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, error) {
+	bound, err := call[op.Bound](ctx, n, n.shardOf([]byte(b.Key)), b)
+	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code.Retryable() {
+		return nil, refusal.Unheard(failure)
+	}
+	return bound, err
+}
+
+// callKeyed is call for a request with a key, whose call arrived at the given time. obstacle is what went wrong in
+// preparing it, if anything. The group has the last word even then: the key may be done, or another call under way.
+func callKeyed[A any](ctx context.Context, n *Node, arrived time.Time, to group.Index, request any, obstacle error) (*A, error) {
+	why, ok := errors.AsType[*op.Error](obstacle)
+	if obstacle != nil && !ok {
+		return nil, obstacle
+	}
+	for c := n.refusals.Begin(request, arrived, why); ; {
+		answer, err := n.send(ctx, to, c.Next(time.Now()))
+		if err != nil {
+			return nil, err
+		}
+		if answer = c.Take(answer, time.Now()); answer != nil {
+			return typed[A](to, request, answer)
+		}
+	}
+}
+
+const (
+	// A process that has not run for stall, though it looks every beat, has been frozen.
+	beat  = 50 * time.Millisecond
+	stall = 250 * time.Millisecond
+	// backlog is how long it may take to read the requests that came meanwhile.
+	backlog = time.Second
+)
+
+// arrivals dates the calls of a machine in a cluster. One that it reads just after a freeze may be as old as the
+// freeze, in which another machine may have refused its key.
+type arrivals struct {
+	mu sync.Mutex
+	// ran is zero on a lone machine.
+	ran, froze, thawed time.Time
+}
+
+func (a *arrivals) watch(ctx context.Context) {
+	ticker := time.NewTicker(beat)
+	defer ticker.Stop()
+	a.mu.Lock()
+	a.ran = time.Now()
+	a.mu.Unlock()
+	for {
+		select {
+		case <-ticker.C:
+			a.earliest(time.Now())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// earliest returns when a call that is read now may have arrived.
+func (a *arrivals) earliest(now time.Time) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ran.IsZero() {
+		return now
+	}
+	if refusal.Between(a.ran, now) > stall {
+		if a.ran.Sub(a.thawed) >= backlog {
+			a.froze = a.ran
+		}
+		a.thawed = now
+	}
+	if a.ran = now; now.Sub(a.thawed) < backlog {
+		return a.froze
+	}
+	return now
+}
+
+func (n *Node) arrival() time.Time { return n.arrivals.earliest(time.Now()) }
