@@ -47,15 +47,16 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 		first = alice.Pay(bob, 1000)
 		first.Succeeds()
 	}
+	sent := h.export(alice.Node).by[books.Payment]
 	held, paidLater := alice.Hold(bob, 5000), alice.Hold(bob, 6000)
 	h.Advance(time.Second)
 	before := h.Now()
 	h.Advance(time.Second)
 	paidLater.Settle()
 	paidLater.Succeeds()
-	sent, full := h.export(alice.Node).by[books.Payment], storedBytes(alice.Node)+storedBytes(bob.Node)
+	full := storedBytes(alice.Node) + storedBytes(bob.Node)
 
-	require.Equal(t, int64(count+1), h.prune(alice.Node, before)[0], "a payment is dated by its start")
+	require.Equal(t, int64(count), h.prune(alice.Node, before)[0], "a payment is dated by its end")
 	require.Equal(t, int64(count), h.prune(bob.Node, before)[1], "a receipt is dated by its end")
 	require.Equal(t, [3]int64{}, h.prune(bob.Node, before))
 	left := storedBytes(alice.Node) + storedBytes(bob.Node)

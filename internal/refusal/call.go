@@ -78,7 +78,7 @@ func (c *Call) weigh(o *op.Overtaken, now time.Time) {
 	age := Between(c.arrived, now)
 	doubt := age + age/1000 - o.Age // clocks differ in rate too
 	switch c.probes++; {
-	case doubt < 0:
+	case doubt < 0 || o.Refusals == 0:
 		c.next.Refusals = o.Refusals
 	case doubt <= now.Sub(c.sent) && c.probes < maxProbes:
 	case o.Last != nil && o.Last.Code.Retryable():

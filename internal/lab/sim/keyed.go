@@ -7,18 +7,19 @@ import (
 	"harborlane.example/spliced/internal/refusal"
 )
 
-func (w *world) callersClock() time.Time { return time.Time{}.Add(w.now) }
+// steadyClock is a monotonic one, which does not jump as the machines' own do.
+func (w *world) steadyClock() time.Time { return time.Time{}.Add(w.now) }
 
 func (p *payment) arrive() *refusal.Call {
-	return p.from.node.refusals.Begin(p.order, p.from.callersClock(), nil)
+	return p.from.node.refusals.Begin(p.order, p.from.steadyClock(), nil)
 }
 
 // call does what package node does for a client, who looks the payment up if told only that it was refused.
 func (p *payment) call(c *refusal.Call, done func(any)) {
 	payer := p.from.node
 	to := payer.shardOf(p.order.Hash[:])
-	payer.call(to, c.Next(payer.callersClock()), func(answer any) {
-		answer = c.Take(answer, payer.callersClock())
+	payer.call(to, c.Next(payer.steadyClock()), func(answer any) {
+		answer = c.Take(answer, payer.steadyClock())
 		if err, refused := answer.(*op.Error); refused && err.Code.Retryable() {
 			payer.call(to, &op.GetPayment{Hash: p.order.Hash}, done)
 		} else if answer == nil {

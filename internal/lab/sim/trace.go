@@ -59,6 +59,9 @@ func brief(what any) string {
 }
 
 func render(text *strings.Builder, v reflect.Value) {
+	if v.Kind() == reflect.Interface {
+		v = v.Elem()
+	}
 	v = reflect.Indirect(v)
 	if !v.IsValid() {
 		return
