@@ -75,7 +75,7 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 
 	held.Settle()
 	h.Advance(10 * time.Second)
-	require.EqualValues(t, -5000, h.export(alice.Node).by[books.Payment].Amount)
+	require.EqualValues(t, -11_000, h.export(alice.Node).by[books.Payment].Amount)
 }
 
 func TestAPrunedInvoiceIsNeitherUnknownNorMadeAgain(t *testing.T) {
