@@ -44,6 +44,7 @@ func (x *export) chain() {
 		}
 	})
 	c.withdrawals()
+	c.deposits()
 	for _, shard := range x.shards {
 		for _, b := range shard.Channels {
 			c.open(&b)
@@ -64,19 +65,37 @@ func (x *export) chain() {
 	}
 }
 
-// withdrawals finds the keys of their transactions. One of everything may have been replaced, and is then known by its address.
+// withdrawals finds the keys of their transactions. Format 5 did not record the replacement of one of everything,
+// which is then known by its address and by what it spent.
 func (c *onChain) withdrawals() {
-	replaced := map[string]string{}
+	type sweep struct {
+		to    string
+		spent ln.Sat
+	}
+	replaced := map[sweep][]string{}
 	request := func(after []byte) any { return &op.ListWithdrawals{After: after, Limit: pageRows} }
 	eachControlRow(c.export, request, func(key []byte, w *op.Withdrawal) {
 		if tx := c.byID[w.Answer.TxID]; tx != nil {
 			tx.key, tx.To = string(key), w.Script
-		} else if w.Amount == 0 {
-			replaced[string(w.Script)] = string(key)
+		} else if s := (sweep{string(w.Script), w.Answer.Amount + w.Answer.Fee}); w.Amount == 0 && !w.Lost {
+			replaced[s] = append(replaced[s], string(key))
 		}
 	})
 	for _, tx := range c.txs {
-		tx.key = cmp.Or(tx.key, replaced[string(tx.To)])
+		if s := (sweep{string(tx.To), tx.Spent}); tx.key == "" && len(replaced[s]) > 0 {
+			tx.key, replaced[s] = replaced[s][0], replaced[s][1:]
+		}
+	}
+}
+
+// deposits enters what each address got.
+func (c *onChain) deposits() {
+	for _, tx := range c.txs {
+		for _, paid := range tx.Deposits {
+			amount := paid.Amount.Msat()
+			tx.left -= amount
+			c.enter(Entry{At: tx.At, Kind: Deposit, Reference: tx.TxID.String(), Script: paid.Script, Sums: Sums{Wallet: amount, Amount: amount}})
+		}
 	}
 }
 

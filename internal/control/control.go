@@ -46,6 +46,8 @@ type Config struct {
 	AnchorReserve ln.Sat
 	// Pool is how many coins the wallet keeps, for openings and settlements.
 	Pool int
+	// Gap is the wallet's.
+	Gap uint32
 	// Glances is as for a blockcursor.Reader.
 	Glances bool
 	// Clock is as for a refusal.Ledger.
@@ -81,6 +83,7 @@ func Start(cfg Config) group.Start {
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
+		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0
 		c.wallet.Resume(c.blocks.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
@@ -110,10 +113,11 @@ func (c *control) Hurried() bool { return c.blocks.Behind() }
 func (c *control) Stop() { c.blocks.Stop() }
 
 func (c *control) handle(event any) {
+	c.wallet.Hear(event)
 	switch e := event.(type) {
 	case *chain.Block:
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
-		c.crowded = false
+		c.uncrowd()
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
@@ -130,6 +134,10 @@ func (c *control) handle(event any) {
 }
 
 func (c *control) call(call *group.Call) {
+	if err := c.checkRead(call.Request); err != nil {
+		call.Reply(err)
+		return
+	}
 	switch r := call.Request.(type) {
 	case *op.Open:
 		c.open(r, call)
@@ -146,19 +154,6 @@ func (c *control) call(call *group.Call) {
 	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
-}
-
-// begun is for the ledger of refusals.
-func (c *control) begun(request any) bool {
-	switch r := request.(type) {
-	case *op.Open:
-		return c.env.Get(openedKey(r.Key)) != nil || c.openUnder(r.Key) != nil
-	case *op.Withdraw:
-		return c.wallet.Withdrew(r.Key)
-	case *op.Settle:
-		return c.coordinator.Ordered(r.Key)
-	}
-	return false
 }
 
 func (c *control) tell(shard group.Index, letter letters.ToShard) { c.box.Send(shard, letter) }
@@ -224,8 +219,7 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 	if err != nil {
 		g.Refusal = err.Message
 		if !n.Claims {
-			_, never := c.wallet.Foresee(channelOwner(alias, false), n.Need)
-			g.Passing = never == nil
+			g.Passing = c.wallet.MayPass(channelOwner(alias, false), n.Need)
 		}
 		return g
 	}

@@ -26,6 +26,10 @@ const (
 	minGap    = time.Second
 	horizon   = time.Minute
 
+	// No channel is opened unasked while a funding of it alone, of plainFundingWeight, costs over a soldFeeShare'th of its capacity.
+	plainFundingWeight ln.Weight = 612
+	soldFeeShare                 = 4
+
 	fundingOwner = "opening"
 )
 
@@ -45,13 +49,35 @@ func (f *funding) drop(o *open) {
 	f.opens, f.spoilt = slices.DeleteFunc(f.opens, func(other *open) bool { return other == o }), true
 }
 
-func (o *open) ready() bool { return !o.funded && o.waiting == 0 }
+func (o *open) ready() bool { return !o.funded && o.waiting == 0 && !o.crowded }
+
+func (o *open) capacity() (sum ln.Sat) {
+	for _, ch := range o.Request.Channels {
+		sum += ch.Capacity
+	}
+	return sum
+}
+
+// crowd has a request that would not relay wait for the next block, with those that would fare no better.
+func (c *control) crowd(first *open) {
+	for _, o := range c.opens {
+		if o.ready() && o.Request.FeeRate == first.Request.FeeRate && o.capacity() >= first.capacity() && len(o.outputs) >= len(first.outputs) {
+			o.crowded = true
+		}
+	}
+}
+
+func (c *control) uncrowd() {
+	for _, o := range c.opens {
+		o.crowded = false
+	}
+}
 
 func (c *control) tickFunding() (wake time.Time) {
 	if c.funding != nil {
 		c.collect()
 	}
-	for c.funding == nil && !c.crowded && slices.ContainsFunc(c.opens, (*open).ready) {
+	for c.funding == nil && slices.ContainsFunc(c.opens, (*open).ready) {
 		if used, _ := c.wallet.Room(); used >= pacedFrom && c.env.Now().Before(c.nextFunding) && !c.fillsTransaction() {
 			return c.nextFunding
 		}
@@ -101,17 +127,22 @@ func (c *control) batch() (batch []*open) {
 // fund sends out a transaction for as much of a batch as the wallet can pay, or else deals with its first request.
 func (c *control) fund(batch []*open) {
 	var outputs []*wire.TxOut
+	rate := cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate())
 	for _, o := range batch {
+		if most := o.capacity() / soldFeeShare; o.Asker != nil && rate.Fee(plainFundingWeight) > most {
+			c.failOpen(o, op.Errorf(op.Unavailable, "at the market's fee rate the channel's funding would cost over %d sat", most))
+			return
+		}
 		outputs = append(outputs, o.outputs...)
 	}
-	tx, coins, fee, err := c.wallet.Build(fundingOwner, outputs, cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate()))
+	tx, coins, fee, err := c.wallet.Build(fundingOwner, outputs, rate)
 	switch {
 	case err == nil:
 	case len(batch) > 1:
 		c.fund(batch[:len(batch)/2])
 		return
 	case err.Code == op.Busy:
-		c.crowded = true
+		c.crowd(batch[0])
 		return
 	default:
 		c.failOpen(batch[0], err)

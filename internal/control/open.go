@@ -33,9 +33,8 @@ type opener struct {
 	opens []*open
 	// funding is the one transaction that is out for signatures, or nil.
 	funding *funding
-	// nextFunding is when another may begin, and crowded says that none would relay before the next block.
+	// nextFunding is when another may begin.
 	nextFunding time.Time
-	crowded     bool
 }
 
 // openRecord is enough for the next leader to abandon a try. A caller then repeats its request, and a
@@ -64,6 +63,8 @@ type open struct {
 	// waiting counts the answers that it lacks: acceptances, and once funded, signatures.
 	waiting int
 	funded  bool
+	// crowded says that its transaction would not relay before the next block.
+	crowded bool
 	// signed counts the spoilt transactions that its peers did sign.
 	signed int
 }

@@ -18,6 +18,9 @@ func (c *control) price(r *op.PriceSplice) any {
 	if err := channel.CheckFee(share.Fee, r.FeeLimit); err != nil {
 		return err
 	}
+	if r.Admit && need != nil {
+		c.wallet.Promise(channelOwner(r.Channel, false), need.Amount)
+	}
 	quote := r.Quote
 	quote.Fee, quote.Delta = share.Fee, share.Delta
 	return &quote

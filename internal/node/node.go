@@ -32,6 +32,7 @@ import (
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/shard"
 	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Config describes one node on one machine. Every machine of a node must agree on all but Host,
@@ -148,15 +149,18 @@ func Start(cfg Config) (*Node, error) {
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf,
 		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
-	pool := 0
+	pool, gap := 0, uint32(wallet.PhoneGap)
 	if cfg.Coordinator {
 		pool = control.HubPool
+	}
+	if cfg.Coordinator || cfg.Birth != 0 {
+		gap = wallet.HubGap
 	}
 	n.add(group.Control, control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cfg.Birth, AnchorReserve: cfg.AnchorReserve,
-		Pool: pool, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Pool: pool, Gap: gap, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,

@@ -38,7 +38,9 @@ func (n *Node) price(ctx context.Context, q *op.QuoteSplice) (*op.SpliceQuote, e
 	if err != nil {
 		return nil, err
 	}
-	return call[op.SpliceQuote](ctx, n, group.Control, price)
+	priced := *price
+	priced.Admit = q.Admit
+	return call[op.SpliceQuote](ctx, n, group.Control, &priced)
 }
 
 // checkCoins refuses a new splice-in that the wallet cannot fund, which its channel cannot know.

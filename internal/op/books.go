@@ -27,10 +27,18 @@ type WalletTx struct {
 	// Parent made the first input that is not the wallet's. If there is none, Fee is known.
 	Parent chainhash.Hash
 	Fee    ln.Sat
-	// Script is that of one of the wallet's outputs.
+	// Script is that of one of the wallet's outputs, and of its own change if there is any.
 	Script []byte
+	// Deposits is what each address from NewAddress got, if Fee is not known. The rows of format 5 have none.
+	Deposits []Paid `cbor:",omitempty"`
 	// To is that of the first other output, if Fee is known.
 	To []byte `cbor:",omitempty"`
+}
+
+// Paid is an amount that went to a script.
+type Paid struct {
+	Script []byte
+	Amount ln.Sat
 }
 
 // ShardBooks is one moment of a shard. Forwards are those of the present hour.

@@ -53,6 +53,8 @@ type QuoteSplice struct {
 
 // PriceSplice has the control group complete a Quote, and answers with that.
 type PriceSplice struct {
+	// Admit has the wallet keep the money for the request that follows.
+	Admit  bool `cbor:",omitzero"`
 	Quote  SpliceQuote
 	Amount ln.Sat
 	Script []byte

@@ -29,7 +29,7 @@ type Wallet struct {
 	Coins         []Coin
 	// Stale says why it may not be current.
 	Stale string `cbor:",omitzero"`
-	// FreeCoins counts those that make up Spendable.
+	// FreeCoins counts those in Spendable that could pay the fee of a small settlement.
 	FreeCoins int `cbor:",omitzero"`
 }
 
@@ -90,6 +90,8 @@ type Withdrawal struct {
 	Script []byte
 	Amount ln.Sat
 	Answer Withdrawn
+	// Lost says that the transaction can never be mined.
+	Lost bool `cbor:",omitzero"`
 }
 
 // Deposit is the event that a coin on an address from NewAddress has three confirmations.

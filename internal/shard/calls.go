@@ -58,7 +58,9 @@ func (s *shard) call(call *group.Call) {
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(e.Sized(r)) })
 	case *op.QuoteSplice:
 		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) {
-			if r.Admit {
+			if r.Admit && s.begun(&r.Request) {
+				return nil, op.Errorf(op.Conflict, "the splice has been asked for already")
+			} else if r.Admit {
 				return e.Admit(e.Sized(&r.Request))
 			}
 			return e.Quote(e.Sized(&r.Request))

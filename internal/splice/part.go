@@ -17,7 +17,7 @@ import (
 
 // The most that one side of a channel may add, so that no member crowds out the others.
 const (
-	MaxCoins   = 8
+	MaxCoins   = wallet.MemberCoins
 	MaxOutputs = 2
 )
 

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/op"
 )
 
 // gapLimit is how far past the last used address BIP 44 wallets look, this one included.
@@ -34,7 +35,27 @@ func (w *Wallet) branch(change bool) *branch {
 	return &w.state.Receive
 }
 
-// NewScript returns a script of the wallet's to be paid to. It never goes further than the seed
+// The Gap of a hub and of any other node. A node that is restored may have been a hub.
+const (
+	HubGap   = 10_000
+	PhoneGap = 1000
+)
+
+func (w *Wallet) gap() uint32 { return max(gapLimit, w.Gap) }
+
+// newAddress never gives two callers one address, nor goes further than the seed alone would find.
+func (w *Wallet) newAddress() (*op.Address, *op.Error) {
+	b := &w.state.Receive
+	index := max(b.Issued, b.Seen)
+	if index >= b.Used+w.gap() {
+		return nil, op.Errorf(op.Rejected, "none of the last %d addresses has been paid, and a restore from the seed would look no further; "+
+			"pay any amount to the newest, and ask again once that has 3 confirmations", w.gap())
+	}
+	b.Issued = index + 1
+	return &op.Address{Script: w.issue(b, index)}, nil
+}
+
+// NewScript returns a script for the wallet's own use. It never goes further than the seed
 // alone would find, so with 20 handed out and none of them finally paid, it repeats them in turn.
 func (w *Wallet) NewScript(change bool) []byte {
 	b := w.branch(change)
@@ -45,6 +66,10 @@ func (w *Wallet) NewScript(change bool) []byte {
 		index = b.Used + b.Repeats%gapLimit
 		b.Repeats++
 	}
+	return w.issue(b, index)
+}
+
+func (w *Wallet) issue(b *branch, index uint32) []byte {
 	w.saveState()
 	w.lookAhead()
 	return bytes.Clone(b.derived[index].script)
@@ -55,7 +80,11 @@ func (w *Wallet) lookAhead() []*address {
 	var added []*address
 	for _, change := range []bool{false, true} {
 		b := w.branch(change)
-		for index := uint32(len(b.derived)); index < b.Seen+gapLimit; index++ {
+		end := max(b.Seen+gapLimit, b.Issued)
+		if w.wide && !change {
+			end = max(end, b.Seen+w.gap())
+		}
+		for index := uint32(len(b.derived)); index < end; index++ {
 			a := &address{path: Path{change, index}}
 			w.env.Curve().Public(w.ring.Wallet(change, index), &a.key)
 			b.derived, added = append(b.derived, a), append(added, a)

@@ -61,13 +61,17 @@ func (d *draft) addAnchors(atHand ln.Sat) {
 	d.paid, d.weight = d.paid+ln.Sat(d.anchors)*d.w.AnchorCoin(), d.weight+ln.Weight(d.anchors)*changeWeight
 }
 
-// spend adds inputs, and returns what is left of them after the outputs and the arrears of their ancestors.
-func (d *draft) spend(coins []Coin) ln.Sat {
+func (d *draft) addInputs(coins []Coin) {
 	for _, c := range coins {
 		d.tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: replaceable})
 	}
 	d.weight += ln.Weight(len(coins))*bolt3.KeyInputWeight + countWeight(len(coins))
-	return Sum(coins) - d.paid - arrears(d.w.ancestors(coins), d.rate)
+}
+
+// spend adds inputs, and returns what is left of them after the outputs and the arrears of their ancestors.
+func (d *draft) spend(coins []Coin) ln.Sat {
+	d.addInputs(coins)
+	return Sum(coins) - d.paid - d.w.billAt(d.rate, nil).debtOf(coins, nil).owed()
 }
 
 // finish spends the coins that owner holds, and adds the wallet's own outputs.
@@ -118,7 +122,7 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	if len(outputs) == 0 {
 		need.Amount += d.rate.Fee(changeWeight) + changeDust
 	}
-	if len(w.state.Earmarks) > 0 {
+	if len(w.state.Earmarks)+len(w.promises) > 0 {
 		if _, err = w.Foresee(owner, need); err != nil {
 			return nil, nil, 0, err
 		}
@@ -127,40 +131,52 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	if err != nil {
 		return nil, nil, 0, err
 	}
+	if err = w.checkEarmarks(owner, chosen, need); err != nil {
+		return nil, nil, 0, err
+	}
 	for _, c := range chosen {
 		w.hold(owner, c)
 	}
 	coins = plain(chosen)
-	return d.tx, coins, d.finish(owner, coins), nil
+	fee = d.finish(owner, coins)
+	weight := d.weight + ln.Weight(len(d.tx.TxOut)-len(outputs)-d.anchors)*changeWeight - countWeight(len(outputs)+d.anchors+max(1, w.Pool))
+	w.building = append(w.building, &published{Own: &own{Coins: coins, Fee: fee}, tx: d.tx, id: d.tx.TxHash(), unsigned: weight, owner: owner})
+	return d.tx, coins, fee, nil
 }
 
-// gather prefers spare coins, then change that is not final, and last the coins kept for settlements. It
-// does without change only if it must, since a child of the change is how a transaction is bumped.
+// gather prefers spare coins, then change that is not final, with the least arrears, and last the coins kept for
+// settlements. It does without change only if it must, since a child of the change is how a transaction is bumped.
 func (w *Wallet) gather(n Need, weight ln.Weight) (chosen []*coin, err *op.Error) {
-	spare := w.spare()
-	change, more := w.chainable(weight)
+	spare, b := w.spare(), w.billAt(n.FeeRate, nil)
+	change, later := w.chainable(weight, false)
+	paidFor := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return len(b.pack(c.OutPoint.Hash)) > 0 })
 	all := slices.Concat(w.free(false), change)
 	withChange := n
 	withChange.Amount += n.FeeRate.Fee(changeWeight) + changeDust
-	for _, coins := range [][]*coin{spare, slices.Concat(spare, change), all} {
-		if chosen, err = w.pickWithArrears(coins, withChange); err == nil {
+	for _, coins := range [][]*coin{spare, slices.Concat(spare, paidFor), slices.Concat(spare, change), all} {
+		if chosen, err = w.pickWithArrears(b, coins, change, withChange); err == nil {
 			return chosen, nil
 		}
 	}
-	if chosen, err = w.pickWithArrears(all, n); err != nil && more {
-		if _, never := w.pickWithArrears(slices.Concat(w.free(false), w.change()), n); never == nil {
+	if chosen, err = w.pickWithArrears(b, all, change, n); err != nil && len(later) > 0 {
+		if _, never := w.pickWithArrears(b, slices.Concat(all, later), nil, n); never == nil {
 			err = tooManyUnconfirmed()
 		}
 	}
 	return chosen, err
 }
 
-func (w *Wallet) pickWithArrears(coins []*coin, n Need) ([]*coin, *op.Error) {
+// pickWithArrears chooses among coins, and adds any of change that spares it from paying an ancestor twice.
+func (w *Wallet) pickWithArrears(b *bill, coins, change []*coin, n Need) ([]*coin, *op.Error) {
 	for own := n.Amount; ; {
 		chosen, err := w.pickFrom(slices.Clone(coins), n)
-		due := own + arrears(w.ancestors(plain(chosen)), n.FeeRate)
-		if err != nil || due <= n.Amount {
-			return chosen, err
+		if err != nil {
+			return nil, err
+		}
+		debt := b.debtOf(plain(chosen), plain(change))
+		due := own + debt.owed() + ln.Sat(len(debt.joined))*n.FeeRate.Fee(bolt3.KeyInputWeight) - Sum(debt.joined)
+		if due <= n.Amount {
+			return append(chosen, slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return !slices.Contains(debt.joined, c.Coin) })...), nil
 		}
 		n.Amount = due
 	}
@@ -184,15 +200,13 @@ func (w *Wallet) SignBuilt(tx *wire.MsgTx, coins []Coin) {
 // Send signs and publishes a transaction from Build. If it is left out of blocks it is bumped: soon, or if
 // patient only after a day, which suits a rate that the caller chose.
 func (w *Wallet) Send(tx *wire.MsgTx, coins []Coin, patient bool) {
-	wait := int32(bumpAfter)
-	if patient {
-		wait = patientBumpAfter
-	}
-	w.send(tx, coins, own{BumpAt: w.present() + wait})
+	w.send(tx, coins, own{BumpAt: w.bumpAt(patient)})
 }
 
-func (w *Wallet) send(tx *wire.MsgTx, coins []Coin, o own) {
+func (w *Wallet) send(tx *wire.MsgTx, coins []Coin, o own) *published {
 	w.SignBuilt(tx, coins)
 	o.Coins, o.Fee = coins, feeOf(tx, coins)
-	w.publish(&published{Own: &o}, tx)
+	p := &published{Own: &o}
+	w.publish(p, tx)
+	return p
 }

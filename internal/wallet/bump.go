@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -21,138 +22,245 @@ const (
 type own struct {
 	Coins []Coin
 	Fee   ln.Sat
-	// BumpAt is the height from which it is bumped unasked, or zero for never.
+	// BumpAt is the height from which it is bumped unasked. It is zero in a withdrawal of everything, and in the bumps of format 5.
 	BumpAt int32 `cbor:",omitzero"`
-	// Sweep says that its one output is whatever the fee leaves, so a replacement can take more.
+	// Sweep says that its first output is whatever the fee leaves, so a replacement can take more.
 	// No other transaction is ever replaced: a peer may be relying on a funding's txid.
 	Sweep bool `cbor:",omitzero"`
+	// Key is that of the withdrawal that it carries out.
+	Key string `cbor:",omitzero"`
 }
 
-// lineage is an unconfirmed transaction that no other of the wallet's spends from.
-type lineage struct {
-	*family
-	last *published
-	// txs holds its ancestors and itself, and outputs its free change.
-	txs     []*published
-	outputs []Coin
-}
-
-func (w *Wallet) lineages(f *family) (all []lineage) {
-	for _, p := range f.members {
-		if p.Own == nil || slices.ContainsFunc(f.members, func(m *published) bool { return m.Own != nil && m.spendsFrom(p.id) }) {
-			continue
-		}
-		outputs := slices.DeleteFunc(plain(f.change), func(c Coin) bool { return c.OutPoint.Hash != p.id })
-		all = append(all, lineage{f, p, w.ancestors([]Coin{{OutPoint: wire.OutPoint{Hash: p.id}}}), outputs})
+func (w *Wallet) bumpAt(patient bool) int32 {
+	if patient {
+		return w.present() + patientBumpAfter
 	}
-	return all
+	return w.present() + bumpAfter
 }
 
-func (w *Wallet) bump(r *op.BumpTx) (*op.Bumped, *op.Error) {
-	rate := cmp.Or(r.FeeRate, w.source.FeeRate())
-	err := &op.Error{Code: op.NotFound, Field: "txid", Message: "is no unconfirmed withdrawal or funding transaction of this wallet"}
-	// A sweep is still known by the txid that its replacement took the place of.
-	var spent wire.OutPoint
-	if i := slices.IndexFunc(w.published, func(p *published) bool { return p.id == r.TxID && p.Own != nil }); i >= 0 {
-		spent = w.published[i].Own.Coins[0].OutPoint
+// sweepsOut reports whether it is a withdrawal of everything, whose payee would bear a bump.
+func (w *Wallet) sweepsOut(p *published) bool {
+	return p.Own.Sweep && (p.Own.Key != "" || w.scripts[string(p.tx.TxOut[0].PkScript)] == nil)
+}
+
+func (w *Wallet) overdue(p *published) bool {
+	return p.Own != nil && p.unmined() && cmp.Or(p.Own.BumpAt, p.Since+patientBumpAfter) <= w.state.Height && !w.sweepsOut(p)
+}
+
+// bump answers once the chain server has.
+func (w *Wallet) bump(r *op.BumpTx, call *group.Call) {
+	f, p := w.named(r)
+	if p == nil {
+		call.Reply(&op.Error{Code: op.NotFound, Field: "txid", Message: "is no unconfirmed withdrawal or funding transaction of this wallet"})
+		return
+	}
+	b := w.billAt(max(cmp.Or(r.FeeRate, w.source.FeeRate()), ln.MinFeeRate), nil)
+	payer := b.payer[p]
+	if slices.Contains(w.building, payer) {
+		call.Reply(errBeingBuilt())
+		return
+	}
+	if payer != nil {
+		for _, member := range b.lines[payer.id] {
+			w.broadcast(member)
+		}
+	} else if next, err := w.raise(f, b, []*published{p}); err != nil {
+		call.Reply(err)
+		return
+	} else {
+		payer = w.place(next, r.FeeRate != 0)
+	}
+	w.awaitRelay(payer, call)
+}
+
+// named finds the transaction to bump. A sweep is still known by the txid that its replacement took the place of.
+func (w *Wallet) named(r *op.BumpTx) (*family, *published) {
+	asked := w.find(r.TxID)
+	if asked == nil || asked.Own == nil {
+		return nil, nil
 	}
 	for _, f := range w.families() {
-		for _, l := range w.lineages(f) {
-			if !slices.ContainsFunc(l.txs, func(p *published) bool { return p.Own.Coins[0].OutPoint == spent }) {
-				continue
+		for _, p := range f.members {
+			if p.Own != nil && p.Own.Coins[0].OutPoint == asked.Own.Coins[0].OutPoint {
+				return f, p
 			}
-			if arrears(l.txs, rate) > 0 {
-				if l.last, err = w.raise(l, rate, ln.MaxMoney); err != nil {
-					continue
-				}
-			}
-			return &op.Bumped{TxID: l.last.id, Fee: l.last.Own.Fee}, nil
 		}
 	}
-	return nil, err
+	return nil, nil
 }
 
-// chase brings overdue transactions up to the market. It bumps one lineage of a family in each block, so
-// that shared ancestors are paid for once.
+func errBeingBuilt() *op.Error {
+	return op.Errorf(op.Busy, "an opening that pays for this transaction is being signed; try again in a moment")
+}
+
+// chase brings overdue transactions up to the market, with one bump for a family in each block.
 func (w *Wallet) chase() (bumped bool) {
-	overdue := func(p *published) bool {
-		return p.Own != nil && p.Own.BumpAt != 0 && p.Own.BumpAt <= w.state.Height && p.Fate.ConfirmedAt == 0
-	}
-	if !slices.ContainsFunc(w.published, overdue) {
+	w.lookAhead()
+	if !slices.ContainsFunc(w.published, w.overdue) {
 		return false
 	}
-	market := w.source.FeeRate()
+	b := w.billAt(max(w.source.FeeRate(), ln.MinFeeRate), nil)
 	for _, f := range w.families() {
-		for _, l := range w.lineages(f) {
-			if !slices.ContainsFunc(l.txs, overdue) || arrears(l.txs, market) == 0 || w.paysOthers(l.last) && len(l.outputs) == 0 {
-				continue
-			}
-			p, err := w.raise(l, market, w.budget(l))
-			if err != nil {
-				w.Log.Warn("a transaction of the wallet is overdue, and was not bumped", "txid", l.last.id, "error", err)
-				continue
-			}
-			w.Log.Info("bumped a transaction of the wallet", "txid", l.last.id, "by", p.id, "fee_sat", p.Own.Fee)
-			bumped = true
-			break
+		late := slices.DeleteFunc(slices.Clone(f.members), func(p *published) bool { return !w.overdue(p) || b.payer[p] != nil })
+		if len(late) == 0 {
+			continue
 		}
+		// What cannot be had for all may be had for one.
+		next, err := w.raiseUnasked(f, b, late)
+		for i := 0; err != nil && i < len(late); i++ {
+			next, err = w.raiseUnasked(f, b, late[i:i+1])
+		}
+		if err != nil {
+			w.Log.Warn("a transaction of the wallet is overdue, and was not bumped", "txid", late[len(late)-1].id, "error", err)
+			continue
+		}
+		p := w.place(next, false)
+		w.Log.Info("bumped a transaction of the wallet", "txid", late[0].id, "by", p.id, "fee_sat", p.Own.Fee)
+		bumped = true
 	}
 	return bumped
 }
 
-func (w *Wallet) paysOthers(p *published) bool {
-	return slices.ContainsFunc(p.tx.TxOut, func(out *wire.TxOut) bool { return w.scripts[string(out.PkScript)] == nil })
+func (w *Wallet) raiseUnasked(f *family, b *bill, late []*published) (*raise, *op.Error) {
+	next, err := w.raise(f, b, late)
+	if err == nil && next.added > w.budget(f) {
+		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is too much to spend unasked", next.added)
+	}
+	return next, err
 }
 
-// budget is the most that an unasked bump may add. In all, a lineage may cost a tenth of what it pays out
+// budget is the most that an unasked bump may add. In all, a family may cost a tenth of what it pays out
 // and a hundredth of the change that waits with it.
-func (w *Wallet) budget(l lineage) (budget ln.Sat) {
-	for _, p := range l.txs {
+func (w *Wallet) budget(f *family) (budget ln.Sat) {
+	var paidOut, change ln.Sat
+	for _, p := range f.members {
+		if p.Own == nil || slices.Contains(w.building, p) {
+			continue
+		}
 		budget -= p.Own.Fee
+		for _, c := range p.Own.Coins {
+			if slices.ContainsFunc(f.members, func(m *published) bool { return m.id == c.OutPoint.Hash }) {
+				change -= c.Amount
+			}
+		}
 		for _, out := range p.tx.TxOut {
 			if w.scripts[string(out.PkScript)] == nil {
-				budget += ln.Sat(out.Value) / 10
-			} else if p == l.last {
-				budget += ln.Sat(out.Value) / 100
+				paidOut += ln.Sat(out.Value)
+			} else {
+				change += ln.Sat(out.Value)
 			}
 		}
 	}
-	return budget
+	return budget + paidOut/10 + change/100
 }
 
-// raise adds a child that pays for a lineage. Where none would relay it replaces the last sweep, whose output
-// must then wait for a block.
-func (w *Wallet) raise(l lineage, rate ln.FeeRate, budget ln.Sat) (*published, *op.Error) {
-	d := w.newDraft(rate)
-	var coins []Coin
-	script := anyKeyScript
-	var replaced ln.Sat
-	switch {
-	case len(l.outputs) > 0 && len(l.members) < relayFamily:
-		coins = []Coin{slices.MaxFunc(l.outputs, func(a, b Coin) int { return cmp.Compare(a.Amount, b.Amount) })}
-		cost := arrears(l.txs, rate) + rate.Fee(d.weight+changeWeight+bolt3.KeyInputWeight) + changeDust
-		if short := cost - coins[0].Amount; short > 0 {
-			more, _ := w.pick(Need{Amount: short, FeeRate: rate}) // without them it is refused below
-			coins = append(coins, plain(more)...)
+// raise is a bump that is not yet signed.
+type raise struct {
+	tx    *wire.MsgTx
+	coins []Coin
+	// added is what it adds to the family's fees. replaces is nil for a child.
+	added    ln.Sat
+	replaces *published
+}
+
+// raise pays for unpaid transactions with a child. Where none would relay it replaces a sweep, whose output must
+// then wait for a block.
+func (w *Wallet) raise(f *family, b *bill, targets []*published) (*raise, *op.Error) {
+	outputs := slices.SortedStableFunc(slices.Values(plain(f.change)), func(x, y Coin) int { return cmp.Compare(y.Amount, x.Amount) })
+	outputs = append(outputs, plain(f.kept)...)
+	// A full mempool takes a parent only with one child of its own, so a line that it has dropped gets back in from the root.
+	line := b.pack(targets[0].id)
+	i := slices.IndexFunc(line, func(p *published) bool { return w.refused[p.id] })
+	if i >= 0 {
+		targets = line[i : i+1]
+		outputs = slices.DeleteFunc(outputs, func(c Coin) bool { return c.OutPoint.Hash != line[i].id })
+	}
+	var sweep *published
+	for _, p := range f.members {
+		if w.replaceable(p) && (p == targets[0] || !w.sweepsOut(p)) && len(union(slices.Clone(b.lines[p.id]), targets)) == len(b.lines[p.id]) {
+			sweep = p
 		}
-	case l.last.Own.Sweep && !w.isHeld(wire.OutPoint{Hash: l.last.id}):
-		coins, script, replaced = l.last.Own.Coins, l.last.tx.TxOut[0].PkScript, l.last.Own.Fee
-	default:
-		return nil, op.Errorf(op.Rejected, "no child can be added to %v: it has no free change, or too many unconfirmed relatives", l.last.id)
 	}
-	d.weight += bolt3.OutputWeight(script)
-	amount := d.spend(coins)
-	amount = min(amount-d.rate.Fee(d.weight), Sum(coins)-replaced-ln.MinFeeRate.Fee(d.weight))
-	switch added := Sum(coins) - amount - replaced; {
-	case amount < bolt3.DustLimit(script):
-		return nil, op.Errorf(op.InsufficientFunds, "the bump needs %d sat, which is more than the wallet has free", added)
-	case added > budget:
-		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is too much to spend unasked", added)
+	if sweep != nil && (i >= 0 || w.sweepsOut(sweep)) {
+		return w.replacement(sweep, b.rate)
 	}
-	if replaced == 0 {
-		script = w.NewScript(true)
+	next, err := w.child(f, b, targets, outputs)
+	if err != nil && err.Code == op.Rejected && sweep != nil {
+		return w.replacement(sweep, b.rate)
 	}
-	d.tx.AddTxOut(wire.NewTxOut(int64(amount), script))
-	w.send(d.tx, coins, own{Sweep: true})
-	return w.published[len(w.published)-1], nil
+	return next, err
+}
+
+func (w *Wallet) replaceable(p *published) bool {
+	return p.Own != nil && p.Own.Sweep && w.spends[p.id] == 0 && !w.isHeld(wire.OutPoint{Hash: p.id})
+}
+
+func (w *Wallet) child(f *family, b *bill, targets []*published, outputs []Coin) (*raise, *op.Error) {
+	var coins []Coin
+	var held []*published
+	for _, p := range slices.Backward(targets) {
+		if slices.Contains(held, p) {
+			continue
+		}
+		c, ok := b.via(p, held, outputs)
+		if !ok || len(f.members) >= relayFamily {
+			return nil, op.Errorf(op.Rejected, "no child can be added to %v: it has no free change, or too many unconfirmed relatives", p.id)
+		}
+		coins, held = append(coins, c), union(held, b.pack(c.OutPoint.Hash))
+	}
+	debt := b.debtOf(coins, outputs)
+	// Others that are stranded stay so, and the only way on is to pay their part again.
+	if slices.ContainsFunc(debt.stranded, func(p *published) bool { return slices.Contains(w.building, p) }) {
+		return nil, errBeingBuilt()
+	}
+	coins = append(coins, debt.joined...)
+	d := w.newDraft(b.rate)
+	d.weight += changeWeight
+	if short := debt.due + d.rate.Fee(d.weight+ln.Weight(len(coins))*bolt3.KeyInputWeight) + changeDust - Sum(coins); short > 0 {
+		spare := slices.DeleteFunc(slices.Clone(f.change), func(c *coin) bool {
+			return slices.Contains(coins, c.Coin) || !slices.Contains(outputs, c.Coin) || b.lack(b.pack(c.OutPoint.Hash), held) > 0
+		})
+		more, _ := w.pickFrom(append(w.free(false), spare...), Need{Amount: short, FeeRate: d.rate}) // without them it is refused below
+		coins = append(coins, plain(more)...)
+	}
+	d.addInputs(coins)
+	return d.sweep(coins, anyKeyScript, debt.due+d.rate.Fee(d.weight), nil)
+}
+
+func (w *Wallet) replacement(old *published, rate ln.FeeRate) (*raise, *op.Error) {
+	d := w.newDraft(rate)
+	for _, out := range old.tx.TxOut {
+		d.weight += bolt3.OutputWeight(out.PkScript)
+	}
+	d.addInputs(old.Own.Coins)
+	due := w.billAt(rate, old).debtOf(old.Own.Coins, nil).due
+	return d.sweep(old.Own.Coins, old.tx.TxOut[0].PkScript, max(due+d.rate.Fee(d.weight), old.Own.Fee+ln.MinFeeRate.Fee(d.weight)), old)
+}
+
+// sweep gives script all that is left after the fee. A replacement keeps the other outputs of the old.
+func (d *draft) sweep(coins []Coin, script []byte, fee ln.Sat, old *published) (*raise, *op.Error) {
+	next := &raise{tx: d.tx, coins: coins, added: fee, replaces: old}
+	d.tx.AddTxOut(wire.NewTxOut(0, script))
+	if old != nil {
+		d.tx.TxOut, next.added = append(d.tx.TxOut, old.tx.TxOut[1:]...), fee-old.Own.Fee
+	}
+	amount := feeOf(d.tx, coins) - fee
+	if amount < bolt3.DustLimit(script) {
+		return nil, op.Errorf(op.InsufficientFunds, "the bump needs %d sat, which is more than the wallet has free", next.added)
+	}
+	d.tx.TxOut[0].Value = int64(amount)
+	return next, nil
+}
+
+// place signs and publishes a bump.
+func (w *Wallet) place(next *raise, patient bool) *published {
+	o := own{Sweep: true, BumpAt: w.bumpAt(patient)}
+	if next.replaces == nil {
+		next.tx.TxOut[0].PkScript = w.NewScript(true)
+	} else if w.sweepsOut(next.replaces) {
+		o.BumpAt, o.Key = 0, w.keyOf(next.replaces)
+	}
+	p := w.send(next.tx, next.coins, o)
+	w.answerWith(p)
+	return p
 }

@@ -3,6 +3,7 @@ package wallet
 import (
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -63,11 +64,17 @@ func (w *Wallet) undo(from int32) bool {
 }
 
 func (w *Wallet) receive(b *chain.Block) (changed bool) {
+	w.wide = w.inherited || w.Restored // which takes a while, so not before a block has to be read
 	w.lookAhead()
+	stored := map[chainhash.Hash]bool{}
 	// Each find widens the look-ahead, which may uncover more in the same block.
 	for found := w.paidIn(b); len(found) > 0; found = paidTo(b, w.lookAhead()) {
 		for _, o := range found {
 			w.addCoin(b, o)
+			if !stored[o.Hash] {
+				w.env.Put(txKey(parentPrefix, o.Hash), b.Tx(o.Hash).Stripped())
+				stored[o.Hash] = true
+			}
 		}
 		changed = true
 	}
@@ -109,9 +116,6 @@ func (w *Wallet) addCoin(b *chain.Block, o wire.OutPoint) {
 		c = &coin{Coin: Coin{o, ln.Sat(out.Value), a.path, a.key}, Coinbase: tx.Index == 0, BigParent: len(tx.Stripped()) > maxPrevTx}
 		w.coins[o], c.Owner = c, w.held[o]
 		delete(w.held, o)
-		if w.PrevTx(o) == nil {
-			w.env.Put(txKey(parentPrefix, o.Hash), tx.Stripped())
-		}
 	}
 	c.Height = b.Height
 	w.saveCoin(c)
@@ -164,7 +168,8 @@ func (w *Wallet) ripen() (changed bool) {
 func (w *Wallet) prune() {
 	old := w.state.Height - keepDepth
 	for _, c := range w.coinsWhere(func(c *coin) bool {
-		return c.SpentAt != 0 && c.SpentAt < old || c.Height == 0 && c.RestsUntil < old && c.Owner == ""
+		// A spent coin is the sign that its owner's earmark has been served.
+		return c.SpentAt != 0 && c.SpentAt < old && w.state.Earmarks[c.Owner] == 0 || c.Height == 0 && c.RestsUntil < old && c.Owner == ""
 	}) {
 		delete(w.coins, c.OutPoint)
 		w.env.Delete(coinKey(c.OutPoint))

@@ -1,6 +1,10 @@
 package wallet
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -8,9 +12,13 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// MemberCoins is the most coins that a member may bring to a settlement.
+const MemberCoins = 8
+
 // Earmark keeps an amount for owner, who will Reserve it later, or with zero ends that. It ties up no
 // coin: other spends may take any, as long as their change leaves enough.
 func (w *Wallet) Earmark(owner string, amount ln.Sat) {
+	delete(w.promises, owner)
 	if amount == 0 {
 		delete(w.state.Earmarks, owner)
 	} else if w.state.Earmarks == nil {
@@ -19,6 +27,36 @@ func (w *Wallet) Earmark(owner string, amount ln.Sat) {
 		w.state.Earmarks[owner] = amount
 	}
 	w.saveState()
+}
+
+// promise stands in for an earmark, from when its request is admitted until its channel has stored that and written.
+type promise struct {
+	amount ln.Sat
+	until  time.Time
+}
+
+// promiseFor is how long, if the request never gets to its channel.
+const promiseFor = 15 * time.Second
+
+// Promise keeps an amount for owner until its Earmark.
+func (w *Wallet) Promise(owner string, amount ln.Sat) {
+	if w.state.Earmarks[owner] == 0 {
+		w.promises[owner] = promise{amount, w.env.Now().Add(promiseFor)}
+	}
+}
+
+func (w *Wallet) promisedBesides(owner string) (sum ln.Sat) {
+	maps.DeleteFunc(w.promises, func(_ string, p promise) bool { return !w.env.Now().Before(p.until) })
+	for other, p := range w.promises {
+		if other != owner {
+			sum += p.amount
+		}
+	}
+	return sum
+}
+
+func errPromised() *op.Error {
+	return op.Errorf(op.Busy, "a splice-in that is being accepted needs the same coins; try again in a moment")
 }
 
 // prospects returns the coins that are free or may become so, and how much of them is earmarked for
@@ -53,7 +91,8 @@ func (w *Wallet) prospects(owner string) (coins []*coin, earmarked ln.Sat) {
 // shallow, unconfirmed or reserved have become free. It sets none aside.
 func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	chosen, err := w.pick(n)
-	if err == nil && len(w.state.Earmarks) == 0 {
+	promised := w.promisedBesides(owner)
+	if err == nil && len(w.state.Earmarks) == 0 && promised == 0 {
 		return plain(chosen), nil
 	}
 	coins, earmarked := w.prospects(owner)
@@ -63,9 +102,56 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 			return nil, err
 		}
 	}
-	if spare := total - earmarked; spare < n.Amount+n.FeeRate.Fee(bolt3.KeyInputWeight*ln.Weight(len(chosen))) && earmarked > 0 {
+	switch spare, cost := total-earmarked, n.Amount+n.FeeRate.Fee(bolt3.KeyInputWeight*ln.Weight(len(chosen))); {
+	case spare < cost && earmarked > 0:
 		return nil, op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet has %d sat besides the %d sat kept for queued splices",
 			n.Amount, max(0, spare), earmarked)
+	case spare-promised < cost && promised > 0:
+		return nil, errPromised()
 	}
 	return plain(chosen), nil
+}
+
+// MayPass reports whether a refusal of Reserve's could end with no new money: a reorg may have undone a coin for a while.
+func (w *Wallet) MayPass(owner string, n Need) bool {
+	_, err := w.Foresee(owner, n)
+	return err == nil || err.Code.Retryable() ||
+		len(w.coinsWhere(func(c *coin) bool { return c.Height == 0 && w.state.Height <= c.RestsUntil+keepDepth })) > 0
+}
+
+// checkEarmarks refuses a spend that leaves the queued splices enough money, but in more coins than they may bring.
+func (w *Wallet) checkEarmarks(owner string, chosen []*coin, n Need) *op.Error {
+	if len(w.state.Earmarks) == 0 {
+		return nil
+	}
+	coins, earmarked := w.prospects(owner)
+	fund := func(coins []*coin) bool {
+		_, err := w.pickFrom(coins, Need{Amount: earmarked, MaxCoins: MemberCoins * len(w.state.Earmarks)})
+		return err == nil
+	}
+	left := slices.DeleteFunc(slices.Clone(coins), func(c *coin) bool {
+		return slices.ContainsFunc(chosen, func(spent *coin) bool { return spent.OutPoint == c.OutPoint })
+	})
+	change := Sum(plain(chosen)) - n.Amount - n.FeeRate.Fee(changeWeight+bolt3.KeyInputWeight*ln.Weight(len(chosen)))
+	if earmarked > 0 && fund(coins) && !fund(append(left, &coin{Coin: Coin{Amount: change}})) {
+		return op.Errorf(op.InsufficientFunds, "the coins that would be left are too small to give the %d sat kept for queued splices", earmarked)
+	}
+	return nil
+}
+
+// checkSweep refuses to take every free coin while a splice-in has yet to be given its own.
+func (w *Wallet) checkSweep() *op.Error {
+	var waiting ln.Sat
+	for owner, amount := range w.state.Earmarks {
+		if len(w.coinsWhere(func(c *coin) bool { return c.Owner == owner })) == 0 {
+			waiting += amount
+		}
+	}
+	if waiting > 0 {
+		return op.Errorf(op.InsufficientFunds, "%d sat are kept for queued splices; cancel those, or name an amount", waiting)
+	}
+	if w.promisedBesides(withdrawalOwner) > 0 {
+		return errPromised()
+	}
+	return nil
 }

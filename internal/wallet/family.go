@@ -9,7 +9,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -30,12 +29,18 @@ func tooManyUnconfirmed() *op.Error {
 type family struct {
 	members []*published
 	weight  ln.Weight
-	// change holds the outputs that can be spent now.
-	change []*coin
+	// shallow are relatives that are mined, and that a reorg could make members again.
+	shallow []*published
+	// change holds the outputs that can be spent now. Only a bump may spend those that are kept, for the reserve or
+	// because the mempool lacks their transaction.
+	change, kept []*coin
 }
 
+// room is how many ordinary spends it has room for. Even after a reorg one place is left for a bump.
+func (f *family) room() int { return min(maxFamily, relayFamily-1-len(f.shallow)) - len(f.members) }
+
 func (p *published) weight() ln.Weight {
-	return ln.Weight(3*p.tx.SerializeSizeStripped() + p.tx.SerializeSize())
+	return max(p.unsigned, ln.Weight(3*p.tx.SerializeSizeStripped()+p.tx.SerializeSize()))
 }
 
 func (p *published) spendsFrom(id chainhash.Hash) bool {
@@ -55,7 +60,7 @@ func (w *Wallet) change() []*coin {
 	var change []*coin
 	doubtful := map[chainhash.Hash]bool{}
 	for _, p := range w.published {
-		doubtful[p.id] = p.Own == nil || p.Fate.ConflictAt != 0 || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
+		doubtful[p.id] = p.Own == nil || p.Fate.ConflictAt != 0 || w.sweepsOut(p) && p.unmined() || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
 			return spenders[in.PreviousOutPoint] > 1 || doubtful[in.PreviousOutPoint.Hash]
 		})
 		if doubtful[p.id] {
@@ -63,7 +68,7 @@ func (w *Wallet) change() []*coin {
 		}
 		for n, out := range p.tx.TxOut {
 			at := wire.OutPoint{Hash: p.id, Index: uint32(n)}
-			if w.scripts[string(out.PkScript)] == nil || spenders[at] > 0 || w.held[at] != "" || w.fitsReserve(ln.Sat(out.Value)) {
+			if w.scripts[string(out.PkScript)] == nil || spenders[at] > 0 || w.held[at] != "" {
 				continue
 			}
 			if c := w.coins[at]; c == nil {
@@ -76,35 +81,62 @@ func (w *Wallet) change() []*coin {
 	return change
 }
 
-// families groups the unconfirmed transactions, and gives each group its change. The change of
-// mined transactions is in a family with no members.
-func (w *Wallet) families() []*family {
-	all := []*family{{}}
+// forReserve returns the change that the reserve for closes has, or lacks and will have once it is mined.
+func (w *Wallet) forReserve(change []*coin) map[wire.OutPoint]bool {
+	kept := w.reserve(w.promised())
+	fitting := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return c.Height != 0 || !w.fitsReserve(c.Amount) })
+	slices.SortStableFunc(fitting, func(a, b *coin) int { return cmp.Compare(b.Amount, a.Amount) })
+	for _, c := range fitting[:min(len(fitting), max(0, anchorCoins-len(kept)))] {
+		kept[c.OutPoint] = true
+	}
+	return kept
+}
+
+// families groups the transactions that are not final, with those that are being built, and gives each group its change.
+func (w *Wallet) families() (all []*family) {
+	live := map[*published]bool{}
+	for _, p := range slices.Concat(w.live(), w.building) {
+		live[p] = true
+	}
 	of := map[chainhash.Hash]*family{}
-	for _, p := range w.live() {
-		f := &family{weight: p.weight()}
+	for _, p := range slices.Concat(w.published, w.building) {
+		if !live[p] && (p.Own == nil || p.Fate.ConfirmedAt == 0) {
+			continue
+		}
+		f := &family{}
 		for _, in := range p.tx.TxIn {
 			if older := of[in.PreviousOutPoint.Hash]; older != nil && older != f {
-				f.members, f.weight = append(f.members, older.members...), f.weight+older.weight
-				for _, m := range older.members {
+				f.members, f.shallow, f.weight = append(f.members, older.members...), append(f.shallow, older.shallow...), f.weight+older.weight
+				for _, m := range slices.Concat(older.members, older.shallow) {
 					of[m.id] = f
 				}
 				all = slices.DeleteFunc(all, func(other *family) bool { return other == older })
 			}
 		}
-		f.members, of[p.id] = append(f.members, p), f
-		all = append(all, f)
+		if live[p] {
+			f.members, f.weight = append(f.members, p), f.weight+p.weight()
+		} else {
+			f.shallow = append(f.shallow, p)
+		}
+		of[p.id], all = f, append(all, f)
 	}
-	for _, c := range w.change() {
-		f := cmp.Or(of[c.OutPoint.Hash], all[0])
-		f.change = append(f.change, c)
+	change := w.change()
+	reserved := w.forReserve(change)
+	for _, c := range change {
+		switch f := of[c.OutPoint.Hash]; {
+		case f == nil || reserved[c.OutPoint] && c.Height != 0:
+		case reserved[c.OutPoint] || w.refused[c.OutPoint.Hash]:
+			f.kept = append(f.kept, c)
+		default:
+			f.change = append(f.change, c)
+		}
 	}
 	return all
 }
 
 // chainable returns change of which a transaction of some weight may spend any part, and still relay.
-// The richest families come first. more says whether a block would add to it.
-func (w *Wallet) chainable(weight ln.Weight) (change []*coin, more bool) {
+// The richest families come first. later is the change that blocks would add. A sweep needs no room for a bump.
+func (w *Wallet) chainable(weight ln.Weight, sweep bool) (change, later []*coin) {
 	families := w.families()
 	slices.SortStableFunc(families, func(a, b *family) int { return cmp.Compare(Sum(plain(b.change)), Sum(plain(a.change))) })
 	members := 1
@@ -112,41 +144,14 @@ func (w *Wallet) chainable(weight ln.Weight) (change []*coin, more bool) {
 		grown := weight + f.weight + ln.Weight(len(f.change))*bolt3.KeyInputWeight
 		switch {
 		case len(f.change) == 0:
-		case len(f.members) == 0 || members+len(f.members) <= maxFamily && grown <= maxFamilyWeight:
+		case (sweep || f.room() > 0) && (len(f.members) == 0 || members+len(f.members) <= maxFamily && grown <= maxFamilyWeight):
 			change, members, weight = append(change, f.change...), members+len(f.members), grown
 		default:
-			more = true
+			later = append(later, f.change...)
 		}
+		later = append(later, slices.DeleteFunc(slices.Clone(f.kept), func(c *coin) bool { return !w.refused[c.OutPoint.Hash] })...)
 	}
-	return change, more
-}
-
-// ancestors returns the unconfirmed transactions that must be mined before the coins exist, oldest first.
-func (w *Wallet) ancestors(coins []Coin) []*published {
-	wanted := map[chainhash.Hash]bool{}
-	for _, c := range coins {
-		wanted[c.OutPoint.Hash] = true
-	}
-	var found []*published
-	for _, p := range slices.Backward(w.published) {
-		if wanted[p.id] && p.Own != nil && p.Fate == (chain.Fate{}) {
-			found = append(found, p)
-			for _, in := range p.tx.TxIn {
-				wanted[in.PreviousOutPoint.Hash] = true
-			}
-		}
-	}
-	slices.Reverse(found)
-	return found
-}
-
-// arrears is what a child must add to bring its ancestors up to a rate. A surplus helps only the
-// transactions before it, since miners can take those and leave the rest.
-func arrears(ancestors []*published, rate ln.FeeRate) (due ln.Sat) {
-	for _, p := range ancestors {
-		due = max(0, due+rate.Fee(p.weight())-p.Own.Fee)
-	}
-	return due
+	return change, later
 }
 
 // hold reserves a coin, which may be change that no block has yet.
@@ -167,4 +172,5 @@ func (w *Wallet) isHeld(at wire.OutPoint) bool {
 
 func (w *Wallet) releaseChange(owner string) {
 	maps.DeleteFunc(w.held, func(_ wire.OutPoint, holder string) bool { return holder == owner })
+	w.building = slices.DeleteFunc(w.building, func(p *published) bool { return p.owner == owner })
 }

@@ -46,11 +46,21 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 			own, row.Parent = false, in.PreviousOutPoint.Hash
 		}
 	}
-	fee := row.Spent
+	fee, places := row.Spent, map[*address]int{}
 	for n, out := range tx.TxOut {
 		fee -= ln.Sat(out.Value)
-		if w.scripts[string(out.PkScript)] != nil {
-			row.Received, row.Script = row.Received+ln.Sat(out.Value), out.PkScript
+		if a := w.scripts[string(out.PkScript)]; a != nil {
+			row.Received += ln.Sat(out.Value)
+			if a.path.Change || row.Script == nil {
+				row.Script = out.PkScript
+			}
+			if !a.path.Change && !own {
+				if places[a] == 0 {
+					row.Deposits = append(row.Deposits, op.Paid{Script: out.PkScript})
+					places[a] = len(row.Deposits)
+				}
+				row.Deposits[places[a]-1].Amount += ln.Sat(out.Value)
+			}
 			unmined[wire.OutPoint{Hash: id, Index: uint32(n)}] = ln.Sat(out.Value)
 		} else if own && row.To == nil {
 			row.To = out.PkScript

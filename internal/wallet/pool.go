@@ -56,7 +56,7 @@ func (w *Wallet) Room() (used, left int) {
 	}
 	for _, f := range w.families() {
 		if len(f.change) > 0 {
-			left += max(0, maxFamily-len(f.members))
+			left += max(0, f.room())
 		}
 		for _, p := range f.members {
 			if p.Own != nil {

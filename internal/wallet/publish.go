@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // giveUpAfter is two weeks of blocks, a mempool's own limit. It ends the wait for a transaction
@@ -32,6 +33,9 @@ type published struct {
 
 	tx *wire.MsgTx
 	id chainhash.Hash
+	// unsigned is the weight that one which is being built will have, and owner who builds it.
+	unsigned ln.Weight
+	owner    string
 }
 
 func (w *Wallet) loadPublished() {
@@ -70,10 +74,11 @@ func (w *Wallet) publish(p *published, tx *wire.MsgTx) {
 	if n := len(w.published); n > 0 {
 		p.Order = w.published[n-1].Order + 1
 	}
-	if i := slices.IndexFunc(w.published, func(old *published) bool { return old.id == p.id }); i >= 0 {
-		p.Fate = w.published[i].Fate
+	if old := w.find(p.id); old != nil {
+		p.Fate = old.Fate
 		w.drop(p.id)
 	}
+	w.building = slices.DeleteFunc(w.building, func(built *published) bool { return built.id == p.id })
 	w.add(p)
 	w.savePublished(p)
 	if p.Fate == (chain.Fate{}) {
@@ -92,6 +97,14 @@ func (w *Wallet) Forget(id chainhash.Hash) {
 	}
 }
 
+// find returns nil if no such transaction is published.
+func (w *Wallet) find(id chainhash.Hash) *published {
+	if i := slices.IndexFunc(w.published, func(p *published) bool { return p.id == id }); i >= 0 {
+		return w.published[i]
+	}
+	return nil
+}
+
 func (w *Wallet) add(p *published) {
 	w.published = append(w.published, p)
 	for _, in := range p.tx.TxIn {
@@ -106,7 +119,7 @@ func (w *Wallet) drop(id chainhash.Hash) {
 	}
 	p := w.published[i]
 	if p.Own != nil {
-		w.Decided(id, p.Fate.ConfirmedAt != 0)
+		w.dropped(p)
 	}
 	for _, in := range p.tx.TxIn {
 		parent := in.PreviousOutPoint.Hash
@@ -146,6 +159,9 @@ func (w *Wallet) follow(b *chain.Block) (changed bool) {
 		if p.Fate.Apply(b, p.id, p.tx) {
 			w.savePublished(p)
 			changed = true
+			if p.Own != nil {
+				w.fated(p)
+			}
 		}
 		switch final := p.Fate.Final(b.Height); {
 		case final && p.Fate.ConfirmedAt != 0:
@@ -222,12 +238,15 @@ func (w *Wallet) rebroadcast() {
 type Refused struct{ TxID chainhash.Hash }
 
 func (w *Wallet) broadcast(p *published) {
-	env, source, log, tx, id := w.env, w.source, w.Log, p.tx, p.id
+	env, source, log, tx, id, own := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil
 	w.env.After(func() {
 		source.Broadcast(tx, func(err error) {
 			if err != nil {
 				log.Warn("transaction refused; trying again after the next block", "txid", id, "error", err)
 				env.Post(&Refused{id})
+			}
+			if own {
+				env.Post(&relayed{p, err})
 			}
 		})
 	})

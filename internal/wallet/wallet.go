@@ -97,6 +97,10 @@ type Wallet struct {
 	AnchorReserve ln.Sat
 	// Pool is how many coins to keep, so that many transactions can be open at once. It may be set after Load.
 	Pool int
+	// Gap is how many addresses past the last that was paid may be given out, if not 20. It may be set after Load.
+	Gap uint32
+	// Restored says that the seed has been in use before. It may be set after Load.
+	Restored bool
 	// Decided hears that a transaction from Send is final, or can never be mined. It may be set after Load.
 	Decided func(id chainhash.Hash, mined bool)
 	// Feed keeps its mined transactions. It may be set after Load.
@@ -112,6 +116,13 @@ type Wallet struct {
 	coins map[wire.OutPoint]*coin
 	// held has the owners of change that no block has yet. It is not stored, since a new leader drops what was being built.
 	held map[wire.OutPoint]string
+	// building holds the transactions from Build that are neither sent nor released.
+	building []*published
+	relay
+	// promises are earmarks that have yet to arrive.
+	promises map[string]promise
+	// inherited says that an earlier self may have given out addresses, and wide that they are looked for.
+	inherited, wide bool
 	// splitAt is when a large coin will be split to fill the pool, or zero.
 	splitAt time.Time
 	// young holds the coins that are not yet final.
@@ -128,9 +139,10 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
 		Log: slog.New(slog.DiscardHandler), Decided: func(chainhash.Hash, bool) {}, env: env, ring: ring, source: source,
 		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
+		relay: relay{map[chainhash.Hash]bool{}, map[chainhash.Hash][]*group.Call{}}, promises: map[string]promise{},
 	}
 	if data := env.Get([]byte(stateKey)); data != nil {
-		w.state = *codec.Stored[state](data)
+		w.state, w.inherited = *codec.Stored[state](data), true
 	}
 	env.Scan([]byte(coinPrefix), nil, func(_, value []byte) bool {
 		c := codec.Stored[coin](value)
@@ -184,6 +196,9 @@ func (w *Wallet) OwnCoin(at wire.OutPoint, out *wire.TxOut) Coin {
 // The caller must not change it.
 func (w *Wallet) PrevTx(o wire.OutPoint) []byte { return w.env.Get(txKey(parentPrefix, o.Hash)) }
 
+// usefulWeight is that of a small settlement. A coin that could not pay for one does not count as free.
+const usefulWeight ln.Weight = 4000
+
 // View lists the wallet as it will be once its published transactions confirm: their inputs are
 // gone, and what they pay back is pending.
 func (w *Wallet) View() *op.Wallet {
@@ -206,6 +221,7 @@ func (w *Wallet) View() *op.Wallet {
 	}
 	promised := w.promised()
 	reserve := w.reserve(promised)
+	useful := w.source.FeeRate().Fee(usefulWeight)
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.unspent() && !leaving[c.OutPoint] }) {
 		row := op.Coin{OutPoint: c.OutPoint, Amount: c.Amount, Confirmations: chain.Depth(c.Height, view.Height), ReservedBy: c.Owner}
 		if p := promised[c.OutPoint]; p != nil && c.Owner == "" {
@@ -220,7 +236,9 @@ func (w *Wallet) View() *op.Wallet {
 			view.Reserved += c.Amount
 		case c.ripe(view.Height):
 			view.Spendable += c.Amount
-			view.FreeCoins++
+			if c.Amount >= useful {
+				view.FreeCoins++
+			}
 		default:
 			view.Pending += c.Amount
 		}
@@ -246,7 +264,7 @@ func answer[A any](a *A, err *op.Error) any {
 func (w *Wallet) Call(call *group.Call) bool {
 	switch request := call.Request.(type) {
 	case *op.NewAddress:
-		call.Reply(&op.Address{Script: w.NewScript(false)})
+		call.Reply(answer(w.newAddress()))
 	case *op.GetWallet:
 		call.Reply(w.View())
 	case *op.GetBooks:
@@ -258,7 +276,7 @@ func (w *Wallet) Call(call *group.Call) bool {
 	case *op.ListWithdrawals:
 		call.Reply(w.withdrawals(request))
 	case *op.BumpTx:
-		call.Reply(answer(w.bump(request)))
+		w.bump(request, call)
 	default:
 		return false
 	}

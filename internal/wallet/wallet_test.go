@@ -37,7 +37,7 @@ type rig struct {
 	w     *Wallet
 }
 
-func newRig(t testing.TB, c *simchain.Chain) *rig {
+func newRig(t testing.TB, c *simchain.Chain, settings ...func(*Wallet)) *rig {
 	r := &rig{t: t, chain: c, world: grouptest.New(1)}
 	ring := keys.NewRing(keys.Seed{1})
 	r.group = r.world.NewNode().Add(group.Control, func(env group.Env) group.App {
@@ -46,11 +46,15 @@ func newRig(t testing.TB, c *simchain.Chain) *rig {
 			at = *codec.Stored[chain.Cursor](data)
 		}
 		r.w = Load(env, ring, c.Source())
+		for _, set := range settings {
+			set(r.w)
+		}
 		r.w.Resume(at.Height)
 		post := func(b *chain.Block) { env.Post(b) }
 		c.Source().Next(at, post)
 		return grouptest.Func(func(events []any) time.Time {
 			for _, event := range events {
+				r.w.Hear(event)
 				switch event := event.(type) {
 				case *chain.Block:
 					if r.w.Connect(event) {
@@ -394,6 +398,7 @@ func TestPublishAfterTheFact(t *testing.T) {
 
 func TestSeedAloneFindsEveryCoin(t *testing.T) {
 	r := funded(t)
+	r.w.Gap = 3 * gapLimit
 	for range 4 {
 		for range 3*gapLimit - 1 {
 			r.address() // never paid
@@ -402,7 +407,7 @@ func TestSeedAloneFindsEveryCoin(t *testing.T) {
 		r.mine(chain.FinalDepth)
 	}
 	r.shows(4000, 0, 0)
-	restored := newRig(t, r.chain)
+	restored := newRig(t, r.chain, func(w *Wallet) { w.Gap, w.Restored = r.w.Gap, true })
 	require.Equal(t, r.view(), restored.view())
 
 	// Another wallet on the same seed can run ahead, even within one block.

@@ -15,20 +15,29 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-const withdrawalOwner = "withdrawal"
+const (
+	withdrawalOwner = "withdrawal"
+	// maxSwept is how many coins fit in a standard transaction.
+	maxSwept = 1450
+)
+
+func withdrawalKey(key string) []byte { return []byte(withdrawalPrefix + key) }
 
 // Withdrew reports whether a withdrawal has been made under a key.
-func (w *Wallet) Withdrew(key string) bool { return w.env.Get([]byte(withdrawalPrefix+key)) != nil }
+func (w *Wallet) Withdrew(key string) bool { return w.env.Get(withdrawalKey(key)) != nil }
 
 func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	if r.Key == "" {
 		return nil, op.BadField("idempotency_key", "is required")
 	}
-	key := []byte(withdrawalPrefix + r.Key)
+	key := withdrawalKey(r.Key)
 	if data := w.env.Get(key); data != nil {
 		earlier := codec.Stored[op.Withdrawal](data)
 		if earlier.Amount != r.Amount || !bytes.Equal(earlier.Script, r.Script) {
 			return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another withdrawal"}
+		}
+		if earlier.Lost {
+			return nil, op.Errorf(op.Rejected, "the withdrawal %v can never be mined, since another transaction has spent its coins", earlier.Answer.TxID)
 		}
 		earlier.Answer.Amount = cmp.Or(earlier.Answer.Amount, earlier.Amount) // format 4 kept none
 		return &earlier.Answer, nil
@@ -59,34 +68,77 @@ func (w *Wallet) payAmount(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat
 	if err != nil {
 		return nil, 0, err
 	}
-	w.Send(tx, coins, r.FeeRate != 0)
+	w.send(tx, coins, own{BumpAt: w.bumpAt(r.FeeRate != 0), Key: r.Key})
 	w.Release(withdrawalOwner)
 	return tx, fee, nil
 }
 
-// payAll spends every free coin that is worth its fee, with no change. The anchor reserve stays.
+// payAll spends every free coin that is worth its fee, or the largest that fit, with no change. The anchor reserve
+// stays, and what that lacks is cut first.
 func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *op.Error) {
 	d := w.newDraft(rate)
 	d.weight += bolt3.OutputWeight(r.Script)
-	change, more := w.chainable(d.weight + ln.Weight(len(w.free(false)))*bolt3.KeyInputWeight)
-	if more {
+	worthless := func(c *coin) bool { return c.Amount <= d.rate.Fee(bolt3.KeyInputWeight) }
+	free := slices.DeleteFunc(w.free(false), worthless)
+	change, later := w.chainable(d.weight+ln.Weight(min(len(free), maxSwept))*bolt3.KeyInputWeight, true)
+	if len(later) > 0 {
 		return nil, 0, tooManyUnconfirmed()
 	}
-	if _, earmarked := w.prospects(withdrawalOwner); earmarked > 0 {
-		return nil, 0, op.Errorf(op.InsufficientFunds, "%d sat are kept for queued splices; cancel those, or name an amount", earmarked)
+	if err := w.checkSweep(); err != nil {
+		return nil, 0, err
 	}
-	coins := slices.DeleteFunc(plain(slices.Concat(w.free(false), change)), func(c Coin) bool { return c.Amount <= d.rate.Fee(bolt3.KeyInputWeight) })
+	coins := plain(append(free, slices.DeleteFunc(change, worthless)...))
+	slices.SortStableFunc(coins, func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
+	coins = coins[:min(len(coins), maxSwept)]
+	d.addAnchors(ln.MaxMoney)
 	amount := d.spend(coins)
-	amount -= d.rate.Fee(d.weight)
-	switch {
-	case d.weight > maxStandardWeight:
-		return nil, 0, op.Errorf(op.Invalid, "%d coins do not fit in one standard transaction; withdraw part first", len(coins))
-	case amount < bolt3.DustLimit(r.Script):
-		return nil, 0, op.Errorf(op.InsufficientFunds, "the wallet's spendable coins leave nothing to send after the fee")
+	if amount -= d.rate.Fee(d.weight); amount < bolt3.DustLimit(r.Script) {
+		return nil, 0, op.Errorf(op.InsufficientFunds, "the wallet's spendable coins leave nothing to send after the fee and the reserve for closes")
 	}
 	d.tx.AddTxOut(wire.NewTxOut(int64(amount), bytes.Clone(r.Script)))
-	w.send(d.tx, coins, own{Sweep: true})
+	for range d.anchors {
+		d.tx.AddTxOut(wire.NewTxOut(int64(w.AnchorCoin()), w.NewScript(true)))
+	}
+	w.send(d.tx, coins, own{Sweep: true, Key: r.Key})
 	return d.tx, feeOf(d.tx, coins), nil
+}
+
+// keyOf returns the key of the withdrawal that a sweep carries out. In format 5 only its first form is on record.
+func (w *Wallet) keyOf(sweep *published) string {
+	key := sweep.Own.Key
+	if key != "" {
+		return key
+	}
+	w.env.Scan([]byte(withdrawalPrefix), nil, func(stored, value []byte) bool {
+		first := w.find(codec.Stored[op.Withdrawal](value).Answer.TxID)
+		if first != nil && first.Own != nil && first.Own.Coins[0] == sweep.Own.Coins[0] {
+			key = string(stored[len(withdrawalPrefix):])
+			first.Own.Key = key
+			w.savePublished(first)
+		}
+		return key == ""
+	})
+	return key
+}
+
+// answerWith has a withdrawal's key answer with the form of it that is newest, or mined.
+func (w *Wallet) answerWith(p *published) {
+	w.amend(p, func(record *op.Withdrawal) {
+		record.Answer = op.Withdrawn{TxID: p.id, Fee: p.Own.Fee, Amount: ln.Sat(p.tx.TxOut[0].Value)}
+	})
+}
+
+// lose has the key say so, unless it has been carried out in another form.
+func (w *Wallet) lose(p *published) {
+	w.amend(p, func(record *op.Withdrawal) { record.Lost = record.Lost || record.Answer.TxID == p.id })
+}
+
+func (w *Wallet) amend(p *published, change func(*op.Withdrawal)) {
+	if p.Own.Key != "" {
+		record := codec.Stored[op.Withdrawal](w.env.Get(withdrawalKey(p.Own.Key)))
+		change(record)
+		w.env.Put(withdrawalKey(p.Own.Key), codec.Marshal(record))
+	}
 }
 
 func (w *Wallet) withdrawals(r *op.ListWithdrawals) *op.Rows {

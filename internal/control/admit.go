@@ -1,0 +1,31 @@
+package control
+
+import (
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// begun reports whether a request's key is at work or done.
+func (c *control) begun(request any) bool {
+	switch r := request.(type) {
+	case *op.Open:
+		return c.env.Get(openedKey(r.Key)) != nil || c.openUnder(r.Key) != nil
+	case *op.Withdraw:
+		return c.wallet.Withdrew(r.Key)
+	case *op.Settle:
+		return c.coordinator.Ordered(r.Key)
+	}
+	return false
+}
+
+// checkRead refuses to spend coins that blocks which cannot be read yet may have spent, as a former self's payments do.
+func (c *control) checkRead(request any) *op.Error {
+	switch request.(type) {
+	case *op.Open, *op.Withdraw:
+		blind := c.blocks.Blind()
+		if blind != "" && (c.Birth != 0 || chain.Present(c.Chain, c.env.Now())-c.blocks.Height() >= chain.FinalDepth) && !c.begun(request) {
+			return op.Errorf(op.Unavailable, "the wallet cannot tell which of its coins are unspent: %s", blind)
+		}
+	}
+	return nil
+}
