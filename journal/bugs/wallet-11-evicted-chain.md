@@ -1,0 +1,14 @@
+# wallet-11: a chain of two that the mempool dropped never gets back in
+
+**Found** by the model that tested the wallet, with a mock of a full mempool. `bump` answered with a txid that no server had taken.
+
+**Cause.** The child hung on the leaf, and a full mempool takes only one parent with one child. The wallet never heard of a refusal.
+
+**Fix.** The wallet notes which of its transactions the server refuses. It bumps the oldest of those by a child of its own change, or replaces that child, and goes on to the next
+in the following block. It builds nothing new on a refused one. `bump` answers only when the server has, and says so if that refused.
+
+**Left.** A dropped root whose only change a cheap funding has spent has no output for a child, and neither may be replaced. It waits for the mempool's minimum to fall, and `bump` says why.
+
+**Cost.** A block for each transaction of the chain.
+
+**Tests.** `TestALineThatTheMempoolDroppedIsBumpedFromItsRoot`, `TestABumpThatTheServerRefusesSaysSo`.
