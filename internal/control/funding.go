@@ -28,7 +28,7 @@ const (
 
 	// No channel is opened unasked while a funding of it alone, of plainFundingWeight, costs over a soldFeeShare'th of its capacity.
 	plainFundingWeight ln.Weight = 612
-	soldFeeShare                 = 4
+	soldFeeShare       ln.Sat    = 4
 
 	fundingOwner = "opening"
 )
