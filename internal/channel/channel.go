@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -225,7 +226,7 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.UpdateFulfillHTLC:
 		return c.receiveRemoval(m.HTLC, Outcome{Preimage: &m.Preimage})
 	case *lnwire.UpdateFailHTLC:
-		return c.receiveRemoval(m.HTLC, Outcome{Reason: append([]byte{}, m.Reason...)})
+		return c.receiveRemoval(m.HTLC, Outcome{Reason: append([]byte{}, htlc.BoundReason(m.Reason)...)})
 	case *lnwire.UpdateFailMalformedHTLC:
 		if m.Code&badOnion == 0 {
 			return errors.New("update_fail_malformed_htlc without the BADONION bit")

@@ -38,12 +38,10 @@ func (h *host) Removed(list []*commitments.HTLC) {
 	(*Channel)(h).remember(list)
 }
 
-// signNext signs all waiting updates in one commitment, if it may.
+// signNext signs all waiting updates in one commitment. It needs CanSign.
 func (c *Channel) signNext() {
-	if c.commits.CanSign() {
-		c.session.rounds.began = c.env.Now
-		c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
-	}
+	c.session.rounds.began = c.env.Now
+	c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
 }
 
 func (c *Channel) sendSigned(list []commitments.Signatures) {

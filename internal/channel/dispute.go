@@ -178,7 +178,7 @@ func (c *Channel) comeBack(d *dispute) {
 
 func (c *Channel) disputeAlarm() string {
 	switch d := c.dispute; {
-	case c.Stage >= onChain:
+	case c.Stage >= onChain || c.Unproven():
 	case c.session != nil && c.session.close.alarm != "":
 		return c.session.close.alarm
 	case d != nil && d.tries() > 1:

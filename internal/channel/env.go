@@ -54,6 +54,8 @@ type Env struct {
 	Height, Tip int32
 	FeeRate     ln.FeeRate
 	Hearing     Hearing
+	// Signing is what this Step has signed on heavy channels. The shard empties it.
+	Signing Strain
 	// watched counts the blocks that have been found while these channels were running, and missed is
 	// how far the last block has raised Height without being one of them.
 	watched, missed int32

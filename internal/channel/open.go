@@ -209,6 +209,9 @@ func (c *Channel) Unfunded() bool {
 	return o.Height == 0 && (!o.ReadySent || !o.ReadyGot || o.ZeroConf == nil)
 }
 
+// Unproven reports whether all that we know of the channel's money is the word of the peer that opened it.
+func (c *Channel) Unproven() bool { return !c.Opener && !c.Recovers() && !c.Gone() && c.Unfunded() }
+
 // receive refuses the channel, not the connection, when the peer's terms or signature are bad.
 func (o *opening) receive(m lnwire.Message) error {
 	c := o.c

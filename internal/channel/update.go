@@ -90,6 +90,7 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 	if h == nil || !c.commits.Committed(h) || o.Preimage != nil && o.Preimage.Hash() != h.Hash {
 		return
 	}
+	o.Reason = htlc.BoundReason(o.Reason)
 	if c.commits.Resolve(h, o) {
 		h.ClaimedAt = c.env.Tip
 	}
@@ -108,8 +109,12 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	}
 	c.endStay()
 	lingers := c.lingersUntil()
-	if lingers.IsZero() {
+	switch {
+	case !lingers.IsZero() || !c.commits.CanSign():
+	case c.env.Signing.Admits(c.signingWork()):
 		c.signNext()
+	default:
+		return c.env.Now
 	}
 	return group.Sooner(until, lingers)
 }

@@ -29,6 +29,9 @@ func (o *Outcome) Walk(w *codec.Walker) {
 		w.Array(o.Preimage[:])
 	}
 	codec.Bytes(w, &o.Reason)
+	if w.Reading() {
+		o.Reason = BoundReason(o.Reason) // formats 4 and 5 stored any length
+	}
 	codec.Number(w, &o.Malformed)
 	w.Sparse(&o.OnionHash)
 	if codec.Present(w, &o.Local) {

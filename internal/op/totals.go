@@ -30,6 +30,9 @@ type Totals struct {
 
 // Count adds one channel.
 func (t *Totals) Count(c *Channel) {
+	if c.Unproven {
+		return
+	}
 	//exhaustive:enforce
 	switch c.Status {
 	case ChannelOpening:

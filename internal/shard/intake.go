@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/mail"
@@ -58,13 +61,20 @@ type intake struct {
 	// spent is the work of the last Step, which began at began.
 	spent int
 	began time.Time
+	// strain is what this Step's messages have cost on heavy channels.
+	strain     channel.Strain
+	complaints complaints
+	// unfunded is nil until a proposal in this Step has needed it.
+	unfunded *unfunded
 }
 
-func newIntake() intake { return intake{quota: mostQuota} }
+func newIntake() intake {
+	return intake{quota: mostQuota, complaints: complaints{all: rate.NewLimiter(rate.Every(lineEvery), linesOfAll)}}
+}
 
-// add queues a peer that had nothing unread.
+// add queues a peer that had nothing unread, or that a Step has read only in part.
 func (q *intake) add(r *remote, now time.Time) {
-	if r.resting(now) {
+	if r.resting(now) || r.pace.owes(now) {
 		q.resting = append(q.resting, r)
 	} else {
 		q.waiting = append(q.waiting, arrival{peer: r, at: now})
@@ -75,7 +85,7 @@ func (q *intake) add(r *remote, now time.Time) {
 func (q *intake) endRests(now time.Time) {
 	q.resting = slices.DeleteFunc(q.resting, func(r *remote) bool {
 		a := arrival{peer: r, at: now}
-		if r.resting(now) && !a.urgent() {
+		if r.pace.owes(now) || r.resting(now) && !a.urgent() {
 			return false
 		}
 		q.waiting = append(q.waiting, a)
@@ -89,6 +99,7 @@ func (q *intake) take(now time.Time) []arrival {
 	q.endRests(now)
 	clear(q.taken)
 	q.taken, q.spent, q.began = q.taken[:0], 0, now
+	q.strain, q.unfunded = 0, nil
 	if !q.fits() {
 		q.pick(q.quota-q.quota/fairShare, arrival.urgent)
 	}

@@ -136,7 +136,7 @@ func (s *shard) receiveAnswer(r *remote, data []byte) {
 	}
 	answer, err := lsps.ParseResponse(data)
 	if err != nil {
-		s.Log.Warn("ignoring an LSPS message", "peer", r.id, "reason", err)
+		s.complain(r, "ignoring an LSPS message", "reason", err)
 		return
 	}
 	for _, q := range s.inquiries[i:] {

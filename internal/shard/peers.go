@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
@@ -38,6 +40,11 @@ type remote struct {
 	link   peer.Link
 	conn   *channel.Conn
 	unread []*peer.Received
+	// readTo counts the messages of the first of those that have been read.
+	readTo int
+	pace   pace
+	// lines paces what it has us log. It is nil until the first.
+	lines *rate.Limiter
 	presence
 	// dialled is where we reached it, if the last link was our call.
 	dialled string
@@ -178,9 +185,9 @@ func (s *shard) down(link peer.Link) {
 // hangUp ends a peer's connection, after reading what has come and sending what is waiting.
 func (s *shard) hangUp(r *remote) {
 	if link := r.link; link != nil {
-		s.readPeer(r)
+		s.readLast(r)
 		if why := r.conn.HangUp; why != "" {
-			s.Log.Warn("disconnecting", "peer", r.id, "reason", why)
+			s.complain(r, "disconnecting", "reason", why)
 		}
 		s.flush(r)
 		r.conn.HangUp = "it has ended" // for the channels that are sitting out on it

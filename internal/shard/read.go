@@ -31,6 +31,7 @@ func (s *shard) received(e *peer.Received) {
 // read opens this Step's share of the letters, and gives its share of the messages to their channels.
 func (s *shard) read() {
 	arrivals := s.intake.take(s.shared.Now)
+	s.shared.Signing = 0
 	s.warmArrivals(arrivals)
 	for _, a := range arrivals {
 		if a.peer != nil {
@@ -53,24 +54,41 @@ func (s *shard) read() {
 	s.reading = emptied(s.reading)
 }
 
+// readPeer reads as much of a peer's input as the Step affords, and queues the peer again for the rest.
 func (s *shard) readPeer(r *remote) {
 	unread := r.unread
 	if len(unread) == 0 {
 		return
 	}
 	r.unread = nil
-	for _, e := range unread {
+	for i, e := range unread {
+		if !s.readMessages(r, e.Messages) {
+			r.unread = slices.Delete(unread, 0, i)
+			s.intake.add(r, s.shared.Now)
+			return
+		}
 		s.finish(e)
-		s.readMessages(r, e.Messages)
+		r.readTo = 0
 	}
 	clear(r.room.unread[:])
 	r.unread = r.room.unread[:0]
 }
 
-func (s *shard) readMessages(r *remote, messages []lnwire.Message) {
-	for _, m := range messages {
-		if r.conn.HangUp != "" {
-			return
+// readLast is readPeer for a connection that is ending. What the Step cannot afford is lost with it.
+func (s *shard) readLast(r *remote) {
+	s.readPeer(r)
+	for _, e := range r.unread {
+		s.finish(e)
+	}
+	r.unread, r.readTo = emptied(r.unread), 0
+}
+
+// readMessages goes on from readTo, and reports whether it is done with them.
+func (s *shard) readMessages(r *remote, messages []lnwire.Message) bool {
+	for ; r.readTo < len(messages) && r.conn.HangUp == ""; r.readTo++ {
+		m := messages[r.readTo]
+		if !s.affords(r, m) {
+			return false
 		}
 		if err := s.dispatch(r, m); err != nil {
 			warning := &lnwire.Warning{Data: []byte(err.Error())}
@@ -80,6 +98,7 @@ func (s *shard) readMessages(r *remote, messages []lnwire.Message) {
 			r.conn.Out, r.conn.HangUp = append(r.conn.Out, warning), err.Error()
 		}
 	}
+	return true
 }
 
 func (r *remote) find(id ln.ChannelID) *entry {
@@ -127,7 +146,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		s.heardHeight(r, m)
 		return nil
 	case *lnwire.Warning:
-		s.Log.Warn("warning from peer", "peer", r.id, "text", fmt.Sprintf("%.200q", m.Data))
+		s.complain(r, "warning from peer", "text", fmt.Sprintf("%.200q", m.Data))
 		if e := r.find(m.ID); e != nil {
 			s.touch(e)
 			e.Warned(m)
@@ -162,7 +181,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	}
 	s.touch(e)
 	if err := e.Receive(m); err != nil {
-		s.Log.Warn("refused a message", "peer", r.id, "channel", e.Alias.String(), "type", m.Type(), "reason", err)
+		s.complain(r, "refused a message", "channel", e.Alias.String(), "type", m.Type(), "reason", err)
 	}
 	return nil
 }
@@ -178,7 +197,8 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m, s.shared.Now.Before(s.trustedUntil(r.id))); err != nil {
 		r.refuse(m.ID, err.Error())
 	} else {
-		s.adopt(c)
+		s.unfundedNow().count(s.adopt(c))
+		r.pace.charge(s.shared.Now, openPrice)
 	}
 	return nil
 }

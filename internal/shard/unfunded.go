@@ -21,35 +21,42 @@ const (
 	crowdedBlocks = 144
 )
 
-func (e *entry) awaitsPeersFunding() bool {
-	return !e.Opener && !e.Recovers() && !e.Gone() && e.Unfunded()
-}
+// unfunded counts Unproven channels.
+type unfunded struct{ all, pushing int }
 
-func unfunded(channels []*entry) (all, pushing int) {
+func (u *unfunded) count(channels ...*entry) *unfunded {
 	for _, e := range channels {
-		if e.awaitsPeersFunding() {
-			all++
+		if e.Unproven() {
+			u.all++
 			if e.Balance() > 0 {
-				pushing++
+				u.pushing++
 			}
 		}
 	}
-	return all, pushing
+	return u
+}
+
+// unfundedNow walks the shard's channels once in a Step at most, however many proposals come.
+func (s *shard) unfundedNow() *unfunded {
+	if s.intake.unfunded == nil {
+		s.intake.unfunded = new(unfunded).count(s.channels...)
+	}
+	return s.intake.unfunded
 }
 
 // noRoom says why a peer cannot open another channel now, or nothing if it can.
 func (s *shard) noRoom(r *remote, push ln.Msat) string {
 	const full = "too many channels are waiting for their funding"
-	switch own, _ := unfunded(r.channels); {
+	switch own := new(unfunded).count(r.channels...).all; {
 	case own >= maxUnfundedPerPeer:
 		return full
 	case len(r.addrs) > 0, own < ownUnfunded && slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.Unfunded() }):
 		return ""
 	}
-	switch all, pushing := unfunded(s.channels); {
-	case all >= maxUnfundedPerShard:
+	switch u := s.unfundedNow(); {
+	case u.all >= maxUnfundedPerShard:
 		return full
-	case push > 0 && pushing >= maxPushing:
+	case push > 0 && u.pushing >= maxPushing:
 		return "too many channels with a push are waiting for their funding; one without can be opened"
 	}
 	return ""
@@ -61,11 +68,11 @@ func (s *shard) makeRoom() (changed bool) {
 	if len(s.channels) < crowded || s.shared.Height < s.shared.Tip {
 		return false
 	}
-	if all, _ := unfunded(s.channels); all < crowded {
+	if new(unfunded).count(s.channels...).all < crowded {
 		return false
 	}
 	for _, e := range s.channels {
-		if e.awaitsPeersFunding() && e.Balance() == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
+		if e.Unproven() && e.Balance() == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
 			s.touch(e)
 			e.Abandon("the funding transaction did not confirm, and others are waiting")
 			changed = true

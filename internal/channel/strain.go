@@ -1,0 +1,46 @@
+package channel
+
+import "harborlane.example/spliced/internal/lnwire"
+
+// One short message can set off the work of a whole channel: a signature for each HTLC on each funding, or
+// the storing of all their onions. That work is counted in HTLCs, and a Step takes only so much of it.
+const (
+	// lightWork is not counted, since a Step's quota of messages bounds it.
+	lightWork = 8
+	// mostStrain can be passed by one channel's work.
+	mostStrain = 4096
+)
+
+// Strain is the heavy work of one kind that a Step has taken on.
+type Strain int
+
+// Admits reports whether the Step has room for some work, and counts it if so.
+func (s *Strain) Admits(work int) bool {
+	switch {
+	case work <= lightWork:
+	case *s >= mostStrain:
+		return false
+	default:
+		*s += Strain(work)
+	}
+	return true
+}
+
+func (c *Channel) signingWork() int { return len(c.commits.HTLCs()) * (1 + c.splice.candidateCount()) }
+
+// Work is what a message may cost, beyond reading it.
+func (c *Channel) Work(m lnwire.Message) int {
+	switch m.(type) {
+	case *lnwire.UpdateAddHTLC, *lnwire.UpdateAddShort, *lnwire.UpdateFulfillHTLC, *lnwire.UpdateFailHTLC,
+		*lnwire.UpdateFailMalformedHTLC, *lnwire.StartBatch:
+		return 0
+	case *lnwire.CommitmentSigned:
+		if s := c.session; s != nil && s.batch != nil && len(s.batch.sigs)+1 < s.batch.size {
+			return 0
+		}
+		return c.signingWork()
+	case *lnwire.ChannelReestablish:
+		return c.signingWork()
+	}
+	return len(c.commits.HTLCs())
+}
