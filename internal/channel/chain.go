@@ -116,8 +116,10 @@ func (c *Channel) forgetRetired(height int32) {
 }
 
 func (c *Channel) checkExpiries() {
+	c.noteSpell()
+	c.expireDoubted()
 	for _, h := range c.commits.HTLCs() {
-		if c.overdue(h) && (!c.unsure || c.urgent(h)) && !c.hearsFirst(c.leeway(h)) {
+		if c.due(h) {
 			c.fail(fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry))
 			return
 		}

@@ -71,7 +71,8 @@ type slowState struct {
 	Schedule    splice.Schedule `cbor:",omitzero"`
 	NoticeUntil uint64          `cbor:",omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
-	Risks []*op.Loss `cbor:",omitempty"`
+	Risks    []*op.Loss `cbor:",omitempty"`
+	Wariness wariness   `cbor:",omitzero"`
 }
 
 // session is what a channel forgets when its connection ends.
@@ -81,6 +82,8 @@ type session struct {
 	live bool
 	// afterReset says that it is not the first on its connection.
 	afterReset bool
+	// deaf says that it has dropped messages while the channel was looking.
+	deaf bool
 	// owed is the number of the last commitment that we signed before this connection.
 	owed      uint64
 	synced    bool
@@ -116,6 +119,9 @@ type Channel struct {
 	unsure bool
 	// dormant says that, besides, we have revoked nothing since the restart.
 	dormant bool
+	// looking says that the mempool has yet to show whether we had closed the channel.
+	looking bool
+	asking  asking
 	// resolver is set from the stage onChain.
 	resolver *resolver
 	// checking says that a CheckInputs is unanswered.
@@ -189,6 +195,9 @@ func (c *Channel) receive(m lnwire.Message) error {
 		c.resolver.receive(m)
 		return nil
 	case s == nil || c.Gone() || m.Type() == lnwire.TypePaidHTLCs: // it is repeated when we have seen the close too
+		return nil
+	case s.deaf || c.looking && signature && s.live: // to revoke could forfeit a commitment that we have published
+		s.deaf = true
 		return nil
 	case s.batch != nil && !signature:
 		return fmt.Errorf("%v inside a batch", m.Type())

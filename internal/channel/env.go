@@ -38,6 +38,8 @@ type Env struct {
 	Schedule splice.Schedule
 	// Alone says that no other replica can tell whether the store is current.
 	Alone bool
+	// Epoch changes with each sign that the store has gone back.
+	Epoch uint64
 	// PaymentKeys are those that new channels draw from.
 	PaymentKeys PaymentKeys
 	// Delay is the blocks that a new channel leaves us to punish the peer. Zero means ServerDelay.

@@ -3,6 +3,7 @@ package channel
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -46,8 +47,8 @@ func (c *Channel) leaveToPeer() {
 	}
 }
 
-// lookForOwnClose guards against a disk from just before a force-close of ours. The peer's numbers agree
-// with such a disk, and the next payment would revoke the commitment that is waiting to be mined.
+// lookForOwnClose guards against a disk from just before a close or a splice. The peer's numbers agree with such
+// a disk. The next payment would revoke a commitment that is waiting to be mined, or be undone by what is.
 func (c *Channel) lookForOwnClose() {
 	if !c.dormant || c.Stage >= onChain {
 		return
@@ -56,16 +57,26 @@ func (c *Channel) lookForOwnClose() {
 	for _, f := range c.lineage()[len(c.Retired):] {
 		fundings = append(fundings, f.OutPoint)
 	}
+	c.looking = true
 	c.raise(&Peek{Outputs: fundings})
 }
 
 // stopIfClosing takes the transactions in the mempool that spend a funding.
 func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
+	c.looking = false
 	for _, tx := range txs {
+		id := tx.TxHash()
+		known := slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint.Hash == id })
 		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
 			c.leaveToPeer()
 			c.fail("a commitment of this channel has been published")
+		} else if !known && !c.Closing.Wanted { // one that is closing takes no payment
+			c.leaveToPeer()
+			c.fail("a close or a splice that our state lacks has been published")
 		}
+	}
+	if s := c.session; s != nil && s.deaf {
+		c.restart("the node had yet to look into the mempool")
 	}
 }
 
@@ -138,6 +149,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlc.IsForward(h.Origin),
 		})
 	}
+	s.HTLCs = append(s.HTLCs, c.freezeDoubted()...)
 	ours, theirs := c.commits.Unrevoked()
 	s.Ours = frozenCommitment(ours)
 	for _, at := range theirs {
@@ -180,7 +192,7 @@ func (r *resolver) greet(conn *Conn) {
 func (r *resolver) receive(m lnwire.Message) {
 	switch m := m.(type) {
 	case *lnwire.UpdateFulfillHTLC:
-		r.closer.Learn(m.HTLC, m.Preimage)
+		r.learn(m.HTLC, m.Preimage)
 	case *lnwire.PaidHTLCs:
 		r.receivePaid(m)
 	case *lnwire.ChannelReestablish:
@@ -204,6 +216,7 @@ func (c *Channel) weigh(err error) {
 		fallthrough
 	default:
 		c.unsure = false
+		c.clearDoubted()
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 		if h.Offered {
 			r.closer.Acknowledge(h.ID, h.Preimage)
 		} else {
-			r.closer.Learn(h.ID, h.Preimage)
+			r.learn(h.ID, h.Preimage)
 		}
 	}
 	r.telling.asked = r.telling.asked || !m.Reply

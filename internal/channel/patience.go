@@ -1,11 +1,14 @@
 package channel
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // Two things make a channel wait for its peer before it goes on chain. After any gap in running, the peer
@@ -23,6 +26,10 @@ const (
 	askPatience = 144
 	// askBriefly applies while waiting would lose an HTLC.
 	askBriefly = 2
+	// lastCall is what is left of a claim that waits for as long as it can. A hub may have many at once, and leaves claimLatest.
+	lastCall = 6
+	// worthTheRisk is the part of our balance from which claims do not wait so long: an eighth.
+	worthTheRisk = 8
 
 	// ample is the leeway of a wait that loses nothing.
 	ample = hearingShare * askPatience
@@ -35,6 +42,9 @@ type Hearing struct {
 	until  time.Time
 	// awaited says that a channel has put something off for it.
 	awaited bool
+	// spell counts our starts and wakes, and recheck is when a claim next needs a look in this one.
+	spell   int
+	recheck time.Time
 	// Blind says that what the peers say cannot be checked against the chain just now.
 	Blind bool
 }
@@ -42,13 +52,30 @@ type Hearing struct {
 // Wake returns when the channels must Reconsider, or the zero time.
 func (h *Hearing) Wake() (wake time.Time) {
 	if h.awaited {
-		return h.until
+		wake = h.until
 	}
-	return wake
+	return group.Sooner(wake, h.recheck)
 }
 
-// Resume begins a Hearing: the node has started, woken, or found that it is behind the chain.
-func (env *Env) Resume() {
+func (h *Hearing) began() time.Time { return h.until.Add(-hearingTime) }
+
+func (env *Env) recheckBy(t time.Time) {
+	if !t.Before(env.Now) {
+		env.Hearing.recheck = group.Sooner(env.Hearing.recheck, t)
+	}
+}
+
+// BeginSpell says that the node has started or woken.
+func (env *Env) BeginSpell() {
+	env.resume()
+	env.Hearing.spell++
+	if !env.Coordinator {
+		env.recheckBy(env.Now)
+	}
+}
+
+// resume begins a Hearing: the node has started, woken, or found that it is behind the chain.
+func (env *Env) resume() {
 	env.Hearing.height, env.Hearing.until = env.Tip, env.Now.Add(hearingTime)
 }
 
@@ -58,6 +85,9 @@ func (env *Env) HearingEnds() bool {
 	ends := h.awaited && !env.Now.Before(h.until)
 	if ends {
 		h.awaited = false
+	}
+	if !h.recheck.IsZero() && !env.Now.Before(h.recheck) {
+		h.recheck, ends = time.Time{}, true
 	}
 	return ends
 }
@@ -72,7 +102,7 @@ func (env *Env) Pass(height int32, news bool) {
 	}
 	// Blocks that keep coming in bunches must not put off for ever what is waiting already.
 	if env.missed > 0 || env.Tip > height && !env.Hearing.awaited {
-		env.Resume()
+		env.resume()
 	}
 	env.Height = height
 }
@@ -95,7 +125,7 @@ func (c *Channel) hearsFirst(leeway int64) bool {
 		blocks = lateHearing
 	}
 	if env.Height < env.Tip && !env.Now.Before(h.until) {
-		env.Resume()
+		env.resume()
 	}
 	waits := env.Height < env.Tip || env.Now.Before(h.until) && int64(env.Height-h.height) < blocks
 	h.awaited = h.awaited || waits
@@ -122,19 +152,48 @@ func (c *Channel) leeway(h *commitments.HTLC) int64 {
 	return min(left, max(1, left-claimAhead))
 }
 
-// urgent reports whether an HTLC is worth the risk of publishing a state that the peer has not
+// due reports whether an HTLC must take the channel on chain now.
+func (c *Channel) due(h *commitments.HTLC) bool {
+	return c.overdue(h) && (c.cannotWait(h) || (!c.unsure || c.urgent(h)) && !c.hearsFirst(c.leeway(h)))
+}
+
+// urgent reports whether an overdue HTLC is worth the risk of publishing a state that the peer has not
 // confirmed. A payment of our own loses nothing by waiting. A deadline that has passed is just what
 // an old disk would show, so it calls for no haste either.
 func (c *Channel) urgent(h *commitments.HTLC) bool {
 	// An HTLC that looks urgent in the middle of a catch-up may have expired long ago.
 	switch left := int64(h.Expiry) - int64(max(c.env.Height, c.env.Tip)); {
-	case !c.overdue(h) || c.env.watched < askBriefly:
+	case c.env.watched < askBriefly:
 		return false
 	case h.Incoming:
-		return left > 0
+		return left > 0 && (c.atLastCall(h) || !c.Restored() && c.claimsAreLarge())
+	case !htlc.IsForward(h.Origin):
+		return false
+	case left+int64(c.env.Policy.ExpiryDelta) <= 0:
+		return c.env.watched >= askPatience
 	default:
-		return htlc.IsForward(h.Origin) && (left > -int64(c.env.Policy.ExpiryDelta) || c.env.watched >= askPatience)
+		return !c.Restored() || left+int64(c.env.Policy.ExpiryDelta) <= claimAhead
 	}
+}
+
+// atLastCall reports whether a claim has only the blocks left that it takes to enforce it.
+func (c *Channel) atLastCall(h *commitments.HTLC) bool {
+	left := c.blocksLeft(h)
+	if c.splice.candidateCount() > 0 {
+		left -= spliceLead
+	}
+	return left <= lastCall || c.env.Coordinator && left <= claimLatest
+}
+
+// claimsAreLarge weighs what we could lose by waiting against what an old commitment would forfeit.
+func (c *Channel) claimsAreLarge() bool {
+	var claims ln.Msat
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && h.Preimage != nil {
+			claims += h.Amount
+		}
+	}
+	return claims*worthTheRisk >= c.commits.Paid().Ours
 }
 
 // startAsking has our commitment wait for the rest of askPatience.
@@ -153,8 +212,10 @@ func (c *Channel) extendAsking() {
 // askedEnough reports whether our commitment may go out without the peer's word.
 func (r *resolver) askedEnough() bool {
 	c := r.c
-	if c.env.Height >= max(c.Closing.AskUntil, c.env.Tip) {
+	// Blocks can come in a burst, which gives the peer no time.
+	if c.env.Height >= max(c.Closing.AskUntil, c.env.Tip) && (!c.Restored() || !c.hearsFirst(math.MaxInt32)) {
 		return true
 	}
-	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return c.urgent(h) && !c.hearsFirst(c.leeway(h)) })
+	c.noteSpell()
+	return slices.ContainsFunc(c.commits.HTLCs(), c.due)
 }

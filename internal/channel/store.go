@@ -70,6 +70,9 @@ func (c *Channel) Save() (viewChanged bool) {
 	if c.Stage < confirming {
 		return false
 	}
+	if !c.dormant {
+		c.Wariness.Epoch = c.env.Epoch
+	}
 	u, store, digest := c.unsaved, c.env.Store, c.digest()
 	was, slowChanged := c.savedSlow, digest != c.savedSlow
 	c.unsaved, c.savedSlow = unsaved{}, digest
@@ -116,8 +119,10 @@ func (c *Channel) archive() {
 func Load(env *Env) []*Channel {
 	channels := load(env, []byte{livePrefix})
 	for _, c := range channels {
-		c.unsure, c.dormant = env.Alone, env.Alone
+		c.dormant = env.Alone || c.Wariness.Epoch != env.Epoch
+		c.unsure = c.dormant
 		c.forgetSession()
+		c.doubtUnsigned()
 		c.lookForOwnClose()
 	}
 	return channels

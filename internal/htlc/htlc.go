@@ -19,6 +19,8 @@ type Offer struct {
 	Onion   []byte
 	// ExtraFee is what we keep of the amount in the onion. Amount is without it.
 	ExtraFee ln.Msat `cbor:",omitzero"`
+	// Resumed says that an earlier leader left it in the mail.
+	Resumed bool `cbor:",omitzero"`
 	// Origin is handed back with the Outcome: whole, or as ToStore cut it.
 	Origin []byte
 }

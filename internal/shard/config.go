@@ -38,9 +38,11 @@ type Config struct {
 	// SettleEvery is the period of their timer, if it has one.
 	SettleEvery time.Duration
 	// Alone says that the node has one machine, so that nothing would notice an old disk.
-	Alone  bool
-	Policy ln.Policy
-	Accept channel.Acceptance
+	Alone bool
+	// Imprint, on such a node, differs between its files and any copy of them.
+	Imprint uint64
+	Policy  ln.Policy
+	Accept  channel.Acceptance
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

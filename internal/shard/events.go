@@ -45,6 +45,8 @@ func (s *shard) act(e *entry, event channel.Event) {
 		if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
 			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
 		}
+	case *channel.Cleared:
+		s.cleared(e, htlc.Offer(*ev))
 	case *channel.Reversed:
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
 	case *channel.Unclaimable:
@@ -154,6 +156,12 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {
 		return errNoChannel
+	}
+	if o.Resumed && (*shard)(l).doubtsMail(choices) {
+		if (*shard)(l).doubt(choices, o) {
+			return nil
+		}
+		return errInterrupted
 	}
 	hasty, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
 	if refusal != nil {

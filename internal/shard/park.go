@@ -70,7 +70,10 @@ func (s *shard) addParked(p *parked, r *remote) {
 func (s *shard) loadParked() {
 	for _, p := range group.All[parked](s.env, []byte{parkedPrefix}) {
 		r := new(remote) // for one whose channel has closed
-		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); len(choices) > 0 {
+		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); s.doubtParked(choices, p) {
+			s.env.Delete(p.key())
+			continue
+		} else if len(choices) > 0 {
 			r = choices[0].remote
 		}
 		// The last leader's clock may have been far ahead of ours.

@@ -98,10 +98,13 @@ func TestOfAnUnsignedOfferOnlyWhomToAnswerIsStored(t *testing.T) {
 	first := unheard(w, a, b)
 	second := a.Pay(b, some)
 	w.Run()
-	hash := second.Preimage.Hash()
+	hash, size := second.Preimage.Hash(), 0
 	for _, key := range b.Far.Shard().Keys("") {
-		w.Must(!bytes.Contains(b.Far.Shard().Committed(key), hash[:]), "the update is not stored", key)
+		if record := b.Far.Shard().Committed(key); bytes.Contains(record, hash[:]) {
+			size += len(record)
+		}
 	}
+	w.Must(size < 80, "only its terms and its origin are stored", size)
 	hub.Failover(b.Far.Shard())
 	w.Run()
 	second.Fails(op.PeerOffline)

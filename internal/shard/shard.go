@@ -128,7 +128,8 @@ func Start(cfg Config) group.Start {
 			Stays: cfg.Coordinator || cfg.AlwaysOn,
 		}
 		s.shared.Tip = s.blocks.Tip()
-		s.shared.Resume()
+		s.shared.Epoch = s.epoch()
+		s.shared.BeginSpell()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)

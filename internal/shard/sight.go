@@ -26,7 +26,7 @@ func (s *shard) lookAtChain() {
 	s.blocks.Look()
 	s.shared.Tip, s.shared.Hearing.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	if s.blocks.Awake().After(awake) {
-		s.shared.Resume()
+		s.shared.BeginSpell()
 	}
 }
 

@@ -35,7 +35,7 @@ func TestEachStepWritesOnlyWhatIsNew(t *testing.T) {
 	}
 	a.offer(some)
 	writes(a, "i")
-	require.Len(t, a.store.records["i\x00"], 2+len(a.HTLCs()[0].Origin), "whom to answer, and nothing of the update")
+	require.Len(t, a.store.records["i\x00"], 2+4+32+2+len(a.HTLCs()[0].Origin), "amount, hash, expiry and whom to answer, and no onion")
 	a.flush()
 	writes(b)
 	a.signAll()

@@ -151,7 +151,8 @@ func (r *slotRecord) Walk(w *codec.Walker) {
 	walkRider(w, &r.rider)
 }
 
-// addRecord leaves the direction and the id to its key. Until we sign an HTLC of ours, it has only the origin.
+// addRecord leaves the direction and the id to its key. Until we sign an HTLC of ours, it has only the origin, and
+// the terms by which a restored disk would look for it. Format 5 left those out.
 type addRecord HTLC
 
 func (h *addRecord) Walk(w *codec.Walker) {
@@ -170,8 +171,8 @@ func (h *addRecord) Walk(w *codec.Walker) {
 func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.saved.add == whole
 	success, timeout = success && signed, timeout && signed
-	deducted := h.ExtraFee != 0
-	w.Flags(&success, &timeout, &signed, &deducted)
+	deducted, described := h.ExtraFee != 0, !signed && h.Amount != 0
+	w.Flags(&success, &timeout, &signed, &deducted, &described)
 	if deducted {
 		codec.Number(w, &h.ExtraFee)
 	}
@@ -180,6 +181,8 @@ func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 		h.saved.add = whole
 		h.walkFees(w, success, timeout)
 		h.walkTerms(w)
+	} else if described {
+		h.walkPayment(w)
 	}
 	codec.Bytes(w, origin)
 }
@@ -208,11 +211,15 @@ func (h *addRecord) walkFees(w *codec.Walker, success, timeout bool) {
 }
 
 func (h *addRecord) walkTerms(w *codec.Walker) {
+	h.walkPayment(w)
+	codec.Number(w, &h.addSeq)
+	codec.Number(w, &h.since)
+}
+
+func (h *addRecord) walkPayment(w *codec.Walker) {
 	codec.Number(w, &h.Amount)
 	w.Array(h.Hash[:])
 	codec.Number(w, &h.Expiry)
-	codec.Number(w, &h.addSeq)
-	codec.Number(w, &h.since)
 }
 
 // end is all that can differ between two versions of an HTLC's end record. The zero end has none.

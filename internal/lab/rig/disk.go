@@ -36,3 +36,17 @@ func (n *Node) RestoreSeed(birth int32) {
 	n.SetBirth(birth)
 	n.Restore(make(Disk, len(n.Groups)))
 }
+
+// RestoreCopy is Restore by copying files, which the node can tell from a restart.
+func (n *Node) RestoreCopy(d Disk) {
+	n.shard.Imprint++
+	n.Restore(d)
+}
+
+// Override is Restore for a cluster whose operator has had it go on from those records.
+func (n *Node) Override(d Disk) {
+	for _, g := range n.Groups {
+		g.Overrides++
+	}
+	n.Restore(d)
+}

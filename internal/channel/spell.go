@@ -1,0 +1,96 @@
+package channel
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+)
+
+// A phone runs in spells of seconds, so it may never see a Hearing end, or a block being found. While a claim
+// is unanswered its channel stores how long the last spell was, and waits for only half of that in the next.
+const (
+	// briefAsk is long enough for a peer that can be reached to answer, and leastAsk is for spells shorter than that.
+	briefAsk, leastAsk = 3 * time.Second, 500 * time.Millisecond
+	// blindRecheck is the time between looks while a spell cannot count, for want of the chain.
+	blindRecheck = 250 * time.Millisecond
+)
+
+// spell is the latest stretch of our running in which a claim went unanswered.
+type spell struct {
+	// Epoch is the Env's. A spell from before a restore says nothing of the peer today.
+	Epoch uint64
+	// Since is the height of the first such spell, and Height that of this one.
+	Since, Height int32
+	// Lasted is rounded down to a power of two seconds, so that it costs few writes.
+	Lasted time.Duration
+}
+
+// asking is a channel's part in the present spell.
+type asking struct {
+	number  int
+	earlier *spell
+}
+
+// seeing reports whether the channels have been given the chain's present.
+func (env *Env) seeing() bool { return env.Height >= env.Tip && !env.Hearing.Blind }
+
+// unheeded reports whether the peer has had time to take an HTLC's preimage, and still can.
+func (c *Channel) unheeded(h *commitments.HTLC) bool {
+	return h.Incoming && h.Preimage != nil && c.env.Height >= h.ClaimedAt+settleGrace && c.blocksLeft(h) > 0
+}
+
+// noteSpell comes before any look at the deadlines.
+func (c *Channel) noteSpell() {
+	env, stored := c.env, &c.Wariness.Spell
+	switch {
+	case env.Coordinator || !slices.ContainsFunc(c.commits.HTLCs(), c.unheeded):
+		*stored, c.asking = nil, asking{}
+		return
+	case !env.seeing():
+		env.recheckBy(env.Now.Add(blindRecheck))
+		return
+	case c.asking.number != env.Hearing.spell:
+		c.asking = asking{number: env.Hearing.spell}
+		now := &spell{Epoch: env.Epoch, Since: env.Height}
+		if before := *stored; before != nil && before.Epoch == env.Epoch {
+			c.asking.earlier, now.Since = before, before.Since
+		}
+		*stored = now
+	}
+	s, began := *stored, env.Hearing.began()
+	s.Height = env.Height
+	if seconds := min(env.Now.Sub(began), 3*hearingTime) / time.Second; seconds > 0 {
+		s.Lasted = max(s.Lasted, time.Second<<(bits.Len(uint(seconds))-1))
+	}
+	if s.Lasted < 2*hearingTime {
+		env.recheckBy(began.Add(max(time.Second, 2*s.Lasted)))
+	}
+}
+
+// cannotWait reports whether an overdue claim must go on chain in this spell, since the next may come too late.
+func (c *Channel) cannotWait(h *commitments.HTLC) bool {
+	env, earlier, last := c.env, c.asking.earlier, c.atLastCall(h)
+	if !c.unheeded(h) || env.Coordinator || !env.seeing() ||
+		!last && (c.Restored() || earlier == nil || env.Height < earlier.Since+askBriefly) {
+		return false
+	}
+	wait := hearingTime
+	if earlier != nil {
+		least := briefAsk
+		if int64(h.Expiry)-int64(earlier.Height) <= claimAhead {
+			least = leastAsk
+		}
+		wait = max(earlier.Lasted/2, least)
+	}
+	if last && !c.Restored() {
+		wait = min(wait, briefAsk)
+	}
+	due := env.Hearing.began().Add(wait)
+	if env.Now.Before(due) {
+		env.recheckBy(due)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,96 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// wariness is what a channel stores because its disk may be old.
+type wariness struct {
+	// Epoch is the Env's when the channel was made, or last revoked a commitment.
+	Epoch uint64 `cbor:",omitzero"`
+	Spell *spell `cbor:",omitzero"`
+	// Doubted are offers that this disk has not signed, and that a later state, if we have lost one, may have.
+	Doubted []*htlc.Offer `cbor:",omitempty"`
+}
+
+const (
+	// doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.
+	doubtedID = 1 << 63
+	// longestExpiry is the most that the switch forwards with.
+	longestExpiry = 2016
+)
+
+// Cleared gives back a doubted offer, now that the peer's numbers show that it was never signed.
+type Cleared htlc.Offer
+
+func (*Cleared) event() {}
+
+// Restored reports whether there is a sign that the channel's records are old, and none since that they are not.
+func (c *Channel) Restored() bool { return c.dormant && c.Wariness.Epoch != c.env.Epoch }
+
+// Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
+func (c *Channel) Doubt(o htlc.Offer) bool {
+	if !c.unsure || c.Stage != active {
+		return false
+	}
+	o.Origin, o.Onion = htlc.ToStore(o.Origin, nil)
+	if o.Expiry == 0 && htlc.IsForward(o.Origin) { // format 5 stored none, so it lasts as long as its incoming HTLC may
+		o.Expiry = uint32(c.env.Tip) + longestExpiry
+	}
+	c.Wariness.Doubted = append(c.Wariness.Doubted, &o)
+	return true
+}
+
+// doubtUnsigned follows the rewinding of a loaded channel, which has taken back its unsigned offers.
+func (c *Channel) doubtUnsigned() {
+	c.Drain(func(event Event) {
+		if ended, ok := event.(*Ended); !ok || ended.Unsigned == nil || !c.Doubt(*ended.Unsigned) {
+			c.raise(event)
+		}
+	})
+}
+
+func (c *Channel) clearDoubted() {
+	for _, o := range c.Wariness.Doubted {
+		c.raise((*Cleared)(o))
+	}
+	c.Wariness.Doubted = nil
+}
+
+// expireDoubted gives up the forwards of a peer that has stayed away, when a close would. A payment of ours can wait.
+func (c *Channel) expireDoubted() {
+	c.Wariness.Doubted = slices.DeleteFunc(c.Wariness.Doubted, func(o *htlc.Offer) bool {
+		over := htlc.IsForward(o.Origin) && int64(c.env.Height) >= int64(o.Expiry)+onchain.TimeoutWindow && !c.justResumed()
+		if over {
+			c.raise(&Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
+		}
+		return over
+	})
+}
+
+// freezeDoubted hands the doubted offers to a Closer, as HTLCs that are in none of the commitments that we know.
+func (c *Channel) freezeDoubted() (list []onchain.HTLC) {
+	for i, o := range c.Wariness.Doubted {
+		list = append(list, onchain.HTLC{
+			Offered: true, ID: doubtedID + uint64(i), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
+		})
+	}
+	c.Wariness.Doubted = nil
+	return list
+}
+
+// learn takes the peer's word that it claims an HTLC of ours. Only the lost state knew the id of a doubted one.
+func (r *resolver) learn(id uint64, preimage ln.Preimage) {
+	if r.c.commits.Find(false, id) == nil {
+		hash := preimage.Hash()
+		if i := slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.ID >= doubtedID && h.Hash == hash }); i >= 0 {
+			id = r.frozen.HTLCs[i].ID
+		}
+	}
+	r.closer.Learn(id, preimage)
+}

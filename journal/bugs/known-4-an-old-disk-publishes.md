@@ -1,0 +1,21 @@
+# known-4: a phone on an old disk can publish a revoked commitment
+
+**Known** from the journal, and reproduced by the model that tested closes: a claim of 20,000 sat near its expiry, the hub out of reach for 3 blocks, and 520,000 sat forfeited.
+
+**Cause.** An old disk looks like a current one, and the node waited only 2 blocks.
+
+**Narrowed.** `store.Directory.Imprint` is the inode and the time of change of the label. A copy changes the first, and an overwrite in place the second, which no program can set. With that sign, or with
+claims of under an eighth of the balance, the node waits until 6 blocks are left. With the sign, a burst of blocks no longer ends the wait of a force-close before 60 s have passed.
+[review-5](review-5-a-cluster-trusts-its-disk-after-an-override.md) weighs this against enforcing.
+
+**Tests.** `TestAnOldDiskGivesItsPeerUntilTheLastCall`, `TestABurstOfBlocksDoesNotUseUpTheWaitOfACopy`, `TestTheImprintTellsACopyFromARestart`.
+
+**Cost.** Those claims have 6 blocks to be mined, and not 16. An upgrade rewrites the label, so it counts as a sign until the channel's next payment.
+
+**Still open,** and no fix is possible from the disk and the peer alone:
+
+- The peer is out of reach during the claim's last 6 blocks, or for 2 of its last 18 after a snapshot with a large claim. A node that was only moved has the same files and the same silence, and must publish.
+- A dishonest peer echoes the old numbers. Its word is the only witness, and it holds the secret of every revoked commitment. Refusing to believe it gains nothing: it can stay silent until we publish.
+- A tool that skips unchanged files leaves the label alone, and so no sign.
+
+A counter outside the disk, such as in a phone's key store, would settle all three. That is a new interface for apps.

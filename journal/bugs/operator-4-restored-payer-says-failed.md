@@ -1,0 +1,12 @@
+# operator-4: a restored node reports a payment that was paid as `failed` and retryable
+
+**Found** by the model that tested the operator's tools, with a snapshot taken while a second payment waited for its signature.
+
+**Cause and fix** are those of [leads-7](leads-7-restored-hub-refunds-a-held-forward.md). A doubted payment of ours is pending until every channel with its peer has been confirmed, since it may have gone by any of them.
+It then fails. If the disk is proved old it becomes `unknown`.
+
+**Test.** `TestARestoredPayerCallsNoPaymentFailedThatItMayHaveMade`.
+
+**Cost.** A phone that is killed between an offer and its signature shows the payment as pending until it reaches its hub.
+
+**Left.** A disk cannot know what it did after the copy. A payment that had failed on it, and was retried later, still reads `failed`. A hold invoice that was held on it, and settled later, ends `cancelled`: invoices have no unknown status.
