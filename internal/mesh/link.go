@@ -1,9 +1,9 @@
 package mesh
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
@@ -31,20 +31,22 @@ type link struct {
 
 	mu         sync.Mutex
 	up         bool
+	upSince    time.Time
+	onward     []int // the machines that the far end has links to
 	queued     []byte
 	wrote      time.Time // when the last write began
 	endInbound context.CancelFunc
 }
 
 // queue rings under the lock, so that the write which takes the messages can silence the bell.
-func (l *link) queue(messages [][]byte, b bell.Bell) {
+func (l *link) queue(r route, messages [][]byte, b bell.Bell) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, message := range messages {
 		if len(message) > MaxMessage {
 			l.mesh.Log.Error("dropped a message that is too large for a cluster link", "bytes", len(message))
 		} else if l.up && len(l.queued) < maxQueued {
-			l.queued = append(binary.AppendUvarint(l.queued, uint64(len(message))), message...)
+			l.queued = r.appendFrame(l.queued, message)
 		}
 	}
 	b.Ring()
@@ -83,15 +85,39 @@ func (l *link) loseInbound(ctx context.Context) {
 // inbound is a connection from the machine. Part of a long message is a sign of life too.
 type inbound struct {
 	*link
-	conn io.Reader
+	conn  io.ReadWriter
+	fresh atomic.Bool // bytes have come since the last echo
 }
 
-func (in inbound) Read(p []byte) (int, error) {
+func (in *inbound) Read(p []byte) (int, error) {
 	n, err := in.conn.Read(p)
 	if n > 0 {
-		in.heard.Store(int64(time.Since(in.mesh.born)))
+		in.hear()
+		in.fresh.Store(true)
 	}
 	return n, err
+}
+
+// echo falls silent with the connection, so that the sender notices a cut in either direction.
+func (in *inbound) echo(ctx context.Context) {
+	for due := true; ; due = in.fresh.Swap(false) {
+		if due {
+			if _, err := in.conn.Write(in.mesh.appendEcho(nil)); err != nil {
+				return
+			}
+		}
+		if !sleep(ctx, echoEvery) {
+			return
+		}
+	}
+}
+
+func (l *link) hear() { l.heard.Store(int64(time.Since(l.mesh.born))) }
+
+func (l *link) isUp() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up
 }
 
 func (l *link) idleFor(d time.Duration) bool {
@@ -103,7 +129,9 @@ func (l *link) idleFor(d time.Duration) bool {
 func (l *link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.up, l.queued = up, nil
+	if l.up, l.queued = up, nil; up {
+		l.upSince = time.Now()
+	}
 }
 
 func (l *link) keep() {
@@ -141,23 +169,26 @@ func (l *link) connect(addr string) error {
 	raw := socket.AdoptExpress(dialled)
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(raw, m.tls)
+	silence.Reset(patience) // Each stage takes a round trip.
 	if err := m.greet(conn, l.machine); err != nil {
 		return err
 	}
-	var echo [16]byte
-	if _, err := conn.Read(echo[:]); err != nil {
+	silence.Reset(patience)
+	echoes := bufio.NewReaderSize(conn, 64)
+	if err := l.readEcho(echoes); err != nil {
 		return err
 	}
+	l.setUp(true)
+	defer l.setUp(false)
 	m.running.Go(func() {
 		for ctx.Err() == nil {
 			silence.Reset(patience)
-			if _, err := conn.Read(echo[:]); err != nil {
+			l.queue(route{kind: alive}, [][]byte{nil}, l.ready)
+			if err := l.readEcho(echoes); err != nil {
 				cancel(err)
 			}
 		}
 	})
-	l.setUp(true)
-	defer l.setUp(false)
 	m.Log.Info("linked to a machine", "machine", l.machine)
 
 	turn := time.NewTimer(0)

@@ -1,18 +1,17 @@
 // Package mesh carries messages between a node's machines, over mutually authenticated TLS 1.3.
 //
 // Each machine dials each other one, and sends only on the links that it dialled. Messages may be
-// lost, and nothing waits for a machine that is away.
+// lost, or overtaken when they change their path, and nothing waits for a machine that is away.
 package mesh
 
 import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -28,13 +27,13 @@ import (
 const (
 	// MaxMachines bounds the machines' numbers.
 	MaxMachines = 1024
-	// MaxMessage is the size of the largest message.
-	MaxMessage = 128 << 20
+	// MaxMessage is the size of the largest message. A record that cannot be sent would stop its group for good.
+	MaxMessage = math.MaxInt32
 	// maxQueued is how much may wait for one machine before messages to it are dropped.
 	maxQueued = 64 << 20
 
 	redialEvery = 100 * time.Millisecond
-	// The receiver sends a byte back this often. Without it, a link that was cut would come back
+	// The receiver sends an echo this often, if anything has come since the last. Without it, a link that was cut would come back
 	// only when TCP's own back-off next tried it, which can take minutes.
 	echoEvery = 500 * time.Millisecond
 	patience  = 3 * time.Second
@@ -60,6 +59,7 @@ type Mesh struct {
 	tls      *tls.Config
 	born     time.Time
 	links    [MaxMachines]atomic.Pointer[link]
+	listed   atomic.Int32 // no machine from this number on is dialled
 	ctx      context.Context
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
@@ -87,6 +87,7 @@ func Start(cfg Config) (*Mesh, error) {
 func (m *Mesh) Relist(addrs []string) {
 	m.closing.Lock()
 	defer m.closing.Unlock()
+	m.listed.Store(max(m.listed.Load(), int32(len(addrs))))
 	for machine, addr := range addrs {
 		if machine == m.Self {
 			continue
@@ -106,35 +107,38 @@ func (m *Mesh) link(machine int) *link {
 
 // Send queues messages for a machine, or drops them. It never blocks.
 func (m *Mesh) Send(to int, messages [][]byte) {
-	l := m.link(to)
-	l.queue(messages, l.ready)
+	l, r := m.path(to)
+	l.queue(r, messages, l.ready)
 }
 
 // Gather is Send for messages that may wait for others, if this machine has many links to write to.
 // They keep their order, and the next Send takes them along.
 func (m *Mesh) Gather(to int, messages [][]byte) {
-	l := m.link(to)
-	l.queue(messages, l.gathering)
+	l, r := m.path(to)
+	l.queue(r, messages, l.gathering)
 }
 
 // Connected reports whether the link to a machine is up.
-func (m *Mesh) Connected(to int) bool {
+func (m *Mesh) Connected(to int) bool { return m.link(to).isUp() }
+
+// ConnectedAt returns when the link to a machine last came up.
+func (m *Mesh) ConnectedAt(to int) time.Time {
 	l := m.link(to)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.up
+	return l.upSince
 }
 
 // Refuses reports whether a machine's host answers, but nothing listens there: its process has ended.
 func (m *Mesh) Refuses(machine int) bool { return m.link(machine).refused.Load() }
 
-// HungUp reports whether a machine's connection to this one has ended, and it has made no other.
+// HungUp reports whether a machine's connection to this one has ended, and nothing has come from it since.
 func (m *Mesh) HungUp(machine int) bool { return m.link(machine).hungUp.Load() }
 
-// Pulse sends a machine an empty message, if it has been sent nothing for some time.
+// Pulse sends a machine an empty message, if it has been sent nothing for some time or is reached through another.
 func (m *Mesh) Pulse(to int, after time.Duration) {
-	if l := m.link(to); l.idleFor(after) {
-		l.queue([][]byte{nil}, l.ready)
+	if l, r := m.path(to); r.kind == passOn || l.idleFor(after) {
+		l.queue(r, [][]byte{nil}, l.ready)
 	}
 }
 
@@ -198,32 +202,14 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	}
 	l := m.link(from)
 	l.replaceInbound(cancel)
-	m.running.Go(func() {
-		for {
-			if _, err := conn.Write([]byte{0}); err != nil || !sleep(ctx, echoEvery) {
-				return
-			}
-		}
-	})
-	for in := bufio.NewReaderSize(inbound{l, conn}, 64<<10); ; {
-		message, err := readMessage(in)
+	in := &inbound{link: l, conn: conn}
+	m.running.Go(func() { in.echo(ctx) })
+	for frames := bufio.NewReaderSize(in, 64<<10); ; {
+		r, message, err := readFrame(frames)
 		if err != nil {
 			l.loseInbound(ctx)
 			return
 		}
-		m.Receive(from, message)
+		m.take(from, r, message)
 	}
-}
-
-func readMessage(in *bufio.Reader) ([]byte, error) {
-	size, err := binary.ReadUvarint(in)
-	if err != nil {
-		return nil, err
-	}
-	if size > MaxMessage {
-		return nil, fmt.Errorf("a message of %d bytes is too large", size)
-	}
-	message := make([]byte, size)
-	_, err = io.ReadFull(in, message)
-	return message, err
 }

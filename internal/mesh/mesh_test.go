@@ -122,7 +122,7 @@ func TestQueueIsBounded(t *testing.T) {
 	l := &link{up: true}
 	message := [][]byte{make([]byte, maxQueued/2)}
 	for range 4 {
-		l.queue(message, l.ready)
+		l.queue(route{}, message, l.ready)
 	}
 	require.Less(t, len(l.queued), maxQueued+100)
 }
@@ -130,7 +130,7 @@ func TestQueueIsBounded(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add([]byte("\x02hi\xff"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if message, err := readMessage(bufio.NewReader(bytes.NewReader(data))); err == nil {
+		if _, message, err := readFrame(bufio.NewReader(bytes.NewReader(data))); err == nil {
 			require.True(t, bytes.Contains(data, message))
 		}
 	})

@@ -1,0 +1,91 @@
+package mesh
+
+import (
+	"bufio"
+	"encoding/binary"
+	"slices"
+)
+
+// Two machines that both reach a third can talk. Each echo lists the machines that its sender has links to. While
+// a link is down, its messages go through the first machine that lists the far end, and through no other.
+
+// appendEcho appends the number of links that are up, and their machines.
+func (m *Mesh) appendEcho(data []byte) []byte {
+	var linked []int
+	for l := range m.allLinks {
+		if l.isUp() {
+			linked = append(linked, l.machine)
+		}
+	}
+	data = binary.AppendUvarint(data, uint64(len(linked)))
+	for _, machine := range linked {
+		data = binary.AppendUvarint(data, uint64(machine))
+	}
+	return data
+}
+
+func (l *link) readEcho(in *bufio.Reader) error {
+	count, err := readMachine(in)
+	var onward []int
+	for ; count > 0 && err == nil; count-- {
+		var machine int
+		machine, err = readMachine(in)
+		onward = append(onward, machine)
+	}
+	if err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.onward = onward
+	}
+	return err
+}
+
+func (m *Mesh) allLinks(yield func(*link) bool) {
+	for machine := range m.listed.Load() {
+		if l := m.links[machine].Load(); l != nil && !yield(l) {
+			return
+		}
+	}
+}
+
+// path returns the link on which messages for a machine leave. If there is no way, it is one that drops them.
+func (m *Mesh) path(to int) (*link, route) {
+	own := m.link(to)
+	if !own.isUp() {
+		for l := range m.allLinks {
+			if l.leadsTo(to) {
+				return l, route{passOn, to}
+			}
+		}
+	}
+	return own, route{}
+}
+
+func (l *link) leadsTo(machine int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up && slices.Contains(l.onward, machine)
+}
+
+// Detour returns the machine through which another is reached, if the link to that is down and there is one.
+func (m *Mesh) Detour(to int) (through int, ok bool) {
+	l, r := m.path(to)
+	return l.machine, r.kind == passOn
+}
+
+// take acts on a frame that came over a machine's own link.
+func (m *Mesh) take(from int, r route, message []byte) {
+	switch {
+	case r.kind == direct:
+		m.Receive(from, message)
+	case r.kind == alive || r.machine == m.Self:
+	case r.kind == passOn:
+		l := m.link(r.machine)
+		l.queue(route{passedOn, from}, [][]byte{message}, l.ready)
+	default:
+		l := m.link(r.machine)
+		l.hear()
+		l.hungUp.Store(false)
+		m.Receive(r.machine, message)
+	}
+}
