@@ -25,7 +25,9 @@ func (a *app) runCommand() *cobra.Command {
 			_, err := fmt.Fprintln(a.stdout, "The directory is in order.")
 			return err
 		}
-		d, err := setup.Start(c.Context(), a.logger(setup.Config.Level()), nil)
+		log, drain := a.logger(setup.Config.Level())
+		defer drain()
+		d, err := setup.Start(c.Context(), log, nil)
 		if err != nil {
 			return err
 		}
@@ -34,12 +36,13 @@ func (a *app) runCommand() *cobra.Command {
 	return c
 }
 
-func (a *app) logger(level slog.Level) *slog.Logger {
+func (a *app) logger(level slog.Level) (log *slog.Logger, drain func()) {
+	queue := daemon.NewLogQueue(a.stderr, func(lines int64) { log.Warn("the log's reader stalled, and lines were dropped", "lines", lines) })
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: spellOut}
 	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+		return slog.New(slog.NewJSONHandler(queue, options)), queue.Drain
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return slog.New(slog.NewTextHandler(queue, options)), queue.Drain
 }
 
 // spellOut logs an id as people read it. As JSON it would be a list of bytes.
