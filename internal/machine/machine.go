@@ -85,7 +85,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		return nil, err
 	}
 	m := &Machine{Host: host}
-	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host.FirstRun()))
+	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host))
 	if err != nil {
 		host.Close()
 		return nil, err
@@ -99,14 +99,19 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	return m, nil
 }
 
-// offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain.
-func (s Setup) offline(first bool) *chain.Offline {
-	if !s.InApp {
+// offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain. A
+// cluster's machine does not wait for its server, since the others cannot restart until it reports.
+func (s Setup) offline(host *replica.Host) *chain.Offline {
+	var after time.Duration
+	switch {
+	case host.Machines() > 1 && !host.Founding():
+		after = 5 * time.Second
+	case !s.InApp:
 		return nil
-	}
-	after := time.Second
-	if first {
+	case host.FirstRun():
 		after = 20 * time.Second
+	default:
+		after = time.Second
 	}
 	return &chain.Offline{Genesis: *s.Config.Params().GenesisHash, After: after}
 }

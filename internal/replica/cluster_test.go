@@ -114,6 +114,11 @@ func newCluster(t testing.TB, machines, groups int, adjust func(*replica.Config)
 	}
 	t.Cleanup(func() {
 		for m, h := range c.hosts {
+			if h != nil && t.Failed() {
+				t.Logf("machine %d: %v, %+v", m, h.Err(), h.Status())
+			}
+		}
+		for m, h := range c.hosts {
 			if h != nil {
 				c.stop(m)
 			}

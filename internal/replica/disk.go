@@ -73,11 +73,25 @@ func (h *Host) urgency() float64 {
 	return float64(h.log.Logged()-s.logged) / (0.75 * float64(h.cfg.SegmentBytes))
 }
 
+// leastBacklog keeps a log of small segments from stopping for every checkpoint.
+const leastBacklog = 64 << 20
+
+// backlogged reports whether the log has run too far ahead of the checkpoint under way.
+func (h *Host) backlogged() bool {
+	s := h.saving.Load()
+	return s != nil && h.log.Logged()-s.logged > max(h.cfg.SegmentBytes, leastBacklog)
+}
+
 // checkpoint moves what the closed segments hold into the DB, and then deletes them.
 func (h *Host) checkpoint() error {
 	segment := h.log.Segment()
 	h.saving.Store(&saving{segment, h.log.Logged()})
-	defer h.saving.Store(nil)
+	defer func() {
+		h.saving.Store(nil)
+		for _, w := range h.workers {
+			w.inputs.ready.Ring() // It may have been backlogged.
+		}
+	}()
 	for _, w := range h.workers {
 		saved := bell.New()
 		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.Ring) }))

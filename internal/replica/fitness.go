@@ -31,11 +31,13 @@ func (h *Host) SetUnfit(reason string) {
 // cannot be reached.
 func (h *Host) Unfit(machine int) string {
 	switch reason := h.fitness.reason.Load(); {
-	case !h.Linked(machine):
+	case !h.reaches(machine):
 	case machine != h.cfg.Self:
 		return h.heard(machine).Unfit
 	case h.DiskHung():
 		return fmt.Sprintf("its disk has not answered for %d s", h.diskWait()/time.Second)
+	case h.stuckWorker() != nil:
+		return "its work on some groups hangs"
 	case h.Space().Low():
 		return "its disk is nearly full"
 	case reason != nil:
@@ -67,12 +69,4 @@ func (h *Host) measureDisk() {
 		// The log's own file may be on that disk.
 		go h.cfg.Log.Warn("the disk does not answer", "directory", h.cfg.Dir)
 	}
-}
-
-// working reports whether a machine can be reached, and can store what it is sent.
-func (h *Host) working(machine int) bool {
-	if machine == h.cfg.Self {
-		return !h.DiskHung()
-	}
-	return h.Linked(machine) && !h.heard(machine).DiskHung
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,10 +27,12 @@ const (
 
 // gossip is what a machine knows of the others.
 type gossip struct {
-	news   bell.Bell
-	door   atomic.Pointer[Door]
-	height atomic.Int32
-	born   time.Time
+	// news is rung when the roster or the Door needs attention, and due when the others should be sent a report.
+	news, due bell.Bell
+	joined    atomic.Bool
+	door      atomic.Pointer[Door]
+	height    atomic.Int32
+	born      time.Time
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
 
@@ -48,6 +51,9 @@ type report struct {
 	DiskHung bool
 	DiskLow  bool
 	Health   health
+	// RunsGroups and Joined are as in presence.go. Unlinked has the active machines to which its own link is down.
+	RunsGroups, Joined bool
+	Unlinked           []int
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
 	Sent   time.Duration
@@ -85,7 +91,7 @@ func (h *Host) conditions(machines int) []balance.Condition {
 		all[machine].Verdict, all[machine].Busy = health.Verdict, health.Vitals.Busy
 		if machine == h.cfg.Self {
 			all[machine].Crowd = h.crowd()
-		} else if h.Linked(machine) {
+		} else if h.reaches(machine) {
 			all[machine].Crowd = h.heard(machine).Crowd
 		}
 	}
@@ -100,7 +106,7 @@ func (h *Host) crowd() (c balance.Crowd) {
 }
 
 func (h *Host) loadRoster() error {
-	h.gossip.news, h.gossip.heard, h.gossip.born = bell.New(), map[int]hearsay{}, time.Now()
+	h.gossip.news, h.gossip.due, h.gossip.heard, h.gossip.born = bell.New(), bell.New(), map[int]hearsay{}, time.Now()
 	if err := h.dir.Load(rosterFile, &h.gossip.roster); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -137,6 +143,9 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	}
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
+	if time.Since(h.gossip.heard[from].at) >= answerLife || theirs.Sent < h.gossip.heard[from].Sent {
+		h.gossip.due.Ring() // It has just come, and waits for an echo.
+	}
 	h.gossip.heard[from] = heard
 	if !h.gossip.roster.knows(theirs.Roster) {
 		h.gossip.news.Ring()
@@ -164,12 +173,13 @@ func (h *Host) amend(edit func(roster) (roster, error)) error {
 	h.gossip.roster = next
 	h.gossip.mu.Unlock()
 	h.gossip.news.Ring()
+	h.gossip.due.Ring()
 	return nil
 }
 
-// spreadRoster stores what the others have told this machine, and tells them all that it knows.
-func (h *Host) spreadRoster() error {
-	err := h.amend(func(r roster) (roster, error) {
+// storeHearsay adds what the others have told this machine to its roster.
+func (h *Host) storeHearsay() error {
+	return h.amend(func(r roster) (roster, error) {
 		h.gossip.mu.Lock()
 		defer h.gossip.mu.Unlock()
 		for _, theirs := range h.gossip.heard {
@@ -177,14 +187,35 @@ func (h *Host) spreadRoster() error {
 		}
 		return r, nil
 	})
-	if err != nil {
-		return err
+}
+
+// keepReporting waits for no worker and no disk, since the others must hear when one hangs.
+func (h *Host) keepReporting() {
+	round := time.NewTicker(roundEvery)
+	defer round.Stop()
+	for {
+		h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(h.report())...)})
+		select {
+		case <-round.C:
+		case <-h.gossip.due:
+		case <-h.stopping:
+			return
+		}
 	}
-	mine := report{Roster: h.roster(), Crowd: h.crowd(), Unfit: h.Unfit(h.cfg.Self), Height: h.gossip.height.Load(), DiskHung: h.DiskHung()}
-	mine.Health, mine.DiskLow = h.health(h.cfg.Self), h.Space().Low()
+}
+
+func (h *Host) report() report {
+	mine := report{
+		Roster: h.roster(), Crowd: h.crowd(), Unfit: h.Unfit(h.cfg.Self), Height: h.gossip.height.Load(), DiskHung: h.DiskHung(),
+		Health: h.health(h.cfg.Self), DiskLow: h.Space().Low(), RunsGroups: h.runsGroups(), Joined: h.gossip.joined.Load(),
+	}
+	for machine, m := range h.members(mine.Roster) {
+		if !m.Drained && !h.Linked(machine) {
+			mine.Unlinked = append(mine.Unlinked, machine)
+		}
+	}
 	mine.Sent, mine.Echoes = h.echoes()
-	h.broadcast([][]byte{append([]byte{rosterPacket}, codec.Marshal(mine)...)})
-	return nil
+	return mine
 }
 
 func (h *Host) echoes() (age time.Duration, echoes map[int]time.Duration) {
@@ -192,7 +223,7 @@ func (h *Host) echoes() (age time.Duration, echoes map[int]time.Duration) {
 	defer h.gossip.mu.Unlock()
 	echoes = map[int]time.Duration{}
 	for machine, theirs := range h.gossip.heard {
-		if held := time.Since(theirs.at); held < vitalsLife {
+		if held := time.Since(theirs.at); held < answerLife {
 			echoes[machine] = theirs.Sent + held
 		}
 	}
@@ -217,6 +248,9 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 	}
 	h.mesh.Relist(addrs)
 	h.noteCrews(groups)
+	if joined := len(groups) > 0 && !slices.ContainsFunc(groups, waits); h.gossip.joined.Swap(joined) != joined {
+		h.gossip.due.Ring()
+	}
 	if d := h.gossip.door.Load(); d != nil {
 		(*d).Relist()
 	}

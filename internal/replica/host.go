@@ -37,17 +37,19 @@ type (
 // Host is one machine. Its methods may be called from any goroutine, but those that wait must not
 // be called from an App.
 type Host struct {
-	cfg     Config
-	disk    *store.WatchedFS
-	dir     *store.Directory
-	db      *store.DB
-	log     *wal.Log
-	mesh    *mesh.Mesh
-	workers []*worker
-	leaders sync.Map // GroupID to machine
-	moves   sync.Map // GroupID to the channel that Moved has returned
-	gossip  gossip
-	fitness fitness
+	cfg      Config
+	disk     *store.WatchedFS
+	dir      *store.Directory
+	db       *store.DB
+	log      *wal.Log
+	mesh     *mesh.Mesh
+	workers  []*worker
+	leaders  sync.Map // GroupID to machine
+	moves    sync.Map // GroupID to the channel that Moved has returned
+	gossip   gossip
+	fitness  fitness
+	founding bool
+	added    atomic.Bool // any group
 
 	space        atomic.Pointer[Space]
 	shortOfSpace atomic.Bool
@@ -94,6 +96,7 @@ func Open(cfg Config) (*Host, error) {
 	h.running.Go(func() { h.until(h.rotated, h.checkpoint) })
 	if h.mesh != nil {
 		h.running.Go(h.steer)
+		h.running.Go(h.keepReporting)
 		h.running.Go(h.watch)
 		h.running.Go(h.keepPulse)
 		h.running.Go(h.examine)
@@ -145,6 +148,7 @@ func (h *Host) open() (err error) {
 	if err := h.openLog(); err != nil || !cfg.clustered() {
 		return err
 	}
+	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
 	if err := h.loadRoster(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
@@ -278,6 +282,7 @@ func (h *Host) Add(id GroupID, start group.Start) {
 		start = withRegistry(start)
 	}
 	h.worker(id).Resume(core.Do(func(c *core.Core) { c.Add(id, start) }))
+	h.added.Store(true)
 }
 
 // Remove stops a group on this machine, and waits for its App to stop. Its records stay.
@@ -307,7 +312,7 @@ func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
 
 // Leader returns the machine that leads a group. It names this one only once the App runs.
 func (h *Host) Leader(id GroupID) (machine int, ok bool) {
-	if h.fitness.diskWait.Load() > 0 && h.worker(id).stuck() {
+	if h.worker(id).stuck() {
 		return 0, false
 	}
 	if known, found := h.leaders.Load(id); found && known != core.Nobody {
@@ -331,9 +336,6 @@ func (h *Host) Self() int { return h.cfg.Self }
 // Machines returns how many machines the node began with.
 func (h *Host) Machines() int { return h.cfg.machines() }
 
-// Linked reports whether this machine can reach another one, or is that one.
-func (h *Host) Linked(machine int) bool { return machine == h.cfg.Self || h.mesh.Connected(machine) }
-
 // Status describes every group, in order, and says why any of them waits.
 func (h *Host) Status() []GroupStatus {
 	var all []GroupStatus
@@ -344,7 +346,7 @@ func (h *Host) Status() []GroupStatus {
 	return all
 }
 
-// Override lets a group that waits on the restart rule go on with the machines that answer, and
+// Override lets a group that waits on the restart rule go on without the machines that are gone, and
 // reports whether it was waiting. If this machine's disk is old, confirmed records can be lost.
 func (h *Host) Override(id GroupID) bool {
 	var waiting bool

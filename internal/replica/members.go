@@ -66,7 +66,7 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 			return machine, nil
 		}
 	}
-	if !h.majority(all, h.Linked) {
+	if !h.majority(all, groups) {
 		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
 	}
 	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(all)})
@@ -103,11 +103,11 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 	return h.spread(ctx, drained)
 }
 
-// spread waits until all the machines that can be reached have stored some listings.
+// spread waits until all the machines that are working have stored some listings.
 func (h *Host) spread(ctx context.Context, change roster) error {
 	return h.await(ctx, func() bool {
 		for other := range h.Members() {
-			if other != h.cfg.Self && h.Linked(other) && !h.heard(other).Roster.knows(change) {
+			if other != h.cfg.Self && h.working(other) && !h.heard(other).Roster.knows(change) {
 				return false
 			}
 		}
@@ -115,15 +115,15 @@ func (h *Host) spread(ctx context.Context, change roster) error {
 	})
 }
 
-// majority counts the machines that are not drained, and leaves out added ones that it has never heard.
-func (h *Host) majority(all []Member, agrees func(machine int) bool) bool {
+// majority reports whether this machine reaches most of those that are needed. It leaves out added ones that it has never heard.
+func (h *Host) majority(all []Member, groups []GroupStatus) bool {
 	lead := 0
 	for machine, m := range all {
 		switch {
-		case m.Drained:
-		case agrees(machine):
+		case !m.Needed(Held(groups, machine)):
+		case h.reaches(machine):
 			lead++
-		case machine < h.Machines() || !h.heard(machine).at.IsZero():
+		case !m.Drained && (machine < h.Machines() || !h.heard(machine).at.IsZero()):
 			lead--
 		}
 	}

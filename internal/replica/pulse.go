@@ -36,11 +36,16 @@ type pulses struct {
 type crews struct {
 	of    map[GroupID]core.Membership
 	mates []int
+	// voters has those of every group, held or not.
+	voters [][core.Replicas]int
 }
 
 func (h *Host) noteCrews(groups []GroupStatus) {
 	next := &crews{of: map[GroupID]core.Membership{}}
 	for _, g := range groups {
+		if !slices.Contains(next.voters, g.Membership.Voters) {
+			next.voters = append(next.voters, g.Membership.Voters)
+		}
 		if g.Membership.Has(h.cfg.Self) {
 			next.of[g.ID], next.mates = g.Membership, append(next.mates, g.Membership.Members()...)
 		}

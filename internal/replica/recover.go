@@ -47,3 +47,6 @@ func (h *Host) openLog() (err error) {
 
 // FirstRun reports whether no Host had opened the directory before.
 func (h *Host) FirstRun() bool { return h.dir.Unused }
+
+// Founding reports whether this is a machine of a new cluster, whose control group had yet to begin when it started.
+func (h *Host) Founding() bool { return h.founding }

@@ -54,17 +54,26 @@ func (h *Host) measureSpace() {
 	}
 }
 
-// othersRunOut reports whether a low disk would be the second machine to fail.
+// othersRunOut reports whether a low disk would be the second machine of some group to fail.
 func (h *Host) othersRunOut() bool {
-	low, away := 0, 0
-	for machine, member := range h.Members() {
-		switch {
-		case machine == h.cfg.Self || member.Drained:
-		case !h.Linked(machine):
-			away++
-		case h.heard(machine).DiskLow:
-			low++
+	c := h.pulses.crews.Load()
+	if c == nil {
+		return false
+	}
+	for _, voters := range c.voters {
+		low, away := 0, 0
+		for _, machine := range voters {
+			switch {
+			case machine == h.cfg.Self:
+			case !h.reaches(machine):
+				away++
+			case h.heard(machine).DiskLow:
+				low++
+			}
+		}
+		if low > 0 && low+away > 1 {
+			return true
 		}
 	}
-	return low > 0 && low+away > 1
+	return false
 }

@@ -22,7 +22,7 @@ func (h *Host) steer() {
 	round := time.NewTicker(roundEvery)
 	defer round.Stop()
 	seen := &attendance{self: h.cfg.Self, replaceAfter: h.cfg.ReplaceAfter, since: map[int]presence{}}
-	for due := false; h.spreadRoster() == nil; {
+	for due := false; h.storeHearsay() == nil; {
 		members, groups := h.Members(), h.Status()
 		h.relist(members, groups)
 		if due {
@@ -83,12 +83,27 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 			return fmt.Sprintf("machine %d is unfit to lead: %s", machine, reason)
 		}
 	}
+	for machine, m := range members {
+		if m.Drained || machine == h.cfg.Self {
+			continue
+		}
+		if !h.joined(machine) {
+			return fmt.Sprintf("machine %d has not joined all its groups", machine)
+		}
+		for _, other := range h.heard(machine).Unlinked {
+			if other >= len(members) || !members[other].Drained {
+				return fmt.Sprintf("machine %d has no link to machine %d", machine, other)
+			}
+		}
+	}
 	switch {
-	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Reason != "" }):
+	case slices.ContainsFunc(groups, waits):
 		return "some groups are waiting"
 	case !h.cfg.clustered():
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Membership.Moving() }):
 		return "some groups are moving"
+	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return g.Membership.Sidelined() != core.Nobody }):
+		return "a machine is still sidelined"
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
 		return "some replicas are behind"
 	case len(balance.Plan(standings, groups, conditions...)) > 0:
@@ -97,8 +112,10 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 	return ""
 }
 
-// HandOver gives the lead of the groups to other machines, ahead of a stop. It returns when they have
-// it, when none can take it, or after a few seconds.
+func waits(g GroupStatus) bool { return g.Reason != "" }
+
+// HandOver gives the lead of the groups to other machines, ahead of a stop, and has any that is silent sidelined. It
+// returns when that is done or cannot be, or after a few seconds.
 func (h *Host) HandOver(ids []GroupID) {
 	if !h.cfg.clustered() {
 		return
@@ -115,5 +132,15 @@ func (h *Host) HandOver(ids []GroupID) {
 	})
 	if err != nil && !h.stopped() {
 		h.cfg.Log.Warn("stopping before every group has a new leader", "groups", len(left))
+	} else if h.await(ctx, func() bool { return !slices.ContainsFunc(h.Status(), h.couldNotRejoin) }) != nil && !h.stopped() {
+		h.cfg.Log.Warn("stopping before a silent machine is sidelined; this one cannot rejoin until that answers")
 	}
+}
+
+// couldNotRejoin reports whether a restart would leave this machine waiting for a silent one, which the group can still sideline.
+func (h *Host) couldNotRejoin(g GroupStatus) bool {
+	m := g.Membership
+	return !waits(g) && m.Has(h.cfg.Self) && m.Sidelined() == core.Nobody && slices.ContainsFunc(m.Voters[:], func(machine int) bool {
+		return machine != h.cfg.Self && h.Suspect(machine)
+	})
 }

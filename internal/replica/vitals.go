@@ -71,7 +71,7 @@ func (h *Host) Verdict(machine int) balance.Verdict { return h.health(machine).V
 
 func (h *Host) health(machine int) health {
 	switch own := h.fitness.health.Load(); {
-	case !h.Linked(machine):
+	case !h.reaches(machine):
 	case machine != h.cfg.Self:
 		return h.heard(machine).Health
 	case own != nil:
@@ -93,6 +93,7 @@ func (h *Host) examine() {
 		h.cfg.Log.Debug("measured this machine", "vitals", vitals)
 		if verdict.Slow != was.Slow || verdict.Wary != was.Wary || !verdict.Wary && verdict.Handicap != was.Handicap {
 			h.gossip.news.Ring()
+			h.gossip.due.Ring()
 			h.tellCores(func(c *core.Core) { c.SetSlow(verdict.Slow != "") })
 			go h.logVerdict(verdict) // The log's own file may be on a disk that is slow.
 		}

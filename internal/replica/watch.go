@@ -14,7 +14,7 @@ const (
 
 // watch looks after what a worker cannot: the disk, the other machines' processes, and itself.
 func (h *Host) watch() {
-	stopped, stuck := map[int]bool{}, map[*worker]bool{}
+	var lookouts [MaxMachines]lookout
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for {
@@ -24,19 +24,14 @@ func (h *Host) watch() {
 			return
 		}
 		h.measureDisk()
-		h.keepAlive()
 		for _, w := range h.workers {
-			was := stuck[w]
-			stuck[w] = w.stuck()
-			if door := h.gossip.door.Load(); door != nil && stuck[w] && !was {
+			if door := h.gossip.door.Load(); w.judge() && door != nil {
 				(*door).Relocate()
 			}
 		}
+		h.keepAlive()
 		for machine := range h.Members() {
-			if is := h.mesh.Refuses(machine); is != stopped[machine] {
-				stopped[machine] = is
-				h.tellCores(func(c *core.Core) { c.SetStopped(machine, is) })
-			}
+			h.watchMachine(machine, &lookouts[machine])
 		}
 	}
 }
@@ -51,8 +46,34 @@ func (h *Host) keepAlive() {
 	}
 }
 
-// stuck reports whether the worker seems to be waiting for a disk that has hung.
-func (w *worker) stuck() bool { return w.DiskHung() && w.busyFor() >= core.HungAfter/2 }
+// judge runs every watchEvery, and reports whether the worker has just become stuck. A time in which the process
+// was frozen is not held against it.
+func (w *worker) judge() bool {
+	w.seenBusy = min(w.busyFor(), w.seenBusy+2*watchEvery)
+	var turn *time.Time
+	if w.seenBusy >= longestTurn || w.waitsForDisk() {
+		turn = w.began.Load()
+	}
+	return w.stuckIn.Swap(turn) == nil && turn != nil
+}
+
+// waitsForDisk reports whether the worker seems to be waiting for a disk that has hung.
+func (w *worker) waitsForDisk() bool { return w.DiskHung() && w.busyFor() >= core.HungAfter/2 }
+
+// stuck reports whether a cluster's worker hangs, for that cause or any other.
+func (w *worker) stuck() bool {
+	turn := w.stuckIn.Load()
+	return turn != nil && turn == w.began.Load()
+}
+
+func (h *Host) stuckWorker() *worker {
+	for _, w := range h.workers {
+		if w.stuck() {
+			return w
+		}
+	}
+	return nil
+}
 
 func (w *worker) busyFor() time.Duration {
 	if began := w.began.Load(); began != nil {

@@ -62,7 +62,10 @@ type worker struct {
 	// resting says that the worker's timer is set for its Apps' next turn.
 	resting atomic.Bool
 	// began is when the turn under way did, and nil between turns.
-	began      atomic.Pointer[time.Time]
+	began atomic.Pointer[time.Time]
+	// stuckIn is the turn in which the watch has found it stuck, after seenBusy.
+	stuckIn    atomic.Pointer[time.Time]
+	seenBusy   time.Duration
 	lastStatus atomic.Pointer[[]GroupStatus]
 }
 
@@ -91,6 +94,7 @@ func (w *worker) run() {
 		}
 		w.core.SetUnfit(w.fitness.reason.Load() != nil || w.Space().Low())
 		w.core.SetDiskWait(time.Duration(w.fitness.diskWait.Load()))
+		w.core.SetBacklogged(w.backlogged())
 		now := time.Now()
 		switch wake := w.core.Run(now); {
 		case w.core.Err() != nil:
@@ -156,7 +160,7 @@ func (h *Host) tellCores(do core.Do) {
 // status does not wait for a worker that is stuck, since that is when the operator needs it.
 func (w *worker) status() []GroupStatus {
 	answer := make(chan []GroupStatus, 1)
-	for asked := false; !w.stuck(); asked = true {
+	for asked := false; !w.stuck() && !w.waitsForDisk(); asked = true {
 		if !asked {
 			w.Resume(core.Routine(func(c *core.Core) { answer <- c.Status() }))
 		}
@@ -173,9 +177,13 @@ func (w *worker) status() []GroupStatus {
 	if last := w.lastStatus.Load(); last != nil {
 		groups = slices.Clone(*last)
 	}
+	reason := "this machine's work on the group hangs"
+	if w.DiskHung() {
+		reason = "this machine's disk does not answer"
+	}
 	for i := range groups {
 		g := &groups[i]
-		g.Role, g.Leader, g.Reason = core.Waiting, core.Nobody, "this machine's disk does not answer"
+		g.Role, g.Leader, g.Reason = core.Waiting, core.Nobody, reason
 	}
 	return groups
 }

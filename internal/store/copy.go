@@ -7,14 +7,20 @@ import (
 )
 
 // Snapshot reads what a group had applied at one moment, while the group moves on.
-type Snapshot struct{ cursor *cursor }
+type Snapshot struct {
+	cursor *cursor
+	rest   []byte // the lowest key that is still to be read
+}
 
 // Snapshot must be closed before the DB is.
-func (g *Group) Snapshot() *Snapshot {
-	c := g.open(nil, nil, nil)
+func (g *Group) Snapshot() *Snapshot { return g.SnapshotAfter(new(Snapshot)) }
+
+// SnapshotAfter has only the keys beyond those that have been read from an earlier one.
+func (g *Group) SnapshotAfter(earlier *Snapshot) *Snapshot {
+	c := g.open(nil, earlier.rest, nil)
 	// The cursor has keys in the old entries, which must not be reused.
 	g.dirty.entries = append(make([]byte, 0, cap(g.dirty.entries)), g.dirty.entries...)
-	return &Snapshot{c}
+	return &Snapshot{c, earlier.rest}
 }
 
 // Read returns the next record of about size bytes, or nil at the end.
@@ -28,11 +34,17 @@ func (s *Snapshot) Read(size int) []byte {
 		}
 		w.write(key, value, false)
 	}
+	if w.record != nil {
+		s.rest = append(w.last, 0)
+	}
 	return w.record
 }
 
 // Close may be called more than once.
-func (s *Snapshot) Close() { s.cursor.close() }
+func (s *Snapshot) Close() {
+	s.cursor.close()
+	s.cursor = new(cursor)
+}
 
 // Replacement is another machine's Snapshot, arriving beside a group's own state. Its writes may
 // run on any goroutine, in the same queue as the group's checkpoints.
@@ -45,18 +57,24 @@ type Replacement struct {
 // Replace begins a Replacement, and makes any earlier one void.
 func (g *Group) Replace() *Replacement { return &Replacement{db: g.db, old: g.space} }
 
-// Write stores one of the Snapshot's records.
-func (r *Replacement) Write(record []byte) error {
+// Write carries out records, of the Snapshot or of the log that follows it.
+func (r *Replacement) Write(records ...[]byte) error {
 	return r.db.write(func(b *pebble.Batch) (err error) {
 		if !r.started {
 			r.started, err = true, r.old.next().erase(b) // An earlier copy may have broken off.
 		}
 		var stored []byte
-		malformed := EachWrite(record, func(key, value []byte) {
-			stored = r.old.next().key(stored[:0], key)
-			err = errors.Join(err, b.Set(stored, value, nil))
-		})
-		return errors.Join(err, malformed)
+		for _, record := range records {
+			malformed := EachWrite(record, func(key, value []byte) {
+				if stored = r.old.next().key(stored[:0], key); value == nil {
+					err = errors.Join(err, b.Delete(stored, nil))
+				} else {
+					err = errors.Join(err, b.Set(stored, value, nil))
+				}
+			})
+			err = errors.Join(err, malformed)
+		}
+		return err
 	})
 }
 

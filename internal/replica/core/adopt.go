@@ -36,7 +36,9 @@ func (s *raftGroup) adopt() {
 		return
 	}
 	s.membership, s.proposed = s.newest, s.proposedMembership()
-	s.waived = s.waived && s.membership.Sidelined() != Nobody
+	if s.membership.Sidelined() == Nobody {
+		s.waiver = noWaiver
+	}
 	s.core.countReplicas()
 	s.storeMembership()
 	switch {
@@ -76,7 +78,7 @@ func (s *raftGroup) erase() {
 		s.floor = 0
 		s.replaceState(nothing, position{}, nil, func() {})
 	})
-	s.core.background(func() error { return nothing.Write(nil) }, func() {
+	s.core.background(func() error { return nothing.Write() }, func() {
 		s.erasing = false
 		replace()
 	})

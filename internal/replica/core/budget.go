@@ -29,12 +29,3 @@ func (c *Core) allowance(full int) int {
 }
 
 func (c *Core) windowLimit() int { return max(c.allowance(windowBytes), maxAppendBytes) }
-
-// retention is how much applied log to keep. A copy is of use only if the log still reaches back to
-// its end when it has arrived.
-func (s *raftGroup) retention() int {
-	if len(s.sources) > 0 {
-		return 4 * s.core.allowance(s.core.RetainBytes)
-	}
-	return s.core.allowance(s.core.RetainBytes)
-}

@@ -108,6 +108,17 @@ type Config struct {
 // maxUnflushed is how much a Core may have waiting for the disk before it takes on no more.
 const maxUnflushed = 32 << 20
 
+// SetBacklogged says whether checkpoints have fallen so far behind the log that no more records may be taken on. All that a checkpoint
+// has yet to save is in memory.
+func (c *Core) SetBacklogged(backlogged bool) {
+	if c.backlogged != backlogged {
+		c.backlogged = backlogged
+		c.resumeStalled()
+	}
+}
+
+func (c *Core) overloaded() bool { return c.unflushed >= maxUnflushed || c.backlogged }
+
 // Core runs some of a machine's groups. It is not safe for concurrent use.
 type Core struct {
 	Config
@@ -117,28 +128,32 @@ type Core struct {
 	err     error
 	known   int          // how many machines there are by now
 	stopped map[int]bool // by machine
+	reach   map[int]Reach
 
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
 	replicas int        // of those, the ones that this machine is a member of
-	nextTick time.Time
-	changed  []*replica    // since the last checkpoint
-	opening  []*leadership // their gates have effects to let out
-	errands  []*errand
-	gathered time.Time // when Steps were last finished, or began after a gap
-	runnable runQueue
-	stalled  []*replica // would be runnable, but for maxUnflushed
-	cost     cost
-	pace     pace
-	fitness  fitness
-	alarms   alarms
-	life     uint64 // tells this Core's calls from all others
-	lastCall uint64
+	// longCopies counts those of them that have a turn to copy.
+	longCopies int
+	nextTick   time.Time
+	changed    []*replica    // since the last checkpoint
+	opening    []*leadership // their gates have effects to let out
+	errands    []*errand
+	gathered   time.Time // when Steps were last finished, or began after a gap
+	runnable   runQueue
+	stalled    []*replica // would be runnable, but for the disk
+	cost       cost
+	pace       pace
+	fitness    fitness
+	alarms     alarms
+	life       uint64 // tells this Core's calls from all others
+	lastCall   uint64
 
-	unflushed int
-	records   parcel // for the log, at the end of this turn
-	write     *write // nil if nothing waits for that
-	outbox    outbox
+	unflushed  int
+	backlogged bool
+	records    parcel // for the log, at the end of this turn
+	write      *write // nil if nothing waits for that
+	outbox     outbox
 	// These are places to work.
 	change         Change
 	sent, received raftMessage
@@ -146,7 +161,7 @@ type Core struct {
 
 // New makes a Core. Replay must see the whole log before anything else is called.
 func New(cfg Config) *Core {
-	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}, stopped: map[int]bool{}}
+	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}, stopped: map[int]bool{}, reach: map[int]Reach{}}
 	c.Threads, c.Meter = max(1, c.Threads), cmp.Or(c.Meter, new(Meter))
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
 	c.life, c.known = c.lastCall, cfg.Machines

@@ -14,6 +14,13 @@ func (s *raftGroup) rewind(ticks int) {
 	s.silence, s.timeout = 0, ticks+int(s.core.rand.Uint64()%jitterTicks)
 }
 
+// awaitElection restarts the timer for a term that has no leader yet.
+func (s *raftGroup) awaitElection() {
+	s.rewind(electionTicks)
+	s.timeout <<= min(s.fruitless, mostDoublings)
+	s.fruitless++
+}
+
 func (s *raftGroup) hearLeader() { s.silence, s.timeout = 0, max(s.timeout, electionTicks) }
 
 // forgetLeader frees a follower to vote for another.
@@ -33,7 +40,7 @@ func (s *raftGroup) campaign() {
 
 func (s *raftGroup) stand() {
 	s.become(candidate, s.term+1, Nobody)
-	s.vote = s.core.Self
+	s.vote, s.stood = s.core.Self, s.ticks
 	s.requestVotes(voteRequest, s.term)
 }
 
@@ -46,13 +53,23 @@ func (s *raftGroup) onInvitation() {
 
 func (s *raftGroup) requestVotes(kind messageKind, term uint64) {
 	s.supporters = s.supporters[:0]
+	s.askVoters(kind, term)
+	state := s.state
+	s.whenFlushed(s.still(func() { s.countVote(s.core.Self, state, term) }))
+}
+
+func (s *raftGroup) askVoters(kind messageKind, term uint64) {
 	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self && s.membership.votes(machine) {
 			s.post(machine, raftMessage{Kind: kind, Term: term, At: s.log.last(), Invited: s.invited})
 		}
 	}
-	state := s.state
-	s.whenFlushed(s.still(func() { s.countVote(s.core.Self, state, term) }))
+}
+
+// outranks reports whether to ignore a rival's pre-vote after a term without a leader. Two that are far apart would
+// otherwise each grant the other's, and split the vote again.
+func (s *raftGroup) outranks(rival int, theirs position) bool {
+	return s.fruitless > 0 && s.state == preCandidate && !s.membership.Joint && s.core.Self < rival && s.log.last().compare(theirs) >= 0
 }
 
 // onVoteRequest answers for a vote or a pre-vote.
@@ -85,11 +102,12 @@ func (s *raftGroup) countVote(from int, state raftState, term uint64) {
 		s.stand()
 		return
 	}
-	s.state = leading
+	s.state, s.fruitless = leading, 0
 	s.rewind(electionTicks)
 	s.core.Log.Info("leading", "group", s.id, "term", s.term)
 	s.lead()
+	s.leadership.countAt = s.ticks + electionTicks + s.ticks - s.stood // The first answers may take as long as the votes did.
 	s.listFollowers()
 	s.announce()
-	s.propose(entry{}) // Its commit is that of all earlier leaders' entries.
+	s.propose(entry{Data: s.firstRecord()}) // Its commit is that of all earlier leaders' entries.
 }

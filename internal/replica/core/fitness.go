@@ -120,9 +120,14 @@ func (c condition) compare(other condition) int {
 	return cmp.Compare(rank(c), rank(other))
 }
 
-// confess reports to the other members without being asked, if this machine is ailing or sidelined.
+// confess reports to the other members without being asked, if this machine is ailing, sidelined or about to stop. One that is
+// catching up does so more seldom, or it would be taken for silent.
 func (s *raftGroup) confess() {
-	if s.ticks%noticeTicks != 0 || !s.member() || s.core.fitness.condition() == (condition{}) && !s.sidelines(s.core.Self) {
+	if s.ticks%noticeTicks != 0 || !s.member() {
+		return
+	}
+	catchingUp := s.copying != nil && s.ticks%(3*noticeTicks) == 0
+	if !catchingUp && !s.retiring && s.core.fitness.condition() == (condition{}) && !s.sidelines(s.core.Self) {
 		return
 	}
 	for _, machine := range s.membership.Members() {

@@ -21,6 +21,7 @@ func (s *raftGroup) onAppend(from int, m *raftMessage) {
 			after, fresh = after+1, fresh[1:]
 		}
 		if len(fresh) > 0 {
+			s.forgo(after, m.Term)
 			s.store(after, fresh)
 		}
 		s.promise(from, reply)

@@ -17,6 +17,7 @@ type leadership struct {
 	replica *replica
 	term    uint64
 	since   int // the tick at which it began
+	countAt int // the tick at which it next counts who has answered
 	stalled int // ticks for which its next entry has waited to be committed
 	// begun says that all earlier leaders' entries are applied. From then on the App is ready for
 	// Steps, except during a handover.

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -20,6 +21,7 @@ type machine struct {
 	disk   *vfs.MemFS
 	backup *vfs.MemFS
 	flush  time.Duration // the longest that a flush takes
+	job    time.Duration // and a job of the store, if not 50 ms
 	frozen time.Time     // until when
 	life   *life
 }
@@ -118,6 +120,9 @@ func (l *life) wakeAt(at time.Time) {
 }
 
 func (l *life) turn() {
+	for _, other := range l.machines {
+		l.core.SetReach(other.number, l.reach(other))
+	}
 	inputs := l.inputs
 	l.inputs = nil
 	for _, input := range inputs {
@@ -178,7 +183,7 @@ func (l *life) checkpoint() {
 
 func (l *life) Background(job func() error) {
 	l.jobs = append(l.jobs, job)
-	l.after(l.upTo(50*time.Millisecond), func() {
+	l.after(l.upTo(cmp.Or(l.job, 50*time.Millisecond)), func() {
 		require.NoError(l.t, l.jobs[0]())
 		l.jobs = l.jobs[1:]
 	})
@@ -195,4 +200,16 @@ func (l *life) SetLeader(id core.GroupID, machine int) { l.leaders[id] = machine
 func (l *life) Leader(id core.GroupID) (int, bool) {
 	machine, ok := l.leaders[id]
 	return machine, ok && machine != core.Nobody
+}
+
+// reach stands in for the Host's gossip, without its delays.
+func (l *life) reach(other *machine) core.Reach {
+	out, back := l.cut[[2]int{l.number, other.number}], l.cut[[2]int{other.number, l.number}]
+	switch {
+	case other.life == nil || out && back:
+		return core.Gone
+	case out || back || l.now.Before(other.frozen):
+		return core.Doubtful
+	}
+	return core.Answering
 }

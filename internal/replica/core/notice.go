@@ -48,7 +48,7 @@ func (s *raftGroup) stalled() bool { return s.leadership != nil && s.leadership.
 
 func (s *raftGroup) raiseFloor(floor uint64) {
 	s.floor = max(s.floor, floor)
-	s.log.trim(floor, 0)
+	s.trim(floor, 0)
 }
 
 func (s *raftGroup) announce() {

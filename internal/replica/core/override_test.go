@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -79,4 +80,133 @@ func TestEveryLaterAppIsToldOfAnOverride(t *testing.T) {
 	}
 	require.True(t, w.reads(2, 5*time.Second))
 	require.EqualValues(t, 1, tr.overrides)
+}
+
+// The survivor's reports are late, however the operator times the overrides.
+func TestAnOverrideWaitsForEveryDiskThatCanBeReached(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		for _, early := range []bool{false, true} {
+			t.Run(fmt.Sprint(disk, " before the report ", early), func(t *testing.T) {
+				w := running(t, 1, 1)
+				disks := map[string]*vfs.MemFS{"old": w.machines[1].copyDisk(), "empty": vfs.NewCrashableMem()}
+				for range 3 {
+					w.put(0)
+					w.run(time.Second, nil)
+				}
+				w.machines[1].restartOn(disks[disk])
+				w.machines[2].restartEmpty()
+				if !early {
+					w.run(time.Second, nil)
+				}
+				w.machines[0].frozen = w.now.Add(time.Minute)
+				for range 10 {
+					w.run(time.Second, nil)
+					for _, m := range w.machines[1:] {
+						m.life.core.Override(w.groups[0].id)
+					}
+				}
+				require.False(t, w.reads(1, 45*time.Second))
+				require.True(t, w.reads(1, 20*time.Second))
+			})
+		}
+	}
+}
+
+func TestEmptyDisksDoNotGoOnWithoutTheLastOne(t *testing.T) {
+	for _, last := range []string{"returns", "is lost too"} {
+		w := running(t, 1, 1)
+		tr := w.groups[0]
+		w.put(0)
+		w.machines[0].crash()
+		for _, m := range w.machines[1:] {
+			m.restartEmpty()
+			w.run(time.Second, nil)
+			require.True(t, m.life.core.Override(tr.id))
+		}
+		w.run(time.Minute, nil)
+		require.Contains(t, w.machines[1].status().Reason, "only machines [0] can have the group's records")
+		if last == "is lost too" {
+			w.machines[0].disk, tr.history, tr.longest = vfs.NewCrashableMem(), map[uint64]uint64{}, 0
+		}
+		w.machines[0].start()
+		require.True(t, w.reads(1, 5*time.Second), last)
+	}
+}
+
+func TestASurvivorThatDiesAfterItsReportNeedsAnotherOverride(t *testing.T) {
+	w := running(t, 1, 1)
+	tr, m := w.groups[0], w.machines[1]
+	old := m.copyDisk()
+	for range 3 {
+		w.put(0)
+		w.run(time.Second, nil)
+	}
+	m.restartOn(old)
+	w.machines[2].restartEmpty()
+	w.run(time.Second, nil)
+	require.True(t, m.life.core.Override(tr.id))
+	w.machines[0].crash()
+	w.run(time.Minute, nil)
+	require.Contains(t, m.status().Reason, "override again")
+
+	tr.history, tr.longest = map[uint64]uint64{}, 0
+	for _, m := range w.machines[1:] {
+		require.True(t, m.life.core.Override(tr.id))
+	}
+	require.True(t, w.reads(1, 5*time.Second))
+}
+
+func TestAnOverruledMachineThatNeedsASnapshotStopsOnlyIfItHasMore(t *testing.T) {
+	for _, hasMore := range []bool{true, false} {
+		w := newWorld(t, 1, 3, 1)
+		w.retain = 0
+		require.True(t, w.run(10*time.Second, w.whole))
+		tr := w.groups[0]
+		if w.run(time.Second, nil); hasMore {
+			w.isolate(1)
+		}
+		for range 3 {
+			w.put(0)
+		}
+		w.run(2*time.Second, nil)
+		w.machines[0].crash()
+		clear(w.cut)
+		w.machines[2].restartEmpty()
+		require.True(t, w.machines[2].life.core.Override(tr.id))
+		if hasMore {
+			tr.history, tr.longest = map[uint64]uint64{}, 0
+		}
+		require.True(t, w.reads(1, 5*time.Second))
+		for range 20 {
+			w.put(1)
+		}
+
+		var stopped error
+		w.onFailure = func(machine int, err error) {
+			require.Zero(t, machine)
+			stopped = err
+		}
+		w.machines[0].start()
+		w.run(10*time.Second, nil)
+		if hasMore {
+			require.ErrorContains(t, stopped, "went on without")
+		} else {
+			require.NoError(t, stopped)
+			require.True(t, w.whole() && w.level())
+		}
+	}
+}
+
+func TestAnOverrideThatIsNeverUsedKeepsNobodyOut(t *testing.T) {
+	w := running(t, 1, 1)
+	w.machines[2].crash()
+	w.sideline(2)
+	w.machines[1].crash()
+	w.run(4*time.Second, nil)
+	require.True(t, w.machines[0].life.core.Override(w.groups[0].id))
+	for range 2 {
+		w.machines[1].restartOn(w.machines[1].copyDisk())
+		require.True(t, w.reads(1, 5*time.Second))
+	}
+	require.Zero(t, w.seen["recalled a machine"])
 }

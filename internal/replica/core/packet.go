@@ -109,7 +109,7 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		return handle(from, body, r.onAnswer)
 	case keepalivePacket:
 		if r.raft != nil {
-			r.raft.noteHeard(from)
+			r.raft.noteSpoken(from)
 			r.raft.onKeepalive(from)
 		}
 		return nil
@@ -119,7 +119,7 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
 	}
 	r.warm()
-	r.raft.noteHeard(from)
+	r.raft.noteSpoken(from)
 	if err := r.raft.hear(body[end:]); err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *raftGroup) receive(from int, kind packetKind, body []byte) error {
 	case kind == noticePacket:
 		return s.onNotice(from, body)
 	case !s.member():
-		if kind == raftPacket { // This machine may be the only one to know that it has left, and its vote is waited for.
+		if kind == raftPacket || kind == fetchPacket { // This machine may be the only one to know that it has left, and it is waited for.
 			s.tell(from, reportPacket, s.report(0))
 		}
 		return nil

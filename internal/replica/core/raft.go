@@ -14,6 +14,8 @@ const (
 	leaseTicks    = 16
 	electionTicks = 18
 	jitterTicks   = 8
+	// Each term that ends with no leader doubles that time, up to mostDoublings times, since a vote waits for a flush.
+	mostDoublings = 4
 	// A pre-vote disturbs nobody, so one that found no majority is repeated soon.
 	preVoteTicks = 3
 	// A leader takes a member for absent once it has missed a few heartbeats.
@@ -41,6 +43,9 @@ type raftGroup struct {
 	state   raftState
 	polling *polling
 	copying *copying
+	// interrupted is a copy whose source fell silent. The next goes on from it, if it can.
+	interrupted *copying
+	override    *override
 	// trusted says that the restart rule has been met since this process started.
 	trusted bool
 	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
@@ -54,12 +59,13 @@ type raftGroup struct {
 	storedEpoch        uint32 // of the membership that is in the log
 	// proposed is proposedMembership, for as long as the replica is in Raft.
 	proposed Membership
-	// waived says that the operator has given the sidelined machine its say again.
-	waived bool
+	waiver   waiver
 
 	vote       int   // in this term
 	supporters []int // of its campaign
 	timeout    int   // the silence at which it campaigns
+	stood      int   // the tick at which it last did
+	fruitless  int   // the terms that have begun since it knew a leader
 	vacancy    vacancy
 	contacts   []contact
 	sources    map[int]*source // by machine
@@ -79,7 +85,7 @@ type raftGroup struct {
 // contact is what a replica keeps about another machine, beside Raft.
 type contact struct {
 	heardUntil int // the tick from which it counts as absent
-	// missedFrom is missTicks after its last packet of any kind, and reported the tick of its last report.
+	// missedFrom is missTicks after its last packet that counts, and reported the tick of its last report.
 	missedFrom, reported int
 	report               *report
 	// predatesSideline says that it runs a release which could not read a membership that has one.
@@ -106,7 +112,7 @@ func (s *raftGroup) join(eager bool) {
 	s.leave()
 	// This term's vote may have been cast before, so it counts as spent.
 	s.state, s.vote, s.trusted, s.waited = following, s.core.Self, true, 0
-	s.proposed = s.proposedMembership()
+	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
 	s.rewind(electionTicks)
 	if eager && s.mayLead() {
 		s.campaign()
@@ -116,13 +122,15 @@ func (s *raftGroup) join(eager bool) {
 // leave stops taking part in Raft, polling or copying.
 func (s *raftGroup) leave() {
 	s.turn++
-	s.state, s.polling, s.copying = outside, nil, nil
+	s.state, s.polling = outside, nil
+	s.endCopy()
 	s.depose()
 	s.follow(Nobody, 0)
 }
 
 func (s *raftGroup) vacate() {
 	s.leave()
+	s.interrupted, s.override = nil, nil
 	for machine := range s.sources {
 		s.closeSource(machine)
 	}
@@ -141,7 +149,7 @@ func (s *raftGroup) still(then func()) func() {
 func (s *raftGroup) tick() {
 	s.ticks++
 	s.measure()
-	s.expireSources()
+	s.tickSources()
 	s.confess()
 	switch {
 	case s.state == outside:
@@ -150,6 +158,8 @@ func (s *raftGroup) tick() {
 		s.tickLeader()
 	case s.silence >= s.timeout+s.core.fitness.reluctance() && s.mayLead():
 		s.campaign()
+	case s.state == candidate && s.silence%electionTicks == 0:
+		s.askVoters(voteRequest, s.term) // The wait is a long one, and a request may have been lost.
 	case s.silence >= leaseTicks:
 		s.forgetLeader()
 	}
@@ -164,8 +174,11 @@ func (s *raftGroup) become(state raftState, term uint64, leader int) {
 		s.core.Log.Info("no longer leading", "group", s.id, "term", term)
 		s.depose()
 	}
-	if leader != Nobody || term != s.term {
+	if leader != Nobody {
+		s.fruitless = 0
 		s.rewind(electionTicks)
+	} else if term != s.term {
+		s.awaitElection()
 	}
 	if term != s.term {
 		s.term, s.vote = term, Nobody
@@ -183,6 +196,10 @@ func (s *raftGroup) onRaft(from int, body []byte) error {
 	if err := m.unpack(body); err != nil {
 		return err
 	}
+	if m.Kind.isReply() || m.Kind.fromLeader() {
+		s.noteHeard(from)
+	}
+	s.useWaiver(from)
 	if s.heeds(from, m) && s.reconcileTerm(from, m) {
 		s.step(from, m)
 	}
@@ -194,7 +211,7 @@ func (s *raftGroup) heeds(from int, m *raftMessage) bool {
 	switch {
 	case m.Kind.isReply():
 		return !s.sidelines(from)
-	case m.Kind == preVoteRequest && s.precedes(m.At):
+	case m.Kind == preVoteRequest && (s.precedes(m.At) || m.Term == s.term+1 && s.outranks(from, m.At)):
 		return false
 	case m.Kind == preVoteRequest || m.Kind == voteRequest:
 		return m.Term <= s.term || s.leader == Nobody || m.Invited
@@ -226,7 +243,7 @@ func (s *raftGroup) step(from int, m *raftMessage) {
 	case appendRequest:
 		if s.contradicts(m) {
 			s.core.fail(s.id, errDiverged)
-		} else if s.core.unflushed < maxUnflushed { // Otherwise the leader will send it again.
+		} else if !s.core.overloaded() { // Otherwise the leader will send it again.
 			s.onAppend(from, m)
 		}
 	case heartbeat:
@@ -279,6 +296,9 @@ func (s *raftGroup) store(after uint64, entries []entry) {
 func (s *raftGroup) commit(index uint64) {
 	if index <= s.applied {
 		return
+	}
+	if s.waiver == waiverGiven {
+		s.waiver = noWaiver // The group can do without it.
 	}
 	s.applyTo(index)
 	s.adopt()

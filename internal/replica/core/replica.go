@@ -138,6 +138,9 @@ func (c *Core) Replay(change *Change) error {
 	return c.Err()
 }
 
+// Begun reports whether this machine has any entry of a group.
+func (c *Core) Begun(id GroupID) bool { return c.group(id).log.lastIndex() > 0 }
+
 func (r *replica) touch() {
 	r.sequence++
 	r.markChanged()
@@ -226,11 +229,11 @@ func (r *replica) applyTo(index uint64) {
 			r.leadership.applied(e)
 		}
 	}
-	keep := 0
 	if r.raft != nil {
-		keep = r.raft.retention()
+		r.raft.trim(r.applied, r.core.allowance(r.core.RetainBytes))
+	} else {
+		r.log.trim(r.applied, 0)
 	}
-	r.log.trim(r.applied, keep)
 }
 
 func (r *replica) apply(e *entry) error {

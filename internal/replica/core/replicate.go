@@ -159,7 +159,8 @@ func (s *raftGroup) countCommit() {
 func (s *raftGroup) tickLeader() {
 	g := s.leadership
 	s.silence = 0
-	if (s.ticks-g.since)%electionTicks == 0 {
+	if s.ticks >= g.countAt {
+		g.countAt = s.ticks + electionTicks
 		if !s.membership.majority(func(machine int) bool { return machine == s.core.Self || g.progressOf(machine).active }) {
 			s.become(following, s.term, Nobody)
 			return

@@ -1,9 +1,6 @@
 package core
 
-import (
-	"errors"
-	"fmt"
-)
+import "fmt"
 
 // The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
 // whether its own has. But whatever it once acknowledged or voted for, it did to another member of
@@ -16,17 +13,9 @@ import (
 
 const (
 	pollTicks = 2
-	// overrideTicks is how long an overridden replica still listens for reports.
-	overrideTicks = 10
-	// overrideLeap puts an overridden group's term past any that the absent replica can have seen.
-	// Otherwise a term could be used twice, and Raft would take two different logs for the same.
-	overrideLeap = 1 << 32
 	// A wait is logged when it has lasted this long, and again at every multiple.
 	complainTicks = 200
 )
-
-// era counts the overrides that came before a term.
-func era(term uint64) uint32 { return uint32(term / overrideLeap) }
 
 type question struct {
 	// Nonce keeps out answers from before the restart.
@@ -49,6 +38,8 @@ type report struct {
 	// Settled says that the sender leads, and that no change of membership is under way in its log.
 	Settled   bool
 	Condition condition
+	// Retiring says that the sender is about to stop.
+	Retiring bool
 	// Heard has the replicas that the sender has heard lately.
 	Heard []int
 	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
@@ -56,10 +47,9 @@ type report struct {
 }
 
 type polling struct {
-	nonce      uint64
-	reports    map[int]*report // by machine
-	overridden bool
-	ticks      int
+	nonce   uint64
+	reports map[int]*report // by machine
+	ticks   int
 }
 
 func (s *raftGroup) poll() {
@@ -80,7 +70,7 @@ func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
-		Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true,
+		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true,
 	}
 }
 
@@ -95,6 +85,7 @@ func (s *raftGroup) onReport(from int, r *report) error {
 	c.report, c.reported, c.predatesSideline = r, s.ticks, !r.KnowsSideline
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
 		p.reports[from] = r
+		s.override.reported(from)
 		s.decide()
 	}
 	return nil
@@ -151,7 +142,7 @@ func (s *raftGroup) newcomersObstacle() string {
 
 func (s *raftGroup) decide() {
 	p := s.polling
-	if s.replacing || s.obstacle() != "" && (!p.overridden || p.ticks < overrideTicks) {
+	if s.replacing || s.hindrance() != "" {
 		return
 	}
 	if dispensable := s.dispensable(); dispensable != Nobody && p.reports[dispensable] == nil {
@@ -165,6 +156,12 @@ func (s *raftGroup) decide() {
 			if r.Last.compare(best) > 0 {
 				best, source = r.Last, machine
 			}
+		}
+	}
+	for _, machine := range s.membership.Members() {
+		// A leader's log is soon ahead of any other, and only a leader keeps what follows the copy.
+		if r := p.reports[machine]; r != nil && r.Settled && r.Term == term && source != s.core.Self {
+			source = machine
 		}
 	}
 	if s.obstacle() != "" {
@@ -207,42 +204,4 @@ func (s *raftGroup) tickOutside() {
 	} else if s.copying != nil {
 		s.tickCopy()
 	}
-}
-
-var errDiverged = errors.New("this machine has applied records that the others went on without, after an override or " +
-	"two lost disks; move its data directory aside, and start it again")
-
-// contradicts reports whether a leader has a later term's entry in the place of one that is applied
-// here. Raft takes that to be impossible, and would acknowledge it.
-func (s *raftGroup) contradicts(m *raftMessage) bool {
-	if m.At.Index > s.applied {
-		return false
-	}
-	term := m.At.Term
-	if n := min(uint64(len(m.Entries)), s.applied-m.At.Index); n > 0 {
-		term = m.Entries[n-1].Term
-	}
-	return term > s.log.at(s.applied).Term
-}
-
-// Override lets a group that waits on the restart rule, or for want of a sidelined machine's say, go on with the replicas that answer. It
-// reports whether the group was waiting. If this disk is old, confirmed records can be lost.
-func (c *Core) Override(id GroupID) bool {
-	r := c.groups[id]
-	if r == nil || r.raft == nil || !r.raft.membership.votes(c.Self) {
-		return false
-	}
-	s := r.raft
-	needsSidelined := s.state != outside && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
-	if s.polling == nil && !needsSidelined {
-		return false
-	}
-	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)
-	if s.polling == nil {
-		s.waive()
-	} else {
-		s.poll()
-		s.polling.overridden = true
-	}
-	return true
 }

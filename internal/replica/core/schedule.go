@@ -58,6 +58,15 @@ func (r *replica) schedule() {
 	}
 }
 
+func (c *Core) resumeStalled() {
+	stalled := c.stalled
+	c.stalled = nil
+	for _, r := range stalled {
+		r.queued = false
+		r.schedule()
+	}
+}
+
 // stepApps gives a Step to the Apps that have waited longest.
 func (c *Core) stepApps() {
 	for len(c.alarms) > 0 && !c.alarms[0].wake.After(c.now) {
@@ -66,7 +75,7 @@ func (c *Core) stepApps() {
 		g.due = true
 		g.replica.schedule()
 	}
-	if c.unflushed >= maxUnflushed {
+	if c.overloaded() {
 		c.stalled, c.runnable = slices.Concat(c.stalled, c.runnable.hurried, c.runnable.others), runQueue{}
 	}
 	free := c.Threads - c.running()

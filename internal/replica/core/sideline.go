@@ -25,7 +25,7 @@ const (
 	// missTicks is the silence after which a member no longer says that it hears another.
 	missTicks = 16
 	// sidelineGraceTicks is how long two that have both restarted still listen for the sidelined one, who
-	// may know that both their disks are old.
+	// may know that both their disks are old. They wait for one that answers.
 	sidelineGraceTicks = 60
 )
 
@@ -48,11 +48,35 @@ func (s *raftGroup) proposedMembership() Membership {
 
 // sidelines reports whether a machine has no say here.
 func (s *raftGroup) sidelines(machine int) bool {
-	return !s.waived && (s.membership.Sidelined() == machine || s.proposed.Sidelined() == machine)
+	return s.waiver == noWaiver && (s.membership.Sidelined() == machine || s.proposed.Sidelined() == machine)
 }
 
+// waiver is the operator's word that the sidelined machine has its say again. Until that has spoken, the
+// sideline vouches for the other two as before.
+type waiver uint8
+
+const (
+	noWaiver waiver = iota
+	waiverGiven
+	waiverUsed
+)
+
 func (s *raftGroup) waive() {
-	s.waived = s.membership.Sidelined() != Nobody || s.proposedMembership().Sidelined() != Nobody
+	if s.membership.Sidelined() != Nobody || s.proposedMembership().Sidelined() != Nobody {
+		s.waiver = max(s.waiver, waiverGiven)
+	}
+}
+
+// useWaiver comes before a message of Raft is acted on.
+func (s *raftGroup) useWaiver(from int) {
+	if s.waiver != waiverGiven {
+		return
+	}
+	for _, sidelined := range []int{s.membership.Sidelined(), s.proposed.Sidelined()} {
+		if sidelined == from || sidelined == s.core.Self {
+			s.waiver = waiverUsed
+		}
+	}
 }
 
 // doubtsSideline reports whether, for all that this replica knows, the sidelined machine has a say again.
@@ -62,7 +86,7 @@ func (s *raftGroup) doubtsSideline() bool {
 		return false
 	}
 	next := s.proposedMembership()
-	return s.waived || next.Has(sidelined) && next.Sidelined() != sidelined
+	return s.waiver == waiverUsed || next.Has(sidelined) && next.Sidelined() != sidelined
 }
 
 // dispensable returns the member whose report the restart rule can do without, or Nobody.
@@ -77,10 +101,18 @@ func (s *raftGroup) dispensable() int {
 		}
 		vouched = vouched || r.Joined && slices.Contains(s.membership.Voters[:], machine)
 	}
-	if sidelined == s.core.Self || !vouched && s.polling.reports[sidelined] == nil && s.polling.ticks < sidelineGraceTicks {
+	mayReport := s.polling.ticks < sidelineGraceTicks || s.core.reach[sidelined] == Answering
+	if sidelined == s.core.Self || !vouched && s.polling.reports[sidelined] == nil && mayReport {
 		return Nobody
 	}
 	return sidelined
+}
+
+// noteSpoken takes any packet. A machine that cannot hear is of no more use than one that is silent.
+func (s *raftGroup) noteSpoken(machine int) {
+	if s.core.reach[machine] == Answering {
+		s.noteHeard(machine)
+	}
 }
 
 func (s *raftGroup) noteHeard(machine int) { s.contact(machine).missedFrom = s.ticks + missTicks }
@@ -102,7 +134,7 @@ func (s *raftGroup) mindSideline() {
 	}
 	for _, machine := range s.membership.Voters {
 		patience := SidelineAfter
-		if s.core.stopped[machine] {
+		if s.core.stopped[machine] || s.partnerRetires(machine) {
 			patience = sidelineStoppedAfter
 		}
 		silence := time.Duration(min(s.silentTicks(machine), s.ticks-s.leadership.since)) * tickEvery
@@ -111,6 +143,12 @@ func (s *raftGroup) mindSideline() {
 			return
 		}
 	}
+}
+
+// partnerRetires reports whether the third replica is about to stop. It could not come back while another is silent and has a say.
+func (s *raftGroup) partnerRetires(other int) bool {
+	r := s.lastReport(s.partner(other), conditionTicks)
+	return r != nil && r.Retiring
 }
 
 // considerSideline sidelines a silent machine, if the third misses it too and the two can do without it.
@@ -134,7 +172,7 @@ func (s *raftGroup) considerRecall(sidelined int) {
 	r := s.enquire(partner)
 	heard := s.silentTicks(sidelined) < absentTicks || r != nil && slices.Contains(r.Heard, sidelined)
 	// A recall that the partner never gets would make its restart wait.
-	if s.waived || heard && s.ticks < s.contact(partner).heardUntil {
+	if s.waiver == waiverUsed || heard && s.ticks < s.contact(partner).heardUntil {
 		s.core.Log.Info("recalled a machine", "group", s.id, "machine", sidelined)
 		s.change(s.membership.recalled())
 	}

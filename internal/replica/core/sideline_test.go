@@ -76,6 +76,8 @@ func TestAMachineThatOneOfTheOthersHearsIsNotSidelined(t *testing.T) {
 	w.isolate(2)
 	w.sideline(2)
 	delete(w.cut, [2]int{2, 1})
+	require.False(t, w.run(3*core.SidelineAfter, w.sidelined(core.Nobody)), "it hears nobody")
+	delete(w.cut, [2]int{1, 2})
 	require.True(t, w.run(time.Second, w.sidelined(core.Nobody)))
 }
 

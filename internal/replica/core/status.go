@@ -94,7 +94,9 @@ func (r *replica) status() Status {
 func (s *raftGroup) waiting() string {
 	switch {
 	case s.polling != nil:
-		return s.obstacle()
+		return s.hindrance()
+	case s.copying != nil && s.copying.queued:
+		return fmt.Sprintf("waiting for its turn to catch up from machine %d", s.copying.from)
 	case s.copying != nil:
 		return fmt.Sprintf("catching up from machine %d, %d pieces so far", s.copying.from, s.copying.fetch.Piece)
 	}

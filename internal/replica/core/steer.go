@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // WishKind is what a Wish asks for.
 type WishKind uint8
@@ -132,13 +135,27 @@ func (s *raftGroup) handOver(heir int) {
 	}
 	s.core.Log.Info("handing over", "group", s.id, "to", heir)
 	s.core.Meter.Handovers.Add(1)
-	s.leadership.ready, s.leadership.handover = false, &handover{heir: heir, until: s.ticks + electionTicks}
+	s.leadership.ready, s.leadership.handover = false, &handover{heir: heir, until: s.handoverDeadline()}
 	s.offerLead()
+}
+
+// handoverDeadline allows for a flush under way and the next, on the slowest disk that is needed for a majority.
+func (s *raftGroup) handoverDeadline() int {
+	wait := s.membership.agreed(func(machine int) uint64 {
+		switch {
+		case machine == s.core.Self:
+			return uint64(s.core.fitness.condition().DiskWait)
+		case s.ticks < s.contact(machine).heardUntil:
+			return uint64(s.conditionOf(machine).DiskWait)
+		}
+		return uint64(HungAfter)
+	})
+	return s.ticks + electionTicks + int(2*min(time.Duration(wait), HungAfter)/tickEvery)
 }
 
 func (s *raftGroup) offerLead() {
 	if g := s.leadership; g.handover != nil && !g.handover.offered && g.proposed == s.applied {
-		g.handover.offered, g.handover.until, s.abdicated = true, s.ticks+electionTicks, true
+		g.handover.offered, g.handover.until, s.abdicated = true, s.handoverDeadline(), true
 		s.invite(g.handover.heir)
 	}
 }

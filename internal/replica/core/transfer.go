@@ -1,20 +1,18 @@
 package core
 
-import (
-	"slices"
-
-	"harborlane.example/spliced/internal/store"
-)
+import "harborlane.example/spliced/internal/store"
 
 // A replica that is behind copies another's log outside Raft, with a snapshot in front if that log
 // no longer reaches back far enough. It asks for one piece at a time, and for the next only when
-// the last is stored, so a copy takes what the network, the disk and both Cores have to spare.
-// Nothing of its own changes until it has the whole copy.
+// the last is stored. Unless they are brief, only a few copies run at once. So they take what the network, the disk and
+// both Cores have to spare. Nothing of the replica's own changes until it has the whole copy.
 
 const (
-	pieceBytes   = 256 << 10
-	refetchTicks = 6
-	// Either end gives up after this much silence.
+	// maxLongCopies is how many a Core receives at once.
+	maxLongCopies = 2
+	// A fetch is repeated after refetchTicks, and then after twice as long each time, up to slowestRefetchTicks.
+	refetchTicks, slowestRefetchTicks = 20, 160
+	// A copy is broken off after this much silence, unless its source's machine answers.
 	transferTicks = 60
 )
 
@@ -25,31 +23,28 @@ type behind struct {
 }
 
 type fetch struct {
-	Nonce   uint64
-	Piece   int
-	Last    position
-	Applied uint64
+	Nonce         uint64
+	Piece         int
+	Last, Applied position
+	// Brief asks for the copy only if it is one small piece, and Hold only that the source keep it.
+	Brief, Hold bool
 }
 
 type piece struct {
 	// Nonce is the asker's name for the copy, and Origin the source's.
 	Nonce, Origin uint64
 	Number        int
-	// After is where the entries begin, and what the snapshot has applied if there is one.
-	After    position
+	// Refused says that the copy is not brief, or that the source no longer has it.
+	Refused bool
+	// Fork is set if the group was overridden after what the asker has applied.
+	Fork     *position
 	Snapshot bool
-	Commit   uint64
-	State    []byte
+	Records  [][]byte
 	Entries  []entry
-	Final    bool
-}
-
-// source is the sending end of a copy.
-type source struct {
-	piece    piece // the last one sent, in case it was lost
-	snapshot *store.Snapshot
-	entries  []entry
-	idle     int
+	// The Final piece says where the entries begin, which is also what a snapshot has applied.
+	Final  bool
+	After  position
+	Commit uint64
 }
 
 // copying is the receiving end.
@@ -61,85 +56,23 @@ type copying struct {
 	atLeast position
 	term    uint64
 	eager   bool
+	// A long copy is queued until it has a turn.
+	queued, hasTurn bool
 
 	state   *store.Replacement
 	entries []entry
 	bytes   int
 	storing bool
-	idle    int
+	// idle counts the ticks since the last piece, and the fetch is repeated at refetchAt.
+	idle, refetchAt int
 }
 
-func (s *raftGroup) closeSource(machine int) {
-	if src := s.sources[machine]; src != nil && src.snapshot != nil {
-		src.snapshot.Close()
-	}
-	delete(s.sources, machine)
-}
-
-func (s *raftGroup) expireSources() {
-	for machine, src := range s.sources {
-		src.idle++
-		if src.idle > transferTicks {
-			s.closeSource(machine)
-		}
-	}
-}
-
-// common finds an entry that this log shares with the asker's, at or above what that has applied.
-func (s *raftGroup) common(f *fetch) (index uint64, ok bool) {
-	// An entry of the asker's last term, at or below its last index, came from the same leader.
-	for i := min(f.Last.Index, s.log.lastIndex()); i > f.Applied && s.log.covers(i); i-- {
-		if s.log.at(i).Term == f.Last.Term {
-			return i, true
-		}
-	}
-	return f.Applied, s.log.covers(f.Applied)
-}
-
-func (s *raftGroup) openSource(f *fetch) *source {
-	src := &source{piece: piece{Nonce: f.Nonce, Origin: s.core.rand.Uint64(), Number: -1, Commit: s.applied}}
-	after, ok := s.common(f)
-	if !ok {
-		after, src.snapshot, src.piece.Snapshot = s.applied, s.data.Snapshot(), true
-	}
-	src.piece.After, src.entries = s.log.at(after), slices.Clone(s.log.after(after))
-	return src
-}
-
-func (s *raftGroup) onFetch(from int, f *fetch) error {
-	src := s.sources[from]
-	if src == nil || src.piece.Nonce != f.Nonce {
-		if f.Piece != 0 {
-			return nil
-		}
-		s.closeSource(from)
-		src = s.openSource(f)
-		s.sources[from] = src
-	}
-	p := &src.piece
-	if f.Piece == p.Number+1 {
-		p.Number, p.State, p.Entries = f.Piece, nil, nil
-		if src.snapshot != nil {
-			p.State = src.snapshot.Read(pieceBytes)
-		}
-		if p.State == nil {
-			p.Entries, _ = firstEntries(src.entries, pieceBytes)
-			src.entries, src.snapshot = src.entries[len(p.Entries):], nil
-			p.Final = len(src.entries) == 0
-		}
-	}
-	if f.Piece == p.Number {
-		src.idle = 0
-		s.tell(from, piecePacket, p)
-	}
-	return nil
-}
-
+// onBehind leaves a replica in Raft, where its vote is of use, until it can have a turn.
 func (s *raftGroup) onBehind(from int, b *behind) error {
 	if s.state == outside || b.Term < s.term {
 		return nil
 	}
-	if s.applied < b.Base.Index && !s.log.holds(b.Base) {
+	if s.applied < b.Base.Index && !s.log.holds(b.Base) && s.core.longCopies < maxLongCopies {
 		s.copyFrom(from, position{})
 	}
 	return nil
@@ -147,22 +80,68 @@ func (s *raftGroup) onBehind(from int, b *behind) error {
 
 func (s *raftGroup) copyFrom(machine int, atLeast position) {
 	s.leave()
-	s.copying = &copying{
-		from: machine, atLeast: atLeast,
-		fetch: fetch{Nonce: s.core.rand.Uint64(), Last: s.log.last(), Applied: s.applied},
+	last, applied := s.log.last(), s.log.at(s.applied)
+	c := s.interrupted
+	if c == nil || c.from != machine || c.fetch.Last != last || c.fetch.Applied != applied {
+		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted}}
 	}
-	s.tell(machine, fetchPacket, &s.copying.fetch)
+	s.copying, s.interrupted, c.atLeast, c.idle = c, nil, atLeast, 0
+	if c.fetch.Brief {
+		s.fetchPiece()
+	} else {
+		s.queueCopy()
+	}
+}
+
+func (s *raftGroup) queueCopy() {
+	s.copying.queued, s.copying.fetch.Brief = true, false
+	s.core.dealTurns()
+}
+
+func (c *Core) dealTurns() {
+	for _, r := range c.ticking {
+		if c.longCopies == maxLongCopies {
+			return
+		}
+		if next := r.raft.copying; next != nil && next.queued {
+			next.queued, next.hasTurn = false, true
+			c.longCopies++
+			r.raft.fetchPiece()
+		}
+	}
+}
+
+// endCopy passes its turn on.
+func (s *raftGroup) endCopy() {
+	c := s.copying
+	if s.copying = nil; c != nil && c.hasTurn {
+		c.hasTurn = false
+		s.core.longCopies--
+		s.core.dealTurns()
+	}
+}
+
+func (s *raftGroup) fetchPiece() {
+	c := s.copying
+	c.idle, c.refetchAt = 0, refetchTicks
+	s.tell(c.from, fetchPacket, &c.fetch)
 }
 
 func (s *raftGroup) tickCopy() {
 	c := s.copying
-	if c.storing {
-		return
-	}
 	c.idle++
-	if c.idle > transferTicks {
+	switch {
+	case c.storing:
+		if c.idle%refetchTicks == 0 {
+			s.tell(c.from, fetchPacket, &fetch{Nonce: c.fetch.Nonce, Piece: c.fetch.Piece, Hold: true})
+		}
+	case !s.membership.Has(c.from):
 		s.abandonCopy()
-	} else if c.idle%refetchTicks == 0 {
+	case c.idle > transferTicks && s.core.reach[c.from] != Answering:
+		s.interrupted = c
+		s.abandonCopy()
+	case !c.queued && c.idle >= c.refetchAt:
+		c.refetchAt += min(c.refetchAt, slowestRefetchTicks)
 		s.tell(c.from, fetchPacket, &c.fetch)
 	}
 }
@@ -177,34 +156,44 @@ func (s *raftGroup) abandonCopy() {
 
 func (s *raftGroup) onPiece(_ int, p *piece) error {
 	c := s.copying
-	if c == nil || c.storing || p.Nonce != c.fetch.Nonce || p.Number != c.fetch.Piece {
+	if c == nil || c.storing || c.queued || p.Nonce != c.fetch.Nonce || p.Number != c.fetch.Piece {
 		return nil
 	}
-	if p.Number == 0 {
-		c.origin = p.Origin
-	} else if p.Origin != c.origin {
-		s.abandonCopy() // A repeated first request has made the source start again, from a later state.
+	switch {
+	case p.Refused && p.Number == 0:
+		if c.fetch.Brief {
+			s.queueCopy()
+		}
+		return nil
+	case p.Refused || p.Number > 0 && p.Origin != c.origin: // A repeated first request can make the source start again.
+		s.abandonCopy()
+		return nil
+	case p.Fork != nil && c.fetch.Applied.compare(*p.Fork) > 0:
+		s.core.fail(s.id, errDiverged)
 		return nil
 	}
-	c.idle, c.entries, c.bytes = 0, append(c.entries, p.Entries...), c.bytes+len(p.State)
+	c.origin, c.idle, c.entries = p.Origin, 0, append(c.entries, p.Entries...)
 	c.fetch.Piece++
 	proceed := func() {
 		c.storing = false
 		if p.Final {
 			s.install(p)
 		} else {
-			s.tell(c.from, fetchPacket, &c.fetch)
+			s.fetchPiece()
 		}
 	}
-	if !p.Snapshot || p.Number > 0 && p.State == nil {
+	if !p.Snapshot || c.state != nil && len(p.Records) == 0 {
 		proceed()
 		return nil
 	}
 	if c.state == nil {
 		c.state = s.data.Replace()
 	}
+	for _, record := range p.Records {
+		c.bytes += len(record)
+	}
 	c.storing = true
-	s.core.background(func() error { return c.state.Write(p.State) }, s.still(proceed))
+	s.core.background(func() error { return c.state.Write(p.Records...) }, s.still(proceed))
 	return nil
 }
 
@@ -223,6 +212,9 @@ func (s *raftGroup) install(final *piece) {
 	if after.Index < s.applied || !final.Snapshot && !s.log.holds(after) {
 		s.core.fail(s.id, errDiverged)
 		return
+	}
+	if final.Fork != nil {
+		s.forgo(final.Fork.Index, last.Term)
 	}
 	s.leave()
 	s.term = max(s.term, c.term, last.Term)

@@ -62,12 +62,7 @@ func (w *write) Enter(c *Core) {
 	for _, then := range w.then {
 		then()
 	}
-	stalled := c.stalled
-	c.stalled = nil
-	for _, r := range stalled {
-		r.queued = false
-		r.schedule()
-	}
+	c.resumeStalled()
 	clear(w.logs)
 	clear(w.then)
 	w.outside, w.bytes, w.logs, w.then = nil, 0, w.logs[:0], w.then[:0]
