@@ -102,7 +102,7 @@ func (s *service) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (*pb.
 	p := s.parser()
 	payment, err := ask(ctx, p, mustSucceed(s.node.PayInvoice), &node.PayInvoice{
 		Key: r.IdempotencyKey, Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat),
-		FeeLimit: ln.Msat(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
+		FeeLimit: ln.Msat(r.GetFeeLimitMsat()), NoFee: isZero(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
 	}, paymentView)
 	return &pb.PayInvoiceResponse{Payment: payment}, err
 }
@@ -111,10 +111,12 @@ func (s *service) Keysend(ctx context.Context, r *pb.KeysendRequest) (*pb.Keysen
 	p := s.parser()
 	payment, err := ask(ctx, p, mustSucceed(s.node.Keysend), &node.Keysend{
 		Key: p.key(r.IdempotencyKey), Payee: p.nodeID("node_id", r.NodeId), Amount: ln.Msat(r.AmountMsat), Hints: p.hints(r.Hints),
-		FeeLimit: ln.Msat(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
+		FeeLimit: ln.Msat(r.GetFeeLimitMsat()), NoFee: isZero(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
 	}, paymentView)
 	return &pb.KeysendResponse{Payment: payment}, err
 }
+
+func isZero(limit *int64) bool { return limit != nil && *limit == 0 }
 
 // mustSucceed turns a failed payment into a failed call, so that a caller who checks only the
 // call's status never takes one for paid.

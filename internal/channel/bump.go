@@ -23,6 +23,8 @@ func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Err
 		return true, nil
 	case s.bump != nil && s.bump.rate == rate:
 		return false, nil
+	case last.Tx.FeeRate == rate:
+		return false, errUnfinished()
 	case s.bump != nil || last.Phase != inputsComplete:
 		return false, op.Errorf(op.Busy, "the splice of channel %v is being signed", c.Alias)
 	case !c.Online():
@@ -38,10 +40,18 @@ func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Err
 	return false, nil
 }
 
+// errUnfinished is for a replacement that we have begun to sign, and so must finish if the peer does.
+func errUnfinished() *op.Error {
+	return op.Errorf(op.NoAnswer, "the replacement is partly signed, and may still be made; repeat the call to find out")
+}
+
 func (s *standardSplice) bumping() bool { return s != nil && s.bump != nil }
 
 func (s *standardSplice) endBump(err *op.Error) {
 	if s.bump != nil {
+		if err != nil && err.Code.Retryable() && s.unfinished() != nil {
+			err = errUnfinished()
+		}
 		s.bump = nil
 		s.c.raise(&Bumped{Err: err})
 	}

@@ -51,6 +51,7 @@ func (e *hubSession) receiveRequest(m *lnwire.SpliceRequest) {
 	e.request = m.Request
 	if r := c.PeerRequest; m.Request != 0 && (r == nil || r.ID != m.Request || r.Amount != m.Amount || r.Inbound != m.Inbound) {
 		c.PeerRequest = &peerRequest{ID: m.Request, Amount: m.Amount, FeeLimit: m.FeeLimit, Inbound: m.Inbound, Received: c.env.Now}
+		c.PeerRequest.Unadmitted = m.Inbound != 0 && !c.env.admits(c.Peer)
 	}
 	e.sendNotice()
 }

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -49,6 +50,27 @@ func (c *Channel) peerRequestDue() bool {
 	return c.Request.Sale != nil && !c.Request.Sale.withdrawn(c)
 }
 
+// admittedPrefix is followed by a node id, and holds the digest of the token that the peer last showed.
+const admittedPrefix = "Rt"
+
+func admittedKey(peer ln.NodeID) []byte { return append([]byte(admittedPrefix), peer[:]...) }
+
+// Admit notes that a peer has shown the seller's token, as it does for the price before each purchase. The request has no room for one.
+func (e *Env) Admit(peer ln.NodeID) {
+	if !e.admits(peer) {
+		e.Store.Put(admittedKey(peer), e.tokenDigest())
+	}
+}
+
+func (e *Env) admits(peer ln.NodeID) bool {
+	return e.Sell == nil || e.Sell.Token == "" || bytes.Equal(e.Store.Get(admittedKey(peer)), e.tokenDigest())
+}
+
+func (e *Env) tokenDigest() []byte {
+	digest := e.Ring.Secret("seller's token", []byte(e.Sell.Token))
+	return digest[:]
+}
+
 // checkSale says why the hub would not sell what a request buys, if it buys anything.
 func (c *Channel) checkSale(r *peerRequest) error {
 	if r.Inbound == 0 {
@@ -57,6 +79,10 @@ func (c *Channel) checkSale(r *peerRequest) error {
 	switch price, err := c.env.Sell.Price(r.Inbound); {
 	case err != nil:
 		return err
+	case c.Unpaid():
+		return errors.New("the channel has not been paid for, and carries nothing until an invoice with buy_channel has done that")
+	case r.Unadmitted:
+		return errors.New("it was not asked for with the hub's token")
 	case -r.Amount < price:
 		return fmt.Errorf("that capacity costs %d sat", price)
 	case (-r.Amount).Msat() > c.commits.Paid().Theirs:

@@ -24,6 +24,8 @@ type peerRequest struct {
 	Amount, FeeLimit ln.Sat
 	Inbound          ln.Sat `cbor:",omitzero"`
 	Received         time.Time
+	// Unadmitted says that it buys capacity, from a peer that had not shown the token.
+	Unadmitted bool `cbor:",omitzero"`
 	// LeftOut says why its last settlement, or replacement, went on without it.
 	LeftOut string `cbor:",omitzero"`
 }

@@ -27,6 +27,8 @@ type zeroConf struct {
 	// that, it may abandon the funding.
 	Owed  ln.Msat    `cbor:",omitzero"`
 	Order ln.ShortID `cbor:",omitzero"`
+	// Paid is what it has paid, under any order.
+	Paid ln.Msat `cbor:",omitzero"`
 	// Beaten says that another transaction has spent the funding's coins for good. Only the opener can know.
 	Beaten bool `cbor:",omitzero"`
 }
@@ -43,10 +45,11 @@ func (o *opening) mayBeReady() bool {
 }
 
 // Sell gives a zero-conf channel of ours to an order, for a fee. The ExtraFee of each HTLC that is claimed goes
-// toward that. The funding must have been published, and an Unpaid channel may be sold again.
+// toward that. The funding must have been published, and an Unpaid channel may be sold again,
+// for no less than before.
 func (c *Channel) Sell(order ln.ShortID, fee ln.Msat) {
 	z := c.Opening.ZeroConf
-	z.Order, z.Owed = order, fee
+	z.Order, z.Owed = order, fee-z.Paid
 }
 
 // Unpaid reports whether we opened the channel for a fee that we have not had. It then carries only HTLCs
@@ -71,7 +74,9 @@ func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 	if h.ExtraFee != 0 && h.Preimage == nil {
 		c.raise(&FeeKept{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.ExtraFee, At: c.env.Now})
 		if c.Unpaid() {
-			c.Opening.ZeroConf.Owed -= min(h.ExtraFee, c.Opening.ZeroConf.Owed)
+			z := c.Opening.ZeroConf
+			paid := min(h.ExtraFee, z.Owed)
+			z.Owed, z.Paid = z.Owed-paid, z.Paid+paid
 		}
 	}
 	h.Preimage = preimage
@@ -105,7 +110,15 @@ func (c *Channel) LoseFunding(reason string) {
 	}
 	c.Opening.ZeroConf.Beaten = true
 	c.fail(reason)
-	c.Closing.Reason = reason + ", so the peer is still owed its balance"
+	c.Closing.Reason = reason + ", so the peer's balance will be paid into a new channel"
+}
+
+// OwedToPeer is what the peer held in a channel of ours whose funding was lost.
+func (c *Channel) OwedToPeer() ln.Msat {
+	if z := c.Opening.ZeroConf; z == nil || !z.Beaten || c.Opening.Height != 0 {
+		return 0
+	}
+	return c.View().Remote
 }
 
 // void reports whether a closing channel will never reach the chain. The accepter cannot see a double spend,

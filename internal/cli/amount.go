@@ -75,6 +75,14 @@ func (a *amounts) limit(text string) string {
 	return text
 }
 
+// paymentLimit is nil if none was given. A payment can be held to no fee at all.
+func (a *amounts) paymentLimit(text string) *int64 {
+	if text == "" {
+		return nil
+	}
+	return new(a.msat("--fee-limit", text))
+}
+
 // satOrAll also takes the word "all".
 func (a *amounts) satOrAll(name, text string) (amount int64, all bool) {
 	if text == "all" {

@@ -32,7 +32,7 @@ func (a *app) payCommand() *cobra.Command {
 			var parse amounts
 			request := &pb.PayInvoiceRequest{
 				IdempotencyKey: a.key, Invoice: args[0], AmountMsat: parse.msat("AMOUNT", optional(args[1:])),
-				FeeLimitMsat: parse.msat("--fee-limit", parse.limit(flags.feeLimit)), Channel: flags.channel,
+				FeeLimitMsat: parse.paymentLimit(flags.feeLimit), Channel: flags.channel,
 			}
 			return send(ctx, parse, node.PayInvoice, request)
 		}, showPayment)
@@ -78,7 +78,7 @@ func (a *app) keysendCommand() *cobra.Command {
 			var parse amounts
 			request := &pb.KeysendRequest{
 				IdempotencyKey: a.key, NodeId: args[0], AmountMsat: parse.msat("AMOUNT", args[1]),
-				FeeLimitMsat: parse.msat("--fee-limit", parse.limit(flags.feeLimit)), Channel: flags.channel,
+				FeeLimitMsat: parse.paymentLimit(flags.feeLimit), Channel: flags.channel,
 			}
 			for _, text := range *hints {
 				hint, err := parseHint(text)

@@ -26,10 +26,6 @@ const (
 	minGap    = time.Second
 	horizon   = time.Minute
 
-	// No channel is opened unasked while a funding of it alone, of plainFundingWeight, costs over a soldFeeShare'th of its capacity.
-	plainFundingWeight ln.Weight = 612
-	soldFeeShare       ln.Sat    = 4
-
 	fundingOwner = "opening"
 )
 
@@ -129,8 +125,8 @@ func (c *control) fund(batch []*open) {
 	var outputs []*wire.TxOut
 	rate := cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate())
 	for _, o := range batch {
-		if most := o.capacity() / soldFeeShare; o.Asker != nil && rate.Fee(plainFundingWeight) > most {
-			c.failOpen(o, op.Errorf(op.Unavailable, "at the market's fee rate the channel's funding would cost over %d sat", most))
+		if err := letters.CheckUnasked(rate, o.capacity()); err != nil && o.Asker != nil {
+			c.failOpen(o, err)
 			return
 		}
 		outputs = append(outputs, o.outputs...)

@@ -16,6 +16,13 @@ const expirySlack = 6
 // that is more.
 func DefaultFeeLimit(amount ln.Msat) ln.Msat { return max(amount/100, 10_000) }
 
+func feeLimit(pay *op.Pay) ln.Msat {
+	if pay.NoFee {
+		return 0
+	}
+	return cmp.Or(pay.FeeLimit, DefaultFeeLimit(pay.Amount))
+}
+
 func finalDelta(pay *op.Pay) uint32 {
 	return max(cmp.Or(pay.FinalDelta, DefaultFinalDelta), MinFinalDelta)
 }
@@ -84,7 +91,7 @@ func (rt route) plan(pay *op.Pay, height int32) (plan, *op.Error) {
 	}
 	p.expiry = uint32(int64(height) + blocks)
 
-	if fee, limit := p.amount-pay.Amount, cmp.Or(pay.FeeLimit, DefaultFeeLimit(pay.Amount)); fee > limit {
+	if fee, limit := p.amount-pay.Amount, feeLimit(pay); fee > limit {
 		err := op.Errorf(op.NoRoute, "the route charges %d msat, and the limit is %d", fee, limit)
 		err.Field = "fee_limit_msat"
 		return p, err
@@ -105,7 +112,7 @@ type Way struct {
 // Ways lists the routes that a node would try for a payment with no fee limit, in order.
 func Ways(self ln.NodeID, pay *op.Pay) (ways []Way) {
 	unlimited := *pay
-	unlimited.FeeLimit = ln.MaxMoney.Msat()
+	unlimited.FeeLimit, unlimited.NoFee = ln.MaxMoney.Msat(), false
 	for _, rt := range routesFrom(self, pay) {
 		if p, err := rt.plan(&unlimited, 0); err == nil {
 			ways = append(ways, Way{rt.channel, rt.node(0), p.amount - pay.Amount})

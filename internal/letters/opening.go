@@ -29,4 +29,13 @@ type ChannelOpened struct {
 func (*OpenChannel) toControl() {}
 func (*ChannelOpened) toShard() {}
 
+// CheckUnasked refuses a channel that no operator has asked for, while a plain funding of it would cost over a quarter of its size.
+func CheckUnasked(market ln.FeeRate, size ln.Sat) *op.Error {
+	const plainFunding ln.Weight = 612
+	if market.Fee(plainFunding) > size/4 {
+		return op.Errorf(op.Unavailable, "at the market's fee rate the channel's funding would cost over %d sat", size/4)
+	}
+	return nil
+}
+
 func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}) }

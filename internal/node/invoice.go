@@ -110,7 +110,7 @@ func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoi
 			return "", err
 		}
 	} else if !n.cfg.Coordinator {
-		warning = unpayable(r.Amount, receivable)
+		warning = unpayable(r.Amount, receivable, len(hints) > 0)
 	}
 	if add.Text, err = inv.Encode(n.ring.NodeKey()); err != nil {
 		return "", op.Errorf(op.Invalid, "cannot write this invoice: %v", err)

@@ -91,8 +91,10 @@ func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
 }
 
 // unpayable says why an invoice cannot be paid over channels of which the best receives that much, or returns "".
-func unpayable(amount, receivable ln.Msat) string {
+func unpayable(amount, receivable ln.Msat, hinted bool) string {
 	switch {
+	case receivable < max(amount, 1) && !hinted:
+		return "no channel is open that this invoice could name, so it can never be paid through a hub; make another once one is"
 	case receivable == 0:
 		return "no channel can receive anything, so this invoice cannot be paid yet"
 	case receivable < amount:

@@ -18,6 +18,7 @@ type PayInvoice struct {
 	// Amount is for an invoice that leaves it to the payer.
 	Amount   ln.Msat
 	FeeLimit ln.Msat
+	NoFee    bool
 	Channel  ln.ShortID
 }
 
@@ -46,7 +47,7 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 // PaymentQuote is what a payment would cost.
 type PaymentQuote struct{ Amount, Fee ln.Msat }
 
-// QuotePayment prices the first route that one of our channels could begin now.
+// QuotePayment prices the first route that one of our channels could begin now, or else once it is online.
 func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, error) {
 	pay, err := n.payFor(ctx, r)
 	if err == nil {
@@ -56,6 +57,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 		return nil, err
 	}
 	refusal := op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
+	var later *PaymentQuote
 	for _, way := range htlcswitch.Ways(n.ID(), pay) {
 		channels, err := n.ListChannels(ctx, &op.ListChannels{Alias: way.Channel, Peer: way.Peer, Live: true})
 		if err != nil {
@@ -63,11 +65,18 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 		}
 		for _, c := range channels {
 			if c.Status == op.ChannelOpen && c.Spendable >= pay.Amount+way.Fee {
-				return &PaymentQuote{pay.Amount, way.Fee}, nil
+				quote := &PaymentQuote{pay.Amount, way.Fee}
+				if c.Online {
+					return quote, nil
+				}
+				later = cmp.Or(later, quote)
 			} else if c.Status == op.ChannelOpen {
 				refusal = op.Errorf(op.InsufficientFunds, "it takes %d msat, and channel %v can send %d", pay.Amount+way.Fee, c.Alias, c.Spendable)
 			}
 		}
+	}
+	if later != nil {
+		return later, nil
 	}
 	return nil, refusal
 }
@@ -88,7 +97,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	}
 	pay := &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
-		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
 	}
 	if time.Now().After(inv.Expires()) {
 		return pay, op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))

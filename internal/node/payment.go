@@ -71,6 +71,7 @@ type Keysend struct {
 	Amount   ln.Msat
 	Hints    [][]ln.Hop
 	FeeLimit ln.Msat
+	NoFee    bool
 	Channel  ln.ShortID
 }
 
@@ -78,7 +79,7 @@ type Keysend struct {
 func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	arrived := n.arrival()
 	pay := &op.Pay{
-		Key: cmp.Or(r.Key, NewKey()), Payee: r.Payee, Amount: r.Amount, Hints: r.Hints, FeeLimit: r.FeeLimit, Channel: r.Channel,
+		Key: cmp.Or(r.Key, NewKey()), Payee: r.Payee, Amount: r.Amount, Hints: r.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
 		FinalDelta: shard.PhoneDeadlines.Claim, // no invoice says that the payee needs less
 	}
 	if err := n.checkPay(pay); err != nil {

@@ -27,7 +27,7 @@ func (p *Pay) Walk(w *codec.Walker) {
 	if codec.Present(w, &p.Keysend) {
 		w.Array(p.Keysend[:])
 	}
-	w.Flags(&p.ShortOnion)
+	w.Flags(&p.ShortOnion, &p.NoFee)
 	codec.Number(w, &p.FinalDelta)
 	codec.List(w, &p.Hints, func(hint *[]ln.Hop, w *codec.Walker) { codec.List(w, hint, walkHop) })
 	codec.Number(w, &p.FeeLimit)

@@ -26,8 +26,9 @@ type Pay struct {
 	// FinalDelta is the least number of blocks that the payee wants left.
 	FinalDelta uint32
 	Hints      [][]ln.Hop
-	// FeeLimit is the most that the route may charge. Zero means the node's default.
+	// FeeLimit is the most that the route may charge. Zero means the node's default, unless NoFee is set.
 	FeeLimit ln.Msat
+	NoFee    bool
 	// Channel, if set, is the only one of ours to use.
 	Channel ln.ShortID
 }

@@ -23,9 +23,16 @@ const (
 	// fundingMargin and a fiftieth of the rest pay for our reserve and the commitment's fee.
 	fundingMargin ln.Sat = 30_000
 	leastCapacity ln.Sat = 100_000
+	// In a dear market those are the fees of these weights: what the opener keeps back for a rising commitment,
+	// and the capacity within whose limit on fees a commitment can pay the market.
+	marginWeight   ln.Weight = 6500
+	capacityWeight ln.Weight = 10_000
+	// roomPatience is how long a payment waits for another to pay for a channel. That one may be held for days.
+	roomPatience = 5 * time.Second
 )
 
-// firstPayment is the parts of one hash that add up to an order's amount.
+// firstPayment is the parts of one hash that add up to an order's amount. Any that came later are another payer's, and
+// the payee would not claim them.
 type firstPayment struct {
 	hash       ln.Hash
 	amount     ln.Msat
@@ -34,14 +41,23 @@ type firstPayment struct {
 	openingFee ln.Msat
 }
 
-func (f *firstPayment) has(p *orderPart) bool { return p.Hash == f.hash }
+// members returns a match for its parts, which must be shown the order's in turn.
+func (f *firstPayment) members() func(*orderPart) bool {
+	seen := 0
+	return func(p *orderPart) bool {
+		if p.Hash == f.hash {
+			seen++
+		}
+		return p.Hash == f.hash && seen <= f.parts
+	}
+}
 
 // complete returns nil while every payment lacks a part.
 func (o *order) complete() *firstPayment {
 	for _, first := range o.Parts {
 		f := &firstPayment{hash: first.Hash, until: first.Until}
 		for _, p := range o.Parts {
-			if f.has(&p) {
+			if p.Hash == f.hash && (f.parts == 0 || f.amount < o.Amount) {
 				f.amount, f.parts = f.amount+p.Amount, f.parts+1
 			}
 		}
@@ -76,23 +92,27 @@ func (s *shard) pursue(o *order, room *int) {
 		s.shortfall(o.Peer, o.ID, f.amount, "too many new channels have not been paid for")
 	}
 	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
-	s.refuseParts(o, errAbsent(o.ID), func(p *orderPart) bool {
+	r, late := s.peers[o.Peer], errAbsent(o.ID)
+	if r != nil && r.link != nil && !o.woken && f != nil {
+		late = op.Errorf(op.Unavailable, "no channel could be opened in time")
+	}
+	s.refuseParts(o, late, func(p *orderPart) bool {
 		return !now.Before(p.Until) || int64(p.Expiry)-tip < htlcswitch.MinFinalDelta
 	})
 	f = o.complete()
 	if f == nil || s.blocks.Blind() != "" {
+		o.hindered = time.Time{}
 		return
 	}
 	ordered := cmp.Or(o.Amount, f.amount)
 	fee, err := o.Quote.Fee(ordered)
 	// The fee is for the order's amount, so no more may come than BOLT 4 lets a payee take: twice that.
 	if err != nil || f.amount > 2*ordered || f.amount-fee < ln.Msat(f.parts) {
-		s.refuseParts(o, errNoChannel, f.has)
+		s.refuseParts(o, errNoChannel, f.members())
 		return
 	}
 	f.openingFee = fee
-	r := s.peers[o.Peer]
-	paid, unpaid := r.channelsFor(o, f)
+	paid, unpaid := s.channelsFor(r, o, f)
 	// A channel that was opened for the order would never be paid for if its payment went another way.
 	if o.Opening != 0 || o.Opened && unpaid != nil {
 		paid = nil
@@ -101,23 +121,37 @@ func (s *shard) pursue(o *order, room *int) {
 	case paid != nil:
 		s.deliver(o, f, paid, min(fee, s.Policy.Fee(f.amount)))
 	case s.orders.opening[o.Peer]:
+		s.rouse(r, o, f)
 	case unpaid == nil && o.Opened:
-		s.refuseParts(o, errNoChannel, f.has)
+		s.refuseParts(o, errNoChannel, f.members())
 	case !s.rouse(r, o, f):
 	case unpaid != nil:
 		if unpaid.Online() && unpaid.Status() != op.ChannelOpening && !unpaid.Offering() {
-			s.resell(unpaid, o, fee)
-			s.deliver(o, f, unpaid, fee)
+			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
+		} else if unpaid.Offering() {
+			o.hinder(now)
 		}
-	case s.awaitsRoom(r, f):
+	case s.awaitsRoom(r, o, f):
+		o.hinder(now)
 	case *room > 0 && !now.Before(o.retryAt):
 		*room--
-		s.openFor(o, f)
+		s.openFor(o, f, ordered)
 	}
 }
 
-// resell has an order pay for a channel. If that was opened for another, the other may have a new one.
-func (s *shard) resell(e *entry, o *order, fee ln.Msat) {
+func (o *order) hinder(now time.Time) {
+	if o.hindered.IsZero() {
+		o.hindered = now
+	}
+}
+
+// outwaited reports whether an order has waited long enough for the HTLC with which another pays for a channel.
+func (s *shard) outwaited(o *order, e *entry) bool {
+	return e.Offering() && e.Opening.ZeroConf.Order != o.ID && !o.hindered.IsZero() && s.shared.Now.Sub(o.hindered) >= roomPatience
+}
+
+// resell has an order pay for a channel, and returns what is still owed. If that was opened for another, the other may have a new one.
+func (s *shard) resell(e *entry, o *order, fee ln.Msat) ln.Msat {
 	if before := s.orders.byID[e.Opening.ZeroConf.Order]; before != nil {
 		before.Opened = false
 		s.saveOrder(before)
@@ -126,11 +160,12 @@ func (s *shard) resell(e *entry, o *order, fee ln.Msat) {
 	s.saveOrder(o)
 	e.Sell(o.ID, fee)
 	s.touch(e)
+	return e.Opening.ZeroConf.Owed
 }
 
 // channelsFor returns a channel that can carry a payment, and one that could if the order paid for it. None is
 // sold for less than it is owed, or a peer would refuse a large payment and then take a small one. It takes a nil remote.
-func (r *remote) channelsFor(o *order, f *firstPayment) (paid, unpaid *entry) {
+func (s *shard) channelsFor(r *remote, o *order, f *firstPayment) (paid, unpaid *entry) {
 	if r == nil {
 		return nil, nil
 	}
@@ -139,7 +174,7 @@ func (r *remote) channelsFor(o *order, f *firstPayment) (paid, unpaid *entry) {
 		case e.Closing.Wanted || !e.Stored() || e.Gone():
 		case e.Unpaid():
 			z := e.Opening.ZeroConf
-			if f.openingFee >= z.Owed && (z.Order == o.ID || !o.Opened && e.Funding.Capacity >= capacityFor(f.amount.Sat())) {
+			if f.openingFee >= z.Owed+z.Paid && !s.outwaited(o, e) && (z.Order == o.ID || !o.Opened && e.Funding.Capacity >= s.capacityFor(f.amount.Sat())) {
 				unpaid = e
 			}
 		case e.SoonSpendable() >= f.amount:
@@ -150,9 +185,9 @@ func (r *remote) channelsFor(o *order, f *firstPayment) (paid, unpaid *entry) {
 }
 
 // awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too.
-func (s *shard) awaitsRoom(r *remote, f *firstPayment) bool {
+func (s *shard) awaitsRoom(r *remote, o *order, f *firstPayment) bool {
 	return slices.ContainsFunc(r.channels, func(e *entry) bool {
-		if !e.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < capacityFor(f.amount.Sat()) {
+		if !e.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
 			return false
 		}
 		buyer := s.orders.byID[e.Opening.ZeroConf.Order]
@@ -178,19 +213,40 @@ func (s *shard) rouse(r *remote, o *order, f *firstPayment) bool {
 	return false
 }
 
-// capacityFor is the size of a channel over which we can send that much.
-func capacityFor(amount ln.Sat) ln.Sat { return max(amount+amount/50+fundingMargin, leastCapacity) }
+// capacityFor is the size of a channel over which we can send that much, in the present market.
+func (s *shard) capacityFor(amount ln.Sat) ln.Sat {
+	market := s.Chain.FeeRate()
+	return max(amount+amount/50+max(fundingMargin, market.Fee(marginWeight)), leastCapacity, market.Fee(capacityWeight))
+}
 
-func (s *shard) openFor(o *order, f *firstPayment) {
-	m := &letters.OpenChannel{Channel: op.NewChannel{Peer: o.Peer, Capacity: capacityFor(f.amount.Sat() + s.Sell.Spare), ZeroConf: true}}
-	binary.BigEndian.PutUint64(m.Tag[:], uint64(o.ID))
+func tagOf(id ln.ShortID) (tag ln.Hash) {
+	binary.BigEndian.PutUint64(tag[:], uint64(id))
+	return tag
+}
+
+// openFor sizes the channel by the amount that its fee is for. Overpaying uses up the spare room, and buys no more.
+func (s *shard) openFor(o *order, f *firstPayment, ordered ln.Msat) {
+	size := min(f.amount, ordered+ordered/100).Sat() + s.Sell.Spare
+	if f.amount.Sat() > size {
+		s.refuseParts(o, errNoChannel, f.members())
+		return
+	}
+	if err := letters.CheckUnasked(s.Chain.FeeRate(), max(size, leastCapacity)); err != nil {
+		s.shortfall(o.Peer, o.ID, f.amount, err.Message)
+		s.refuseParts(o, err, f.members())
+		return
+	}
+	m := &letters.OpenChannel{Tag: tagOf(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true}}
 	s.tell(m)
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
 }
 
-// channelOpened takes the control group's one answer to openFor.
+// channelOpened takes the control group's one answer to an OpenChannel.
 func (s *shard) channelOpened(m *letters.ChannelOpened) {
+	if s.repaid(m) {
+		return
+	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
 	fee, all := o.Opening, func(*orderPart) bool { return true }
 	delete(s.orders.opening, o.Peer)
@@ -215,7 +271,7 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 
 // deliver offers a payment less a fee. Each part pays its share, since the peer may claim some and fail the rest.
 func (s *shard) deliver(o *order, f *firstPayment, e *entry, fee ln.Msat) {
-	parts := s.takeParts(o, f.has)
+	parts := s.takeParts(o, f.members())
 	if !e.Unpaid() && !htlc.IsForward(parts[0].Origin) {
 		fee = 0
 	}

@@ -23,6 +23,7 @@ func (s *shard) viewChanged(e *entry) {
 	}
 	if e.Gone() {
 		s.feed.File(e.Books())
+		s.channelEnded(e)
 	}
 	// A bump changes a request's fee and txid, but not its status.
 	if e.Request != nil {

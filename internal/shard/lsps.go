@@ -25,12 +25,12 @@ func (s *shard) receiveLSPS(r *remote, data []byte) {
 	request, refusal := lsps.ParseRequest(data)
 	var result any
 	if refusal == nil {
-		result, refusal = s.serve(r.id, &request)
+		result, refusal = s.serve(r, &request)
 	}
 	r.conn.Out = append(r.conn.Out, &lnwire.LSPS{JSON: request.Answer(result, refusal)})
 }
 
-func (s *shard) serve(buyer ln.NodeID, r *lsps.Request) (any, *lsps.Error) {
+func (s *shard) serve(buyer *remote, r *lsps.Request) (any, *lsps.Error) {
 	switch r.Method {
 	case lsps.ListProtocols:
 		return lsps.Protocols{Protocols: []int{2}}, r.Bind(&struct{}{})
@@ -39,13 +39,17 @@ func (s *shard) serve(buyer ln.NodeID, r *lsps.Request) (any, *lsps.Error) {
 		if err := r.Bind(&p, "token"); err != nil {
 			return nil, err
 		}
-		return s.Sell.Menu(s.Ring, buyer, p.Token, s.shared.Now)
+		menu, refusal := s.Sell.Menu(s.Ring, buyer.id, p.Token, s.shared.Now)
+		if refusal == nil && len(buyer.channels) > 0 {
+			s.shared.Admit(buyer.id)
+		}
+		return menu, refusal
 	case lsps.Buy:
 		var p lsps.BuyParams
 		if err := r.Bind(&p, "opening_fee_params", "payment_size_msat"); err != nil {
 			return nil, err
 		}
-		return s.takeOrder(buyer, &p)
+		return s.takeOrder(buyer.id, &p)
 	}
 	return nil, &lsps.Error{Code: lsps.MethodNotFound, Message: "method not found"}
 }

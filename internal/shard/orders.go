@@ -46,7 +46,9 @@ type order struct {
 	Opened bool `cbor:",omitzero"`
 
 	expires, retryAt time.Time
-	woken, isActive  bool
+	// hindered is since when its payment has waited for another order's.
+	hindered        time.Time
+	woken, isActive bool
 }
 
 // orderPart is an HTLC that waits, until then at the latest.
@@ -67,14 +69,22 @@ type orderBook struct {
 	all, active []*order
 	parts       int
 	review      time.Time
+	// debts are looked at in every Step, and repayAt asks for one.
+	debts   []*debt
+	repayAt time.Time
 }
 
 func (s *shard) loadOrders() {
 	b := &s.orders
 	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
+	b.debts = group.All[debt](s.env, []byte(debtPrefix))
 	for _, o := range group.All[order](s.env, []byte{orderPrefix}) {
 		o.expires = o.Quote.Expires()
 		b.add(o)
+		for i := range o.Parts {
+			// The last leader's clock may have been ahead.
+			o.Parts[i].Until = group.Sooner(o.Parts[i].Until, s.shared.Now.Add(orderHold))
+		}
 		if o.Opening != 0 {
 			b.opening[o.Peer] = true
 		}
@@ -104,10 +114,11 @@ func (b *orderBook) activate(o *order, now time.Time) {
 }
 
 func (b *orderBook) due() time.Time {
+	due := group.Sooner(b.review, b.repayAt)
 	if len(b.all) == 0 {
-		return b.review
+		return due
 	}
-	return group.Sooner(b.review, b.all[0].expires)
+	return group.Sooner(due, b.all[0].expires)
 }
 
 func (s *shard) saveOrder(o *order) { s.env.Put(o.key(), codec.Marshal(o)) }
@@ -164,6 +175,7 @@ func (s *shard) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.O
 	})
 	if len(taken) > 0 {
 		s.orders.parts -= len(taken)
+		o.hindered = time.Time{}
 		s.saveOrder(o)
 	}
 	return taken
@@ -178,6 +190,7 @@ func (s *shard) refuseParts(o *order, why *op.Error, match func(*orderPart) bool
 // tickOrders moves the waiting payments on, and forgets the orders whose time is up.
 func (s *shard) tickOrders() {
 	b, now := &s.orders, s.shared.Now
+	s.tickDebts()
 	if due := b.due(); due.IsZero() || now.Before(due) {
 		return
 	}

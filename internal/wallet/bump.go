@@ -163,9 +163,20 @@ type raise struct {
 	replaces *published
 }
 
-// raise pays for unpaid transactions with a child. Where none would relay it replaces a sweep, whose output must
-// then wait for a block.
+// raise pays for unpaid transactions, but not with what queued splices keep.
 func (w *Wallet) raise(f *family, b *bill, targets []*published) (*raise, *op.Error) {
+	next, err := w.plan(f, b, targets)
+	if err != nil || next.replaces != nil && w.sweepsOut(next.replaces) {
+		return next, err
+	}
+	if coins, earmarked := w.prospects(""); earmarked > 0 && Sum(plain(coins))-earmarked < next.added {
+		return nil, op.Errorf(op.InsufficientFunds, "the bump needs %d sat of the %d sat kept for queued splices", next.added, earmarked)
+	}
+	return next, nil
+}
+
+// plan adds a child. Where none would relay it replaces a sweep, whose output must then wait for a block.
+func (w *Wallet) plan(f *family, b *bill, targets []*published) (*raise, *op.Error) {
 	outputs := slices.SortedStableFunc(slices.Values(plain(f.change)), func(x, y Coin) int { return cmp.Compare(y.Amount, x.Amount) })
 	outputs = append(outputs, plain(f.kept)...)
 	// A full mempool takes a parent only with one child of its own, so a line that it has dropped gets back in from the root.

@@ -50,6 +50,25 @@ func (w *Wallet) loadPublished() {
 		return true
 	})
 	slices.SortFunc(w.published, func(a, b *published) int { return cmp.Compare(a.Order, b.Order) })
+	for _, p := range w.published {
+		w.recognise(p)
+	}
+}
+
+// recognise finds the openings and withdrawals of format 4, which has no Own. Nothing else pays others from the wallet's coins alone.
+func (w *Wallet) recognise(p *published) {
+	if p.Own != nil || len(p.Signed) > 0 || w.hasForeignInput(p) {
+		return
+	}
+	w.lookAhead()
+	if !slices.ContainsFunc(p.tx.TxOut, func(out *wire.TxOut) bool { return w.scripts[string(out.PkScript)] == nil }) {
+		return
+	}
+	var coins []Coin
+	for _, in := range p.tx.TxIn {
+		coins = append(coins, w.coins[in.PreviousOutPoint].Coin)
+	}
+	p.Own = &own{Coins: coins, Fee: feeOf(p.tx, coins), BumpAt: p.Since + bumpAfter}
 }
 
 func (w *Wallet) savePublished(p *published) {

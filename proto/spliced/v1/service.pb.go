@@ -2691,8 +2691,9 @@ type PayInvoiceRequest struct {
 	// BOLT 11.
 	Invoice string `protobuf:"bytes,2,opt,name=invoice,proto3" json:"invoice,omitempty"`
 	// For an invoice that has no amount.
-	AmountMsat   int64 `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
-	FeeLimitMsat int64 `protobuf:"varint,4,opt,name=fee_limit_msat,json=feeLimitMsat,proto3" json:"fee_limit_msat,omitempty"`
+	AmountMsat int64 `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// The most that the route may charge, which may be 0. If left out, 1% of the amount or 10 sat, whichever is more.
+	FeeLimitMsat *int64 `protobuf:"varint,4,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
 	// The only one of our channels to use, if set.
 	Channel       string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2751,8 +2752,8 @@ func (x *PayInvoiceRequest) GetAmountMsat() int64 {
 }
 
 func (x *PayInvoiceRequest) GetFeeLimitMsat() int64 {
-	if x != nil {
-		return x.FeeLimitMsat
+	if x != nil && x.FeeLimitMsat != nil {
+		return *x.FeeLimitMsat
 	}
 	return 0
 }
@@ -2814,8 +2815,9 @@ type KeysendRequest struct {
 	NodeId         string                 `protobuf:"bytes,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	AmountMsat     int64                  `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	// Last hops to the payee, from its Channel.hint. Not needed to pay a peer.
-	Hints        []*Hint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
-	FeeLimitMsat int64   `protobuf:"varint,5,opt,name=fee_limit_msat,json=feeLimitMsat,proto3" json:"fee_limit_msat,omitempty"`
+	Hints []*Hint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
+	// The most that the route may charge, which may be 0. If left out, 1% of the amount or 10 sat, whichever is more.
+	FeeLimitMsat *int64 `protobuf:"varint,5,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
 	// The only one of our channels to use, if set.
 	Channel       string `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2881,8 +2883,8 @@ func (x *KeysendRequest) GetHints() []*Hint {
 }
 
 func (x *KeysendRequest) GetFeeLimitMsat() int64 {
-	if x != nil {
-		return x.FeeLimitMsat
+	if x != nil && x.FeeLimitMsat != nil {
+		return *x.FeeLimitMsat
 	}
 	return 0
 }
@@ -5019,24 +5021,26 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\binvoices\x18\x02 \x01(\x03R\binvoices\x12\x16\n" +
 	"\x06events\x18\x03 \x01(\x03R\x06events\"C\n" +
 	"\x12GetInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xb7\x01\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xcf\x01\n" +
 	"\x11PayInvoiceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\ainvoice\x18\x02 \x01(\tR\ainvoice\x12\x1f\n" +
 	"\vamount_msat\x18\x03 \x01(\x03R\n" +
-	"amountMsat\x12$\n" +
-	"\x0efee_limit_msat\x18\x04 \x01(\x03R\ffeeLimitMsat\x12\x18\n" +
-	"\achannel\x18\x05 \x01(\tR\achannel\"C\n" +
+	"amountMsat\x12)\n" +
+	"\x0efee_limit_msat\x18\x04 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
+	"\achannel\x18\x05 \x01(\tR\achannelB\x11\n" +
+	"\x0f_fee_limit_msat\"C\n" +
 	"\x12PayInvoiceResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xdb\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xf3\x01\n" +
 	"\x0eKeysendRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x1f\n" +
 	"\vamount_msat\x18\x03 \x01(\x03R\n" +
 	"amountMsat\x12&\n" +
-	"\x05hints\x18\x04 \x03(\v2\x10.spliced.v1.HintR\x05hints\x12$\n" +
-	"\x0efee_limit_msat\x18\x05 \x01(\x03R\ffeeLimitMsat\x12\x18\n" +
-	"\achannel\x18\x06 \x01(\tR\achannel\"@\n" +
+	"\x05hints\x18\x04 \x03(\v2\x10.spliced.v1.HintR\x05hints\x12)\n" +
+	"\x0efee_limit_msat\x18\x05 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
+	"\achannel\x18\x06 \x01(\tR\achannelB\x11\n" +
+	"\x0f_fee_limit_msat\"@\n" +
 	"\x0fKeysendResponse\x12-\n" +
 	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"_\n" +
 	"\x11GetPaymentRequest\x12!\n" +
@@ -5518,6 +5522,8 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_types_proto_init()
+	file_spliced_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
+	file_spliced_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
 	file_spliced_v1_service_proto_msgTypes[81].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),

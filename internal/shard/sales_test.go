@@ -1,0 +1,212 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestTwoPayersOfOneFirstInvoicePayForOneChannel(t *testing.T) {
+	m := newMarket(t)
+	pay := m.invoice(firstAmount)
+	m.wire.Cut()
+	first, second := m.payer.Call(pay), m.hub.Call(pay)
+	m.Advance(5 * time.Second)
+	m.wire.Connect()
+	m.Advance(15 * time.Second)
+	statuses := []op.PaymentStatus{rig.Answer[op.Payment](m.World, first).Status, rig.Answer[op.Payment](m.World, second).Status}
+	require.ElementsMatch(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, statuses)
+	m.paidOnce()
+}
+
+// A payer sends two halves, and the phone's invoice takes the first for the whole.
+func TestAChannelThatIsHalfPaidForCostsTheOtherHalf(t *testing.T) {
+	m := newMarket(t)
+	half, preimage := m.invoice(firstAmount), ln.Preimage{7}
+	half.Hash, half.Amount = preimage.Hash(), firstAmount/2
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: half.Hash, Preimage: &preimage, Secret: half.Secret, Amount: half.Amount, OpeningFee: openingFee})
+	m.payer.Call(half)
+	m.hub.Call(half)
+	m.Advance(15 * time.Second)
+	rig.Equal(m.World, "owed", m.sold()[0].Owed, openingFee/2)
+	m.succeeds(m.invoice(firstAmount))
+	rig.Equal(m.World, "the phone's balance", m.totals().Local, firstAmount/2+firstAmount-openingFee)
+	rig.Equal(m.World, "owed", m.sold()[0].Owed, 0)
+}
+
+func TestOverpayingBuysNoLargerChannel(t *testing.T) {
+	const ordered ln.Msat = 300_000_000
+	exact, over := newMarket(t), newMarket(t)
+	exact.succeeds(exact.invoice(ordered))
+	pay := over.invoice(ordered)
+	pay.Amount += 150_000_000
+	over.succeeds(pay)
+	require.InEpsilon(t, int(exact.sold()[0].Capacity), int(over.sold()[0].Capacity), 0.01)
+}
+
+func TestAHeldFirstPaymentDoesNotBlockTheNext(t *testing.T) {
+	m := newMarket(t)
+	held := m.invoice(firstAmount)
+	held.Hash[0]++
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: held.Hash, Secret: held.Secret, Amount: held.Amount, OpeningFee: openingFee})
+	call := m.payer.Call(held)
+	m.Advance(3 * time.Second)
+	p := m.pay(m.payer.Node, m.invoice(firstAmount/2), 10*time.Second)
+	m.Must(p.Status == op.PaymentSucceeded && call.Answer == nil, "the second is paid while the first is held", p.Failure)
+}
+
+func TestAPhoneThatIsSuspendedDuringItsOpeningIsWoken(t *testing.T) {
+	m := newMarket(t)
+	pay := m.invoice(firstAmount)
+	m.wire.Suspend()
+	m.payer.Call(pay)
+	m.Advance(5 * time.Second)
+	rig.Equal(m.World, "wakes", len(rig.Events[op.Wake](m.hub)), 1)
+}
+
+func TestAFirstChannelCarriesItsPaymentInADearMarket(t *testing.T) {
+	for _, c := range []struct {
+		spare, amount ln.Sat
+		perVByte      ln.FeeRate
+	}{{0, 200_000, 100}, {200_000, 100_000, 200}, {200_000, 400_000, 400}, {0, 3000, 150}} {
+		m := newMarket(t, func(terms *lsps.Terms) { terms.Spare = c.spare })
+		m.Chain.SetFeeRate(250 * c.perVByte)
+		p := m.pay(m.hub, m.invoice(c.amount.Msat()), 5*time.Second)
+		m.Must(p.Status == op.PaymentSucceeded, "it is paid", c, p.Failure)
+	}
+}
+
+func TestNoChannelIsOpenedUnaskedAtAnyPrice(t *testing.T) {
+	m := newMarket(t)
+	m.Chain.SetFeeRate(250 * 2000)
+	rig.Equal(m.World, "code", m.pay(m.hub, m.invoice(10_000_000), 5*time.Second).Failure.Code, op.Unavailable)
+	require.Empty(t, m.Chain.Mempool())
+}
+
+func TestAFirstPaymentIsNotHeldForALeadersFastClock(t *testing.T) {
+	m := newMarket(t)
+	pay, shard := m.invoice(firstAmount), m.hub.ShardOf(m.phone.ID[:])
+	m.wire.Cut()
+	call := m.payer.Call(pay)
+	m.Advance(time.Second)
+	key := shard.Keys("J")[0]
+	stored := *codec.Stored[map[string]any](shard.Committed(key))
+	stored["Parts"].([]any)[0].(map[any]any)["Until"] = m.Now().Add(10 * time.Minute)
+	shard.Env().Put([]byte(key), codec.Marshal(stored))
+	shard.Step()
+	shard.Commit()
+	m.hub.Failover(shard)
+	m.Advance(time.Second)
+	m.payer.Wire.Reconnect()
+	m.Advance(95 * time.Second)
+	rig.Equal(m.World, "code", rig.Answer[op.Payment](m.World, call).Failure.Code, op.PeerOffline)
+}
+
+func TestNoCapacityIsSoldOnAnUnpaidChannel(t *testing.T) {
+	m := newMarket(t)
+	probe := m.invoice(firstAmount)
+	probe.Hash[0]++
+	m.pay(m.payer.Node, probe, 3*time.Second)
+	m.Fund([]*rig.Node{m.phone}, rig.Coin)
+	end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
+	end.Request(500_000, op.SpliceAuto)
+	m.Advance(time.Second)
+	m.settle()
+	before := end.View().Capacity
+	rig.Ask[op.Splice](m.phone, &op.RequestSplice{Key: m.Key(), Channel: end.Alias, Amount: -inboundPrice, Inbound: inbound})
+	m.Advance(time.Second)
+	m.settle()
+	m.Must(end.View().Capacity == before && end.Splice().Status == op.SpliceFailed, "the purchase fails", end.Splice())
+	require.Contains(t, end.Splice().Reason, "has not been paid for")
+}
+
+func TestCapacityIsSoldOnlyToAPeerThatHasShownTheToken(t *testing.T) {
+	m := newMarket(t, func(terms *lsps.Terms) { terms.Token = "old" })
+	quote := func(token string) {
+		m.payer.Shard().Call(&op.OrderChannel{Peer: m.hub.ID, Amount: inbound.Msat(), Token: token})
+		m.Run()
+	}
+	quote("old")
+	m.hub.Sell.Token = "new"
+	quote("old")
+	m.buy(inbound, inboundPrice)
+	m.settle()
+	m.soldNothing()
+	quote("new")
+	m.hub.Crash()
+	m.Heal()
+	m.buy(inbound, inboundPrice)
+	m.settle()
+	m.boughtOnce()
+}
+
+// doubleSpend has a twin of the hub take the coins of all that the hub has in the mempool.
+func (m *market) doubleSpend(birth int32) {
+	twin := m.Node("hub", rig.Options{})
+	twin.Mute = true
+	twin.RestoreSeed(birth)
+	m.Run()
+	rig.Ask[op.Withdrawn](twin, &op.Withdraw{Key: "all", Script: chaintest.Anyone, All: true})
+	require.NoError(m.T, m.Chain.Force(twin.Broadcast[len(twin.Broadcast)-1]))
+	twin.Stop()
+	m.Mine(4)
+}
+
+func TestAFirstPaymentWhoseFundingIsLostIsPaidBackOnce(t *testing.T) {
+	for _, losses := range []int{1, 2} {
+		m := newMarket(t)
+		m.succeeds(m.invoice(firstAmount))
+		for range losses {
+			m.doubleSpend(1)
+			m.hub.Crash()
+			m.Fund([]*rig.Node{m.hub}, 10*rig.Coin)
+			m.Heal()
+			m.Advance(3 * time.Minute)
+			require.NotEmpty(t, m.Chain.Mempool())
+		}
+		m.Mine(3)
+		m.hub.Crash()
+		m.Heal()
+		m.Advance(3 * time.Minute)
+		m.Mine(3)
+		open := slices.DeleteFunc(m.phone.Channels(), func(c op.Channel) bool { return c.Status != op.ChannelOpen })
+		m.Must(len(open) == 1 && open[0].Local == firstAmount-openingFee, "one channel holds the money", open)
+		require.Empty(t, m.hub.ShardOf(m.phone.ID[:]).Keys("Rd"))
+	}
+}
+
+func TestAPaymentCanBeHeldToNoFee(t *testing.T) {
+	w, _, phones := rig.Star(t, 1, 2, rig.Options{})
+	paid := phones[0].Pay(phones[1], 1_000_000)
+	free := *paid.Request.(*op.Pay)
+	free.Key, free.NoFee, free.Keysend = "free", true, &ln.Preimage{7}
+	free.Hash = free.Keysend.Hash()
+	call := phones[0].Call(&free)
+	w.Advance(time.Second)
+	paid.Succeeds()
+	rig.Equal(w, "field", rig.Answer[op.Payment](w, call).Failure.Field, "fee_limit_msat")
+}
+
+func TestABumpThatIsCutShortDoesNotSayThatNothingMoved(t *testing.T) {
+	w, alice, _ := rig.Pair(t, rig.Options{})
+	alice.Request(-100_000, op.SpliceNow)
+	w.Advance(time.Second)
+	alice.Far.Out.HoldAt((&lnwire.CommitmentSigned{}).Type())
+	bump := &op.BumpSplice{Channel: alice.Alias, FeeRate: 4 * w.Chain.FeeRate()}
+	call := alice.Call(bump)
+	w.Run()
+	alice.Wire.Cut()
+	w.Run()
+	rig.Equal(w, "code", rig.Answer[op.Error](w, call).Code, op.NoAnswer)
+	rig.Equal(w, "a repeat", rig.Ask[op.Error](alice.Node, bump).Code, op.NoAnswer)
+}
