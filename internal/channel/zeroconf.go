@@ -110,7 +110,7 @@ func (c *Channel) LoseFunding(reason string) {
 	}
 	c.Opening.ZeroConf.Beaten = true
 	c.fail(reason)
-	c.Closing.Reason = reason + ", so the peer's balance will be paid into a new channel"
+	c.Closing.Reason = reason + ", so the peer is still owed its balance, which a new channel will bring"
 }
 
 // OwedToPeer is what the peer held in a channel of ours whose funding was lost.
