@@ -32,6 +32,17 @@ func (s *shard) viewChanged(e *entry) {
 	s.observe(view)
 }
 
+// vanished gives a last event to a channel that has had one, and goes without ever being funded.
+func (s *shard) vanished(e *entry) {
+	if e.Listed() || e.Recovers() || e.logged == "" || e.logged == op.ChannelClosed {
+		return
+	}
+	view := e.View()
+	view.Local, view.Remote, e.logged = 0, 0, view.Status
+	s.feed.Add(view)
+	s.observe(view)
+}
+
 // list answers the requests that read many things and change none. It returns false for any other.
 func (s *shard) list(call *group.Call) bool {
 	switch r := call.Request.(type) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
@@ -209,4 +210,27 @@ func TestABumpThatIsCutShortDoesNotSayThatNothingMoved(t *testing.T) {
 	w.Run()
 	rig.Equal(w, "code", rig.Answer[op.Error](w, call).Code, op.NoAnswer)
 	rig.Equal(w, "a repeat", rig.Ask[op.Error](alice.Node, bump).Code, op.NoAnswer)
+}
+
+func TestAnAbandonedOpeningHasALastEvent(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, sound, silent := w.Node("hub", rig.Options{Hub: true}), w.Node("sound", rig.Options{}), w.Node("silent", rig.Options{})
+	w.Fund([]*rig.Node{hub}, 10*rig.Coin)
+	w.Connect(hub, sound)
+	w.Connect(hub, silent).From(silent).HoldAt((&lnwire.FundingSigned{}).Type())
+	w.Run()
+	hub.Call(&op.Open{Key: "k", Channels: []op.NewChannel{{Peer: sound.ID, Capacity: rig.Capacity, Push: 1_000_000}, {Peer: silent.ID, Capacity: rig.Capacity}}})
+	w.Advance(time.Minute)
+	sound.Crash()
+	w.Mine(2100)
+	for _, n := range []*rig.Node{hub, sound} {
+		last := map[wire.OutPoint]*op.Channel{}
+		for _, c := range rig.Events[op.Channel](n) {
+			last[c.Funding] = c
+		}
+		require.NotEmpty(t, last)
+		for _, c := range last {
+			w.Must(c.Status == op.ChannelClosed && c.Local == 0, "its last event is its end", n.Name, c)
+		}
+	}
 }

@@ -318,6 +318,8 @@ func (s *shard) save() {
 		}
 		if s.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)
+		} else if e.Gone() {
+			s.vanished(e)
 		}
 		if s.Saved != nil {
 			s.Saved(e.Channel)
