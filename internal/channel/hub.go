@@ -140,6 +140,7 @@ func (s *hubSplice) obey(o *letters.Order) {
 				c.memberHeard() // it came as its time ran out
 			}
 		}
+	case letters.Echo: // the shard answers it
 	}
 }
 
@@ -169,8 +170,13 @@ func (s *hubSplice) step(o *letters.Order) {
 		s.reportAbsent(peerOffline)
 	case wasAbsent:
 		s.reportAbsent(peerSilent)
+	case s.draft == draftLapsed:
+		s.reportAbsent(notAsked)
 	case o.Step == letters.Call && s.Phase == agreed:
 		s.report(&letters.Report{Part: s.layout()})
+	}
+	if s.draft == draftLapsed {
+		s.draft = draftDue
 	}
 }
 

@@ -162,7 +162,7 @@ func (s *memberSplice) receiveAsk(id chainhash.Hash) {
 
 func (s *memberSplice) expire() (wake time.Time) {
 	now := s.c.env.Now
-	s.abortUnasked(func(k *settlementCandidate) bool { return !now.Before(k.made.Add(askTimeout)) }, "the hub did not ask for signatures")
+	s.abortUnasked(func(k *settlementCandidate) bool { return !now.Before(k.made.Add(askTimeout)) }, notAsked)
 	for _, k := range s.Candidates {
 		if k.Phase != memberSigned {
 			wake = group.Sooner(wake, k.made.Add(askTimeout))

@@ -14,8 +14,15 @@ import (
 	"harborlane.example/spliced/internal/splice"
 )
 
-// answerRefused begins the reason of a hub that will not take a member's part as it is.
-const answerRefused = "its answer was refused: "
+// Reasons that the other end acts on, so their words are part of the protocol.
+const (
+	// answerRefused begins that of a hub that will not take a member's part as it is.
+	answerRefused = "its answer was refused: "
+	// notAsked is a member's for dropping a candidate after askTimeout.
+	notAsked = "the hub did not ask for signatures"
+)
+
+const peerAborted = "the peer aborted: "
 
 // part is the channel's place in one settlement, from the roll call until none of its candidates is
 // left. It reserves our coins and the balance that we take out. It is what a memberSplice and a hubSplice
@@ -312,7 +319,7 @@ func (c *Channel) receiveSettlement(m lnwire.Message) error {
 			e.forgetCall(m.Attempt)
 		}
 		if p != nil {
-			p.endAttempt(m.Attempt, "the peer aborted: "+peerText(m.Reason))
+			p.endAttempt(m.Attempt, peerAborted+peerText(m.Reason))
 		}
 	case *lnwire.CandidateDead:
 		if p != nil {

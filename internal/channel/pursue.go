@@ -2,6 +2,7 @@ package channel
 
 import (
 	"bytes"
+	"strings"
 	"time"
 
 	"harborlane.example/spliced/internal/letters"
@@ -40,6 +41,8 @@ const (
 	// draftOut says that it is sent, or that the coordinator has been told to make another.
 	draftOut
 	draftAnswered
+	// draftLapsed says that the member has tired of waiting. It gets the draft again with the coordinator's next order.
+	draftLapsed
 )
 
 // pursue sends the member what it needs next, besides the attempt.
@@ -135,16 +138,19 @@ func (s *hubSplice) attemptSigned() {
 }
 
 func (s *hubSplice) attemptFailed(reason string, got attemptProgress) {
-	mayBeSuspended := reason == outOfTime
-	if got == attemptFinished {
-		mayBeSuspended = s.c.env.Now.Before(s.Until)
-	}
+	// Either end's pause may have run out, also while our signature waited for our disks.
+	late := strings.TrimPrefix(reason, peerAborted) == outOfTime
+	mayBeSuspended := got == attemptFinished && s.c.env.Now.Before(s.Until)
 	switch {
+	case reason == peerAborted+notAsked && s.Step == letters.Commit && s.tries < maxAttempts:
+		s.draft = draftLapsed
 	case got == attemptDraining && s.tries < 2:
 		// A member that answered and then ran late gets one more try on the same transaction.
-	case mayBeSuspended && s.tries < maxAttempts:
+	case (late || mayBeSuspended || reason == peerAborted+notAsked) && s.tries < maxAttempts:
 		s.draft = draftDue // its answer will show that it runs again
 		s.reportAbsent(reason)
+	case late:
+		s.report(&letters.Report{Refusal: reason, Late: true})
 	default:
 		s.refuse(reason, false)
 	}

@@ -24,6 +24,7 @@ type Forewarn struct{ Wait time.Duration }
 // Mustered answers Muster.
 type Mustered struct {
 	ID       uint64
+	Shard    int `cbor:",omitempty"`
 	Channels []Waiter
 }
 
@@ -57,6 +58,8 @@ const (
 	Sent
 	// End says that no more drafts will come.
 	End
+	// Echo has the shard report at once, for one channel and without it, to show how long the hub's own mail takes.
+	Echo
 )
 
 // Order has some channels of one shard take a step.
@@ -72,6 +75,8 @@ type Order struct {
 	// Wait is how long the step waits for a member that has to be woken, and zero if none is. It is no
 	// time of day, since the shard has another clock.
 	Wait time.Duration `cbor:",omitempty"`
+	// Height goes with Draft. The inputs were in the chain at that height, and unspent.
+	Height int32 `cbor:",omitempty"`
 	// Missed goes with End, for a member that did not come.
 	Missed bool `cbor:",omitempty"`
 }
@@ -89,6 +94,8 @@ type Report struct {
 	// Refusal says why the channel is out of this round. If it is only Offline, it may be in a later one.
 	Refusal string `cbor:",omitempty"`
 	Offline bool   `cbor:",omitempty"`
+	// Late goes with a Refusal for pauses that ran out of time, which either end may have caused.
+	Late bool `cbor:",omitempty"`
 	// Absent says that the member is offline or silent, and that the channel takes the step once it is back.
 	Absent bool `cbor:",omitempty"`
 	// Back says that a member which was Absent, or left out as Missed, is running again.

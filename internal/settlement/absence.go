@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"time"
 
 	"harborlane.example/spliced/internal/group"
@@ -9,8 +10,9 @@ import (
 )
 
 const (
-	// waitsPerOrder bounds the waits of all the steps and rounds that lead to one transaction.
-	waitsPerOrder = 3
+	// waitsPerOrder bounds the waits in vain of all the steps and rounds that lead to one transaction. After
+	// that only members that have come before are waited for, up to mostWaits in all.
+	waitsPerOrder, mostWaits = 3, 15
 	// failoverGrace is the time for members to find a shard's new leader, whatever else has run out.
 	failoverGrace = 6 * time.Second
 	// maxRecalls is how often a member may cost the others a round by coming back with a new Part.
@@ -27,7 +29,8 @@ const (
 // it, and takes the step as soon as it is back.
 type absence struct {
 	// Reason is empty while it may only be slow.
-	Reason string
+	Reason  string
+	offline bool
 	// grace is set if the hub itself may have cut it off.
 	grace time.Time
 	// benefit is set while it may be running, and only too busy.
@@ -42,11 +45,26 @@ func latest(a, b time.Time) time.Time {
 }
 
 // allowWaits starts the time that sleepers may cost one transaction.
-func (s *settlement) allowWaits() { s.waitsEnd = s.c.Env.Now().Add(waitsPerOrder * s.c.Wait) }
+func (s *settlement) allowWaits() {
+	now := s.c.Env.Now()
+	s.waitsEnd, s.lastWaitEnd = now.Add(waitsPerOrder*s.c.Wait), now.Add(mostWaits*s.c.Wait)
+}
+
+// refundWait follows a step for which everybody came. Counted, it would cut short the waits of later steps, and
+// each member that is dropped for that costs another round, which meets more sleepers.
+func (s *settlement) refundWait() { s.waitsEnd = s.waitsEnd.Add(s.c.Env.Now().Sub(s.began)) }
 
 // startWakeWait starts a step's wait for sleepers.
 func (s *settlement) startWakeWait() {
-	s.waitUntil = group.Sooner(s.c.Env.Now().Add(splice.Silence+s.c.Wait), s.waitsEnd)
+	s.waitUntil = group.Sooner(s.c.Env.Now().Add(splice.Silence+s.c.Wait), s.lastWaitEnd)
+}
+
+// waitFor is when the step's wait for this member ends, if it is waited for.
+func (s *settlement) waitFor(m *member) time.Time {
+	if m.Came {
+		return s.waitUntil
+	}
+	return group.Sooner(s.waitUntil, s.waitsEnd)
 }
 
 // reviewMembers decides, as a step begins, who would be waited for. One that took the last step and then
@@ -66,7 +84,7 @@ func (s *settlement) reviewMembers() {
 }
 
 func (s *settlement) noteHeard(m *member) {
-	m.heard = s.c.Env.Now()
+	m.heard, m.Came = s.c.Env.Now(), m.Came || m.Absence != nil
 	s.overtime = s.overtime || m.Absence != nil && !m.heard.Before(s.deadline)
 	m.Slept = m.Slept || m.Absence != nil && m.Absence.Reason != "" && m.Absence.grace.IsZero()
 }
@@ -75,7 +93,7 @@ func (s *settlement) noteHeard(m *member) {
 // before it could be woken, it is taken up again.
 func (s *settlement) noteReturn(m *member) {
 	if m.LeftOut == "" && m.Absence != nil {
-		m.Absence.benefit = s.c.Env.Now().Add(justHeard)
+		m.Absence.benefit, m.Absence.offline = s.c.Env.Now().Add(justHeard), false
 	}
 	if m.Hurried && m.Released && m.Offline {
 		m.Back = true
@@ -95,6 +113,7 @@ func (s *settlement) noteAbsence(m *member, r *letters.Report) {
 	if m.Absence == nil {
 		m.Absence = &absence{}
 	}
+	m.Absence.offline = r.Offline
 	if r.Refusal != "" {
 		m.Absence.Reason = r.Refusal
 	}
@@ -114,9 +133,9 @@ func (s *settlement) wakeEnd(m *member) time.Time {
 		return time.Time{}
 	case s.FeeRate > max(s.RoundRate, s.Quoted):
 		// A further bump waits behind this round, so the operator is in a hurry.
-		return s.waitUntil.Add(-splice.Silence - s.c.Wait/4)
+		return s.waitFor(m).Add(-splice.Silence - s.c.Wait/4)
 	}
-	return s.waitUntil
+	return s.waitFor(m)
 }
 
 // timeUp is when the step goes on without a member that has not taken it.
@@ -126,7 +145,7 @@ func (s *settlement) timeUp(m *member) time.Time {
 	}
 	end := latest(s.wakeEnd(m), m.Absence.grace)
 	if benefit := m.Absence.benefit; !benefit.IsZero() {
-		end = latest(end, group.Sooner(benefit, s.waitUntil))
+		end = latest(end, group.Sooner(benefit, s.waitFor(m)))
 	}
 	if m.Absence.Reason == "" {
 		return latest(end, s.deadline)
@@ -134,31 +153,30 @@ func (s *settlement) timeUp(m *member) time.Time {
 	return end
 }
 
-// goWithout leaves out a member whose time is up. If it was absent it is invited to later
-// replacements, but nobody waits for it again until it has taken a step.
+// goWithout leaves out a member whose time is up. It is invited to later replacements, but unless the
+// hub was to blame, nobody waits for it again until it has taken a step.
 func (s *settlement) goWithout(m *member) {
 	reason := "it did not answer in time"
-	if m.Absence == nil {
-		s.leaveOut(m, reason, false)
-		return
+	s.Hasty = s.Hasty || m.Absence == nil || !m.Absence.offline
+	if s.excused(m) {
+		reason, m.Hurried = "the hub was too slow to reach it", true
+	} else if m.Absence != nil {
+		reason = cmp.Or(m.Absence.Reason, reason)
+		s.overtime = s.overtime || !s.wakeEnd(m).IsZero()
+		m.Missed, m.Hurried = true, m.prompt && s.c.Wait > 0
 	}
-	if m.Absence.Reason != "" {
-		reason = m.Absence.Reason
-	}
-	s.overtime = s.overtime || !s.wakeEnd(m).IsZero()
-	m.Missed, m.Hurried = true, m.prompt && s.c.Wait > 0
 	s.markOut(m, reason, true)
 	s.c.order(letters.Order{Step: letters.End, Roll: s.Roll, Reason: reason, Missed: true}, []*member{m})
 }
 
-// recall takes the Part of a member that was called again, having dropped the first with its
-// connection. The draft does not hold it, so another round must follow.
+// recall keeps a member for another round: one that was called again, having dropped its Part with its
+// connection, or one whose pauses a slow hub has spoiled.
 func (s *settlement) recall(m *member, part *splice.Part) {
 	if !m.Recalled {
 		m.Recalls++
 	}
 	if m.Recalls > maxRecalls {
-		s.leaveOut(m, "it lost its connection too often", false)
+		s.leaveOut(m, "it lost its place too often", true)
 		return
 	}
 	m.Part, m.Recalled, m.Done = part, true, stepOf(s.Phase)

@@ -19,6 +19,8 @@ type child struct {
 	// FeeRate is that of the two together.
 	FeeRate ln.FeeRate
 	Fee     ln.Sat
+	// Weight is zero in formats 4 and 5.
+	Weight ln.Weight `cbor:",omitzero"`
 }
 
 // mempoolSeen is the event that says which of a settlement's transactions the mempool holds.
@@ -33,9 +35,13 @@ func (s *settlement) highest() ln.FeeRate { return max(s.FeeRate, s.ChildRate) }
 // refused hears that the mempool did not take a transaction. A member may have spent its input. Or, if
 // it was a replacement, others may have hung more on the one that it replaces than it can outbid.
 func (s *settlement) refused(id chainhash.Hash) {
+	if slices.ContainsFunc(s.Released, func(d *draft) bool { return d.Child.TxID == id }) {
+		s.Refusal, s.dirty = "the mempool has refused its child, which is sent again after each block", true
+	}
 	if len(s.Released) == 0 || s.newest().TxID != id {
 		return
 	}
+	s.Refusal, s.dirty = "the mempool has refused its newest transaction, which is sent again after each block", true
 	s.seekRivals()
 	if len(s.Released) > 1 && !s.ChildDue {
 		s.ChildDue, s.dirty = true, true
@@ -94,7 +100,7 @@ func (s *settlement) payFor(parent *draft) {
 	}
 	s.c.Wallet.SignBuilt(tx, coins)
 	s.c.Wallet.Publish(tx, coins[0].OutPoint)
-	parent.Child = child{TxID: tx.TxHash(), FeeRate: s.highest(), Fee: fee}
+	parent.Child = child{TxID: tx.TxHash(), FeeRate: s.highest(), Fee: fee, Weight: s.childWeight(len(coins))}
 	s.c.Log.Info("settlement bumped by a child", "settlement", s.ID, "parent", parent.TxID, "txid", parent.Child.TxID, "fee_sat", fee)
 }
 
@@ -104,7 +110,7 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 	coins = append(coins, s.c.Wallet.OwnCoin(wire.OutPoint{Hash: parent.TxID, Index: uint32(last)}, parent.tx.TxOut[last]))
 	coins = append(coins, s.ChildCoins...)
 	weight := s.childWeight(len(coins))
-	fee = max(s.highest().Fee(parent.Weight+weight)-parent.Fee, parent.Child.Fee+ln.MinFeeRate.Fee(weight))
+	fee = max(s.highest().Fee(parent.Weight+weight)-parent.Fee, outbid(parent.Child.Fee, cmp.Or(parent.Child.Weight, s.childWeight(1)), weight))
 	change := wallet.Sum(coins) - fee
 	if change < splice.MinOutput {
 		return nil, nil, 0, splice.MinOutput - change
@@ -112,6 +118,11 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 	tx = spend(coins)
 	tx.AddTxOut(wire.NewTxOut(int64(change), s.Change))
 	return tx, coins, fee, 0
+}
+
+// outbid is the least for which mempools take a transaction in place of another: more in all, and more for its weight.
+func outbid(oldFee ln.Sat, oldWeight, weight ln.Weight) ln.Sat {
+	return max(oldFee, oldFee*ln.Sat(weight)/ln.Sat(oldWeight)) + ln.MinFeeRate.Fee(weight)
 }
 
 func (s *settlement) childWeight(coins int) ln.Weight {

@@ -47,6 +47,8 @@ type Coordinator struct {
 	musters []*muster
 	// nextRound is the soonest that another may start.
 	nextRound time.Time
+	// shortAt is the last height at which the wallet was found to have no coin to spare.
+	shortAt int32
 }
 
 // head is the coordinator's own record.
@@ -112,7 +114,11 @@ func (c *Coordinator) Waiting(shard group.Index, count int) {
 // Report takes a channel's answer to an order.
 func (c *Coordinator) Report(m *letters.Report) {
 	for _, s := range c.open {
-		if s.Roll == m.Roll && s.byChannel[m.Channel] != nil {
+		switch {
+		case s.Roll != m.Roll:
+		case m.Step == letters.Echo:
+			s.echoed(m)
+		case s.byChannel[m.Channel] != nil:
 			s.report(m)
 		}
 	}
@@ -222,7 +228,7 @@ func (c *Coordinator) Tick() (wake time.Time) {
 	wake = group.Sooner(wake, c.admit())
 	for _, s := range c.open {
 		s.save()
-		wake = group.Sooner(wake, cmp.Or(s.stepEnd, s.deadline))
+		wake = group.Sooner(wake, group.Sooner(s.nextEcho, cmp.Or(s.stepEnd, s.deadline)))
 	}
 	c.open = slices.DeleteFunc(c.open, func(s *settlement) bool { return s.Phase == finished })
 	return wake
@@ -237,6 +243,7 @@ func (c *Coordinator) tickTimer() time.Time {
 	if !c.head.Due.Equal(next) {
 		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
 			c.head.Mustering = true
+			c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool { return !m.ordered && m.asks > 1 }) // this one asks its missing shards too
 			c.startMuster(&op.Settle{})
 		}
 		c.head.Due = next

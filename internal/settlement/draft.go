@@ -45,10 +45,15 @@ func (s *settlement) fit() {
 
 // draft builds the next round's transaction and sends it out.
 func (s *settlement) draft() {
+	if s.Asks >= splice.MaxCandidates && len(s.Released) > 0 && !s.Rescuing {
+		// Another would hold only those that have sat rounds out.
+		s.giveUp("its members hold as many transactions as they can; bump it by a child")
+		return
+	}
 	s.fit()
 	present := s.present()
 	if len(present) == 0 {
-		s.giveUp("no member is left")
+		s.giveUp(noMembers)
 		return
 	}
 	if s.Change == nil {
@@ -80,7 +85,7 @@ func (s *settlement) draft() {
 	var raw bytes.Buffer
 	_ = d.tx.SerializeNoWitness(&raw) // a Buffer takes every write
 	s.c.Env.Put(txKey(s.ID, d.TxID), raw.Bytes())
-	s.Draft = d
+	s.Draft, d.Height = d, s.check.tip
 	s.Rounds++
 	for _, m := range present {
 		m.Done, m.Witnesses, m.Objection, m.Recalled = letters.Call, nil, "", false
@@ -119,7 +124,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	for _, old := range s.Released {
 		if old.Fate.ConflictAt == 0 {
 			// It may be smaller than the one that it replaces, but must still pay more than that and its child.
-			fee = max(fee, old.Fee+old.Child.Fee+ln.MinFeeRate.Fee(weight), old.Fee*ln.Sat(weight)/ln.Sat(old.Weight)+ln.MinFeeRate.Fee(weight))
+			fee = max(fee, old.Fee+old.Child.Fee+ln.MinFeeRate.Fee(weight), outbid(old.Fee, old.Weight, weight))
 		}
 	}
 	change := wallet.Sum(s.Coins) + paid - fee - ln.Sat(s.Anchors)*s.AnchorCoin

@@ -14,9 +14,11 @@ import (
 
 // inputsChecked is the event that brings the chain's word on every input of the next round.
 type inputsChecked struct {
-	settlement   *settlement
-	asked        []wire.OutPoint
-	outputs      []chain.Output
+	settlement *settlement
+	asked      []wire.OutPoint
+	outputs    []chain.Output
+	// read is how far the group had read when it asked, and tip how far its server was when it answered.
+	read, tip    int32
 	waitForBlock bool
 }
 
@@ -34,7 +36,7 @@ func (s *settlement) checkInputs() {
 	if slices.ContainsFunc(s.Coins, s.c.Wallet.Spent) {
 		s.Coins, s.dirty = slices.DeleteFunc(s.Coins, s.c.Wallet.Spent), true
 	}
-	check := &inputsChecked{settlement: s}
+	check := &inputsChecked{settlement: s, read: s.c.Height()}
 	for _, coin := range s.Coins {
 		check.asked = append(check.asked, coin.OutPoint)
 	}
@@ -42,15 +44,20 @@ func (s *settlement) checkInputs() {
 		check.asked = append(check.asked, m.Part.Inputs()...)
 	}
 	s.check = check
-	env := s.c.Env
-	s.c.Chain.Outputs(check.asked, func(outputs []chain.Output) {
-		check.outputs = outputs
+	env, source := s.c.Env, s.c.Chain
+	source.Outputs(check.asked, func(outputs []chain.Output) {
+		check.outputs, check.tip = outputs, source.Tip().Height
 		env.Post(check)
 	})
 }
 
 func (s *settlement) inputsChecked(check *inputsChecked) {
 	if s.check != check {
+		return
+	}
+	if check.tip < check.read {
+		// An earlier leader's server was ahead of ours, so a spend may be in neither this answer nor a block to come.
+		s.check, s.deadline = nil, s.c.Env.Now().Add(time.Second)
 		return
 	}
 	own := len(s.Coins)

@@ -15,22 +15,31 @@ import (
 const (
 	// musterGrace lets a request that a phone made just before the order reach its shard.
 	musterGrace = 300 * time.Millisecond
-	// musterTimeout is how long a shard that has no leader can hold up the others.
-	musterTimeout = 2500 * time.Millisecond
+	// musterGap is how long a shard that has no leader can hold up the others. Its channels then get
+	// settlements of their own, if it answers within musterLife. The caller waits musterAnswerBy for those.
+	musterGap      = 2500 * time.Millisecond
+	musterAnswerBy = 10 * time.Second
+	musterLife     = 5 * time.Minute
 )
 
 // muster finds the members for one order to settle. It is not stored: if the leader changes, the
 // caller repeats its request, and the next leader repeats the timer's.
 type muster struct {
-	id       uint64
-	key      string
-	rate     ln.FeeRate
-	budget   ln.Sat
-	calls    []*group.Call
-	deadline time.Time
-	asked    bool
-	answers  int
-	waiters  []letters.Waiter
+	id     uint64
+	key    string
+	rate   ln.FeeRate
+	budget ln.Sat
+	// ordered is false for the timer's.
+	ordered bool
+	calls   []*group.Call
+	// The shards that are missing have been asked so many times, and are again at next.
+	began, next time.Time
+	asks        int
+	missing     []int
+	// waiters have no settlement yet. ids has those that were begun, and justTaken counts the members of the last lot.
+	waiters   []letters.Waiter
+	ids       []uint64
+	justTaken int
 }
 
 // Ordered reports whether the Settle with a key is under way or done.
@@ -43,27 +52,30 @@ func (c *Coordinator) settle(r *op.Settle, call *group.Call) {
 		call.Reply(c.views(*codec.Stored[[]uint64](data)))
 		return
 	}
-	i := slices.IndexFunc(c.musters, func(m *muster) bool { return m.key == r.Key })
+	i := slices.IndexFunc(c.musters, func(m *muster) bool { return m.ordered && m.key == r.Key })
 	if i < 0 {
 		i = len(c.musters)
 		c.startMuster(r)
 	}
-	c.musters[i].calls = append(c.musters[i].calls, call)
+	c.musters[i].ordered, c.musters[i].calls = true, append(c.musters[i].calls, call)
 }
 
 func (c *Coordinator) startMuster(r *op.Settle) {
+	now, shards := c.Env.Now(), make([]int, c.Shards)
+	for i := range shards {
+		shards[i] = i
+	}
 	c.musters = append(c.musters, &muster{
 		id: c.Env.Rand().Uint64(), key: r.Key, rate: max(cmp.Or(r.FeeRate, c.Chain.FeeRate()), ln.MinFeeRate),
-		budget: cmp.Or(r.FeeBudget, c.Fees.Budget), deadline: c.Env.Now().Add(musterGrace),
+		budget: cmp.Or(r.FeeBudget, c.Fees.Budget), began: now, next: now.Add(musterGrace), missing: shards, ids: []uint64{},
 	})
 }
 
 // Mustered takes a shard's answer to a muster.
 func (c *Coordinator) Mustered(answer *letters.Mustered) {
 	for _, m := range c.musters {
-		if m.id == answer.ID {
-			m.answers++
-			m.waiters = append(m.waiters, answer.Channels...)
+		if i := slices.Index(m.missing, answer.Shard); m.id == answer.ID && i >= 0 {
+			m.missing, m.waiters = slices.Delete(m.missing, i, i+1), append(m.waiters, answer.Channels...)
 		}
 	}
 }
@@ -71,23 +83,36 @@ func (c *Coordinator) Mustered(answer *letters.Mustered) {
 func (c *Coordinator) tickMusters() (wake time.Time) {
 	now := c.Env.Now()
 	c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool {
-		late := !now.Before(m.deadline)
-		if !m.asked && late {
-			m.asked, m.deadline = true, now.Add(musterTimeout)
-			for shard := range c.Shards {
-				c.Tell(group.Shard(shard), &letters.Muster{ID: m.id, Sleepers: c.Wait > 0})
+		due, age := !now.Before(m.next), now.Sub(m.began)
+		over := m.asks > 0 && (len(m.missing) == 0 || age >= musterLife)
+		if over || due && m.asks > 0 {
+			c.settleWaiters(m)
+		}
+		if over || due && age >= musterAnswerBy {
+			c.answerMuster(m)
+		}
+		if over {
+			if !m.ordered {
+				c.head.Mustering = false
+				c.saveHead()
 			}
-		} else if late || m.answers == c.Shards {
-			c.finishMuster(m)
 			return true
 		}
-		wake = group.Sooner(wake, m.deadline)
+		if due {
+			// Again and again, since a shard's next leader does not know that it was asked.
+			m.asks, m.next = m.asks+1, now.Add(musterGap*time.Duration(1+m.asks/8))
+			for _, shard := range m.missing {
+				c.Tell(group.Shard(shard), &letters.Muster{ID: m.id, Sleepers: c.Wait > 0})
+			}
+		}
+		wake = group.Sooner(wake, m.next)
 		return false
 	})
 	return wake
 }
 
-func (c *Coordinator) finishMuster(m *muster) {
+// settleWaiters begins settlements for the channels that have been named so far.
+func (c *Coordinator) settleWaiters(m *muster) {
 	// A settlement that is still looking for its coin has not told its channels that they are taken.
 	waiters := slices.DeleteFunc(m.waiters, func(w letters.Waiter) bool {
 		return slices.ContainsFunc(c.open, func(s *settlement) bool {
@@ -99,28 +124,33 @@ func (c *Coordinator) finishMuster(m *muster) {
 	// Sleepers go last, so that as few settlements as possible wait for them.
 	waiters = append(slices.DeleteFunc(slices.Clone(waiters), func(w letters.Waiter) bool { return w.Asleep }),
 		slices.DeleteFunc(waiters, func(w letters.Waiter) bool { return !w.Asleep })...)
-	ids := []uint64{}
-	for batch := range slices.Chunk(waiters, c.MaxMembers) {
+	m.waiters, m.justTaken = nil, len(waiters)
+	for _, batch := range c.batches(waiters) {
 		members := make([]*member, len(batch))
 		for i, w := range batch {
 			members[i] = &member{Waiter: w}
 		}
 		s := c.begin(members, m.rate, m.budget)
 		s.advance()
-		ids = append(ids, s.ID)
+		m.ids = append(m.ids, s.ID)
 	}
-	if len(m.calls) > 0 {
-		c.Env.Put(orderKey(m.key), codec.Marshal(ids))
-	} else {
-		c.head.Mustering = false
-		c.saveHead()
+	if m.ordered && len(waiters) > 0 {
+		c.Env.Put(orderKey(m.key), codec.Marshal(m.ids))
 	}
-	answer := c.views(ids)
+}
+
+func (c *Coordinator) answerMuster(m *muster) {
+	if len(m.calls) == 0 {
+		return
+	}
+	c.Env.Put(orderKey(m.key), codec.Marshal(m.ids))
+	answer := c.views(m.ids)
 	// The shards have yet to report that these channels wait no longer.
-	answer.Waiting = max(0, answer.Waiting-len(waiters))
+	answer.Waiting = max(0, answer.Waiting-m.justTaken)
 	for _, call := range m.calls {
 		call.Reply(answer)
 	}
+	m.calls = nil
 }
 
 func (c *Coordinator) views(ids []uint64) *op.Settlements {

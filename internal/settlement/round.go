@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/letters"
 )
 
@@ -14,8 +15,6 @@ const (
 	// A busy hub keeps reporting, so only a member that is slower than all the others is dropped.
 	patience = 3 * time.Second
 	maxWait  = 12 * time.Second
-	// splitAfter failed rounds, a batch that has released nothing is halved.
-	splitAfter = 3
 	// A member that objects to inputs that look good to us is dropped at the maxObjections'th time.
 	// After the first we wait before looking again, so that our chain can catch up with its own.
 	maxObjections = 3
@@ -39,7 +38,7 @@ func stepOf(p phase) letters.Step {
 
 func (s *settlement) startWaiting() {
 	now := s.c.Env.Now()
-	s.deadline, s.limit = now.Add(patience), now.Add(maxWait)
+	s.began, s.deadline = now, now.Add(patience)
 	if s.Phase == committing {
 		// A member that was late once gets a second attempt.
 		s.deadline = s.deadline.Add(patience)
@@ -59,6 +58,14 @@ func (s *settlement) report(r *letters.Report) {
 	case r.Absent:
 		s.noteAbsence(m, r)
 		return
+	case r.Offline && m.Recalled: // it refuses an order that crossed its last report, and has the next round
+		return
+	case r.Late && s.excused(m):
+		s.recall(m, m.Part)
+	case r.Late:
+		s.Hasty = true
+		s.markOut(m, r.Refusal, true)
+		s.dismiss([]*member{m}, r.Refusal)
 	case r.Refusal != "":
 		s.leaveOut(m, r.Refusal, r.Offline)
 	case r.Part != nil && step != letters.Call:
@@ -73,7 +80,7 @@ func (s *settlement) report(r *letters.Report) {
 	default:
 		return
 	}
-	if later := s.c.Env.Now().Add(patience); later.After(s.deadline) && later.Before(s.limit) {
+	if later := s.c.Env.Now().Add(patience); later.After(s.deadline) && later.Before(s.began.Add(maxWait)) {
 		s.deadline = later
 	}
 }
@@ -81,6 +88,7 @@ func (s *settlement) report(r *letters.Report) {
 func (s *settlement) markOut(m *member, reason string, offline bool) {
 	s.c.Log.Info("member left out of a settlement", "settlement", s.ID, "channel", m.Channel, "reason", reason)
 	m.LeftOut, m.Offline, s.dirty = reason, offline, true
+	s.suspect(m)
 	s.saveMember(m)
 }
 
@@ -96,19 +104,26 @@ func (s *settlement) leaveOut(m *member, reason string, offline bool) {
 func (s *settlement) collect() {
 	step := stepOf(s.Phase)
 	late := s.where(func(m *member) bool { return m.LeftOut == "" && m.Done != step })
-	s.stepEnd = time.Time{}
+	s.stepEnd, s.nextEcho = time.Time{}, s.sendEchoes(late)
+	stallLimit := s.stallLimit(len(late) < len(s.present()))
 	for _, m := range late {
 		s.stepEnd = latest(s.stepEnd, s.timeUp(m))
+		if excused := s.excusedUntil(m); !excused.IsZero() {
+			s.stepEnd = latest(s.stepEnd, group.Sooner(excused, stallLimit))
+		}
 	}
 	if s.c.Env.Now().Before(s.stepEnd) {
 		return
+	}
+	if len(late) == 0 {
+		s.refundWait()
 	}
 	for _, m := range late {
 		s.goWithout(m)
 	}
 	switch {
 	case step == letters.Call && len(s.present()) == 0:
-		s.giveUp("no member is left")
+		s.giveUp(noMembers)
 	case step == letters.Call:
 		s.enter(checking)
 	case len(s.where(func(m *member) bool { return m.LeftOut == "" && m.Objection == "" && !m.Recalled })) < s.Draft.Members:
@@ -117,6 +132,7 @@ func (s *settlement) collect() {
 		s.enter(committing)
 	case step == letters.Commit:
 		s.Asked = true
+		s.Asks++
 		s.enter(asking)
 	default:
 		s.release()
@@ -141,26 +157,13 @@ func (s *settlement) redo() {
 		s.Failures++
 	}
 	s.abortRound()
-	if present := s.present(); s.Failures >= splitAfter && len(s.Released) == 0 && len(present) > 1 {
+	if present := s.present(); s.spoiled() && len(present) > 1 {
 		s.split(present[len(present)/2:])
 	}
 	s.enter(checking)
 	if slices.ContainsFunc(s.present(), func(m *member) bool { return m.Objection != "" && m.Objections > 0 }) {
 		s.deadline = s.c.Env.Now().Add(objectionWait)
 	}
-}
-
-// split moves members to a settlement of their own, so that bad ones hold up only their half. They
-// keep their Parts, and to them it is one more round.
-func (s *settlement) split(moved []*member) {
-	s.Failures = 0
-	for _, m := range moved {
-		delete(s.byChannel, m.Channel)
-		s.c.Env.Delete(memberKey(s.ID, m.Channel))
-	}
-	s.members = s.where(func(m *member) bool { return s.byChannel[m.Channel] != nil })
-	half := s.c.begin(moved, s.Quoted, s.Budget)
-	half.Roll, half.FeeRate = s.Roll, s.FeeRate
 }
 
 // release completes the transaction. The wallet stores it, and broadcasts it through the gate.
@@ -179,15 +182,15 @@ func (s *settlement) release() {
 		}
 		m.Witnesses, m.Released = nil, true
 		s.saveMember(m)
+		s.c.acquit(m)
 	}
-	if s.confirmed() == nil {
-		s.c.Wallet.Publish(tx)
-		s.order(letters.Sent, present)
-	}
+	// Also if an earlier one is in a block. The wallet then keeps this one back, in case of a reorg.
+	s.c.Wallet.Publish(tx)
+	s.order(letters.Sent, present)
 	if len(s.Released) == 0 {
 		s.ReleasedAt = s.c.present()
 	}
-	d.At, s.RoundRate = s.c.Env.Now(), 0
+	d.At, s.RoundRate, s.Rescuing, s.Refusal = s.c.Env.Now(), 0, false, ""
 	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""
 	s.ChildDue = s.ChildRate > d.FeeRate
 	s.c.Log.Info("settlement released", "settlement", s.ID, "txid", d.TxID, "members", d.Members, "fee_sat", d.Fee)

@@ -63,6 +63,14 @@ type record struct {
 	Rounds, Failures uint32
 	// TakeUps counts the replacements that were made only for members that came Back.
 	TakeUps int `cbor:",omitzero"`
+	// Rescuing says that the last round began because a block had beaten the newest transaction.
+	Rescuing bool `cbor:",omitzero"`
+	// Hasty says that the last replacement ran out of time for a member that was connected.
+	Hasty bool `cbor:",omitzero"`
+	// Refusal says what the mempool has refused since the last block.
+	Refusal string `cbor:",omitzero"`
+	// Asks counts the rounds that have asked for input signatures, also those of the settlement that it was split from.
+	Asks int `cbor:",omitzero"`
 	// Asked is set once any member may hold a signed candidate.
 	Asked    bool
 	Draft    *draft
@@ -80,11 +88,17 @@ type draft struct {
 	// HubFee is the part of Fee that no splice pays for.
 	Fee, HubFee ln.Sat
 	Weight      ln.Weight
+	// Height is the tip at which its inputs were looked up.
+	Height int32 `cbor:",omitzero"`
 	// At and Fate are set once it is released.
 	At    time.Time
 	Fate  chain.Fate
 	Child child
 	tx    *wire.MsgTx
+}
+
+func (d *draft) holds(m *member) bool {
+	return slices.ContainsFunc(d.tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == m.Part.Spends })
 }
 
 // member is the stored state of one channel in a settlement.
@@ -103,6 +117,8 @@ type member struct {
 	// Slept says that it has come when woken. Hurried says that it was left out with no time to, and Back
 	// that it has come since.
 	Slept, Hurried, Back bool `cbor:",omitzero"`
+	// Came says that it has taken a step for which it had to be woken, connected or not.
+	Came bool `cbor:",omitzero"`
 	// Recalled says that Part is newer than the draft. Recalls counts the rounds in which it was.
 	Recalled bool `cbor:",omitzero"`
 	Recalls  int  `cbor:",omitzero"`
@@ -123,11 +139,14 @@ type settlement struct {
 	members   []*member
 	byChannel map[ln.ShortID]*member
 
-	// deadline ends the wait for members that have not reported, and limit bounds its extensions.
-	deadline, limit time.Time
-	// waitUntil ends this step's wait for sleepers, and waitsEnd all those before the next release. A new
-	// leader has another clock, so it starts both afresh.
-	waitUntil, waitsEnd time.Time
+	// deadline ends the wait for members that have not reported, in the step that began then.
+	began, deadline time.Time
+	// waitUntil ends this step's wait for sleepers, and the others all those before the next release. A new
+	// leader has another clock, so it starts them afresh.
+	waitUntil, waitsEnd, lastWaitEnd time.Time
+	// echoes has one for each shard.
+	echoes   []echo
+	nextEcho time.Time
 	// overtime says that this step has kept the others waiting for a sleeper.
 	overtime bool
 	// stepEnd is when the last of them has had its time, sleepers included.
@@ -138,6 +157,8 @@ type settlement struct {
 
 // fundingBlocks is how long a settlement waits for the hub to have a free coin, while no other gets one either.
 const fundingBlocks = 12
+
+const noMembers = "no member is left"
 
 func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *settlement {
 	id := c.newID()
@@ -150,7 +171,7 @@ func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *
 }
 
 func (c *Coordinator) adopt(r record, members []*member) *settlement {
-	s := &settlement{record: r, c: c, members: members, byChannel: make(map[ln.ShortID]*member, len(members))}
+	s := &settlement{record: r, c: c, members: members, byChannel: make(map[ln.ShortID]*member, len(members)), echoes: make([]echo, c.Shards)}
 	for _, m := range members {
 		s.byChannel[m.Channel] = m
 	}
@@ -182,7 +203,7 @@ func (s *settlement) order(step letters.Step, members []*member) {
 		o.TxID = s.Draft.TxID
 	}
 	if step == letters.Draft {
-		o.Tx = s.c.Env.Get(txKey(s.ID, s.Draft.TxID))
+		o.Tx, o.Height = s.c.Env.Get(txKey(s.ID, s.Draft.TxID)), s.Draft.Height
 	}
 	s.c.order(o, members)
 }
@@ -212,6 +233,9 @@ func (s *settlement) block(b *chain.Block) (changed bool) {
 	for _, d := range s.drafts() {
 		changed = d.Fate.Apply(b, d.TxID, d.tx) || changed
 	}
+	if s.Refusal != "" { // the wallet offers it again
+		s.Refusal, changed = "", true
+	}
 	changed = s.loseChildCoins() || changed
 	changed = s.chase(b) || changed
 	s.dirty = s.dirty || changed
@@ -220,7 +244,7 @@ func (s *settlement) block(b *chain.Block) (changed bool) {
 
 func (s *settlement) bump(r *op.BumpSettlement) *op.Error {
 	rate, method := r.FeeRate, r.Method
-	if rate == s.FeeRate || rate == s.ChildRate && method == op.BumpChild {
+	if rate == s.FeeRate || rate == s.ChildRate && (method == op.BumpChild || s.Reason != "") {
 		return nil
 	}
 	if s.confirmed() != nil {
@@ -273,6 +297,7 @@ func (s *settlement) advance() {
 
 func (s *settlement) enter(p phase) {
 	s.Phase, s.dirty, s.check, s.deadline, s.stepEnd = p, true, nil, time.Time{}, time.Time{}
+	s.nextEcho = s.sendEchoes(nil)
 	if step := stepOf(p); step != 0 {
 		s.startWaiting()
 		s.startWakeWait()
@@ -285,12 +310,8 @@ func (s *settlement) enter(p phase) {
 func (s *settlement) fund() {
 	// A coin that can pay for several bumps is best, but any will do.
 	weight := ln.Weight(len(s.members)) * 2 * splice.ChannelWeight
-	err := s.reserve(max(8*s.FeeRate.Fee(weight), 2*minCoin), 1)
-	if err != nil {
-		err = s.reserve(minCoin, splice.MaxCoins)
-	}
 	switch {
-	case err == nil:
+	case !s.rationed() && (s.reserve(max(8*s.FeeRate.Fee(weight), 2*minCoin), 1) == nil || s.reserve(minCoin, splice.MaxCoins) == nil):
 		s.Reason = ""
 		s.enter(queued)
 		s.c.head.FundedAt = s.c.Height()
@@ -313,7 +334,8 @@ func (s *settlement) reserve(amount ln.Sat, maxCoins int) *op.Error {
 // watch starts another round if a bump is due or the newest transaction can no longer confirm.
 func (s *settlement) watch() {
 	d := s.newest()
-	if s.confirmed() == nil && s.TakeUps < maxTakeUps && slices.ContainsFunc(s.members, func(m *member) bool { return m.Back }) {
+	dropped := func(m *member) bool { return m.Back && !d.holds(m) }
+	if s.confirmed() == nil && s.TakeUps < maxTakeUps && slices.ContainsFunc(s.members, dropped) {
 		s.TakeUps++
 		s.replace()
 		return
@@ -322,7 +344,7 @@ func (s *settlement) watch() {
 		s.seekParent()
 		return
 	}
-	if s.Reason != "" && d.Fate.ConflictAt != 0 {
+	if s.Rescuing && s.Reason != "" && d.Fate.ConflictAt != 0 {
 		// The round that was to replace it failed. Give up once no released transaction can come back.
 		alive := func(d *draft) bool { return chain.Depth(d.Fate.ConflictAt, s.c.Height()) < chain.FinalDepth }
 		if !slices.ContainsFunc(s.Released, alive) {
@@ -342,7 +364,7 @@ func (s *settlement) replace() {
 			s.saveMember(m)
 		}
 	}
-	s.RoundRate = s.FeeRate
+	s.RoundRate, s.Rescuing, s.Hasty = s.FeeRate, s.newest().Fate.ConflictAt != 0, false
 	s.enter(queued)
 }
 
@@ -353,6 +375,9 @@ func (s *settlement) giveUp(reason string) {
 		return
 	}
 	s.c.Log.Warn("settlement was not replaced", "settlement", s.ID, "reason", reason)
+	if s.Hasty && reason == noMembers && s.FeeRate > s.newest().FeeRate {
+		s.ChildRate, s.ChildDue = s.highest(), true // which needs none
+	}
 	s.FeeRate, s.RoundRate, s.Reason = s.newest().FeeRate, 0, "not replaced: "+reason
 	s.enter(watching)
 }

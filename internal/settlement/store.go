@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -22,6 +23,7 @@ const (
 	txKind       = 't' // id, txid: an unsigned transaction
 	finishedKind = 'f' // id: op.Settlement
 	orderKind    = 'k' // idempotency key: the ids that it began
+	suspectKind  = 'x' // alias: nothing
 )
 
 var headKey = []byte("sh")
@@ -33,6 +35,8 @@ func memberKey(id uint64, channel ln.ShortID) []byte {
 }
 
 func txKey(id uint64, tx chainhash.Hash) []byte { return append(key(txKind, id), tx[:]...) }
+
+func suspectKey(channel ln.ShortID) []byte { return key(suspectKind, uint64(channel)) }
 
 func orderKey(name string) []byte { return append([]byte{'s', orderKind}, name...) }
 
@@ -114,6 +118,9 @@ func (s *settlement) view() *op.Settlement {
 		v.Status = op.SettlementAbandoned
 	} else if s.Phase == queued && s.called() {
 		v.Status = op.SettlementDrafting
+	}
+	if s.Phase == watching && s.confirmed() == nil {
+		v.Reason = cmp.Or(v.Reason, s.Refusal)
 	}
 	for _, m := range s.members {
 		v.Members = append(v.Members, op.Member{Channel: m.Channel, Peer: m.Peer, LeftOut: m.LeftOut})

@@ -74,6 +74,10 @@ func (s *shard) propose(m *letters.Propose) {
 }
 
 func (s *shard) obey(o *letters.Order) {
+	if o.Step == letters.Echo {
+		s.tell(&letters.Report{Step: o.Step, Roll: o.Roll, Channel: o.Channels[0]})
+		return
+	}
 	if o.Step == letters.Draft {
 		tx, err := chain.DecodeTx(o.Tx)
 		if err != nil {

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/letters"
 )
 
 // answerMusters names the channels that wait for a settlement. A shard that has just taken over first gives
-// their peers time to come back, which is less than the coordinator waits. It returns when that is up.
+// their peers time to come back. It returns when that is up.
 func (s *shard) answerMusters() (wake time.Time) {
 	if len(s.musters) == 0 {
 		return wake
@@ -18,7 +19,7 @@ func (s *shard) answerMusters() (wake time.Time) {
 		return until
 	}
 	for _, m := range s.musters {
-		answer := &letters.Mustered{ID: m.ID}
+		answer := &letters.Mustered{ID: m.ID, Shard: int(s.env.Self() - group.Shard(0))}
 		for _, e := range s.channels {
 			if e.Waiting() && (e.Online() || m.Sleepers && e.WorthWaitingFor()) {
 				answer.Channels = append(answer.Channels, letters.Waiter{Channel: e.Alias, Peer: e.Peer, Asleep: !e.Online()})

@@ -21,6 +21,9 @@ const (
 	MaxOutputs = 2
 )
 
+// MaxCandidates keeps a channel's batch of signatures within BOLT 2's 20.
+const MaxCandidates = 16
+
 // Part is what one channel adds to a settlement. A member's own copy leaves out the hub's share.
 type Part struct {
 	// Spends is the channel's current funding, and Capacity its amount.
