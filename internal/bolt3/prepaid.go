@@ -21,6 +21,12 @@ const (
 	TimeoutWeight ln.Weight = 666
 )
 
+// MaxTimeoutFee bounds what an HTLC's offerer can burn of the receiver's money by publishing a revoked commitment:
+// 10 sat/vB, or a fiftieth of the HTLC.
+func MaxTimeoutFee(amount ln.Msat) ln.Sat {
+	return max(ln.FeeRate(2500).Fee(TimeoutWeight), amount.Sat()/50)
+}
+
 // maxHTLCSigs is as many as fit in one message. Past it, the smallest HTLCs have no prepaid transaction.
 const maxHTLCSigs = 1020
 

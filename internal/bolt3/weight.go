@@ -35,6 +35,12 @@ func Cost(rate ln.FeeRate, untrimmed int) ln.Sat {
 	return ln.Sat(int64(rate)*int64(weight)/1000) + 2*AnchorAmount // BOLT 3 rounds down, unlike FeeRate.Fee
 }
 
+// RateFor is the highest fee rate at which such a commitment's Cost is within a sum.
+func RateFor(cost ln.Sat, untrimmed int) ln.FeeRate {
+	weight := CommitmentWeight + FundingOutputWeight*ln.Weight(untrimmed)
+	return ln.FeeRate(int64(max(0, cost-2*AnchorAmount)) * 1000 / int64(weight))
+}
+
 // OutputWeight is the weight of an output with that script.
 func OutputWeight(script []byte) ln.Weight {
 	return 4 * ln.Weight((&wire.TxOut{PkScript: script}).SerializeSize())

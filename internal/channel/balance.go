@@ -8,15 +8,20 @@ import (
 
 // room is what is left for one more HTLC. It must also fit the fundings that are only planned.
 func (c *Channel) room(rate ln.FeeRate) commitments.Room {
-	var planned *stake
-	if p := c.part(); p != nil {
-		planned = &p.Planned.Stake
-	}
-	return c.commits.Room(rate, planned, c.Request.queuedStake())
+	inPart, queued := c.plannedStakes()
+	return c.commits.Room(rate, inPart, queued)
 }
 
-func (c *Channel) canOffer(amount ln.Msat, r *commitments.Room) *op.Error {
-	switch {
+// plannedStakes returns those of a settlement's part and of a queued request. Either may be nil.
+func (c *Channel) plannedStakes() (inPart, queued *stake) {
+	if p := c.part(); p != nil {
+		inPart = &p.Planned.Stake
+	}
+	return inPart, c.Request.queuedStake()
+}
+
+func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error {
+	switch amount := add.Amount; {
 	case amount < max(1, c.Remote.MinHTLC):
 		return op.Errorf(op.Invalid, "channel %v carries no less than %d msat", c.Alias, max(1, c.Remote.MinHTLC))
 	case amount > r.Send && amount <= r.Send+c.lingering():
@@ -27,12 +32,10 @@ func (c *Channel) canOffer(amount ln.Msat, r *commitments.Room) *op.Error {
 		return op.Errorf(op.InsufficientFunds, "channel %v carries no more than %d msat", c.Alias, c.Remote.MaxInFlight)
 	case r.Offered >= int(c.Remote.MaxHTLCs) || uint64(r.InFlight+amount) > c.Remote.MaxInFlight:
 		return op.Errorf(op.Busy, "channel %v has too many payments in flight", c.Alias)
-	case c.IsDust(amount) && r.Dust+amount > commitments.MaxDustExposure:
-		return op.Errorf(op.Busy, "channel %v has too many small payments in flight", c.Alias)
 	case !r.PeerCanPay && c.HasOutput(amount), amount > r.Spare:
 		return op.Errorf(op.Busy, "the peer of channel %v cannot pay the fee for another payment", c.Alias)
 	}
-	return nil
+	return c.checkExposure(add)
 }
 
 // Balance is ours on the current funding, by the updates that are irrevocable.

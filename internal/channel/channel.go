@@ -55,6 +55,8 @@ type slowState struct {
 	Prepays bool `cbor:",omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
 	FeeFloor ln.FeeRate `cbor:",omitzero"`
+	// RateAsked says that we last raised the commitment's rate further than our own estimate called for.
+	RateAsked bool `cbor:",omitzero"`
 
 	Funding *funding
 	Retired []*retired `cbor:",omitzero"`
@@ -255,6 +257,7 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 		return c.receiveCommitmentSigned(m)
 	case *lnwire.RevokeAndAck:
 		c.endRound()
+		c.session.estimates.unanswered = c.session.estimates.sinceSigning
 		return c.commits.Revoke(m.Secret, m.NextPoint)
 	case *lnwire.SpliceLocked:
 		c.splice.receiveLock(m.TxID)

@@ -28,8 +28,8 @@ func (h *host) Curve() *curve.Batch                  { return h.env.Curve }
 func (h *host) Secrets() *bolt3.Secrets              { return (*Channel)(h).secrets() }
 func (h *host) FundingKey(index uint64) curve.Scalar { return h.env.Ring.Funding(h.Salt, index) }
 
-func (h *host) Committed(x *commitments.HTLC, overDust bool) { (*Channel)(h).passOn(x, overDust) }
-func (h *host) Withdrawn(x *commitments.HTLC)                { (*Channel)(h).takeBack(x) }
+func (h *host) Committed(list []*commitments.HTLC) { (*Channel)(h).passOn(list) }
+func (h *host) Withdrawn(x *commitments.HTLC)      { (*Channel)(h).takeBack(x) }
 
 func (h *host) Removed(list []*commitments.HTLC) {
 	for _, x := range list {
@@ -41,6 +41,7 @@ func (h *host) Removed(list []*commitments.HTLC) {
 // signNext signs all waiting updates in one commitment. It needs CanSign.
 func (c *Channel) signNext() {
 	c.session.rounds.began = c.env.Now
+	c.session.estimates.sinceSigning = c.session.estimates.ours
 	c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
 }
 

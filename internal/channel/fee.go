@@ -26,6 +26,9 @@ const (
 // estimates are the market's rate as each end has told it on this connection. Only an end with no reserve does.
 type estimates struct {
 	ours, theirs ln.FeeRate
+	// unanswered is the highest of ours that a fee update on its way may be for. The peer's revocation shows that it has
+	// heard all that came before our signature, so it then falls to sinceSigning.
+	unanswered, sinceSigning ln.FeeRate
 	// idleFrom is the first time for a fee update that needs a commitment of its own.
 	idleFrom time.Time
 }
@@ -56,10 +59,28 @@ func rateWithin(capacity ln.Sat, percent int64) ln.FeeRate {
 
 // selfPaidRate is the fee rate that an opener aims for if either end has no reserve. peer is its peer's estimate.
 func (e *Env) selfPaidRate(capacity ln.Sat, peer ln.FeeRate) ln.FeeRate {
-	ahead := min(max(2*e.market(), 3*peer/2, minSelfPaidRate), rateWithin(capacity, marginPercent))
+	ahead := max(min(max(2*e.market(), minSelfPaidRate), rateWithin(capacity, marginPercent)), aheadOf(peer, capacity))
 	// The eighth spares a round at each small rise.
 	level := min(9*e.believed(peer)/8, rateWithin(capacity, selfPaidPercent))
 	return max(e.commitRate(), ahead, level)
+}
+
+// aheadOf is the most that an opener pays on its peer's word.
+func aheadOf(estimate ln.FeeRate, capacity ln.Sat) ln.FeeRate {
+	return min(3*estimate/2, rateWithin(capacity, marginPercent))
+}
+
+// askedRate is the highest that the opener may be about to set on our word.
+func (c *Channel) askedRate() ln.FeeRate {
+	if c.Opener {
+		return 0
+	}
+	return aheadOf(c.session.estimates.unanswered, c.Funding.Capacity)
+}
+
+// ownRate is the highest that our own estimate calls for.
+func (c *Channel) ownRate() ln.FeeRate {
+	return c.env.selfPaidRate(c.Funding.Capacity, 3*c.env.market()/2)
 }
 
 // believed is the market's rate, or as much of a peer's higher estimate as could be honest.
@@ -79,20 +100,22 @@ func (c *Channel) selfPaid() bool { return c.session.estimates.ours+c.session.es
 // tellEstimate returns the rate to tell the peer, or zero if we need nothing of it.
 func (c *Channel) tellEstimate() ln.FeeRate {
 	s := c.session
-	if c.env.unreserved() && c.Prepays {
-		s.estimates.ours = c.env.market()
+	if c.needsPrepaid() {
+		e := &s.estimates
+		e.ours = c.env.market()
+		e.unanswered, e.sinceSigning = max(e.unanswered, e.ours), max(e.sinceSigning, e.ours)
 	}
 	c.FeeFloor = min(c.FeeFloor, s.estimates.ours)
 	return s.estimates.ours
 }
 
-// updateEstimate tells the peer when the market has left the commitment behind, or has halved.
-func (c *Channel) updateEstimate() {
-	told, market := c.session.estimates.ours, c.env.market()
-	if told != 0 && (market > max(c.commits.Rate(), told) || 2*market < told) {
-		c.send(&lnwire.FeeEstimate{On: c.on(), Estimate: c.tellEstimate()})
-	}
+// estimateIsStale reports whether the market has left the commitment behind, or has halved, since we told the peer.
+func (c *Channel) estimateIsStale() bool {
+	told := c.session.estimates.ours
+	return told != 0 && c.env.market() > max(c.commits.Rate(), told) || c.estimateHasHalved()
 }
+
+func (c *Channel) estimateHasHalved() bool { return 2*c.env.market() < c.session.estimates.ours }
 
 func (c *Channel) receiveEstimate(rate ln.FeeRate) {
 	if c.session != nil && c.session.conn.Init.Has(lnwire.PrepaidClaims) {
@@ -124,28 +147,52 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	now := c.commits.Rate()
 	if !c.selfPaid() {
 		rate = c.env.commitRate()
-		if 4*max(rate-now, now-rate) <= now {
+		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 {
 			return now, false
 		}
-		return rate, rate > 2*now
+		return rate, rate > 2*now || now > max(2*rate, maxCommitRate)
 	}
-	rate = c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate())
-	switch {
-	case rate > now && now < c.env.believed(c.peerEstimate()):
-		return rate, true // The peer refuses payments meanwhile.
-	case 4*rate > 5*now:
-		return rate, 3*rate > 4*now
+	aim, needed := c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate()), c.env.believed(c.peerEstimate())
+	switch behind := now < needed; {
+	case aim > now && (behind || 4*aim > 5*now):
+		rate = c.affordable(aim, min(aim, 9*needed/8))
+		if rate > now && (behind && (rate >= min(aim, needed) || 8*rate > 9*now) || 4*rate > 5*now) {
+			return rate, behind || 3*rate > 4*now // The peer refuses payments while we are behind.
+		}
 	// An HTLC's receiver judges it by the rate of the first commitment that has it, so the rate may not fall from then on.
-	case now/2 >= max(rate, c.session.estimates.theirs) && !c.commits.HasSignedOffer():
-		return now / 2, false
+	case now/2 >= max(aim, c.session.estimates.theirs) && !c.commits.HasSignedOffer():
+		return now / 2, true
 	}
 	return now, false
 }
 
-// FeeIsStale reports whether an idle channel should spend a round on raising its fee.
-func (c *Channel) FeeIsStale() bool {
-	if !c.Opener || c.Stage != active || !c.Online() {
+// affordable is the rate to rise to. That is aim if the opener can then still send. Otherwise it is as much of least as
+// the opener has the money for: the buffer is kept for just such a rise, and a reserve is no use in a commitment that is never mined.
+func (c *Channel) affordable(aim, least ln.FeeRate) ln.FeeRate {
+	if c.room(aim).Send < 0 {
+		aim = min(least, c.commits.PayableRate(c.plannedStakes()))
+	}
+	return min(aim, c.dearestRate())
+}
+
+// setsFee reports whether we may send update_fee. BOLT 2 allows none once a closing channel is empty.
+func (c *Channel) setsFee() bool {
+	if !c.Opener || c.commits.RateMoving() {
 		return false
+	}
+	for range c.commits.InFlight() {
+		return true
+	}
+	return !c.Closing.sealed() && !c.session.close.shutdown.has(byPeer)
+}
+
+// FeeIsStale reports whether an idle channel should spend a round, or a message, on following the market.
+func (c *Channel) FeeIsStale() bool {
+	if c.Stage != active || !c.Online() {
+		return false
+	}
+	if !c.setsFee() {
+		return !c.Opener && c.estimateHasHalved() // the opener follows a rise by itself
 	}
 	_, stale := c.nextRate()
 	return stale
@@ -153,17 +200,22 @@ func (c *Channel) FeeIsStale() bool {
 
 // updateFee follows the market. It returns the time for which it puts that off, or the zero time.
 func (c *Channel) updateFee() (until time.Time) {
-	c.updateEstimate()
-	if !c.Opener || c.commits.RateMoving() || c.Closing.Wanted {
+	if c.estimateIsStale() {
+		c.send(&lnwire.FeeEstimate{On: c.on(), Estimate: c.tellEstimate()})
+	}
+	if !c.setsFee() {
 		return until
 	}
+	now := c.commits.Rate()
+	c.RateAsked = c.RateAsked && now > c.ownRate()
 	rate, stale := c.nextRate()
 	switch idle := c.commits.OwnSigned(); {
-	case rate == c.commits.Rate() || idle && !stale || rate > c.commits.Rate() && c.room(rate).Send < 0:
+	case rate == now || idle && !stale:
 		return until
 	case idle && c.selfPaid() && c.env.Now.Before(c.session.estimates.idleFrom):
 		return c.session.estimates.idleFrom
 	}
+	c.RateAsked = c.RateAsked || rate > max(now, c.ownRate())
 	c.commits.SetRate(rate)
 	c.send(&lnwire.UpdateFee{On: c.on(), FeeRate: rate})
 	return until

@@ -37,8 +37,6 @@ type leave struct{ patient, stays bool }
 type traffic struct {
 	first, last time.Time
 	given, got  leave
-	// stayed says that the peer has given leave for the long wait at some time.
-	stayed bool
 	// pressed says that a payment has been refused as busy since the last one, which ends the long wait.
 	pressed bool
 	// followsUntil is how long our answer waits for a signature that we have asked for, to end the long wait.
@@ -54,9 +52,7 @@ func (t *traffic) note(now time.Time) {
 
 func (t *traffic) steady() bool { return t.last.Sub(t.first) >= steadyAfter }
 
-func (t *traffic) hear(m *lnwire.CommitmentSigned) {
-	t.got, t.stayed = leave{m.Patient, m.Stays}, t.stayed || m.Stays
-}
+func (t *traffic) hear(m *lnwire.CommitmentSigned) { t.got = leave{m.Patient, m.Stays} }
 
 // staysUntil is a whole second, so that a hub ends many waits in one step.
 func (t *traffic) staysUntil() time.Time { return t.last.Add(stayFor).Truncate(time.Second) }
@@ -164,17 +160,14 @@ func (c *Channel) hurry() {
 
 // SoonSpendable is what the channel can send once nothing lingers.
 func (c *Channel) SoonSpendable() ln.Msat {
-	if !c.Online() {
-		return c.View().Spendable
-	}
-	return c.View().Spendable + c.lingering()
+	v := c.View()
+	return v.Spendable + v.Arriving
 }
 
-// lingering is what we have been paid and, while we linger, cannot spend yet.
+// lingering is what we have been paid, and cannot spend until its removal is signed.
 func (c *Channel) lingering() (sum ln.Msat) {
-	t := &c.session.traffic
 	for _, h := range c.commits.HTLCs() {
-		if h.Incoming && h.Preimage != nil && (t.steady() || t.stayed) {
+		if h.Incoming && h.Preimage != nil {
 			sum += h.Amount
 		}
 	}

@@ -18,8 +18,6 @@ const (
 	// minClaimRate, 10 sat/vB, and a peer's estimate may take up to 1/modestShare of an HTLC. Our own estimate may take half.
 	minClaimRate = maxCommitRate
 	modestShare  = 10
-	// A timeout may pay more than minClaimRate only out of 1/timeoutShare of its HTLC.
-	timeoutShare = 50
 	// largeSum is the least that is worth a signature on a timeout, and a balance that can pay for smaller ones.
 	largeSum ln.Msat = 100_000_000
 )
@@ -33,20 +31,15 @@ func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 		fees.Success = claimFee(&c.Remote.Party, amount, max(own.Fee(bolt3.SuccessWeight), modestFee(modest, bolt3.SuccessWeight, amount)))
 	}
 	// A timeout of our own has no deadline, so it can wait until our balance is out of the channel and pay from that.
-	if told.ours != 0 && c.session.conn.Init.Has(lnwire.PrepaidClaims) && (amount >= largeSum || spendable-amount < largeSum) {
+	if told.ours != 0 && (amount >= largeSum || spendable-amount < largeSum) {
 		rate := max(claimMargin*c.env.market(), minClaimRate)
-		fees.Timeout = claimFee(&c.Local.Party, amount, min(rate.Fee(bolt3.TimeoutWeight), maxTimeoutFee(amount)))
+		fees.Timeout = claimFee(&c.Local.Party, amount, min(rate.Fee(bolt3.TimeoutWeight), bolt3.MaxTimeoutFee(amount)))
 	}
 	return fees
 }
 
 func modestFee(rate ln.FeeRate, weight ln.Weight, amount ln.Msat) ln.Sat {
 	return min(rate.Fee(weight), amount.Sat()/modestShare)
-}
-
-// maxTimeoutFee bounds what the offerer can burn of the receiver's money by publishing a revoked commitment.
-func maxTimeoutFee(amount ln.Msat) ln.Sat {
-	return max(minClaimRate.Fee(bolt3.TimeoutWeight), amount.Sat()/timeoutShare)
 }
 
 // maxClaimFee leaves an HTLC's owner at least half of it, in an output that relays.
@@ -65,42 +58,51 @@ func claimFee(owner *bolt3.Party, amount ln.Msat, fee ln.Sat) uint32 {
 
 func (c *Channel) checkClaimFees(m *lnwire.UpdateAddHTLC) error {
 	if ln.Sat(m.Fees.Success) > maxClaimFee(&c.Local.Party, m.Amount) ||
-		ln.Sat(m.Fees.Timeout) > min(maxClaimFee(&c.Remote.Party, m.Amount), maxTimeoutFee(m.Amount)) {
+		ln.Sat(m.Fees.Timeout) > min(maxClaimFee(&c.Remote.Party, m.Amount), bolt3.MaxTimeoutFee(m.Amount)) {
 		return errors.New("a prepaid transaction would take too much of its HTLC")
 	}
 	return nil
 }
 
 // unenforceable reports whether an incoming HTLC's preimage must stay secret, because its offerer could take
-// that and then keep the money. A peer that has never offered prepaid transactions is trusted as before.
+// that and then keep the money, or have it burnt. A peer that has never offered prepaid transactions is trusted as before.
 func (c *Channel) unenforceable(h *commitments.HTLC) bool {
-	if !c.Prepays || !c.env.unreserved() || c.Local.Trims(h.Amount) {
-		return false
-	}
 	market, fee := c.env.market(), h.FeeOn(true)
 	switch {
-	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))):
-		return true
 	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(bolt3.SuccessWeight):
 		return true
-	case c.commits.HeldRate() < market && market.Fee(bolt3.SuccessWeight) <= maxClaimFee(&c.Local.Party, h.Amount):
+	case !c.needsPrepaid() || c.Local.Trims(h.Amount):
+		return false
+	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))):
 		return true
 	}
-	return c.underpaid(h) && c.underpaidSum(h) > commitments.MaxDustExposure
+	return c.commits.HeldRate() < market && h.Amount > c.largestOnTrust()
 }
 
-// underpaid reports whether a coin could claim an incoming HTLC at the market's rate, and its own fee cannot.
-func (c *Channel) underpaid(h *commitments.HTLC) bool {
-	needed := c.env.market().Fee(bolt3.SuccessWeight)
-	return h.Incoming && h.FeeOn(true) < needed && needed <= maxClaimFee(&c.Local.Party, h.Amount)
+// largestOnTrust is the largest HTLC that could not pay for its own claim, so that a slow commitment makes no difference.
+func (c *Channel) largestOnTrust() ln.Msat {
+	fee := c.env.market().Fee(bolt3.SuccessWeight)
+	return (fee + max(fee, c.Local.DustLimit)).Msat() - 1
 }
 
-// underpaidSum adds up the underpaid HTLCs as far as last. Like dust, they are taken on trust up to a limit.
-func (c *Channel) underpaidSum(last *commitments.HTLC) (sum ln.Msat) {
-	for _, h := range c.commits.HTLCs() {
-		if c.underpaid(h) && h.ID <= last.ID && (h.Outcome() == nil || h.Preimage != nil) {
-			sum += h.Amount
-		}
+// pricedOut reports whether we refuse payments for a commitment that is behind the market, and that its opener cannot raise so far.
+func (c *Channel) pricedOut() bool {
+	market := c.env.market()
+	if !c.needsPrepaid() || c.commits.HeldRate() >= market {
+		return false
 	}
-	return sum
+	balance := c.commits.Folded().Theirs
+	if c.Opener {
+		balance = c.Balance()
+	}
+	return min(rateWithin(c.Funding.Capacity, selfPaidPercent), bolt3.RateFor(balance.Sat(), 1)) < market
+}
+
+const pricedOutAlarm = "the commitment cannot pay the market's fee rate, so the channel receives only small payments until fees fall"
+
+func (c *Channel) needsPrepaid() bool { return c.Prepays && c.env.unreserved() }
+
+// underpaid reports whether an incoming HTLC would need a coin that we may not have, to be claimed at the market's rate.
+func (c *Channel) underpaid(fees lnwire.ClaimFees) bool {
+	return c.needsPrepaid() && ln.Sat(fees.Success) < c.env.market().Fee(bolt3.SuccessWeight)
 }

@@ -45,11 +45,11 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.Invalid, "the expiry is not a block height")
 	}
 	room := c.room(c.commits.Rate())
-	if err := c.canOffer(o.Amount, &room); err != nil {
+	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
+	if err := c.canOffer(&add, &room); err != nil {
 		c.session.traffic.pressed = c.session.traffic.pressed || err.Code == op.Busy
 		return err
 	}
-	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
 	c.session.traffic.note(c.env.Now)
 	c.sendAdd(c.commits.Offer(add, o.Origin))
 	return nil
@@ -137,7 +137,11 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 		return errors.New("HTLC expiry is not a block height")
 	}
 	c.session.traffic.note(c.env.Now)
-	return c.commits.ReceiveAdd(m.HTLC, commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, ExtraFee: m.ExtraFee})
+	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, ExtraFee: m.ExtraFee}
+	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
+		return err
+	}
+	return c.checkAskedFee()
 }
 
 func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
@@ -157,15 +161,6 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 		return err
 	}
 	return c.commits.ReceiveRemoval(h, o)
-}
-
-// passOn hands an irrevocable incoming HTLC to the switch.
-func (c *Channel) passOn(h *commitments.HTLC, overDust bool) {
-	c.raise(c.env.slabs.committed.New(Committed{
-		Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
-		ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener,
-		Refuse: overDust || c.Closing.sealed() || c.uprooted() || c.unenforceable(h),
-	}))
 }
 
 // retire ends an HTLC whose removal is irrevocable. Only now is a failure passed on.

@@ -86,13 +86,14 @@ func TestAFullChannelCanBeSpliced(t *testing.T) {
 	t.Parallel()
 	w, alice, bob := standardPair(t)
 	w.Burst = true
+	w.Chain.SetFeeRate(ln.MinFeeRate) // at which these are worth claiming
 	var held []*rig.Payment
 	for range 483 {
-		held = append(held, alice.Hold(bob, 400_000), bob.Hold(alice, 400_000))
+		held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000))
 	}
 	w.Run()
 	rig.Equal(w, "HTLCs", alice.View().HTLCs, 966)
-	alice.Pay(bob, 400_000).Fails(op.Busy)
+	alice.Pay(bob, 600_000).Fails(op.Busy)
 	spliceNow(w, alice, 100_000)
 	for _, p := range held {
 		p.Settle()

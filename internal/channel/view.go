@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -31,8 +33,13 @@ func (c *Channel) View() *op.Channel {
 		v.NextSettlement = c.nextSettlement()
 		r := c.room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
+		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
+		if c.pricedOut() {
+			v.Receivable = min(v.Receivable, c.largestOnTrust())
+			v.Alarm = cmp.Or(v.Alarm, pricedOutAlarm)
+		}
 		if c.Unpaid() {
-			v.Spendable = 0
+			v.Spendable, v.Arriving = 0, 0
 		}
 	}
 	if !v.Unproven && (v.Status == op.ChannelClosing || v.Status == op.ChannelForceClosing) {

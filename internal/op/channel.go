@@ -143,6 +143,8 @@ type Channel struct {
 	Recovering ln.Sat
 	// Alarm, if not empty, says what needs the operator's attention.
 	Alarm string
+	// Arriving is what Spendable will gain once the payments that we have settled are signed for.
+	Arriving ln.Msat `cbor:",omitzero"`
 	// Unproven says that the peer opened it and its funding is not mined, so that its amounts are only the peer's word.
 	Unproven bool `cbor:",omitzero"`
 }

@@ -87,11 +87,11 @@ func TestOnlyAQuietPeerIsProbed(t *testing.T) {
 	b.Wire.Delay = 100 * time.Millisecond
 	var payments []*rig.Payment
 	for range 200 {
-		payments = append(payments, a.Pay(b, some/20))
+		payments = append(payments, a.Pay(b, some/40))
 	}
 	for range 30 {
 		w.Advance(time.Second)
-		payments = append(payments, a.Pay(b, some/20))
+		payments = append(payments, a.Pay(b, some/40))
 	}
 	w.Advance(time.Minute)
 	for _, p := range payments {

@@ -7,13 +7,9 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-const (
-	// MaxDustExposure caps what HTLCs without an output could burn as fees.
-	MaxDustExposure ln.Msat = 100_000_000
-	// dipHTLCs is how many HTLCs an opener may be sent while their fee takes it below its reserve.
-	// Otherwise a splice that raises the reserve could leave it unable ever to receive.
-	dipHTLCs = 5
-)
+// dipHTLCs is how many HTLCs an opener may be sent while their fee takes it below its reserve.
+// Otherwise a splice that raises the reserve could leave it unable ever to receive.
+const dipHTLCs = 5
 
 // View is what a commitment holds on the current funding. The balances leave out HTLCs, and come before the fee.
 type View struct {
@@ -75,13 +71,10 @@ func (s *State) view(at cut) View {
 	return v
 }
 
-func (s *State) dustExposure() (total ln.Msat) {
-	for _, h := range s.htlcs {
-		if s.terms.IsDust(h.Amount) {
-			total += h.Amount
-		}
-	}
-	return total
+// OutputsKnownToPeer counts those in our next commitment that the peer knew of when it sent its last update.
+func (s *State) OutputsKnownToPeer() int {
+	v := s.view(s.nextHeld())
+	return v.localOutputs - v.crossed
 }
 
 // Room is what is left for one more HTLC, on the tightest funding. It counts every HTLC that is listed
@@ -93,21 +86,21 @@ type Room struct {
 	PeerCanPay bool
 	// Spare is what we can offer and still make up for such a peer's shortfall.
 	Spare ln.Msat
-	// Offered and InFlight are the number and the sum of our HTLCs. Dust is the sum of both sides' dust.
-	Offered        int
-	InFlight, Dust ln.Msat
+	// Offered and InFlight are the number and the sum of our HTLCs.
+	Offered  int
+	InFlight ln.Msat
 
 	ours, theirs ln.Msat
 	// outputs counts those of both sides, and crossed those of ours that mayHaveCrossed.
 	outputs, crossed int
+	// burn is what all the HTLCs add to that of our commitment.
+	burn ln.Sat
 }
 
 // Room works at the given fee rate, or at a pending one that is higher. Besides the fundings that are
 // listed, it keeps room on any that are only planned. A nil among those is skipped.
 func (s *State) Room(rate ln.FeeRate, planned ...*Stake) Room {
-	for _, fee := range s.fees {
-		rate = max(rate, fee.rate)
-	}
+	rate = s.orPending(rate)
 	all, folded := ln.MaxMoney.Msat(), s.Folded()
 	r := Room{Send: all, Receive: all, Spare: all, PeerCanPay: true, ours: folded.Ours, theirs: folded.Theirs}
 	for _, h := range s.htlcs {
@@ -115,6 +108,7 @@ func (s *State) Room(rate ln.FeeRate, planned ...*Stake) Room {
 	}
 	for f := range s.fundings {
 		s.fit(&r, &f.Stake, rate)
+		s.keepBonds(&r, f, rate)
 	}
 	for _, stake := range planned {
 		if stake != nil {
@@ -132,9 +126,7 @@ func (s *State) count(r *Room, h *HTLC) {
 		r.Offered++
 		r.InFlight += h.Amount
 	}
-	if s.terms.IsDust(h.Amount) {
-		r.Dust += h.Amount
-	}
+	r.burn += h.burn(true)
 	if s.terms.HasOutput(h.Amount) {
 		r.outputs++
 		if s.mayHaveCrossed(h) {
@@ -162,6 +154,24 @@ func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 		receive -= buffer
 	}
 	r.Send, r.Receive = min(r.Send, send), min(r.Receive, receive)
+}
+
+// PayableRate is the highest fee rate that we, as the opener, have the money for on every funding, with one more HTLC.
+// A side that is taking money out must still keep its reserve.
+func (s *State) PayableRate(planned ...*Stake) ln.FeeRate {
+	r, least := Room{ours: s.ours}, ln.Sat(0)
+	for _, h := range s.htlcs {
+		s.count(&r, h)
+	}
+	for f := range s.fundings {
+		planned = append(planned, &f.Stake)
+	}
+	for _, stake := range planned {
+		if stake != nil && stake.LocalDelta < 0 {
+			least = min(least, stake.LocalDelta-stake.LocalReserve)
+		}
+	}
+	return bolt3.RateFor(r.ours.Sat()+least, r.outputs+1)
 }
 
 // checkPeerBalance checks that the peer can afford v on every funding, but for what it could not know of.

@@ -22,7 +22,8 @@ type draft struct {
 	htlcs    []bolt3.HTLC
 	secret   curve.Scalar
 	template bolt3.Template
-	removed  []*HTLC
+	// removed lends room to the lists that a Host is given.
+	removed []*HTLC
 	// point and valid receive curve results.
 	point curve.Point
 	valid bool
@@ -123,6 +124,7 @@ func (s *State) sign(list []Signatures, match func(*Funding) bool) []Signatures 
 	for _, f := range d.fundings {
 		d.keys, d.sigs = append(d.keys, s.FundingKey(f)), append(d.sigs, bolt3.Sigs{})
 	}
+	s.raiseBonds(false, s.latest.cut, d.fundings)
 	t := s.template(d, false, s.latest, s.latestPoint())
 	t.SignInto(d.sigs, s.host.Curve(), d.on, d.keys, s.host.Secrets().HTLC)
 	for i, sigs := range d.sigs {

@@ -27,6 +27,8 @@ type Funding struct {
 	LocalKey, RemoteKey curve.Point
 	// Sent and Got say that a first commitment signature has gone each way. The State sets them.
 	Sent, Got bool `cbor:",omitzero"`
+	// LocalBond and RemoteBond are what each side must keep because of its earlier commitments. The State sets them too.
+	LocalBond, RemoteBond ln.Sat `cbor:",omitzero"`
 
 	waived bool
 	secret curve.Scalar
@@ -61,6 +63,7 @@ func (s *State) AcceptFirst(f *Funding, sigs bolt3.Sigs) error {
 		return err
 	}
 	f.Got = true
+	s.raiseBonds(true, s.held.cut, d.fundings)
 	s.addSigs(Signatures{TxID: f.OutPoint.Hash, Sigs: sigs})
 	return nil
 }

@@ -172,16 +172,16 @@ func (s *State) fold(d *draft) {
 
 // passOn hands over the incoming HTLCs that the peer's revocation has made irrevocable. before is
 // what acked held until now.
-func (s *State) passOn(before cut) {
-	exposure := s.dustExposure()
+func (s *State) passOn(d *draft, before cut) {
+	list := d.removed[:0]
 	for _, h := range s.htlcs {
-		if !h.Incoming || h.addedBy(before) || !h.addedBy(s.acked.cut) {
-			continue
+		if h.Incoming && !h.addedBy(before) && h.addedBy(s.acked.cut) {
+			list = append(list, h)
 		}
-		overDust := s.terms.IsDust(h.Amount) && exposure > MaxDustExposure
-		if overDust {
-			exposure -= h.Amount
-		}
-		s.host.Committed(h, overDust)
 	}
+	if len(list) > 0 {
+		s.host.Committed(list)
+		clear(list)
+	}
+	d.removed = list
 }

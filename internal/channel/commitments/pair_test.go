@@ -55,9 +55,11 @@ func (n *node) Secrets() *bolt3.Secrets              { return &n.keys }
 func (n *node) FundingKey(index uint64) curve.Scalar { return scalar(n.name, index) }
 func (n *node) Withdrawn(h *HTLC)                    { n.hear(&HTLC{Add: Add{Hash: ln.Hash(h.Origin[1:])}}, "withdrawn") }
 
-func (n *node) Committed(h *HTLC, _ bool) {
-	require.Equal(n.t, onion(h.Hash), h.Onion)
-	n.hear(h, "committed")
+func (n *node) Committed(list []*HTLC) {
+	for _, h := range list {
+		require.Equal(n.t, onion(h.Hash), h.Onion)
+		n.hear(h, "committed")
+	}
 }
 
 func (n *node) Removed(list []*HTLC) {

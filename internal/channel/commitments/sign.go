@@ -75,6 +75,7 @@ func (s *State) Accept(offered []Signatures) error {
 	s.resumed(d)
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
 	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true
+	s.raiseBonds(true, next.cut, d.fundings)
 	s.dropSigs(func(old Signatures) bool {
 		return !slices.ContainsFunc(d.fundings, func(f *Funding) bool { return f.OutPoint.Hash == old.TxID })
 	})
@@ -119,7 +120,7 @@ func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
 	before := s.acked.cut
 	s.acked, s.remote = s.latest, points{current: s.remote.next, next: next}
 	s.fold(d)
-	s.passOn(before)
+	s.passOn(d, before)
 	return nil
 }
 

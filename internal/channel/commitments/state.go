@@ -40,8 +40,8 @@ type Host interface {
 	Secrets() *bolt3.Secrets
 	FundingKey(index uint64) curve.Scalar
 
-	// Committed says that an incoming HTLC is irrevocable. overDust says that it is dust beyond MaxDustExposure.
-	Committed(h *HTLC, overDust bool)
+	// Committed says that some incoming HTLCs are irrevocable, oldest first. It must not keep the list.
+	Committed(list []*HTLC)
 	// Removed says that some HTLCs are in no unrevoked commitment any more. It must not keep the list.
 	// For one AckedNumber it is told of each direction once at most.
 	Removed(list []*HTLC)

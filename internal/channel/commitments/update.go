@@ -104,6 +104,16 @@ func (s *State) HeldRate() ln.FeeRate { return s.rateAt(s.held.cut) }
 // NewestRate is that of the last fee update.
 func (s *State) NewestRate() ln.FeeRate { return s.rateAt(s.next) }
 
+// HighestRate is the highest that a commitment which is unrevoked, or could come next, may have.
+func (s *State) HighestRate() ln.FeeRate { return s.orPending(s.rate) }
+
+func (s *State) orPending(rate ln.FeeRate) ln.FeeRate {
+	for _, fee := range s.fees {
+		rate = max(rate, fee.rate)
+	}
+	return rate
+}
+
 // RateMoving reports whether a fee update has yet to become irrevocable.
 func (s *State) RateMoving() bool { return len(s.fees) > 0 }
 

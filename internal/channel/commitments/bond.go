@@ -1,0 +1,78 @@
+package commitments
+
+import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A penalty takes a revoked commitment's outputs, but not what that commitment burns: its fee, its dust, its prepaid
+// fees and the price of punishing each HTLC. The cheat's present balance is all that makes up for that. So each side
+// must keep a bond on each funding, by the dearest commitment that it has ever held there. The sum needs no fee
+// estimate, so both ends find the same.
+const (
+	// maxBurn is how much more than its balance a cheat may burn.
+	maxBurn ln.Sat = 100_000
+	// punishPrice is for one output, at about 10 sat/vB.
+	punishPrice ln.Sat = 1500
+	// bondStep keeps a bond from being stored anew at each small rise.
+	bondStep ln.Sat = 1000
+)
+
+func bondFor(burn ln.Sat) ln.Sat { return (max(0, burn-maxBurn) + bondStep - 1) / bondStep * bondStep }
+
+// burn is what an HTLC adds to that of our commitment or the peer's, besides the fee for its output.
+func (h *HTLC) burn(local bool) ln.Sat { return min(h.Amount.Sat(), punishPrice+h.FeeOn(local)) }
+
+// raiseBonds notes that a commitment of ours, or of the peer's, is signed on some fundings.
+func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
+	owner := &s.terms.Remote
+	if local {
+		owner = &s.terms.Local
+	}
+	outputs, burn := 0, ln.Sat(0)
+	for _, h := range s.htlcs {
+		if h.within(at) {
+			burn += h.burn(local)
+			if !owner.Trims(h.Amount) {
+				outputs++
+			}
+		}
+	}
+	bond := bondFor(burn + bolt3.Cost(s.rateAt(at), outputs))
+	for _, f := range fundings {
+		if local {
+			f.LocalBond = max(f.LocalBond, bond)
+		} else {
+			f.RemoteBond = max(f.RemoteBond, bond)
+		}
+	}
+}
+
+// PeerSpare is how much more the peer may pay us and still keep its bonds, if it pays the HTLCs that match.
+func (s *State) PeerSpare(match func(*HTLC) bool) ln.Msat {
+	theirs, spare := s.Folded().Theirs, ln.MaxMoney.Msat()
+	for _, h := range s.htlcs {
+		if h.Incoming && match(h) {
+			theirs -= h.Amount
+		}
+	}
+	for f := range s.fundings {
+		if f.RemoteBond > 0 {
+			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.RemoteBond).Msat())
+		}
+	}
+	return spare
+}
+
+// keepBonds narrows r to what both sides' bonds on one funding allow. Only a spliced peer holds us to ours.
+func (s *State) keepBonds(r *Room, f *Funding, rate ln.FeeRate) {
+	if f.RemoteBond > 0 {
+		r.Receive = min(r.Receive, r.theirs+(f.Stake.RemoteDelta-f.RemoteBond).Msat())
+	}
+	// The commitment that holds the next HTLC may be the dearest yet.
+	timeout := min(max(bolt3.MaxTimeoutFee(0), (3*rate).Fee(bolt3.TimeoutWeight)), bolt3.MaxTimeoutFee(r.ours))
+	next := bondFor(r.burn + punishPrice + timeout + bolt3.Cost(rate, r.outputs+1))
+	if bond := max(f.LocalBond, next); bond > 0 && s.terms.SharesFee {
+		r.Send = min(r.Send, r.ours+(f.Stake.LocalDelta-bond).Msat())
+	}
+}

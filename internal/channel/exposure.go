@@ -1,0 +1,179 @@
+package channel
+
+import (
+	"errors"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A peer can close at any time, and what the close cannot recover is then lost. That sum is bounded here, for
+// both directions at once, and by the same rule at both ends. The end that offers an HTLC keeps within it, and
+// the other fails what does not. For revoked commitments, see commitments.Funding's bonds.
+const (
+	// maxSmall bounds the payments that are not worth claiming.
+	maxSmall ln.Sat = 100_000
+	// The fees of a close may come to selfPaidPercent of the capacity, or to leastFeeLimit if that is more.
+	leastFeeLimit ln.Sat = 100_000
+)
+
+func feeLimit(capacity ln.Sat) ln.Sat { return max(leastFeeLimit, capacity*selfPaidPercent/100) }
+
+// exposure adds up what some HTLCs would lose us in a close.
+type exposure struct {
+	c      *Channel
+	market ln.FeeRate
+	// small is the sum of those that nobody would claim.
+	small ln.Msat
+	// prepaid is what the others' prepaid transactions pay beyond the price of a claim.
+	prepaid ln.Sat
+	outputs int
+}
+
+// exposure counts the output of every HTLC, and the amount of those that match.
+func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
+	e := exposure{c: c, market: c.env.market()}
+	for _, h := range c.commits.HTLCs() {
+		if c.HasOutput(h.Amount) {
+			e.outputs++
+		}
+		if match(h) {
+			e.add(h.Amount, h.Fees, h.Incoming)
+		}
+	}
+	return e
+}
+
+// atStake leaves out the incoming HTLCs that we have failed.
+func atStake(h *commitments.HTLC) bool { return !h.Incoming || h.Outcome() == nil || h.Preimage != nil }
+
+func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) {
+	if e.c.IsDust(amount) || !onchain.WorthClaiming(amount, e.market) || incoming && e.c.underpaid(fees) {
+		e.small += amount
+	} else {
+		e.prepaid += max(0, ln.Sat(max(fees.Success, fees.Timeout))-onchain.ClaimFee(e.market))
+	}
+}
+
+// admit adds an HTLC whose output is counted already, or says which limit it would pass. However dear the
+// market, a channel has room for one payment.
+func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool, rate ln.FeeRate) error {
+	next := *e
+	next.add(amount, fees, incoming)
+	if next.small > e.small && next.small > max(maxSmall, 2*onchain.ClaimFee(e.market)).Msat() {
+		return errTooManySmall
+	}
+	if c := e.c; c.HasOutput(amount) {
+		// A commitment that pays less than the market leaves the rest to its child.
+		cost, arrears, limit := bolt3.Cost(max(rate, e.market), e.outputs), c.arrears(), feeLimit(c.leastCapacity())
+		if arrears > limit {
+			return errCheapSplice
+		}
+		if e.outputs > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {
+			return errTooManyFees
+		}
+	}
+	*e = next
+	return nil
+}
+
+var (
+	errTooManySmall = errors.New("has too many small payments in flight")
+	errTooManyFees  = errors.New("has as many payments in flight as a close could pay the fees for")
+	errCheapSplice  = errors.New("has a splice open that pays far less than the market, and would hold up a close")
+)
+
+// leastCapacity is that of the smallest funding that a commitment could spend.
+func (c *Channel) leastCapacity() ln.Sat {
+	least := c.Funding.Capacity
+	for k := range c.candidates {
+		least = min(least, k.Capacity)
+	}
+	return least
+}
+
+// arrears is the most that a close would have to pay for an open standard splice. A settlement is its hub's to bump.
+func (c *Channel) arrears() (most ln.Sat) {
+	s, market := as[*standardSplice](c), c.env.market()
+	if s == nil {
+		return 0
+	}
+	for _, k := range s.Candidates {
+		if c.env.fate(&k.candidate).ConfirmedAt != 0 {
+			return 0
+		}
+		if k.Tx.FeeRate < market {
+			most = max(most, market.Fee(spliceWeight(c.env.Txs.Tx(k.OutPoint.Hash)))-k.Tx.Fee)
+		}
+	}
+	return most
+}
+
+// spliceWeight is about what a splice weighs once it is signed.
+func spliceWeight(tx *wire.MsgTx) ln.Weight {
+	return ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
+}
+
+// checkExposure says why we cannot offer an HTLC now.
+func (c *Channel) checkExposure(add *commitments.Add) *op.Error {
+	e := c.exposure(atStake)
+	if c.HasOutput(add.Amount) {
+		e.outputs++
+	}
+	if err := e.admit(add.Amount, add.Fees, false, max(c.commits.HighestRate(), c.askedRate())); err != nil {
+		return op.Errorf(op.Busy, "channel %v %v", c.Alias, err)
+	}
+	return nil
+}
+
+// passOn hands the switch the incoming HTLCs that have just become irrevocable, oldest first. It is too
+// late to keep them out of a commitment, but one that we fail costs us only its output.
+func (c *Channel) passOn(list []*commitments.HTLC) {
+	earlier := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || h.ID < list[0].ID) }
+	e, spare := c.exposure(earlier), c.commits.PeerSpare(earlier)
+	for _, h := range list {
+		refuse := c.Closing.sealed() || c.uprooted() || c.unenforceable(h) || h.Amount > spare ||
+			e.admit(h.Amount, h.Fees, true, c.commits.HighestRate()) != nil
+		if !refuse {
+			spare -= h.Amount
+		}
+		c.raise(c.env.slabs.committed.New(Committed{
+			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
+			ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener, Refuse: refuse,
+		}))
+	}
+}
+
+// dearestRate is the highest at which the fees of a close keep to their limit.
+func (c *Channel) dearestRate() ln.FeeRate {
+	e := c.exposure(atStake)
+	if e.outputs <= 1 {
+		return maxSelfPaidRate
+	}
+	return bolt3.RateFor(feeLimit(c.leastCapacity())-e.prepaid, e.outputs)
+}
+
+// checkAskedFee refuses the peer's newest HTLC if it takes the commitment's fee past the limit, at a rate that we pay
+// only because the peer asked for it. The peer knows of that rate before we do, so it can always keep within this.
+func (c *Channel) checkAskedFee() error {
+	if !c.Opener || !c.RateAsked && c.peerEstimate() <= c.env.believed(c.peerEstimate()) {
+		return nil
+	}
+	capacity := c.Funding.Capacity
+	for k := range c.candidates {
+		if k.OutPoint.Hash == c.splice.locks().Sent { // the peer may have locked it
+			capacity = max(capacity, k.Capacity)
+		}
+	}
+	rate, outputs := c.commits.HighestRate(), c.commits.OutputsKnownToPeer()
+	if rate > c.ownRate() && outputs > 1 && bolt3.Cost(rate, outputs) > feeLimit(capacity) {
+		return errors.New("too many HTLCs for the commitment fee rate that you have asked for")
+	}
+	return nil
+}
