@@ -2,7 +2,7 @@ package replica
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/op"
@@ -85,22 +85,38 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 	if !h.cfg.clustered() {
 		return errAlone()
 	}
-	drained := roster{machine: {Drained: true}}
-	err := h.amend(func(r roster) (roster, error) {
-		all := h.members(r)
-		if machine < 0 || machine >= len(all) {
-			return nil, &op.Error{Code: op.NotFound, Field: "machine", Message: "this node has no machine with that number"}
+	known := h.roster()
+	request := &drain{Machine: machine, Machines: len(h.members(known)), Known: known}
+	if machine < 0 || machine >= request.Machines {
+		return &op.Error{Code: op.NotFound, Field: "machine", Message: "this node has no machine with that number"}
+	}
+	drained, refusal := request.apply(nil)
+	if refusal != nil {
+		return refusal
+	}
+	if !known[machine].Drained {
+		if agreed, err := h.claimDrain(ctx, request); err == nil {
+			drained = agreed
+		} else if !errors.Is(err, errNoRegistry) || !h.spare(machine) {
+			return err
 		}
-		all[machine].Drained = true
-		if left := len(slices.DeleteFunc(all, func(m Member) bool { return m.Drained })); left < core.Replicas {
-			return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, core.Replicas)
-		}
-		return drained, nil
-	})
-	if err != nil {
+	}
+	if err := h.amend(func(roster) (roster, error) { return drained, nil }); err != nil {
 		return err
 	}
 	return h.spread(ctx, drained)
+}
+
+// spare reports whether a machine is out of reach while most others, and enough for a group, are within it. However
+// many such are drained at once, those remain.
+func (h *Host) spare(machine int) bool {
+	all, reached := h.Members(), 0
+	for other, m := range all {
+		if !m.Drained && h.reaches(other) {
+			reached++
+		}
+	}
+	return !h.reaches(machine) && reached >= core.Replicas && h.majority(all, h.Status())
 }
 
 // spread waits until all the machines that are working have stored some listings.

@@ -9,9 +9,11 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/replica/core"
 )
 
 // Two processes with one number could vote twice, so numbers come from a group's log and not from the roster.
+// Drains are decided there too, or several at once could leave too few machines.
 var (
 	registryGroup = GroupID{Index: group.Control}
 	registryKey   = []byte("\xffmachines")
@@ -26,14 +28,19 @@ type (
 		Mesh, Peer string
 		From       int
 	}
-	// grant has that number, and all that were ever given.
+	// drain asks that a machine be drained. The caller has a roster, and knows of so many Machines.
+	drain struct {
+		Machine, Machines int
+		Known             roster
+	}
+	// grant has the machine's number, and all listings that were ever given.
 	grant struct {
 		Machine int
 		Given   roster
 	}
 )
 
-func init() { codec.Register(90, &claim{}, &grant{}) }
+func init() { codec.Register(90, &claim{}, &grant{}, &drain{}) }
 
 func (h *Host) claimNumber(ctx context.Context, c *claim) (machine int, given roster, err error) {
 	brief, cancel := context.WithTimeout(ctx, claimPatience)
@@ -41,7 +48,12 @@ func (h *Host) claimNumber(ctx context.Context, c *claim) (machine int, given ro
 	answer, err := h.Call(brief, registryGroup, c)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return 0, nil, op.Errorf(op.Busy, "a machine can be added only through one that reaches the control group's leader")
-	} else if err != nil {
+	}
+	return granted(answer, err)
+}
+
+func granted(answer any, err error) (machine int, given roster, _ error) {
+	if err != nil {
 		return 0, nil, err
 	}
 	if refusal, ok := answer.(*op.Error); ok {
@@ -51,7 +63,45 @@ func (h *Host) claimNumber(ctx context.Context, c *claim) (machine int, given ro
 	return g.Machine, g.Given, nil
 }
 
-// registry answers claims, and passes all else to the App whose group it shares.
+var errNoRegistry = op.Errorf(op.Busy, "this machine can be drained only through one that reaches the control group's leader")
+
+// claimDrain asks only once there is a leader, so that a drain which is refused for want of one takes no effect later.
+func (h *Host) claimDrain(ctx context.Context, d *drain) (roster, error) {
+	brief, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	err := h.await(brief, func() bool {
+		leader, ok := h.Leader(registryGroup)
+		return ok && (leader == h.cfg.Self || h.answers(leader))
+	})
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return nil, errNoRegistry
+	} else if err != nil {
+		return nil, err
+	}
+	_, given, err := granted(h.Call(ctx, registryGroup, d))
+	return given, err
+}
+
+// apply returns the listings with the caller's and the drain added, unless that would leave too few machines.
+func (d *drain) apply(given roster) (roster, *op.Error) {
+	all := given.merge(d.Known)
+	if all[d.Machine].Drained {
+		return all, nil
+	}
+	all = all.merge(roster{d.Machine: {Drained: true}})
+	machines, drained := d.Machines, 0
+	for machine, l := range all {
+		if machines = max(machines, machine+1); l.Drained {
+			drained++
+		}
+	}
+	if left := machines - drained; left < core.Replicas {
+		return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, core.Replicas)
+	}
+	return all, nil
+}
+
+// registry answers claims and drains, and passes all else to the App whose group it shares.
 type registry struct {
 	group.App
 	env group.Env
@@ -67,21 +117,37 @@ func (r registry) Step(events []any) time.Time {
 		if !ok {
 			return false
 		}
-		c, ok := call.Request.(*claim)
-		if ok {
-			call.Reply(r.answer(c))
+		switch request := call.Request.(type) {
+		case *claim:
+			call.Reply(r.answer(request))
+		case *drain:
+			call.Reply(r.answerDrain(request))
+		default:
+			return false
 		}
-		return ok
+		return true
 	}))
+}
+
+func (r registry) given() roster {
+	if stored := r.env.Get(registryKey); stored != nil {
+		return *codec.Stored[roster](stored)
+	}
+	return roster{}
+}
+
+func (r registry) answerDrain(d *drain) any {
+	given, refusal := d.apply(r.given())
+	if refusal != nil {
+		return refusal
+	}
+	r.env.Put(registryKey, codec.Marshal(given))
+	return &grant{d.Machine, given}
 }
 
 // answer gives a repeated claim the number that it had before.
 func (r registry) answer(c *claim) any {
-	given := roster{}
-	if stored := r.env.Get(registryKey); stored != nil {
-		given = *codec.Stored[roster](stored)
-	}
-	next := c.From
+	given, next := r.given(), c.From
 	for machine := c.From; machine < MaxMachines; machine++ {
 		if l, taken := given[machine]; l.Mesh == c.Mesh {
 			return &grant{machine, given}

@@ -1,0 +1,19 @@
+# operator-8: drains at one moment, or on a stale list, leave fewer than three machines
+
+**Found by** the models that tested the operator's tools and the leads.
+
+**How it showed.** Four machines were each told to drain themselves, and all did. No machine could be added afterwards.
+
+**Cause.** Each checked only its own list, and the lists were merged later.
+
+**Fix** (`replica/registry.go`). The control group's log decides a drain, as it does a number. The request is sent only once a leader is known, so one that is refused for want of a leader takes no effect later.
+
+Other groups may need a dead machine drained while the control group is stopped. That is still allowed, if the machine is out of reach while most machines, and three in all, are within it. However many such drains meet, those three remain.
+
+A hub that has too few already can add machines again, since a drained machine that still holds groups counts toward the majority that `cluster add` wants.
+
+**Tests.** `TestDrainsAtOnceLeaveThreeMachines`, `TestAMachineThatIsCutOffAcceptsNoDrain`.
+
+**Cost.** A running machine cannot be drained while the control group has no leader.
+
+**Left.** In a split of five or more machines with the control group on the smaller side, each side can drain machines of the other.
