@@ -40,6 +40,8 @@ func (h *Host) Unfit(machine int) string {
 		return "its work on some groups hangs"
 	case h.Space().Low():
 		return "its disk is nearly full"
+	case h.clock.wrong.Load():
+		return "its clock is far from the others'"
 	case reason != nil:
 		return *reason
 	}

@@ -54,6 +54,8 @@ type report struct {
 	// RunsGroups and Joined are as in presence.go. Unlinked has the active machines to which its own link is down.
 	RunsGroups, Joined bool
 	Unlinked           []int
+	// Date is by the sender's own clock.
+	Date time.Time
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
 	Sent   time.Duration
@@ -215,6 +217,7 @@ func (h *Host) report() report {
 		}
 	}
 	mine.Sent, mine.Echoes = h.echoes()
+	mine.Date = time.Now()
 	return mine
 }
 

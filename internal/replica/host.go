@@ -54,6 +54,7 @@ type Host struct {
 	space        atomic.Pointer[Space]
 	shortOfSpace atomic.Bool
 	pulses       pulses
+	clock        clock
 	meter        core.Meter
 
 	appended bell.Bell

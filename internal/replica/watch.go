@@ -24,6 +24,7 @@ func (h *Host) watch() {
 			return
 		}
 		h.measureDisk()
+		h.compareClocks()
 		for _, w := range h.workers {
 			if door := h.gossip.door.Load(); w.judge() && door != nil {
 				(*door).Relocate()

@@ -92,10 +92,10 @@ func (w *worker) run() {
 		for _, input := range inputs {
 			input.Enter(w.core)
 		}
-		w.core.SetUnfit(w.fitness.reason.Load() != nil || w.Space().Low())
+		w.core.SetUnfit(w.fitness.reason.Load() != nil || w.Space().Low() || w.clock.wrong.Load())
 		w.core.SetDiskWait(time.Duration(w.fitness.diskWait.Load()))
 		w.core.SetBacklogged(w.backlogged())
-		now := time.Now()
+		now := w.clock.steady(time.Now())
 		switch wake := w.core.Run(now); {
 		case w.core.Err() != nil:
 			w.stop(w.core.Err())

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Invoices and quotes are dated on one machine and expire on another. So a machine whose clock is outvoted
+// goes by the others', and is unfit to lead.
+
+// clockTolerance is well over the time that a report takes to arrive.
+const clockTolerance = 30 * time.Second
+
+// clock is what a machine knows of the time beside its own. It is empty while the others do not agree among themselves.
+type clock struct {
+	agreed atomic.Pointer[reading]
+	// sound is the last of this machine's readings that was near theirs.
+	sound atomic.Pointer[time.Time]
+	wrong atomic.Bool
+}
+
+// reading is the date by other clocks, at a moment of this machine's monotonic one.
+type reading struct{ date, at time.Time }
+
+// ahead is by how much a time from this machine's clock is later than the reading has it.
+func (r reading) ahead(t time.Time) time.Duration { return t.Round(0).Sub(r.date) - t.Sub(r.at) }
+
+// skew is zero unless a time from this machine's clock is far from the others'.
+func (c *clock) skew(t time.Time) time.Duration {
+	if r := c.agreed.Load(); r != nil && r.ahead(t).Abs() > clockTolerance {
+		return r.ahead(t)
+	}
+	return 0
+}
+
+// steady returns now, or if that is outvoted, what the clock would say had it not jumped. Its monotonic reading is now's.
+func (c *clock) steady(now time.Time) time.Time {
+	if sound := c.sound.Load(); sound != nil && c.skew(now) != 0 {
+		if carried := sound.Add(now.Sub(*sound)); c.skew(carried) == 0 {
+			return carried
+		}
+	}
+	return now
+}
+
+// compare takes the other machines' readings. They count if most of all the clocks, this one included, are near their median.
+func (c *clock) compare(now time.Time, others []reading) {
+	var agreed *reading
+	if len(others) > 0 {
+		slices.SortFunc(others, func(a, b reading) int { return cmp.Compare(a.ahead(now), b.ahead(now)) })
+		median, near := others[len(others)/2], 0
+		for _, r := range others {
+			if (r.ahead(now) - median.ahead(now)).Abs() <= clockTolerance/2 {
+				near++
+			}
+		}
+		if 2*near > len(others)+1 {
+			agreed = &median
+		}
+	}
+	c.agreed.Store(agreed)
+	wrong := c.skew(now) != 0
+	if c.wrong.Store(wrong); !wrong && agreed != nil {
+		c.sound.Store(&now)
+	}
+}
+
+// Date returns the time of day, by the other machines' clocks if they outvote this one's. It is not for measuring a wait.
+func (h *Host) Date() time.Time {
+	now := time.Now()
+	return now.Round(0).Add(-h.clock.skew(now))
+}
+
+func (h *Host) compareClocks() {
+	var others []reading
+	for _, theirs := range h.recentReports() {
+		others = append(others, reading{theirs.Date, theirs.at})
+	}
+	was, now := h.clock.wrong.Load(), time.Now()
+	if h.clock.compare(now, others); !was && h.clock.wrong.Load() {
+		h.cfg.Log.Warn("this machine's clock is far from the others'", "ahead_by", h.clock.skew(now).Round(time.Second))
+	}
+}
