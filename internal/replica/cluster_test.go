@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -103,8 +104,11 @@ func newCluster(t testing.TB, machines, groups int, adjust func(*replica.Config)
 	c := &cluster{t: t, groups: groups, hosts: make([]*replica.Host, machines)}
 	names := []string{"a", "b", "c", "d", "e"}[:machines]
 	root := t.TempDir()
+	// A port that a stopped machine has left may go to another test's, which must not be taken for it.
+	var secret [32]byte
+	rand.Read(secret[:])
 	for m, name := range names {
-		cfg := replica.Config{Dir: filepath.Join(root, name), Self: m, Machines: names, Secret: [32]byte{1}, Workers: 3}
+		cfg := replica.Config{Dir: filepath.Join(root, name), Self: m, Machines: names, Secret: secret, Workers: 3}
 		cfg.Dial = c.dialler(name)
 		if adjust != nil {
 			adjust(&cfg)
