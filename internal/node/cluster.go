@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica"
@@ -89,6 +90,14 @@ func (n *Node) Cluster() Cluster {
 		c.Machines = append(c.Machines, m)
 	}
 	return c
+}
+
+// date is the time of day by which invoices are made and judged. A Node that is only a front has no Host to ask.
+func (n *Node) date() time.Time {
+	if n.cfg.Host == nil {
+		return time.Now()
+	}
+	return n.cfg.Host.Date()
 }
 
 // Meter counts this machine's elections and handovers.

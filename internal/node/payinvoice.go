@@ -99,7 +99,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
 	}
-	if n.cfg.Host.Date().After(inv.Expires()) {
+	if n.date().After(inv.Expires()) {
 		return pay, op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
 	}
 	if inv.TakesShortOnions() {
