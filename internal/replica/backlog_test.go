@@ -1,3 +1,6 @@
+// These move hundreds of megabytes, which under the race detector takes many gigabytes.
+//go:build !race
+
 package replica_test
 
 import (
