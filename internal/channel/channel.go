@@ -49,8 +49,8 @@ type slowState struct {
 	// Hint is the peer's alias and policy for this channel.
 	Hint ln.Hop
 	Told told
-	// Splices and Settles say what the peer could do when it last connected.
-	Splices, Settles bool
+	// Settles says that the peer could take part in settlements when it last connected.
+	Settles bool
 	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
 	Prepays bool `cbor:",omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
@@ -87,7 +87,9 @@ type session struct {
 	// deaf says that it has dropped messages while the channel was looking.
 	deaf bool
 	// owed is the number of the last commitment that we signed before this connection.
-	owed      uint64
+	owed uint64
+	// repeating says that the peer's updates may be ones that it signed before this connection.
+	repeating bool
 	synced    bool
 	batch     *batch
 	traffic   traffic
@@ -126,6 +128,8 @@ type Channel struct {
 	asking  asking
 	// resolver is set from the stage onChain.
 	resolver *resolver
+	// ungreeted is a connection on which it waits for the peer to speak first.
+	ungreeted *Conn
 	// checking says that a CheckInputs is unanswered.
 	checking bool
 	reminder *reminder
@@ -194,6 +198,9 @@ func (c *Channel) receive(m lnwire.Message) error {
 	s := c.session
 	switch _, signature := m.(*lnwire.CommitmentSigned); {
 	case c.Stage == onChain:
+		if m.Type() == lnwire.TypeChannelReestablish {
+			c.greetBack()
+		}
 		c.resolver.receive(m)
 		return nil
 	case s == nil || c.Gone() || m.Type() == lnwire.TypePaidHTLCs: // it is repeated when we have seen the close too
@@ -304,7 +311,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = group.Sooner(wake, c.pause.Deadline())
 	}
 	if c.Stage == confirming || c.Stage == active {
-		c.advanceClosing()
+		wake = group.Sooner(wake, c.advanceClosing())
 	}
 	if c.Stage == active {
 		wake = group.Sooner(wake, c.Request.review())

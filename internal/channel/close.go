@@ -1,11 +1,14 @@
 package channel
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
@@ -27,6 +30,9 @@ type closing struct {
 	LeftToPeer bool
 	// TxID is the closing transaction or commitment.
 	TxID chainhash.Hash
+	// Fee is that of the last closing transaction that both ends signed, and SignedAt the height of the first.
+	Fee      ln.Sat `cbor:",omitzero"`
+	SignedAt int32  `cbor:",omitzero"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.
@@ -53,9 +59,12 @@ func (c *Channel) wantClose(reason string) {
 	}
 }
 
-func (c *Channel) advanceClosing() {
+func (c *Channel) advanceClosing() (wake time.Time) {
 	if !c.Closing.Wanted {
-		return
+		return wake
+	}
+	if c.closeSigned() && c.Closing.SignedAt == 0 {
+		c.Closing.SignedAt = c.env.Height
 	}
 	if r := c.Request; r != nil && !r.carried() {
 		as[*standardSplice](c).abortNegotiation("the channel is closing")
@@ -63,11 +72,28 @@ func (c *Channel) advanceClosing() {
 	}
 	// Until it is mined, a peer's funding is only a claim, and could name a coin of our own wallet.
 	if c.splice.candidateCount() > 0 || !c.Opener && c.Opening.Height == 0 || !c.haveScript() {
-		return
+		return wake
 	}
 	if c.Online() && !c.pause.Paused() {
-		c.session.close.advance()
+		wake = c.session.close.advance()
 	}
+	return wake
+}
+
+// slowCloseAlarm says why a cooperative close that both ends have signed may never be mined, or returns "".
+func (c *Channel) slowCloseAlarm() string {
+	switch cl := &c.Closing; {
+	case !c.closeSigned() || cl.Forced || cl.Progress.Kind != onchain.Unspent:
+	case cl.Fee != 0 && cl.Fee < (c.env.market()/slowShare).Fee(cl.weight()):
+		return fmt.Sprintf("the closing transaction pays %d sat, far below our estimate of the market; force-close if it is not mined", cl.Fee)
+	case cl.SignedAt != 0 && c.env.Height >= cl.SignedAt+stuckBlocks:
+		return fmt.Sprintf("the closing transaction has not been mined in %d blocks; force-close to replace it", stuckBlocks)
+	}
+	return ""
+}
+
+func (cl *closing) weight() ln.Weight {
+	return bolt3.TxBaseWeight + bolt3.FundingInputWeight + bolt3.OutputWeight(cl.LocalScript) + bolt3.OutputWeight(cl.RemoteScript)
 }
 
 // haveScript reports whether the close has somewhere to pay us, and asks the wallet if it has not.

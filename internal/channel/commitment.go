@@ -107,7 +107,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 	if err := c.commits.Accept(offered); err != nil {
 		return err
 	}
-	c.dormant = false
+	c.dormant, c.session.repeating = false, false
 	c.sendRevocation()
 	c.raiseFeeFloor()
 	return nil

@@ -127,6 +127,24 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 	}
 }
 
+// passingError is lnd's text for a fault of its own, such as being stopped. It asks for no close.
+const passingError = "internal error"
+
+// PeerErred takes the peer's error. If a channel is broken for good, the next connection or a deadline will show it.
+func (c *Channel) PeerErred(m *lnwire.Error) {
+	switch {
+	case string(m.Data) != passingError || !c.Stored() || c.Stage >= onChain:
+		c.PeerFailed(m)
+	case c.session != nil:
+		reason := "the peer says: " + passingError
+		if c.Online() && !c.session.repeating {
+			c.dispute = nil // it has worked since the last
+		}
+		c.noteDispute(reason).theirs++
+		c.restart(reason)
+	}
+}
+
 // Connect gives an offline channel a connection, and sends channel_reestablish unless a dispute has yet to cool.
 func (c *Channel) Connect(conn *Conn) {
 	if d := c.dispute; d != nil {
@@ -177,7 +195,9 @@ func (c *Channel) comeBack(d *dispute) {
 }
 
 func (c *Channel) disputeAlarm() string {
-	switch d := c.dispute; {
+	switch d, slow := c.dispute, c.slowCloseAlarm(); {
+	case slow != "":
+		return slow
 	case c.Stage >= onChain || c.Unproven():
 	case c.session != nil && c.session.close.alarm != "":
 		return c.session.close.alarm

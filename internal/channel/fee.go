@@ -88,11 +88,17 @@ func (e *Env) believed(peer ln.FeeRate) ln.FeeRate { return max(e.market(), min(
 
 // openingRate guesses that a peer which is no hub has no reserve. It says so only when the channel is ready.
 func (e *Env) openingRate(peer *lnwire.Init, capacity ln.Sat, push ln.Msat) ln.FeeRate {
-	rate := e.selfPaidRate(capacity, 0)
-	if peer.Has(lnwire.PrepaidClaims) && (e.unreserved() || !peer.Coordinator) && checkFunds(capacity, push, rate) == nil {
-		return rate
+	rate := e.commitRate()
+	switch {
+	case peer.Has(lnwire.PrepaidClaims) && (e.unreserved() || !peer.Coordinator):
+		rate = e.selfPaidRate(capacity, 0)
+	case foreign(peer): // Core Lightning wants half of its estimate, though only at the opening
+		rate = max(rate, min(e.market(), rateWithin(capacity, selfPaidPercent)))
 	}
-	return e.commitRate()
+	if checkFunds(capacity, push, rate) != nil {
+		return e.commitRate()
+	}
+	return rate
 }
 
 func (c *Channel) selfPaid() bool { return c.session.estimates.ours+c.session.estimates.theirs != 0 }
@@ -150,7 +156,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 {
 			return now, false
 		}
-		return rate, rate > 2*now || now > max(2*rate, maxCommitRate)
+		return rate, rate > 2*now || now > maxCommitRate
 	}
 	aim, needed := c.env.selfPaidRate(c.Funding.Capacity, c.peerEstimate()), c.env.believed(c.peerEstimate())
 	switch behind := now < needed; {
@@ -226,7 +232,8 @@ func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
 	switch err := c.mayUpdate(); {
 	case err != nil:
 		return err
-	case m.FeeRate < ln.MinFeeRate || m.FeeRate > c.env.maxCommitRateOf(c.session.conn.Init):
+	// One that the peer signed in a spike comes again on every connection. Its bond keeps such a rate from harming us.
+	case m.FeeRate < ln.MinFeeRate || m.FeeRate > c.env.maxCommitRateOf(c.session.conn.Init) && !c.session.repeating:
 		return fmt.Errorf("commitment fee rate of %d sat/kw", m.FeeRate)
 	case m.FeeRate < min(before, c.FeeFloor/2):
 		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, c.FeeFloor)

@@ -3,6 +3,7 @@ package channel
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -49,11 +50,16 @@ const (
 )
 
 // acceptedHTLCs is our limit for a channel that we open. Without a shared fee we keep the fee for every
-// HTLC that the peer could add, so it is about what our reserve can pay for.
-func acceptedHTLCs(capacity ln.Sat, sharesFee bool) uint16 {
-	const least, capacityForEach = 30, 4000
-	if sharesFee {
+// HTLC that the peer could add, so it is about what our reserve can pay for. For another implementation, which wants
+// it at the agreed rate, that is up to 2% of the channel.
+func acceptedHTLCs(capacity ln.Sat, terms *commitments.Terms) uint16 {
+	const least = 30
+	capacityForEach := ln.Sat(4000)
+	switch {
+	case terms.SharesFee:
 		return maxHTLCs
+	case terms.Foreign:
+		capacityForEach = 20_000
 	}
 	return uint16(min(max(capacity/capacityForEach, least), maxHTLCs))
 }

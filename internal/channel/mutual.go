@@ -3,6 +3,7 @@ package channel
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -22,9 +23,28 @@ type mutualClose struct {
 	phase    closePhase
 	// fee is our last offer.
 	fee ln.Sat
-	// alarm says why the close may never be mined.
+	// alarm says why no fee is agreed.
 	alarm string
+
+	// The rest is for peers of other implementations. notBefore is the first time for our shutdown, and
+	// answerBy the last for the peer's.
+	notBefore, answerBy time.Time
+	// signAt is when we stop waiting for the peer to skip a fee update. owesRepeat says that we have signed for it before.
+	signAt     time.Time
+	owesRepeat bool
 }
+
+const (
+	// A closing fee under one part in slowShare of the market's may never be mined.
+	slowShare = 5
+	// Past maxCommitRate a close pays at most one part in closingShare of the opener's balance, since it has no deadline.
+	closingShare = 20
+
+	// lnd ignores a shutdown that comes before its channel is in use, which is a moment after channel_ready.
+	readyWait, shutdownWait = 3 * time.Second, time.Minute
+	// skipWait is how long Core Lightning is given to begin on the closing fee.
+	skipWait = 5 * time.Second
+)
 
 type closePhase uint8
 
@@ -34,16 +54,56 @@ const (
 	feeAgreed
 )
 
-func (n *mutualClose) advance() {
-	c := n.c
-	if !n.shutdown.has(byUs) && c.commits.OwnSigned() {
-		n.shutdown |= byUs
+func (n *mutualClose) advance() (wake time.Time) {
+	c, now := n.c, n.c.env.Now
+	switch first := c.Foreign && !c.Splices && n.shutdown == 0; {
+	case first && c.Stage < active:
+	case first && now.Before(n.notBefore):
+		return n.notBefore
+	case !n.shutdown.has(byUs) && c.commits.OwnSigned():
+		n.shutdown, n.answerBy = n.shutdown|byUs, now.Add(shutdownWait)
 		c.send(&lnwire.Shutdown{On: c.on(), Script: c.Closing.LocalScript})
+	}
+	if c.Foreign && n.shutdown == byUs {
+		if now.Before(n.answerBy) {
+			return n.answerBy
+		}
+		c.object("our shutdown has had no answer") // it is repeated on the next connection
+		return wake
 	}
 	if c.Opener && n.phase == noFeeOffered && n.ready() {
 		fee, limits := n.fees()
 		n.offer(fee, &limits)
 	}
+	return wake
+}
+
+// peerMaySkipFee reports whether all that is unsettled is a fee update, which changes nothing in a closing transaction.
+// Core Lightning then goes on to that at once, and our signature would end its negotiation. lnd waits for the signature.
+func (n *mutualClose) peerMaySkipFee() bool {
+	c := n.c
+	return c.Foreign && !c.Opener && c.Closing.sealed() && !c.HasHTLCs() && c.commits.RateMoving()
+}
+
+// holdsSignature reports whether we keep back the signature for such an update, and until when if not for good.
+func (n *mutualClose) holdsSignature() (waits bool, until time.Time) {
+	c := n.c
+	if n.peerMaySkipFee() {
+		if n.signAt.IsZero() {
+			n.signAt = c.env.Now.Add(skipWait)
+		}
+		if n.phase != noFeeOffered {
+			return true, until
+		}
+		if c.env.Now.Before(n.signAt) {
+			return true, n.signAt
+		}
+	}
+	if n.owesRepeat {
+		n.owesRepeat = false
+		c.repeatSigned()
+	}
+	return false, until
 }
 
 func (n *mutualClose) receiveShutdown(m *lnwire.Shutdown) error {
@@ -60,17 +120,15 @@ func (n *mutualClose) receiveShutdown(m *lnwire.Shutdown) error {
 }
 
 func (n *mutualClose) ready() bool {
-	return n.shutdown == byBoth && len(n.c.commits.HTLCs()) == 0 && n.c.commits.Settled()
+	return n.shutdown == byBoth && !n.c.HasHTLCs() && (n.c.commits.Settled() || n.peerMaySkipFee())
 }
 
-func (n *mutualClose) weight() ln.Weight {
-	scripts := &n.c.Closing
-	return bolt3.TxBaseWeight + bolt3.FundingInputWeight + bolt3.OutputWeight(scripts.LocalScript) + bolt3.OutputWeight(scripts.RemoteScript)
-}
+// dust is the higher of the two limits, since a peer may take no closing transaction with an output under its own.
+func (n *mutualClose) dust() ln.Sat { return max(n.c.Local.DustLimit, n.c.Remote.DustLimit) }
 
 // leastFee is a little under the minimum rate, for peers that count shorter signatures. It
 // still relays: a low S saves each signature a byte, and the size is rounded up.
-func (n *mutualClose) leastFee() ln.Sat { return ln.Sat(n.weight()+1) / 4 }
+func (n *mutualClose) leastFee() ln.Sat { return ln.Sat(n.c.Closing.weight()+1) / 4 }
 
 // stall leaves the fee to the next connection, or to a new offer from the peer.
 func (n *mutualClose) stall(reason string) {
@@ -78,15 +136,19 @@ func (n *mutualClose) stall(reason string) {
 }
 
 // fees returns the market's fee and the range that we accept. Only the opener pays, so only
-// it has an upper limit below its whole balance.
+// it has a limit of its own. The other side sees only to it that the transaction has an output.
 func (n *mutualClose) fees() (ln.Sat, lnwire.FeeRange) {
-	c, weight := n.c, n.weight()
-	rate := max(c.env.FeeRate, ln.MinFeeRate)
-	most := c.commits.Folded().Theirs.Sat()
-	if c.Opener {
-		most = min(c.Balance().Sat(), (3 * rate).Fee(weight))
+	c := n.c
+	rate, weight := c.env.market(), c.Closing.weight()
+	ours, most := c.Balance().Sat(), c.commits.Folded().Theirs.Sat()
+	switch {
+	case c.Opener:
+		modest := min(max(maxCommitRate.Fee(weight), ours/closingShare), max(ours/2, n.leastFee()))
+		most = min(ours, modest, (3 * rate).Fee(weight))
+	case ours < n.dust():
+		most /= 2
 	}
-	return min(rate.Fee(weight), most), lnwire.FeeRange{Min: min(max(n.leastFee(), (rate/5).Fee(weight)), most), Max: most}
+	return min(rate.Fee(weight), most), lnwire.FeeRange{Min: min(max(n.leastFee(), (rate/slowShare).Fee(weight)), most), Max: most}
 }
 
 // tx leaves out outputs below dust, and the peer's if it gives that up.
@@ -119,7 +181,7 @@ func (n *mutualClose) sign(tx *wire.MsgTx) curve.Signature {
 func (n *mutualClose) offer(fee ln.Sat, limits *lnwire.FeeRange) {
 	c := n.c
 	n.phase, n.fee = feeOffered, fee
-	c.send(&lnwire.ClosingSigned{On: c.on(), Fee: fee, Signature: n.sign(n.tx(fee, c.Local.DustLimit, false)), FeeRange: limits})
+	c.send(&lnwire.ClosingSigned{On: c.on(), Fee: fee, Signature: n.sign(n.tx(fee, n.dust(), false)), FeeRange: limits})
 }
 
 func (n *mutualClose) offered(fee ln.Sat) bool { return n.phase == feeOffered && n.fee == fee }
@@ -147,17 +209,13 @@ func (n *mutualClose) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 		return errors.New("closing_signed has a bad signature")
 	}
 	_, limits := n.fees()
-	wanted := limits.Min
 	if !c.Opener && m.FeeRange != nil {
 		// The opener's estimate may be the better one, and a close that is slow is no worse than none.
-		limits.Min = min(wanted, max(m.FeeRange.Max, n.leastFee()))
+		limits.Min = min(limits.Min, max(m.FeeRange.Max, n.leastFee()))
 	}
 	switch nearest := min(max(m.Fee, limits.Min), limits.Max); {
 	case nearest == m.Fee || n.offered(m.Fee):
 		n.agree(tx, m, &limits)
-		if m.Fee < wanted {
-			n.alarm = fmt.Sprintf("the closing transaction pays %d sat, far below our estimate of the market; force-close if it is not mined", m.Fee)
-		}
 	case m.FeeRange != nil && (n.offered(nearest) || nearest < m.FeeRange.Min || nearest > m.FeeRange.Max):
 		reason := fmt.Sprintf("we accept a closing fee from %d to %d sat", limits.Min, limits.Max)
 		c.send(&lnwire.Warning{On: c.on(), Data: []byte(reason)})
@@ -180,6 +238,6 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 	if last := c.Closing.TxID; last != (chainhash.Hash{}) && last != tx.TxHash() {
 		c.raise(&Lost{TxIDs: []chainhash.Hash{last}})
 	}
-	c.Closing.TxID = tx.TxHash()
+	c.Closing.TxID, c.Closing.Fee = tx.TxHash(), m.Fee
 	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
 }

@@ -28,7 +28,9 @@ type opening struct {
 	TempID ln.ChannelID
 	Start  op.Start
 	// Since is the height at which it began, and Height that at which its funding was mined.
-	Since, Height       int32
+	Since, Height int32
+	// Undated says that it began while we could not see the chain, so that Since may be far too low.
+	Undated             bool `cbor:",omitzero"`
 	Depth               uint32
 	ShortID             ln.ShortID
 	ReadySent, ReadyGot bool
@@ -150,7 +152,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	c := newChannel(env, conn, n.Peer, alias, n.Capacity, n.Capacity.Msat()-n.Push, rate)
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
-	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, c.SharesFee)
+	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, &c.Terms)
 	if n.ZeroConf {
 		c.Opening.ZeroConf = new(zeroConf)
 	}
@@ -282,6 +284,7 @@ func (o *opening) receiveFundingCreated(m *lnwire.FundingCreated) error {
 		return err
 	}
 	o.Since = max(o.Since, c.env.Height, c.env.Tip) // The funding can be broadcast only from now.
+	o.Undated = c.env.Hearing.Blind
 	c.ID = ln.NewChannelID(c.Funding.OutPoint)
 	c.send(&lnwire.FundingSigned{On: c.on(), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
 	return nil
@@ -323,6 +326,9 @@ func (o *opening) findFunding(b *chain.Block) {
 			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
 		}
 	}
+	if o.Undated {
+		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Hearing.Blind || b.Height < c.env.Tip)
+	}
 	if c.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter {
 		c.Abandon("the funding transaction did not confirm")
 	}
@@ -332,11 +338,17 @@ func (o *opening) advance() {
 	c := o.c
 	if o.GivenUp != "" {
 		c.failIfFunded(o.GivenUp)
-	} else if c.Online() && !o.ReadySent && o.mayBeReady() {
+	} else if o.peerListens() && !o.ReadySent && o.mayBeReady() {
 		o.ReadySent = true
 		o.sendReady()
 		o.activate()
 	}
+}
+
+// peerListens reports whether channel_ready may go. lnd sends no channel_reestablish for a pending channel until it has that.
+func (o *opening) peerListens() bool {
+	c := o.c
+	return c.Online() || c.session != nil && c.Foreign && o.ReadyGot
 }
 
 func (o *opening) sendReady() {
@@ -372,6 +384,9 @@ func (o *opening) activate() {
 		c.Hint.Channel = o.ShortID
 	}
 	c.Stage = active
+	if c.session != nil && c.Closing.Wanted {
+		c.session.close.notBefore = c.env.Now.Add(readyWait)
+	}
 	c.raiseFeeFloor()
 	c.answerTo(o.ShortID)
 }

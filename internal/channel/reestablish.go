@@ -10,11 +10,16 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// foreign reports whether a peer is of another implementation.
+func foreign(peer *lnwire.Init) bool {
+	return !peer.Has(lnwire.Settlements) && !peer.Has(lnwire.SharedFee)
+}
+
 // beginSession notes what the peer can do on a new connection.
 func (c *Channel) beginSession(conn *Conn) {
 	peer := conn.Init
 	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
-	c.Splices = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce)
+	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), foreign(peer)
 	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
 	in := &c.inline
 	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
@@ -29,7 +34,11 @@ func (c *Channel) beginSession(conn *Conn) {
 // greet starts a session, and sends channel_reestablish.
 func (c *Channel) greet(conn *Conn) {
 	if c.Stage >= onChain {
-		if c.resolver != nil {
+		switch c.ungreeted = nil; {
+		case c.resolver == nil:
+		case foreign(conn.Init):
+			c.ungreeted = conn
+		default:
 			c.resolver.greet(conn)
 		}
 		return
@@ -46,6 +55,15 @@ func (c *Channel) greet(conn *Conn) {
 	}
 	c.splice.greet(m)
 	c.send(m)
+}
+
+// greetBack speaks of a closing channel to a peer of another implementation, once its channel_reestablish has shown
+// that it takes the channel for open. Core Lightning hangs up on any word about one that it knows to be closing.
+func (c *Channel) greetBack() {
+	if conn := c.ungreeted; conn != nil {
+		c.ungreeted = nil
+		c.resolver.greet(conn)
+	}
 }
 
 // numbers returns the part of channel_reestablish that compares histories.
@@ -128,7 +146,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		c.failIfFunded(err.Error())
 		return nil
 	}
-	s.live, c.unsaved.view = true, true
+	s.live, s.repeating, c.unsaved.view = true, true, true
 	c.receiveEstimate(m.Estimate)
 	s.estimates.idleFrom = c.env.Now.Add(greetingWait)
 	if c.dispute != nil {
@@ -159,7 +177,10 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	if revoke && !c.commits.RevokedLast() {
 		c.sendRevocation()
 	}
-	if c.commits.AwaitsRevocation() && m.NextCommitment <= c.commits.RemoteNumber() {
+	switch lost := c.commits.AwaitsRevocation() && m.NextCommitment <= c.commits.RemoteNumber(); {
+	case lost && !revoke && s.close.peerMaySkipFee():
+		s.close.owesRepeat = true
+	case lost:
 		c.repeatSigned()
 	}
 	if revoke && c.commits.RevokedLast() {

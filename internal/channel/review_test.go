@@ -48,22 +48,30 @@ func TestAChannelThatIsNeverFundedCannotTouchTheWallet(t *testing.T) {
 
 // closingOffers stops a close before alice's first offer, and returns a way to sign others in her name.
 func closingOffers(w *rig.World, alice *rig.End) func(fee ln.Sat) lnwire.Message {
-	key := func(e *rig.End) curve.Scalar {
-		record := e.Shard().Committed(string(binary.BigEndian.AppendUint64([]byte("c"), uint64(e.Alias))) + "b")
-		return e.Ring.Funding(codec.Stored[struct{ Salt [32]byte }](record).Salt, 1)
-	}
 	alice.Out.HoldAt(lnwire.TypeClosingSigned)
 	alice.Call(&op.Close{Channel: alice.Alias})
 	w.Run()
 	alice.Out.Take()
 	alice.Out.Release()
-	script := bolt3.FundingScript(curve.Public(key(alice)), curve.Public(key(alice.Far)))
+	ours, theirs := rig.Last[*lnwire.Shutdown](alice.Out).Script, rig.Last[*lnwire.Shutdown](alice.Far.Out).Script
 	return func(fee ln.Sat) lnwire.Message {
-		tx := bolt3.ClosingTx(alice.View().Funding,
-			wire.NewTxOut(int64(rig.Half-fee), rig.Last[*lnwire.Shutdown](alice.Out).Script),
-			wire.NewTxOut(int64(rig.Half), rig.Last[*lnwire.Shutdown](alice.Far.Out).Script))
-		return &lnwire.ClosingSigned{On: alice.On, Fee: fee, Signature: curvetest.Sign(key(alice), bolt3.NewHasher(tx).SigHash(0, script, rig.Capacity))}
+		return signedClose(alice, fee, wire.NewTxOut(int64(rig.Half-fee), ours), wire.NewTxOut(int64(rig.Half), theirs))
 	}
+}
+
+// signedClose signs, in alice's name, a closing transaction with those outputs.
+func signedClose(alice *rig.End, fee ln.Sat, outputs ...*wire.TxOut) *lnwire.ClosingSigned {
+	return &lnwire.ClosingSigned{On: alice.On, Fee: fee, Signature: curvetest.Sign(closeToSign(alice, outputs...))}
+}
+
+// closeToSign returns alice's funding key, and what it signs for such a transaction.
+func closeToSign(alice *rig.End, outputs ...*wire.TxOut) (curve.Scalar, [32]byte) {
+	key := func(e *rig.End) curve.Scalar {
+		record := e.Shard().Committed(string(binary.BigEndian.AppendUint64([]byte("c"), uint64(e.Alias))) + "b")
+		return e.Ring.Funding(codec.Stored[struct{ Salt [32]byte }](record).Salt, 1)
+	}
+	v, script := alice.View(), bolt3.FundingScript(curve.Public(key(alice)), curve.Public(key(alice.Far)))
+	return key(alice), bolt3.NewHasher(bolt3.ClosingTx(v.Funding, outputs...)).SigHash(0, script, v.Capacity)
 }
 
 func TestACloseWithoutAFeeIsNotAccepted(t *testing.T) {

@@ -109,6 +109,9 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	}
 	c.endStay()
 	lingers := c.lingersUntil()
+	if waits, at := c.session.close.holdsSignature(); waits {
+		return group.Sooner(until, at)
+	}
 	switch {
 	case !lingers.IsZero() || !c.commits.CanSign():
 	case c.env.Signing.Admits(c.signingWork()):

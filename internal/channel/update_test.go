@@ -84,7 +84,7 @@ func TestThePeersLimitsAreKept(t *testing.T) {
 
 func TestAFullChannelCanBeSpliced(t *testing.T) {
 	t.Parallel()
-	w, alice, bob := standardPair(t)
+	w, alice, bob := rig.Pair(t, rig.Options{Features: rig.Released()})
 	w.Burst = true
 	w.Chain.SetFeeRate(ln.MinFeeRate) // at which these are worth claiming
 	var held []*rig.Payment

@@ -64,7 +64,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 			return nil, err
 		}
 		for _, c := range channels {
-			if c.Status == op.ChannelOpen && c.Spendable >= pay.Amount+way.Fee {
+			if c.Status == op.ChannelOpen && c.Spendable+c.Arriving >= pay.Amount+way.Fee {
 				quote := &PaymentQuote{pay.Amount, way.Fee}
 				if c.Online {
 					return quote, nil

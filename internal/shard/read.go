@@ -156,7 +156,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		for _, e := range r.channels {
 			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
 				s.touch(e)
-				e.PeerFailed(m)
+				e.PeerErred(m)
 			}
 		}
 		return nil

@@ -18,6 +18,8 @@ in one step of 156 MB, which the mesh dropped. Each new leader began with the sa
 
 **Tests.** `TestALongReasonIsNotPassedOn`, `TestALongReasonIsCutWhenItIsLoaded`, and for onions `TestSignaturesInOneWriteDoNotMakeOneRecord`.
 
+The script was also run on 5e3de31 with the upgrade in place of its restart. The stopped shard served again after 6 s.
+
 **Cost.** A payer cannot read a failure of over 1,024 bytes, which BOLT 4 allows and no known node writes. A shard with more than eight full channels busy at once
 spreads them over steps.
 

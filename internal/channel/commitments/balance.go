@@ -8,7 +8,7 @@ import (
 )
 
 // dipHTLCs is how many HTLCs an opener may be sent while their fee takes it below its reserve.
-// Otherwise a splice that raises the reserve could leave it unable ever to receive.
+// Otherwise a splice that raises the reserve could leave it unable ever to receive. A peer that cannot splice may fail the channel for it.
 const dipHTLCs = 5
 
 // View is what a commitment holds on the current funding. The balances leave out HTLCs, and come before the fee.
@@ -142,12 +142,12 @@ func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 	send := r.ours + (stake.LocalDelta - stake.LocalReserve).Msat()
 	receive := r.theirs + (stake.RemoteDelta - stake.RemoteReserve).Msat()
 	if s.terms.Opener {
-		send = min(send-buffer, s.spareForCrossing(stake, r))
+		send = min(send-buffer, s.spareForCrossing(stake, r, rate))
 	} else {
 		cost := bolt3.Cost(rate, r.outputs+1).Msat()
-		dips := r.outputs < dipHTLCs && receive+stake.RemoteReserve.Msat() >= cost
+		dips := s.terms.Splices && r.outputs < dipHTLCs && receive+stake.RemoteReserve.Msat() >= cost
 		shortfall := s.worstShortfall(stake, r)
-		r.PeerCanPay = r.PeerCanPay && (receive >= cost || dips) && (shortfall == 0 || s.terms.SharesFee)
+		r.PeerCanPay = r.PeerCanPay && (receive >= cost || dips) && (shortfall == 0 || s.terms.SharesFee) && !s.outrunsBuffer(r)
 		if s.terms.SharesFee {
 			r.Spare = min(r.Spare, r.ours+(stake.LocalDelta-shortfall).Msat())
 		}

@@ -14,15 +14,32 @@ import (
 
 // spareForCrossing is the most that an opener may offer, on one funding, to a peer that neither shares
 // the fee nor holds back: it keeps the fee for every HTLC that the peer could add.
-func (s *State) spareForCrossing(stake *Stake, r *Room) ln.Msat {
+// An earlier release needs that only to relay. Other implementations need it at the agreed rate, and some above the reserve.
+func (s *State) spareForCrossing(stake *Stake, r *Room, rate ln.FeeRate) ln.Msat {
 	if s.terms.SharesFee {
 		return ln.MaxMoney.Msat()
 	}
 	local := &s.terms.Local
 	peerCanSpend := s.Folded().Theirs + r.InFlight + (stake.RemoteDelta - stake.RemoteReserve).Msat()
 	theirs := int(min(max(0, peerCanSpend.Sat()/local.DustLimit), ln.Sat(local.MaxHTLCs)))
-	return r.ours + (stake.LocalDelta - bolt3.Cost(ln.MinFeeRate, r.Offered+1+theirs)).Msat()
+	spare := r.ours + stake.LocalDelta.Msat()
+	if !s.terms.Foreign {
+		rate = ln.MinFeeRate
+	} else if s.reserveIsStrict() {
+		spare -= stake.LocalReserve.Msat()
+	}
+	return spare - bolt3.Cost(rate, r.Offered+1+theirs).Msat()
 }
+
+// reserveIsStrict reports whether the peer may fail the channel for a commitment whose fee takes the opener below
+// its reserve, as lnd does. Splicing makes that unavoidable, so a peer that splices has to bear it.
+func (s *State) reserveIsStrict() bool { return s.terms.Foreign && !s.terms.Splices }
+
+// bufferHTLCs is how many outputs the buffer pays for that BOLT 2 has an opener keep: a second commitment, with one HTLC more.
+const bufferHTLCs = int(bolt3.CommitmentWeight/bolt3.FundingOutputWeight) + 2
+
+// outrunsBuffer reports whether one more HTLC of ours could take such an opener below its reserve, if it spends all that it may meanwhile.
+func (s *State) outrunsBuffer(r *Room) bool { return s.reserveIsStrict() && r.crossed >= bufferHTLCs }
 
 // worstShortfall is what an opening peer could lack, on one funding, if we offer one more HTLC while
 // it spends all that it may.

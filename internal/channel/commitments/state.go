@@ -24,6 +24,9 @@ type Terms struct {
 	Local, Remote Side
 	// SharesFee says that the other side's balance makes up what the opener lacks for a commitment that relays.
 	SharesFee bool `cbor:",omitzero"`
+	// Splices says that the peer could splice when it last connected, and Foreign that it was of another implementation.
+	Splices bool
+	Foreign bool `cbor:",omitzero"`
 }
 
 // IsDust reports whether an HTLC is too small for an output in either commitment.
