@@ -172,9 +172,15 @@ func (l *life) open() {
 		p.channelID = l.anyHub().Channel(opened.Channels[i]).ChannelId
 		p.capacity, p.local = int64(i+1)*1_000_000, 400_000_000
 	}
-	early := clitest.Answer[pb.GetBalanceResponse](l.alice.Machine, "balance").Channels
-	require.Equal(l, []int64{0, 400_000_000}, []int64{early.SpendableMsat, early.OpeningMsat})
-	l.confirm()
+	early := func() []int64 {
+		b := clitest.Answer[pb.GetBalanceResponse](l.alice.Machine, "balance").Channels
+		return []int64{b.SpendableMsat, b.OpeningMsat}
+	}
+	require.Equal(l, []int64{0, 0}, early(), "until it is mined, the push is only the hub's word")
+	l.Mine(1, l.alice.Machine)
+	l.Until("the push is counted", func() bool { return early()[1] != 0 })
+	require.Equal(l, []int64{0, 400_000_000}, early())
+	l.Mine(2, l.alice.Machine, l.bob.Machine, l.anyHub())
 }
 
 // paid enters a payment through the hub, at the default forwarding fee.
