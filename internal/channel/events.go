@@ -34,11 +34,10 @@ type (
 	}
 	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
 	NeedCoins letters.CoinRequest
-	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or for its claims.
+	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or some coins of its claims.
 	ReleaseCoins struct {
 		Claims bool
-		// Signed is as in onchain.Result.
-		Signed []wallet.Coin
+		Only   []wallet.Returned
 	}
 	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
 	Earmark struct{ Amount ln.Sat }

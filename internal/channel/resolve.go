@@ -8,7 +8,10 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -39,6 +42,9 @@ type resolver struct {
 	peeking  bool
 	peekedAt int32
 	nextPeek time.Time
+	// The wallet's script is awaited until scriptBy, or a block past scriptTip.
+	scriptBy  time.Time
+	scriptTip int32
 	// unsavedFrozen says that the snapshot has changed, and unsavedState holds the Closer's state if that is new.
 	unsavedFrozen bool
 	unsavedState  []byte
@@ -63,10 +69,13 @@ func (r *resolver) save() {
 // advance carries out what the Closer decides.
 func (r *resolver) advance() (wake time.Time) {
 	c := r.c
-	if r.frozen.Sweep == nil && c.haveScript() {
-		r.frozen.Sweep, r.unsavedFrozen = c.Closing.LocalScript, true
+	if r.frozen.Sweep == nil {
+		wake = r.findSweep()
 	}
-	act := r.closer.Act(onchain.View{Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Hold: r.holding(), Unseen: r.unseen(), Void: c.void()})
+	act := r.closer.Act(onchain.View{
+		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
+		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve,
+	})
 	if act.Look {
 		r.nextPeek = time.Time{}
 		act.Status.NeedsCoins = act.Status.NeedsCoins || c.Closing.Progress.NeedsCoins
@@ -99,14 +108,34 @@ func (r *resolver) advance() (wake time.Time) {
 		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
 	r.tellPaid()
-	if act.Release {
-		c.raise(&ReleaseCoins{Claims: true, Signed: act.Signed})
+	if len(act.Returned) > 0 {
+		c.raise(&ReleaseCoins{Claims: true, Only: act.Returned})
 	}
 	for _, need := range act.Needs {
 		c.raise(&NeedCoins{Need: need, Claims: true})
 	}
 	r.noteProgress(act.Status)
-	return r.peek()
+	return group.Sooner(wake, r.peek())
+}
+
+// scriptPatience is how long the wallet has to name an address for the close, unless a block comes first.
+const scriptPatience = 5 * time.Second
+
+// findSweep gives the close somewhere to pay. The wallet is in another group, which may not answer in time for a
+// penalty. Its first change address needs no asking: it is always watched, and the seed alone finds it.
+func (r *resolver) findSweep() (wake time.Time) {
+	c := r.c
+	if !c.haveScript() {
+		if r.scriptBy.IsZero() {
+			r.scriptBy, r.scriptTip = c.env.Now.Add(scriptPatience), c.env.Tip
+		}
+		if c.env.Now.Before(r.scriptBy) && c.env.Height <= r.scriptTip {
+			return r.scriptBy
+		}
+		c.Closing.LocalScript = bolt3.KeyOutput(curve.Public(c.env.Ring.Wallet(true, 0)))
+	}
+	r.frozen.Sweep, r.unsavedFrozen = c.Closing.LocalScript, true
+	return wake
 }
 
 // peekEvery is the time between looks into the mempool, while an HTLC that we offered is on chain.
@@ -248,6 +277,8 @@ func (c *Channel) alarm() string {
 		return c.lostHTLCsAlarm()
 	case c.Closing.Progress.NeedsCoins:
 		return "the wallet has too few confirmed coins to pay for the close"
+	case c.Closing.Progress.Outpriced:
+		return "an HTLC's deadline is near, and getting the close mined would cost more than half of what is at stake"
 	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
 		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
 	case c.Stage == active && c.unsure && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):

@@ -102,6 +102,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 		wake = c.blocks.Retry()
 	} else {
 		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Tick()))
+		wake = group.Sooner(wake, c.wallet.CutForCloses())
 	}
 	return group.Sooner(wake, c.box.Flush())
 }
@@ -118,6 +119,7 @@ func (c *control) handle(event any) {
 	case *chain.Block:
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
 		c.uncrowd()
+		c.wallet.CutForCloses()
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
@@ -128,6 +130,9 @@ func (c *control) handle(event any) {
 		if call := c.refusals.Admit(e, c.begun); call != nil {
 			c.call(call)
 		}
+	case *wallet.Refused:
+		c.wallet.Outbid(e)
+		c.coordinator.Event(e)
 	default:
 		c.coordinator.Event(e)
 	}
@@ -167,10 +172,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.NeedCoins:
 		c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
 	case *letters.ReleaseCoins:
-		if len(m.Signed) > 0 {
-			c.wallet.Refund(m.Signed, 0)
-		}
-		c.wallet.ReleaseAt(channelOwner(m.Channel, m.Claims), m.Height)
+		c.release(m)
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
 	case *letters.Publish:
@@ -186,6 +188,18 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Report:
 		c.coordinator.Report(m)
 	}
+}
+
+func (c *control) release(m *letters.ReleaseCoins) {
+	owner := channelOwner(m.Channel, m.Claims)
+	if len(m.Only) > 0 {
+		c.wallet.TakeBack(owner, m.Only, m.Height)
+		return
+	}
+	if len(m.Signed) > 0 {
+		c.wallet.Refund(m.Signed, 0, 0)
+	}
+	c.wallet.ReleaseAt(owner, m.Height)
 }
 
 // tellSpends is for a shard that read a block before it got a coin which that block spends, as a
@@ -212,10 +226,11 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 	if n.Need.Amount <= 0 {
 		return g
 	}
+	reserve := c.wallet.Reserve
 	if n.Claims {
-		n.Need.Claimant = alias
+		n.Need.Claimant, reserve = alias, c.wallet.Lend
 	}
-	coins, err := c.wallet.Reserve(channelOwner(alias, n.Claims), n.Need)
+	coins, err := reserve(channelOwner(alias, n.Claims), n.Need)
 	if err != nil {
 		g.Refusal = err.Message
 		if !n.Claims {

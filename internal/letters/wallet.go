@@ -63,6 +63,8 @@ type (
 		Height int32
 		// Signed has those of the coins that a claim which was given up could still spend.
 		Signed []wallet.Coin `cbor:",omitempty"`
+		// Only, unless it is empty, has the coins of claims that go back. The others stay reserved.
+		Only []wallet.Returned `cbor:",omitempty"`
 	}
 	// Earmark has the wallet keep an amount for a channel's queued splice-in, or with zero stop.
 	Earmark struct {

@@ -38,7 +38,8 @@ type payment struct {
 	amount   ln.Sat
 	preimage ln.Preimage
 	expiry   uint32
-	known    bool // to the receiver
+	known    bool   // to the receiver
+	prepaid  ln.Sat // the fee of the receiver's prepaid claim
 }
 
 // balances is one commitment number's contents.
@@ -136,6 +137,9 @@ func (n *node) signed(number int, f *funding) (*bolt3.Sigs, *wire.MsgTx) {
 	spec := bolt3.Spec{Owner: &n.party, Other: &peer.party, OwnerOpened: n == n.alice, Number: uint64(number), Point: n.point(number), FeeRate: n.feeRate}
 	for _, p := range s.htlcs {
 		spec.HTLCs = append(spec.HTLCs, bolt3.HTLC{Offered: p.from == n, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry})
+		if p.from != n {
+			spec.HTLCs[len(spec.HTLCs)-1].Fee = p.prepaid
+		}
 	}
 	on := bolt3.Funding{OutPoint: f.at, Capacity: f.capacity, OwnerKey: f.keys[n.side], OtherKey: f.keys[peer.side],
 		ToOwner: (s.of[n.side] + f.delta[n.side]).Msat(), ToOther: (s.of[peer.side] + f.delta[peer.side]).Msat()}
@@ -174,6 +178,9 @@ func (n *node) at(ours int, theirs ...int) *Snapshot {
 	}
 	for _, p := range live {
 		h := HTLC{Offered: p.from == n, ID: p.id, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry, Origin: []byte{byte(p.id)}}
+		if !h.Offered {
+			h.Fee = p.prepaid
+		}
 		if p.known && !h.Offered {
 			h.Preimage = &p.preimage
 		}

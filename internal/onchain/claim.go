@@ -8,7 +8,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // spend is an output that we can claim now.
@@ -20,20 +22,30 @@ type spend struct {
 // claim offers a transaction for every output that the next block could give us.
 func (t *turn) claim() {
 	var presigned []spend
+	var priced []purse // of those that the market has priced out, perhaps only for a moment
 	for i := range t.state.Outputs {
 		o := &t.state.Outputs[i]
 		if o.SpentAt != 0 {
 			continue
 		}
-		switch p := t.path(o); {
-		case p == nil || t.Height < p.from(o):
+		p := t.path(o)
+		if p == nil {
+			continue
+		}
+		patient := t.patientFee(o.OutPoint, o.Amount, p.weightAlone(t.snap.Sweep))
+		switch {
+		case t.Height < p.from(o):
 		case t.Height >= t.abandonAt(o, p): // the close may be forgotten before a claim is mined
-		case !p.presigned && t.mustLook(spend{o, p}):
+		case p.presigned:
+			if t.worth(o.Amount, p.weight()) || o.Terms.Fee > 0 {
+				presigned = append(presigned, spend{o, p})
+			} else {
+				priced = append(priced, t.purseFor(spend{o, p}))
+			}
+		case t.mustLook(spend{o, p}):
 			t.result.Look = true
-		case !p.presigned:
-			t.sweep(spend{o, p})
-		case t.worth(o.Amount, p.weight()):
-			presigned = append(presigned, spend{o, p})
+		default:
+			t.sweep(spend{o, p}, patient)
 		}
 	}
 
@@ -48,17 +60,24 @@ func (t *turn) claim() {
 		}
 		batches[p] = append(batches[p], s)
 	}
-	t.keepPurses(purses...)
+	kept := slices.Concat(purses, priced)
+	t.keepPurses(kept...)
+	var unpaid []spend
 	for _, p := range purses {
 		if slices.ContainsFunc(batches[p], t.mustLook) {
 			t.result.Look = true
-		} else {
-			t.claimHTLCs(p, batches[p])
+			continue
 		}
+		worthy := slices.DeleteFunc(slices.Clone(batches[p]), func(s spend) bool { return !t.worth(s.Amount, s.weight()) })
+		if len(worthy) > 0 {
+			t.claimHTLCs(p, worthy)
+		}
+		unpaid = append(unpaid, t.claimWithoutCoins(p, batches[p])...)
 	}
-	if t.state.RefusedAt == t.Height && len(purses) > 0 {
-		t.claimWithoutCoins(purses, batches)
+	if len(unpaid) > 0 && len(t.state.Coins) == 0 {
+		t.claimWithAnchor(slices.MaxFunc(unpaid, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }))
 	}
+	t.forgetBids(func(p purse) bool { return p.Use != forAnchor && !slices.Contains(kept, p) })
 }
 
 // mustLook reports whether a spend is a timeout that has to wait for a look into the mempool.
@@ -67,19 +86,32 @@ func (t *turn) mustLook(s spend) bool {
 }
 
 // sweep claims one output straight into the wallet. Each has a transaction of its own, so that the
-// peer cannot hold up one claim by contesting another.
-func (t *turn) sweep(s spend) {
+// peer cannot hold up one claim by contesting another. patient is its limit if it has no deadline.
+func (t *turn) sweep(s spend, patient ln.Sat) {
 	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
 	q.add(s.Amount, s.deadline, t.Height)
-	if s.deadline == noDeadline && t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) {
+	switch {
+	case s.deadline != noDeadline:
+		q.due = max(q.due, s.contest)
+	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(wallet.CalmRate, s.output, s.path):
 		return // it can wait for a cheaper day
+	default:
+		q.limit = patient
 	}
+	t.spendAlone(s, q)
+}
+
+// spendAlone publishes a transaction that takes its fee from its one input.
+func (t *turn) spendAlone(s spend, q quote) {
 	if !t.firstOffer(q.id) {
 		return
 	}
 	next := t.nextBid(q, q.weight, s.Amount-bolt3.DustLimit(t.snap.Sweep))
 	if next.Fee == 0 {
 		return
+	}
+	if s.deadline == noDeadline { // a spike that it did not follow must not price it later
+		next.Rate = min(next.Rate, rateOf(next.Fee, next.Weight))
 	}
 	t.state.Bids[q.id] = next
 	tx := &wire.MsgTx{
@@ -106,23 +138,51 @@ func (t *turn) purseFor(s spend) purse {
 	return purse{Use: forSuccesses}
 }
 
+func (c *Closer) batchID(p purse) claimID {
+	return claimID{Output: wire.OutPoint{Hash: c.state.Close.TxID}, Purse: p}
+}
+
+// forgetBid takes the spend of an HTLC output in a block. The batch that held it has left every mempool, so the
+// next claim of its purse replaces nothing.
+func (c *Closer) forgetBid(o *output, tx *chain.Tx) {
+	if c.state.Close.Kind != Ours || o.HTLC == noHTLC || c.state.HTLCs[o.HTLC].Preimage == nil || o.Terms.Offered {
+		return
+	}
+	purses := []purse{{Use: forSuccesses, Expiry: o.Terms.Expiry}}
+	if _, moved := c.state.Bids[c.batchID(purses[0])]; !moved {
+		purses = append(purses, purse{Use: forSuccesses})
+	}
+	for _, p := range purses {
+		id := c.batchID(p)
+		switch b, found := c.state.Bids[id]; {
+		case !found:
+		case o.TimedOut: // the rest are as hard to get mined as before
+			c.state.Bids[id] = bid{Rate: b.Rate, Height: b.Height}
+		case len(tx.TxIn) == 1 && b.Claims == 0 && b.Fee > o.Terms.Fee: // other prepaid claims are still waiting
+			b.Fee -= o.Terms.Fee
+			c.state.Bids[id] = b
+		default:
+			delete(c.state.Bids, id)
+		}
+	}
+}
+
 // claimHTLCs merges HTLC transactions into one and pays its fee. BOLT 2's limit of 483 HTLCs each
 // way keeps it under the standard size.
 func (t *turn) claimHTLCs(p purse, spends []spend) {
 	closed := &t.state.Close
-	q := quote{id: claimID{Output: wire.OutPoint{Hash: closed.TxID}, Purse: p}}
-	q.weight = bolt3.TxBaseWeight + longCountsWeight + bolt3.OutputWeight(t.snap.Sweep)
+	q := quote{id: t.batchID(p), weight: batchWeight}
 	tx := &wire.MsgTx{Version: txVersion, LockTime: spends[0].lockTime}
 	for _, s := range spends {
 		alone := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
 		tx.AddTxIn(alone.TxIn[0])
 		tx.AddTxOut(alone.TxOut[0])
-		q.weight, q.prepaid = q.weight+s.weight(), q.prepaid+s.Terms.Fee
+		q.weight, q.prepaid = q.weight+s.weight(), q.prepaid+min(s.Terms.Fee, t.fairPrepaid())
 		q.add(s.Amount, s.deadline, t.Height)
 	}
 	if _, started := t.state.Bids[q.id]; !started && p.Use == forSuccesses {
 		// What leaves the shared batch at its expiry carries on from the rate that it had there.
-		shared := t.state.Bids[claimID{Output: q.id.Output, Purse: purse{Use: forSuccesses}}]
+		shared := t.state.Bids[t.batchID(purse{Use: forSuccesses})]
 		t.state.Bids[q.id] = bid{Rate: shared.Rate, Height: shared.Height}
 	}
 	// A replacement pays again for its whole size, so late preimages wait for the next block if they can.

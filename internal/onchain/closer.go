@@ -51,13 +51,17 @@ type Closer struct {
 	drafts map[draftID]*draft
 	// offered holds the claims that have gone out since the last block.
 	offered map[claimID]bool
+	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
+	// has the closes other than ours that do, by funding.
+	watching bool
+	parked   map[int]*wire.MsgTx
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
 // from the first that could spend one of the fundings, or from where that State left off. Blocks
 // may be repeated. The Closer keeps snapshot and does not change it.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
-	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}}
+	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
 	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {
@@ -98,6 +102,8 @@ type View struct {
 	Unseen bool
 	// Void says that the first funding will never be mined.
 	Void bool
+	// KeepsReserve says that a wallet which refuses a coin will soon have one.
+	KeepsReserve bool
 }
 
 // Result is what the caller must do after an Act.
@@ -117,15 +123,13 @@ type Result struct {
 	Kept []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
-	// Needs are for wallet.Reserve, under one owner. Each must get exactly one Grant.
+	// Needs are for wallet.Lend, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
-	// Look says that a timeout is waiting only because the mempool is Unseen.
+	// Look says that a timeout or a child is waiting only because the mempool is Unseen.
 	Look bool
-	// Release says that the wallet can have back all of that owner's coins.
-	Release bool
-	// Signed has those of them that a claim which we have given up could still spend. They are for wallet.Refund.
-	Signed []wallet.Coin
-	Status Status
+	// Returned are for wallet.TakeBack.
+	Returned []wallet.Returned
+	Status   Status
 }
 
 // turn is one Act.
@@ -134,6 +138,9 @@ type turn struct {
 	View
 	result    Result
 	shortages []shortage
+	// inUse has the purses whose transactions can pay the market.
+	inUse     []purse
+	outpriced bool
 }
 
 // Act decides what to do about everything that the Closer has been told.
@@ -152,14 +159,14 @@ func (c *Closer) Act(view View) Result {
 
 func (t *turn) resolve() {
 	t.report()
-	if t.Height >= t.Tip && t.snap.Sweep != nil {
+	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {
 			t.publish()
-		} else {
+		} else if t.snap.Sweep != nil {
 			t.claim()
 			t.noteTimeouts()
 		}
-		if !t.result.Look { // or a timeout has yet to say which coins it needs
+		if !t.result.Look { // or a claim has yet to say which coins it needs
 			t.returnCoins()
 		}
 		t.ask()

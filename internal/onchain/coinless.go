@@ -1,38 +1,48 @@
 package onchain
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
-// claimWithoutCoins falls back on what the channel itself can pay, for the spends whose purses the wallet
-// has failed to fill. A coin comes first because it pays the market's rate, and can be raised.
-func (t *turn) claimWithoutCoins(purses []purse, batches map[purse][]spend) {
+// claimWithoutCoins falls back on what the channel itself can pay, for those of a purse's spends that no coin pays
+// for. A coin comes first because it pays the market's rate, and can be raised. It returns the received HTLCs that
+// lack both a prepaid transaction and the coin that they were worth.
+func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 	d := t.draft(t.state.Close.Funding, &t.snap.Ours)
-	var unpaid []spend
-	for _, p := range purses {
-		if !slices.ContainsFunc(t.shortages, func(s shortage) bool { return s.purse == p }) {
-			continue
+	denied := t.denied(p)
+	unfunded := denied || !slices.Contains(t.inUse, p)
+	var sent bid
+	for _, s := range spends {
+		switch sig, worth := d.htlcs[s.Sig].PrepaidSig, t.worth(s.Amount, s.weight()); {
+		case sig != 0 && (unfunded || !worth) && !t.spurns(s):
+			t.claimPrepaid(s, sig)
+			sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+bolt3.TxBaseWeight+s.weight()
+		case denied && worth && !s.Terms.Offered:
+			unpaid = append(unpaid, s)
 		}
-		var sent bid
-		for _, s := range batches[p] {
-			if sig := d.htlcs[s.Sig].PrepaidSig; sig != 0 {
-				t.claimPrepaid(s, sig)
-				sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+bolt3.TxBaseWeight+s.weight()
-			} else if !s.Terms.Offered {
-				unpaid = append(unpaid, s)
-			}
-		}
+	}
+	if unfunded {
 		t.outbidLater(p, sent.Fee, sent.Weight)
 	}
-	if len(unpaid) > 0 && len(t.state.Coins) == 0 {
-		t.claimWithAnchor(d, slices.MaxFunc(unpaid, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }))
-	}
+	return unpaid
+}
+
+// prepaidMargin is how far over the market an honest peer may have signed a prepaid transaction.
+const prepaidMargin = 5
+
+func (t *turn) fairPrepaid() ln.Sat {
+	return prepaidMargin * max(t.FeeRate, wallet.CalmRate).Fee(bolt3.SuccessWeight)
+}
+
+// spurns reports whether a prepaid transaction, whose fee the peer may have chosen, must wait for the last blocks.
+func (t *turn) spurns(s spend) bool {
+	return t.KeepsReserve && s.Terms.Fee > t.fairPrepaid() && s.deadline-t.Height > lastBlocks
 }
 
 // claimPrepaid publishes the transaction that takes its fee from the HTLC. sig is the index of the peer's signature.
@@ -49,7 +59,8 @@ func (t *turn) claimPrepaid(s spend, sig int) {
 
 // claimWithAnchor is the last resort, against a peer that signs nothing prepaid. All of our anchor goes to
 // the fee, which is enough to relay the claim of one received HTLC.
-func (t *turn) claimWithAnchor(d *draft, s spend) {
+func (t *turn) claimWithAnchor(s spend) {
+	d := t.draft(t.state.Close.Funding, &t.snap.Ours)
 	anchor := wire.OutPoint{Hash: d.id, Index: uint32(paying(d.tx, d.anchor))}
 	if !t.firstOffer(claimID{Output: anchor}) {
 		return
@@ -65,7 +76,7 @@ func (t *turn) claimWithAnchor(d *draft, s spend) {
 
 // outbidLater notes what a purse's transaction has to replace, if a coin comes after all.
 func (t *turn) outbidLater(p purse, fee ln.Sat, weight ln.Weight) {
-	id := claimID{Output: wire.OutPoint{Hash: t.state.Close.TxID}, Purse: p}
+	id := t.batchID(p)
 	if b := t.state.Bids[id]; b.Fee < fee {
 		b.Fee, b.Weight = fee, weight
 		t.state.Bids[id] = b

@@ -43,6 +43,11 @@ type heldCoin struct {
 	SpentAt int32
 	// Beside has the first input of each transaction that it has been signed into.
 	Beside []wire.OutPoint `cbor:",omitempty"`
+	// Fee and Weight describe the claim that it was last taken from.
+	Fee    ln.Sat    `cbor:",omitzero"`
+	Weight ln.Weight `cbor:",omitzero"`
+	// UsedAt is when its purse could last pay the market. Tries counts those blocks, while that was not pressing.
+	UsedAt, Tries int32 `cbor:",omitzero"`
 }
 
 // shortage is what a purse lacks.
@@ -72,54 +77,6 @@ func (c *Closer) CoinSpent(coin wire.OutPoint, height int32) {
 	}
 }
 
-// keepPurses frees the coins of all other purses.
-func (t *turn) keepPurses(keep ...purse) {
-	for i := range t.state.Coins {
-		if coin := &t.state.Coins[i]; !slices.Contains(keep, coin.Purse) && coin.SpentAt == 0 {
-			coin.Purse = purse{}
-		}
-	}
-}
-
-// returnCoins gives the coins back to the wallet once this turn's transactions have a use for none.
-func (t *turn) returnCoins() {
-	s := &t.state
-	// Until the close and the spends of what we claimed are final, a reorg could call for the same coins again.
-	busy := s.Close.Kind != Unspent && !t.final(s.Close.Height) || slices.ContainsFunc(s.Coins, func(coin heldCoin) bool {
-		if coin.SpentAt != 0 {
-			return !t.final(coin.SpentAt)
-		}
-		return coin.Purse.Use != unused || slices.ContainsFunc(coin.Beside, t.justSpent)
-	})
-	// A Grant still on its way would bring coins that the release had already taken back.
-	if len(s.Coins) > 0 && !busy && len(t.shortages) == 0 && s.Asking == 0 {
-		for _, held := range s.Coins {
-			if held.SpentAt == 0 && slices.ContainsFunc(held.Beside, t.spendable) {
-				t.result.Signed = append(t.result.Signed, held.Coin)
-			}
-		}
-		s.Coins, t.result.Release = nil, true
-	}
-}
-
-func (t *turn) justSpent(at wire.OutPoint) bool {
-	spent := t.state.spentAt(at)
-	return spent != 0 && !t.final(spent)
-}
-
-// spendable reports whether a block could yet spend an output of one of the channel's commitments.
-func (t *turn) spendable(at wire.OutPoint) bool {
-	s := &t.state
-	return s.Close.Kind == Unspent || at.Hash == s.Close.TxID && s.spentAt(at) == 0
-}
-
-func (s *state) spentAt(at wire.OutPoint) int32 {
-	if i := slices.IndexFunc(s.Outputs, func(o output) bool { return o.OutPoint == at }); i >= 0 {
-		return s.Outputs[i].SpentAt
-	}
-	return 0
-}
-
 // noteSigning remembers that a purse's coins are being signed into tx.
 func (t *turn) noteSigning(p purse, tx *wire.MsgTx) {
 	first := tx.TxIn[0].PreviousOutPoint
@@ -135,11 +92,11 @@ func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.
 // fund adds wallet coins and change to tx, whose own inputs exceed its outputs by surplus, and signs
 // the coins. It returns nil if there is nothing to publish now.
 func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
-	if t.offered[q.id] {
+	if b := t.raise(q, q.weightWith(1)); b.Rate == q.parentRate() && b.Fee == 0 && q.arrears == 0 {
+		t.state.Bids[q.id] = b // the parent's own fee is the bid
 		return nil
 	}
-	if b := t.raise(q, q.weight+bolt3.KeyInputWeight); b.Rate == q.parentRate() && b.Fee == 0 && q.arrears == 0 {
-		t.state.Bids[q.id] = b // the parent's own fee is the bid
+	if !t.borrows(q) || t.offered[q.id] {
 		return nil
 	}
 	coins, total, enough := t.gather(q, surplus)
@@ -185,15 +142,28 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 		if next.Fee == 0 || lacks <= 0 {
 			return coins, total, true
 		}
-		free := slices.IndexFunc(t.state.Coins, func(h heldCoin) bool { return h.Purse.Use == unused && h.SpentAt == 0 })
+		free := slices.IndexFunc(t.state.Coins, func(h heldCoin) bool {
+			// One that a dearer claim could still spend may keep this one out of the mempool, so it is the last resort.
+			rival := t.rival(h)
+			return h.Purse.Use == unused && h.SpentAt == 0 && (rival == nil || rival.Fee < next.Fee || t.state.RefusedAt == t.Height)
+		})
 		if free < 0 {
-			t.lack(q.id.Purse, wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: maxCoinsPerNeed, ForClose: true})
+			t.lack(q.id.Purse, t.need(q, next, lacks))
 			return coins, total, false
 		}
 		held := &t.state.Coins[free]
-		held.Purse = q.id.Purse
+		held.Purse, held.UsedAt, held.Tries = q.id.Purse, t.Height, 0
 		coins, total = append(coins, held.Coin), total+held.Coin.Amount
 	}
+}
+
+// need asks for no more coins than the limit can carry at the market's rate.
+func (t *turn) need(q quote, next bid, lacks ln.Sat) wallet.Need {
+	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: 1, ForClose: true, Pressing: q.pressing}
+	for n.MaxCoins < maxCoinsPerNeed && t.marketFee(q, q.weightWith(n.MaxCoins+1)) <= q.limit {
+		n.MaxCoins++
+	}
+	return n
 }
 
 // lack notes a shortage. Transactions that share a purse are alternatives, so the smallest comes first.
@@ -211,8 +181,16 @@ func (t *turn) ask() {
 	if t.state.Asking > 0 || t.state.RefusedAt == t.Height {
 		return
 	}
-	for _, s := range t.shortages[:min(len(t.shortages), maxNeeds)] {
-		t.result.Needs = append(t.result.Needs, s.need)
+	for i, s := range t.shortages[:min(len(t.shortages), maxNeeds)] {
+		s.need.Further = i > 0 || slices.ContainsFunc(t.state.Coins, func(h heldCoin) bool { return h.SpentAt == 0 && h.Purse.Use != unused && h.Purse != s.purse })
+		t.result.Needs, t.state.AskedAt = append(t.result.Needs, s.need), t.Height
 	}
 	t.state.Asking = len(t.result.Needs)
+}
+
+// denied reports whether the wallet has refused what a purse lacks, or has let a whole block pass without an answer.
+func (t *turn) denied(p purse) bool {
+	s := &t.state
+	return (s.RefusedAt == t.Height || s.Asking > 0 && s.AskedAt+1 < t.Height) &&
+		slices.ContainsFunc(t.shortages, func(short shortage) bool { return short.purse == p })
 }

@@ -57,17 +57,22 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 		d.tx, _ = template.Signed(b, on, d.fundingKey, f.Sigs.Commit)
 	}
 
-	d.id, d.anchor = d.tx.TxHash(), bolt3.AnchorScript(ourKey)
-	d.fee, d.weight = f.Capacity, bolt3.TxBaseWeight+bolt3.FundingInputWeight
-	for _, out := range d.tx.TxOut {
-		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+bolt3.OutputWeight(out.PkScript)
-	}
+	d.anchor = bolt3.AnchorScript(ourKey)
+	d.describe(d.tx, f.Capacity)
 	d.balance = toUs.Sat()
 	if s.WeOpened {
 		d.balance = max(0, d.balance-bolt3.Cost(of.FeeRate, len(d.htlcs)))
 	}
 	c.drafts[draftID{funding, of}] = d
 	return d
+}
+
+// describe makes it the draft of tx, which spends a funding of that capacity.
+func (d *draft) describe(tx *wire.MsgTx, capacity ln.Sat) {
+	d.tx, d.id, d.fee, d.weight = tx, tx.TxHash(), capacity, bolt3.TxBaseWeight+bolt3.FundingInputWeight
+	for _, out := range tx.TxOut {
+		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+bolt3.OutputWeight(out.PkScript)
+	}
 }
 
 func (c *Closer) ourPoint(number uint64) curve.Point {

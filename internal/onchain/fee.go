@@ -1,12 +1,14 @@
 package onchain
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // claimID names a series of transactions, each replacing the last.
@@ -41,8 +43,10 @@ func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
 const (
 	// batchWeight is what a batch of HTLC transactions weighs besides them and its coins: its frame, and P2WPKH change.
 	batchWeight = bolt3.TxBaseWeight + longCountsWeight + 4*(8+1+22)
+	// htlcWeight is the most that one of them adds.
+	htlcWeight = bolt3.SuccessWeight - bolt3.TxBaseWeight
 	// claimWeight is the most that it takes to claim one HTLC: a success on our own commitment, with a coin.
-	claimWeight = batchWeight + bolt3.SuccessWeight - bolt3.TxBaseWeight + bolt3.KeyInputWeight
+	claimWeight = batchWeight + htlcWeight + bolt3.KeyInputWeight
 )
 
 // ClaimFee prices the claim of one HTLC, in either direction and on whichever commitment confirms.
@@ -64,6 +68,8 @@ type quote struct {
 	claims int
 	// limit is the budget of all that it recovers. due is how much of that the deadlines call for.
 	limit, due ln.Sat
+	// pressing says that one of the deadlines is near, on either side.
+	pressing bool
 	// prepaid is what the same claims would pay with no coin.
 	prepaid ln.Sat
 
@@ -77,7 +83,40 @@ type quote struct {
 func (q *quote) add(amount ln.Sat, deadline, height int32) {
 	q.limit += budget(amount)
 	q.due += budget(amount) >> max(0, int64(deadline)-int64(height)-1)
+	q.pressing = q.pressing || deadline <= height+pressingAhead && deadline >= height-pressingAfter
 }
+
+// A claim is pressing from pressingAhead blocks before its deadline. Until pressingAfter blocks past it, the
+// incoming HTLC of a forward may still be saved.
+const (
+	pressingAhead = 36
+	pressingAfter = 144
+)
+
+// marketFee is what a transaction of that weight must pay to be mined, with its ancestors.
+func (t *turn) marketFee(q quote, weight ln.Weight) ln.Sat {
+	return t.FeeRate.Fee(weight+q.parentWeight) - q.parentFee + q.arrears
+}
+
+// affordable reports whether a transaction's limit pays the market, once it has a coin.
+func (t *turn) affordable(q quote) bool { return t.marketFee(q, q.weightWith(1)) <= q.limit }
+
+// patientFee is the limit for spending an output when there is no deadline. It notes whether the market is over that.
+func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight) ln.Sat {
+	s := &t.state
+	switch {
+	case t.FeeRate.Fee(weight) <= wallet.PatientFee(amount, weight, 0):
+		delete(s.Waiting, at)
+	case s.Waiting == nil:
+		s.Waiting = map[wire.OutPoint]int32{at: t.Height}
+	default:
+		s.Waiting[at] = t.waitingSince(at)
+	}
+	return wallet.PatientFee(amount, weight, t.Height-t.waitingSince(at))
+}
+
+// waitingSince counts from our own first sight of a dear market: what that did while we were away is unknown.
+func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Waiting[at], t.Height) }
 
 // raise returns the last bid with its rate brought up to date. A claim starts at the market's rate,
 // however late it is. After each block that passes it over, the rate may double toward what is due.

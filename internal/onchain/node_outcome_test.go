@@ -63,7 +63,7 @@ func TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides(t *testing.T) {
 		t.Run(string(want), func(t *testing.T) {
 			w := newTown(t)
 			hub := w.payee.Far
-			p := hub.Hold(w.payee, 8_000_000)
+			p := hub.Hold(w.payee, 5_000_000)
 			w.Run()
 			w.payee.Wire.Cut()
 			p.Settle()

@@ -17,11 +17,13 @@ func (c *Closer) Connect(b *chain.Block) {
 	s := &c.state
 	s.undo(b.Height)
 	clear(c.offered)
+	clear(c.parked)
+	c.watching = false
 	for i, f := range c.snap.Fundings {
 		if b.Tx(f.OutPoint.Hash) != nil {
 			s.ConfirmedAt[i] = b.Height
 		}
-		if tx := b.Spender(f.OutPoint); tx != nil && !c.isFunding(tx) {
+		if tx := b.Spender(f.OutPoint); tx != nil && !c.isFunding(tx.ID) {
 			c.recognise(i, tx, b.Height)
 		}
 	}
@@ -43,8 +45,8 @@ func (c *Closer) Connect(b *chain.Block) {
 	}
 }
 
-func (c *Closer) isFunding(tx *chain.Tx) bool {
-	return slices.ContainsFunc(c.snap.Fundings, func(f Funding) bool { return f.OutPoint.Hash == tx.ID })
+func (c *Closer) isFunding(id chainhash.Hash) bool {
+	return slices.ContainsFunc(c.snap.Fundings, func(f Funding) bool { return f.OutPoint.Hash == id })
 }
 
 // watch adds an output to the state. The result is valid until the next call.
@@ -83,6 +85,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	}
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
 	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
+	c.forgetBid(o, tx)
 	if o.TimedOut && c.timesOut(o) {
 		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
 	}

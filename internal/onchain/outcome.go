@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Outcome is the end of an HTLC that we offered.
@@ -99,8 +100,12 @@ func (t *turn) hopeless(h *HTLC) bool {
 	if h.Amount >= worthWaitingFor {
 		due += patience
 	}
-	dust := t.snap.Us.Trims(h.Amount) && t.snap.Them.Trims(h.Amount)
-	return t.reached(due) && (dust || !WorthClaiming(h.Amount, t.FeeRate))
+	return t.reached(due) && (t.isDust(h) || !WorthClaiming(h.Amount, t.FeeRate))
+}
+
+// isDust reports whether an HTLC has an output in no commitment.
+func (c *Closer) isDust(h *HTLC) bool {
+	return c.snap.Us.Trims(h.Amount) && c.snap.Them.Trims(h.Amount)
 }
 
 // reached is false while we are catching up, since a preimage may be in a block that we have not read.
@@ -118,6 +123,8 @@ type Status struct {
 	Pending, Swept ln.Sat
 	// NeedsCoins says that a claim is held back, or pays too little, for want of wallet coins.
 	NeedsCoins bool
+	// Outpriced says that a deadline is near, and that getting the commitment mined would cost too much of what is at stake.
+	Outpriced bool `cbor:",omitzero"`
 
 	// Final says that the close is chain.FinalDepth deep. Candidates that do not lead to Funding are
 	// then dead, and their wallet inputs are free.
@@ -130,7 +137,7 @@ type Status struct {
 
 func (t *turn) status() Status {
 	s, closed := &t.state, &t.state.Close
-	status := Status{Kind: closed.Kind, TxID: closed.TxID, Height: closed.Height, NeedsCoins: len(t.shortages) > 0, Final: t.final(closed.Height)}
+	status := Status{Kind: closed.Kind, TxID: closed.TxID, Height: closed.Height, NeedsCoins: len(t.shortages) > 0, Outpriced: t.outpriced, Final: t.final(closed.Height)}
 	if f := t.snap.Found; f != nil {
 		status.Funding = f.Funding
 	} else if closed.Height != 0 {
@@ -173,11 +180,18 @@ func (t *turn) awaitsWord() bool {
 	return false
 }
 
+// pays reports whether an output is worth a transaction of its own, at some rate.
+func (t *turn) pays(rate ln.FeeRate, o *output, p *path) bool {
+	return max(rate.Fee(p.weightAlone(t.snap.Sweep)), bolt3.DustLimit(t.snap.Sweep)) <= budget(o.Amount)
+}
+
 // abandonAt is the height from which an unspent output no longer keeps the close open.
 func (t *turn) abandonAt(o *output, p *path) int32 {
 	switch {
-	case p != nil && t.worth(o.Amount, p.weightAlone(t.snap.Sweep)) && budget(o.Amount) >= bolt3.DustLimit(t.snap.Sweep):
+	case p != nil && t.pays(min(t.FeeRate, wallet.CalmRate), o, p):
 		return noDeadline
+	case p != nil && t.pays(ln.MinFeeRate, o, p):
+		return max(p.from(o), t.waitingSince(o.OutPoint)) + patience
 	case p != nil:
 		return p.from(o) + patience
 	case o.Role == roleHTLC && !t.snap.HTLCs[o.HTLC].Offered: // its preimage may yet come

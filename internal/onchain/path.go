@@ -15,7 +15,12 @@ type path struct {
 	// presigned means through an HTLC transaction, which needs a wallet coin for its fee.
 	presigned bool
 	deadline  int32
+	// contest is what it may pay, however far off the deadline, to replace a spend of the peer's.
+	contest ln.Sat
 }
+
+// contestShare is the part of a revoked HTLC that its contest may take.
+const contestShare = 10
 
 // path returns how to spend an output, now or later, or nil if it is not ours to spend.
 func (c *Closer) path(o *output) *path {
@@ -46,7 +51,9 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	if closed.Kind == Revoked {
 		key := closed.Keys.Revocation // a copy, since a reorg clears the close while a penalty may be waiting to go out
 		p.secret, p.witness = c.revocationSecret(), [][]byte{key[:], script}
-		// The peer can only move it to an output that we also punish. The one hurry is upstream's.
+		// The peer can only move it to an output that we also punish, so the one hurry is upstream's. But its
+		// transaction may pay too little to be mined, and enough to keep ours out.
+		p.deadline, p.contest = o.At+int32(c.snap.Them.Delay)-1, o.Amount/contestShare
 		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered {
 			p.deadline = c.snap.HTLCs[o.HTLC].deadline()
 		}
@@ -89,9 +96,8 @@ func (p *path) weight() ln.Weight {
 
 // weightAlone is the weight of a transaction that claims nothing else.
 func (p *path) weightAlone(sweep []byte) ln.Weight {
-	weight := bolt3.TxBaseWeight + p.weight() + bolt3.OutputWeight(sweep)
 	if p.presigned {
-		weight += bolt3.KeyInputWeight
+		return claimWeight
 	}
-	return weight
+	return bolt3.TxBaseWeight + p.weight() + bolt3.OutputWeight(sweep)
 }

@@ -49,8 +49,14 @@ func (c *Closer) accept(index int, preimage ln.Preimage) {
 	}
 }
 
-// Contested lists the unspent outputs whose spend by the peer would show a preimage that we lack.
+// Contested lists the unspent outputs whose spend by the peer would show a preimage that we lack, or would
+// keep our commitment out.
 func (c *Closer) Contested() (outpoints []wire.OutPoint) {
+	if c.watching {
+		for _, f := range c.snap.Fundings {
+			outpoints = append(outpoints, f.OutPoint)
+		}
+	}
 	for _, o := range c.state.Outputs {
 		if o.SpentAt == 0 && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.state.HTLCs[o.HTLC].Reported {
 			outpoints = append(outpoints, o.OutPoint)
@@ -59,8 +65,9 @@ func (c *Closer) Contested() (outpoints []wire.OutPoint) {
 	return outpoints
 }
 
-// Overhear learns the preimages in a transaction that is not in a block.
+// Overhear learns from a transaction that is not in a block.
 func (c *Closer) Overhear(tx *wire.MsgTx) {
+	c.notePark(tx)
 	for _, in := range tx.TxIn {
 		if i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == in.PreviousOutPoint }); i >= 0 {
 			c.readSpend(&c.state.Outputs[i], in.Witness, c.acceptUnmined)

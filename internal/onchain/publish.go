@@ -26,14 +26,30 @@ func (t *turn) publish() {
 		if t.firstOffer(claimID{Output: f.OutPoint}) {
 			t.broadcast(ours.tx)
 		}
-		t.bump(i, ours, true)
-		// If the peer's commitment got to the mempool first, ours cannot replace it.
-		for n := range t.snap.Theirs {
-			if theirs := &t.snap.Theirs[n]; len(theirs.HTLCs) > 0 {
-				t.bump(i, t.draft(i, theirs), false)
+		if t.snap.Sweep == nil {
+			continue
+		}
+		t.bump(i, ours)
+		// If a commitment of the peer's got to the mempool first, ours cannot replace it.
+		if t.stake(quote{}).limit > 0 {
+			t.look()
+			for n := range t.snap.Theirs {
+				t.bump(i, t.draft(i, &t.snap.Theirs[n]))
 			}
+			t.bumpParked(i)
 		}
 	}
+}
+
+// stake adds the HTLCs that wait for the close. Any commitment decides them, whether it holds them or not.
+func (t *turn) stake(q quote) quote {
+	for i := range t.snap.HTLCs {
+		h := &t.snap.HTLCs[i]
+		if h.Offered == (t.state.HTLCs[i].Preimage == nil) && !t.isDust(h) && t.worth(h.Amount.Sat(), htlcWeight) {
+			q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
+		}
+	}
+	return q
 }
 
 func (t *turn) firstOffer(id claimID) bool {
@@ -55,33 +71,41 @@ func (t *turn) possible(funding int) bool {
 }
 
 // bump pays for a commitment through our anchor, if its own fee is not enough.
-func (t *turn) bump(funding int, d *draft, ours bool) {
+func (t *turn) bump(funding int, d *draft) {
 	index := paying(d.tx, d.anchor)
 	if index < 0 {
 		return
 	}
-	q := quote{
+	q := t.stake(quote{
 		id:           claimID{Output: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Purse: purse{Use: forAnchor}},
 		weight:       bolt3.TxBaseWeight + inputWeight(1, d.anchor) + bolt3.OutputWeight(t.snap.Sweep),
 		parentWeight: d.weight,
 		parentFee:    d.fee,
-	}
-	for _, out := range d.htlcs {
-		if h := &t.snap.HTLCs[out.HTLC]; h.Offered == (t.state.HTLCs[out.HTLC].Preimage == nil) {
-			q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
-		}
-	}
-	unconfirmed := t.state.ConfirmedAt[funding] == 0
-	if q.limit == 0 && (unconfirmed || !ours) {
-		return // with no HTLC at stake, these can wait for whoever published them
+	})
+	unconfirmed, atStake := t.state.ConfirmedAt[funding] == 0, q.limit > 0
+	if !atStake && unconfirmed {
+		return // it can wait for whoever published the splice
 	}
 	if f := &t.snap.Fundings[funding]; unconfirmed {
 		// A settlement can be 100 times our size. Paying part of what it lacks would buy nothing.
-		if lacks := t.FeeRate.Fee(f.Weight) - f.Fee; lacks > 0 && lacks <= q.limit {
+		if lacks := t.FeeRate.Fee(f.Weight) - f.Fee; lacks > q.limit {
+			t.outpriced = t.outpriced || q.pressing
+		} else if lacks > 0 {
 			q.arrears = lacks
 		}
 	}
-	q.add(d.balance, noDeadline, t.Height)
+	if atStake {
+		q.add(d.balance, noDeadline, t.Height)
+		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parentRate() && !t.affordable(q)
+	} else {
+		q.limit = t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight)
+		// With nothing at stake, another close can wait for whoever published it, and ours is kept out meanwhile.
+		if t.FeeRate > q.parentRate() && t.affordable(q) {
+			if t.look(); t.Unseen || t.parked[funding] != nil {
+				return
+			}
+		}
+	}
 
 	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}
 	if h := t.fund(tx, q, bolt3.AnchorAmount); h != nil {

@@ -44,7 +44,7 @@ func (t *turn) lapsed(index int, o *output) bool {
 		return before || t.Height >= t.Tip
 	}
 	// One that is not worth claiming is not worth taking back either, so the peer fails it unspent.
-	return before || t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && t.abandonAt(o, t.path(o)) != noDeadline
+	return before || t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && !t.pays(t.FeeRate, o, t.path(o))
 }
 
 // closedWith reports whether an unrevoked commitment that still holds an HTLC has confirmed.

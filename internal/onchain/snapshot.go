@@ -36,7 +36,7 @@ type Snapshot struct {
 	// Behind says that our state may be old, so that publishing Ours could forfeit everything.
 	Behind bool
 	// Sweep is the wallet's output script for all that is recovered. It alone may be filled in later,
-	// and nothing is published until it is.
+	// and nothing but our commitment is published until it is.
 	Sweep []byte
 }
 

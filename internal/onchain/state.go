@@ -51,6 +51,11 @@ type state struct {
 	Coins     []heldCoin
 	Asking    int   // Needs without a Grant
 	RefusedAt int32 // when the wallet last had no coins for us
+	AskedAt   int32 `cbor:",omitzero"`
+	// Resting has the height until which a purse whose loan came to nothing takes no other, unless it is pressing.
+	Resting map[purse]int32 `cbor:",omitempty"`
+	// Waiting has the height since which we have found the market too dear to spend an output.
+	Waiting map[wire.OutPoint]int32 `cbor:",omitempty"`
 	// TimingOut has the offered HTLCs whose timeouts we have published. Of the received ones, Acknowledged
 	// has those that the peer counts as paid, and Unclaimable those reported as that.
 	TimingOut, Acknowledged, Unclaimable htlcSet `cbor:",omitempty"`

@@ -14,9 +14,7 @@ func (t *turn) void() {
 			t.result.Outcomes = append(t.result.Outcomes, Outcome{ID: h.ID, Origin: h.Origin, Preimage: p.Preimage, Undecided: h.Own && p.Preimage == nil})
 		}
 	}
-	for i := range s.Coins {
-		s.Coins[i].Purse = purse{}
-	}
+	t.keepPurses()
 	t.returnCoins()
 	t.result.Status = Status{Final: true, Settled: true, Finished: len(s.Coins) == 0 && s.Asking == 0}
 }

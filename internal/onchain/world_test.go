@@ -65,6 +65,7 @@ type node struct {
 	forgetful       bool                   // it restarts before everything that it does
 	censor          func(*wire.MsgTx) bool // true: the transaction never reaches the mempool
 	noHistory       bool
+	keepsReserve    bool
 
 	status   Status
 	outcomes map[uint64]Outcome
@@ -158,7 +159,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: n.chain.FeeRate(), Hold: n.hold})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: n.chain.FeeRate(), Hold: n.hold, KeepsReserve: n.keepsReserve})
 	n.status = r.Status
 	if r.State != nil {
 		n.saved = r.State
@@ -178,9 +179,11 @@ func (n *node) act() Result {
 			require.Regexp(n.t, "missing|replacement|conflict|already", err.Error())
 		}
 	}
-	if r.Release {
-		n.free = append(n.free, slices.DeleteFunc(n.lent, func(c wallet.Coin) bool { return !n.chain.Output(c.OutPoint).Unspent })...)
-		n.lent = nil
+	for _, back := range r.Returned {
+		n.lent = slices.DeleteFunc(n.lent, func(c wallet.Coin) bool { return c == back.Coin })
+		if n.chain.Output(back.Coin.OutPoint).Unspent {
+			n.free = append(n.free, back.Coin)
+		}
 	}
 	n.needs = append(n.needs, r.Needs...)
 	if !n.slowWallet {

@@ -70,7 +70,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.NeedCoins:
 		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
 	case *channel.ReleaseCoins:
-		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Signed: ev.Signed})
+		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only})
 	case *channel.Earmark:
 		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
 	case *channel.Publish:

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -15,25 +16,73 @@ import (
 // refundPrefix is a settlement's, since format 4 has their refunds there.
 const refundPrefix = "sr"
 
-// refund pays coins back to the wallet. It follows the market, and lasts until each is spent for good.
+// refund pays coins back to the wallet. It follows the market within a limit, and lasts until each is spent for good.
 type refund struct {
 	Coins  []Coin
 	Change []byte
 	// Fee is that of the latest transaction, and Without has the coins that others had spent before it.
 	Fee     ln.Sat
 	Without []wire.OutPoint `cbor:",omitempty"`
+	// Since is the height at which it began. Limit, unless it is zero, is the most that it pays.
+	Since int32  `cbor:",omitzero"`
+	Limit ln.Sat `cbor:",omitzero"`
+	// Rival is set if it ends a claim.
+	Rival *Rival `cbor:",omitempty"`
 
 	key []byte
 }
 
 // Refund ends the transactions that have been signed with these coins and are no longer wanted. Such a one
 // stays valid until an input is spent, and would kill whatever was given its coin next. The first fee is at
-// the market's rate, or at least rate.
-func (w *Wallet) Refund(coins []Coin, rate ln.FeeRate) {
-	r := &refund{Coins: coins, Change: w.NewScript(true), key: append([]byte(refundPrefix), coinKey(coins[0].OutPoint)...)}
+// the market's rate, or at least rate, and none is over limit. With no limit it waits out a spike.
+func (w *Wallet) Refund(coins []Coin, rate ln.FeeRate, limit ln.Sat) {
+	w.startRefund(&refund{Coins: coins, Limit: limit}, rate)
+}
+
+func (w *Wallet) startRefund(r *refund, rate ln.FeeRate) {
+	r.Change, r.Since, r.key = w.NewScript(true), w.present(), append([]byte(refundPrefix), coinKey(r.Coins[0].OutPoint)...)
 	w.refunds = append(w.refunds, r)
-	w.renew(r, max(rate, w.source.FeeRate()))
+	w.renew(r, rate.Fee(r.weight(len(r.Coins))))
 	w.saveRefund(r)
+}
+
+func (w *Wallet) refundOf(c Coin) *refund {
+	if i := slices.IndexFunc(w.refunds, func(r *refund) bool { return slices.Contains(r.Coins, c) }); i >= 0 {
+		return w.refunds[i]
+	}
+	return nil
+}
+
+func (r *refund) weight(coins int) ln.Weight {
+	return bolt3.TxBaseWeight + ln.Weight(coins)*bolt3.KeyInputWeight + bolt3.OutputWeight(r.Change)
+}
+
+// limit is the most that it pays. It recovers nothing, so no wait makes it worth more than a small part of the coins.
+func (r *refund) limit(amount ln.Sat, weight ln.Weight, height int32) ln.Sat {
+	patient := min(PatientFee(amount, weight, height-r.Since), max(CalmRate.Fee(weight), amount/spikeShare))
+	return min(cmp.Or(r.Limit, patient), amount-bolt3.DustLimit(r.Change))
+}
+
+// Outbid takes the mempool's refusal of a transaction. If that is a refund, and its rival pays too little to be
+// mined, the rival is what keeps it out.
+func (w *Wallet) Outbid(refused *Refused) {
+	i := slices.IndexFunc(w.published, func(p *published) bool { return p.id == refused.TxID })
+	if i < 0 {
+		return
+	}
+	c := w.coins[w.published[i].tx.TxIn[0].PreviousOutPoint]
+	if c == nil {
+		return
+	}
+	r := w.refundOf(c.Coin)
+	if r == nil || r.Rival == nil || r.Rival.Fee >= w.source.FeeRate().Fee(r.Rival.Weight) {
+		return
+	}
+	// A dear rival is left to be mined or dropped: what it recovers would have to be paid for again.
+	weight := r.weight(len(r.Coins))
+	if fee := r.Rival.Fee + ln.MinFeeRate.Fee(weight); fee <= PatientFee(Sum(r.Coins), weight, 0) && w.renew(r, fee) {
+		w.saveRefund(r)
+	}
 }
 
 func (w *Wallet) loadRefunds() {
@@ -53,20 +102,24 @@ func (w *Wallet) Spent(c Coin) bool {
 	return record == nil || !record.unspent()
 }
 
-// renew publishes a refund's next transaction, if the last has lost a coin or pays less than rate.
-func (w *Wallet) renew(r *refund, rate ln.FeeRate) (renewed bool) {
+// renew publishes a refund's next transaction, if the last has lost a coin, or pays less than the market or than
+// wanted. It leaves alone one whose coin has been lent to a close.
+func (w *Wallet) renew(r *refund, wanted ln.Sat) (renewed bool) {
 	var coins []Coin
 	var without []wire.OutPoint
 	for _, c := range r.Coins {
-		if w.Spent(c) {
+		switch {
+		case w.Spent(c):
 			without = append(without, c.OutPoint)
-		} else {
+		case r.Rival != nil && w.coins[c.OutPoint].Claimant != 0:
+			return false
+		default:
 			coins = append(coins, c)
 		}
 	}
-	weight := bolt3.TxBaseWeight + ln.Weight(len(coins))*bolt3.KeyInputWeight + bolt3.OutputWeight(r.Change)
-	budget := Sum(coins) - bolt3.DustLimit(r.Change)
-	fee, least := min(rate.Fee(weight), budget), ln.MinFeeRate.Fee(weight)
+	weight := r.weight(len(coins))
+	limit := r.limit(Sum(coins), weight, w.state.Height)
+	fee, least := min(max(w.source.FeeRate().Fee(weight), wanted), limit), ln.MinFeeRate.Fee(weight)
 	if r.Fee != 0 && slices.Equal(without, r.Without) {
 		// A block that we have yet to read may hold the last.
 		if fee <= r.Fee || w.state.Height < w.present() {
@@ -74,7 +127,7 @@ func (w *Wallet) renew(r *refund, rate ln.FeeRate) (renewed bool) {
 		}
 		least += r.Fee
 	}
-	if least > budget {
+	if least > limit {
 		return false
 	}
 	r.Fee, r.Without = max(fee, least), without
@@ -99,7 +152,7 @@ func (w *Wallet) followRefunds() (changed bool) {
 		switch {
 		case over:
 			w.env.Delete(r.key)
-		case w.renew(r, w.source.FeeRate()):
+		case w.renew(r, 0):
 			w.saveRefund(r)
 		default:
 			return false

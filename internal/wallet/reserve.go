@@ -26,6 +26,8 @@ type Need struct {
 	WithPrevTx bool
 	// ForClose allows the coins of the anchor reserve.
 	ForClose bool
+	// Pressing says that a close's deadline is near, and Further that the close has a coin for another claim.
+	Pressing, Further bool `cbor:",omitzero"`
 	// Claimant names the channel that SpentUnderClaims is to report, if any.
 	Claimant ln.ShortID `cbor:",omitzero"`
 }
@@ -41,7 +43,6 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 		return nil, err
 	}
 	for _, c := range chosen {
-		c.Claimant = n.Claimant
 		w.hold(owner, c)
 	}
 	return plain(chosen), nil
@@ -82,7 +83,7 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 // So it uses the fewest inputs, and locks up little beyond the amount. Each coin counts for its
 // amount less cost. On failure it returns nil and the most that could be had.
 func choose(free []*coin, amount, cost ln.Sat, limit int) (chosen []*coin, worth ln.Sat) {
-	slices.SortStableFunc(free, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
+	slices.SortStableFunc(free, byAmount)
 	for len(free) > 0 && len(chosen) < limit {
 		i, _ := slices.BinarySearchFunc(free, amount-worth+cost, func(c *coin, rest ln.Sat) int { return cmp.Compare(c.Amount, rest) })
 		if i < len(free) {
@@ -115,9 +116,13 @@ func (w *Wallet) Release(owner string) { w.ReleaseAt(owner, 0) }
 func (w *Wallet) ReleaseAt(owner string, height int32) {
 	w.releaseChange(owner)
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" }) {
-		c.Owner, c.Claimant, c.RestsUntil = "", 0, max(c.RestsUntil, height-chain.FinalDepth+1)
-		w.saveCoin(c)
+		w.release(c, height)
 	}
+}
+
+func (w *Wallet) release(c *coin, height int32) {
+	c.Owner, c.Claimant, c.RestsUntil = "", 0, max(c.RestsUntil, height-chain.FinalDepth+1)
+	w.saveCoin(c)
 }
 
 func plain(coins []*coin) []Coin {

@@ -132,6 +132,7 @@ type Wallet struct {
 	published []*published
 	spends    map[chainhash.Hash]int
 	refunds   []*refund
+	wants     wants
 }
 
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.

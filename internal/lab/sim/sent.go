@@ -145,6 +145,7 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 	}
 	l.txs[id], l.publishers[id] = tx, append(l.publishers[id], l.node)
 	l.describe(l, "broadcasts", tx)
+	l.noteLoans(tx)
 	for _, c := range l.channels {
 		spends := slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return l.byFunding[in.PreviousOutPoint] == c })
 		switch e := c.endOf(l.node); {

@@ -44,6 +44,7 @@ type world struct {
 	blockGap time.Duration
 	minedAt  map[int32]time.Duration
 	market   map[int32]ln.FeeRate // when each block was mined
+	loans    []*loan
 
 	// What has been seen from outside the nodes.
 	channels   []*channel

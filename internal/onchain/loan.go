@@ -1,0 +1,138 @@
+package onchain
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// A coin is held only for a transaction that pays the market, and every loan ends whatever the peer does. In blocks:
+const (
+	// leftBehind is how long a claim keeps its coin once it cannot pay the market.
+	leftBehind = 2
+	// maxTries is how often one that is not pressing is offered. Something that we cannot see is then keeping it
+	// out, so its purse goes without a coin for restBlocks.
+	maxTries   = 24
+	restBlocks = 144
+)
+
+// borrows reports whether a transaction may have coins in this block, and keeps them for it if so.
+func (t *turn) borrows(q quote) bool {
+	s, p := &t.state, q.id.Purse
+	if !t.affordable(q) || !q.pressing && t.Height < s.Resting[p] {
+		return false
+	}
+	for i := range s.Coins {
+		held := &s.Coins[i]
+		if held.Purse != p || held.SpentAt != 0 {
+			continue
+		}
+		if held.UsedAt < t.Height && !q.pressing {
+			held.Tries++
+		}
+		if held.Tries >= maxTries && !q.pressing {
+			if s.Resting == nil {
+				s.Resting = map[purse]int32{}
+			}
+			s.Resting[p] = t.Height + restBlocks
+			return false
+		}
+		held.UsedAt = t.Height
+	}
+	t.inUse = append(t.inUse, p)
+	return true
+}
+
+// keepPurses frees the coins of all other purses.
+func (t *turn) keepPurses(keep ...purse) {
+	for i := range t.state.Coins {
+		if held := &t.state.Coins[i]; !slices.Contains(keep, held.Purse) {
+			t.free(held)
+		}
+	}
+}
+
+// free takes an unspent coin out of its purse, and notes what the purse had bid with it.
+func (t *turn) free(held *heldCoin) {
+	if held.SpentAt != 0 || held.Purse.Use == unused {
+		return
+	}
+	var dearest bid
+	for id, b := range t.state.Bids {
+		live := t.state.Close.Kind == Unspent || id.Output.Hash == t.state.Close.TxID
+		if id.Purse == held.Purse && live && (b.Fee > dearest.Fee || b.Fee == dearest.Fee && b.Weight > dearest.Weight) {
+			dearest = b
+		}
+	}
+	held.Purse, held.Fee, held.Weight = purse{}, dearest.Fee, dearest.Weight
+}
+
+// forgetBids has the next claims of some purses start afresh.
+func (t *turn) forgetBids(of func(purse) bool) {
+	maps.DeleteFunc(t.state.Bids, func(id claimID, _ bid) bool { return id.Purse.Use != unused && of(id.Purse) })
+}
+
+// freeIdle takes the coins from the purses that the market has left behind.
+func (t *turn) freeIdle() {
+	var idle []purse
+	for i := range t.state.Coins {
+		held := &t.state.Coins[i]
+		if held.SpentAt == 0 && held.Purse.Use != unused && !slices.Contains(t.inUse, held.Purse) && t.Height > held.UsedAt+leftBehind {
+			idle = append(idle, held.Purse)
+			t.free(held)
+		}
+	}
+	t.forgetBids(func(p purse) bool { return slices.Contains(idle, p) })
+}
+
+// returnCoins gives back each coin that this turn's transactions have no use for.
+func (t *turn) returnCoins() {
+	s := &t.state
+	t.freeIdle()
+	// Until the close and the spends of what we claimed are final, a reorg could call for the same coins again.
+	if s.Close.Kind != Unspent && !t.final(s.Close.Height) {
+		return
+	}
+	s.Coins = slices.DeleteFunc(s.Coins, func(held heldCoin) bool {
+		done := t.final(held.SpentAt)
+		if held.SpentAt == 0 {
+			// A purse that the wallet refuses may have to make do with it.
+			done = held.Purse.Use == unused && !slices.ContainsFunc(held.Beside, t.justSpent) && len(t.shortages) == 0 && s.Asking == 0
+		}
+		if done {
+			t.result.Returned = append(t.result.Returned, wallet.Returned{Coin: held.Coin, Rival: t.rival(held)})
+		}
+		return done
+	})
+}
+
+// rival returns the claim that could still spend a coin, or nil.
+func (t *turn) rival(held heldCoin) *wallet.Rival {
+	for _, first := range slices.Backward(held.Beside) {
+		if held.SpentAt == 0 && t.spendable(first) {
+			return &wallet.Rival{Spends: first, Fee: held.Fee, Weight: held.Weight}
+		}
+	}
+	return nil
+}
+
+func (t *turn) justSpent(at wire.OutPoint) bool {
+	spent := t.state.spentAt(at)
+	return spent != 0 && !t.final(spent)
+}
+
+// spendable reports whether a block could yet spend an output of one of the channel's commitments.
+func (t *turn) spendable(at wire.OutPoint) bool {
+	s := &t.state
+	return s.Close.Kind == Unspent || at.Hash == s.Close.TxID && s.spentAt(at) == 0
+}
+
+func (s *state) spentAt(at wire.OutPoint) int32 {
+	if i := slices.IndexFunc(s.Outputs, func(o output) bool { return o.OutPoint == at }); i >= 0 {
+		return s.Outputs[i].SpentAt
+	}
+	return 0
+}

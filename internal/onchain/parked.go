@@ -1,0 +1,68 @@
+package onchain
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A peer can park a cheap commitment in the mempool, even a revoked one. That keeps ours out until an HTLC has
+// expired, and the peer can then replace it by one that holds the HTLC. So we pay for whatever is there.
+
+// look asks who spends the fundings in the mempool.
+func (t *turn) look() { t.watching, t.result.Look = true, t.result.Look || t.Unseen }
+
+// notePark remembers a transaction of the mempool that spends a funding, and is neither a splice nor our commitment.
+func (c *Closer) notePark(tx *wire.MsgTx) {
+	funding := slices.IndexFunc(c.snap.Fundings, func(f Funding) bool { return f.OutPoint == tx.TxIn[0].PreviousOutPoint })
+	if funding < 0 {
+		return
+	}
+	if id := tx.TxHash(); !c.isFunding(id) && id != c.draft(funding, &c.snap.Ours).id {
+		c.parked[funding] = tx
+	}
+}
+
+// bumpParked pays for a revoked commitment that the mempool has shown. The unrevoked ones are paid for unseen.
+func (t *turn) bumpParked(funding int) {
+	s, tx := t.snap, t.parked[funding]
+	if tx == nil {
+		return
+	}
+	number, isCommitment := bolt3.Number(tx, &s.Us, &s.Them, s.WeOpened)
+	secret, revoked := s.Revocations.Secret(number)
+	if !isCommitment || !revoked {
+		return
+	}
+	d := *t.draft(funding, &s.Ours)
+	d.describe(tx, s.Fundings[funding].Capacity)
+	if paying(tx, d.anchor) >= 0 {
+		t.bump(funding, &d)
+	} else {
+		t.punishParked(&d, secret)
+	}
+}
+
+// punishParked is for a revoked commitment in which we have nothing, and so no anchor. The penalty on the peer's
+// balance needs no confirmation, so it can be the child.
+func (t *turn) punishParked(d *draft, revealed curve.Scalar) {
+	s, point := t.snap, curve.Public(revealed)
+	keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)
+	script := keys.DelayedScript(s.Them.Delay)
+	index := paying(d.tx, script)
+	if index < 0 {
+		return
+	}
+	o := &output{OutPoint: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Amount: ln.Sat(d.tx.TxOut[index].Value)}
+	p := &path{
+		secret:  bolt3.RevocationSecret(t.secrets.Revocation, s.Us.Revocation, revealed, point),
+		witness: [][]byte{{1}, script}, sequence: replaceable,
+	}
+	q := t.stake(quote{id: claimID{Output: o.OutPoint}, weight: p.weightAlone(s.Sweep), parentWeight: d.weight, parentFee: d.fee})
+	q.limit = budget(o.Amount)
+	t.spendAlone(spend{o, p}, q)
+}

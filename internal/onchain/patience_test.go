@@ -1,0 +1,180 @@
+package onchain
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+const spike ln.FeeRate = 500_000
+
+// closeOnSleeper has alice close while bob, who has that balance, is off.
+func closeOnSleeper(t *testing.T, balance ln.Sat) *world {
+	w := newWorld(t)
+	w.states[0].of = [2]ln.Sat{aliceStart + bobStart - balance, balance}
+	w.bob.watch(w.bob.latest())
+	w.bob.offline = true
+	w.force(w.alice.commitment(0, w.fundings[0]))
+	return w
+}
+
+func TestNoBalanceIsGivenUpOnOneReadingOfTheMarket(t *testing.T) {
+	for name, balance := range map[string]ln.Sat{"worth its fee in any calm": 20_000, "worth it only in this one": 2000} {
+		t.Run(name, func(t *testing.T) {
+			w := closeOnSleeper(t, balance)
+			w.mine(patience + 2*ForgetDepth)
+			w.chain.SetFeeRate(spike)
+			w.bob.offline = false
+			w.sync()
+			require.False(t, w.bob.status.Settled)
+			w.chain.SetFeeRate(market)
+			w.settle()
+			w.bob.expectGain(balance)
+		})
+	}
+}
+
+func TestABalanceOutlastsWeeksOfHighFees(t *testing.T) {
+	const balance ln.Sat = 20_000
+	w := closeOnSleeper(t, balance)
+	w.chain.SetFeeRate(spike)
+	w.bob.offline = false
+	w.mine(patience + 2*ForgetDepth)
+	require.False(t, w.bob.status.Settled)
+	w.chain.SetFeeRate(market)
+	w.settle()
+	w.bob.expectGain(balance)
+}
+
+func TestASweepWaitsOutASpike(t *testing.T) {
+	const balance ln.Sat = 500_000
+	t.Run("that passes", func(t *testing.T) {
+		w := closeOnSleeper(t, balance)
+		w.mine(1000)
+		w.chain.SetFeeRate(spike)
+		w.bob.offline = false
+		w.sync()
+		w.mine(100)
+		w.chain.SetFeeRate(market)
+		w.settle()
+		w.bob.expectGain(balance)
+		require.Less(t, w.bob.fees(), balance/50)
+	})
+	t.Run("but not a market that stays dear", func(t *testing.T) {
+		w := closeOnSleeper(t, balance)
+		w.chain.SetFeeRate(20_000)
+		w.bob.offline = false
+		w.settle()
+		w.bob.expectGain(balance)
+	})
+}
+
+func TestALaterClaimDoesNotPayForAMinedBatch(t *testing.T) {
+	for name, gap := range map[string]int{"long after": 7, "in the next block": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			for range 30 {
+				w.bob.offer(40_000, 60).reveal()
+			}
+			last := w.bob.offer(120_000, 60)
+			w.alice.close()
+			w.mine(1)
+			w.alice.offline = true
+			w.mine(gap)
+			require.True(t, w.alice.closer.Fulfil(last.id, last.preimage))
+			w.alice.offline = false
+			w.sync()
+			claim := w.alice.sent[len(w.alice.sent)-1]
+			require.Len(t, claim.TxIn, 2)
+			require.InEpsilon(t, int64(market.Fee(weightOf(claim))), int64(w.feeOf(claim)), 0.03)
+		})
+	}
+}
+
+func TestAParkedCommitmentIsPaidFor(t *testing.T) {
+	// Each returns the number of a commitment of alice's that lacks the HTLC, and bob's snapshot.
+	for name, prepare := range map[string]func(w *world) (parked int, s *Snapshot){
+		"the next one": func(w *world) (int, *Snapshot) {
+			w.alice.offer(900_000, 18).fulfil()
+			return 2, w.bob.at(1, 1, 2)
+		},
+		"a revoked one": func(w *world) (int, *Snapshot) {
+			w.alice.offer(900_000, 18).reveal()
+			return 0, w.bob.latest()
+		},
+		"a revoked one with no anchor of ours": func(w *world) (int, *Snapshot) {
+			w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}
+			w.alice.offer(900_000, 18).reveal()
+			return 0, w.bob.latest()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.feeRate = 300
+			number, s := prepare(w)
+			parked := w.alice.commitment(number, w.fundings[0])
+			require.NoError(t, w.chain.Submit(parked))
+			w.bob.start(s)
+			w.bob.act()
+			require.Contains(t, w.bob.closer.Contested(), w.fundings[0].at)
+			w.bob.closer.Overhear(parked)
+			w.bob.act()
+			w.mine(1)
+			require.Equal(t, parked.TxHash(), w.bob.status.TxID)
+		})
+	}
+}
+
+func TestAPeerCannotNameTheFeeOfOurClaim(t *testing.T) {
+	const amount ln.Sat = 3_000_000
+	for name, coinsAfter := range map[string]int{"coins at hand": 0, "coins a little later": 4} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.bob.offer(amount, 18).reveal()
+			p.prepaid, w.alice.keepsReserve = amount/2, true
+			coins := w.alice.free[:1]
+			if w.alice.free = coins; coinsAfter > 0 {
+				w.alice.free = nil
+			}
+			w.alice.close()
+			w.mine(coinsAfter)
+			w.alice.free = coins
+			w.settle()
+			w.alice.expectGain(aliceStart + amount - w.cost(1))
+			require.Less(t, w.alice.fees(), ln.Sat(5000))
+		})
+	}
+}
+
+func TestACloseThatCostsMoreThanItsStakeSaysSo(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}
+	w.alice.offer(3000, 18).reveal()
+	w.bob.close()
+	require.True(t, w.bob.status.Outpriced)
+	require.Empty(t, w.bob.lent)
+}
+
+func TestAPenaltyOutbidsTheCheatsUnminedClaim(t *testing.T) {
+	w := newWorld(t)
+	p := w.bob.offer(50_000, 1)
+	p.fulfil()
+	w.alice.watch(w.alice.latest())
+	w.alice.offline = true
+	w.chain.SetFeeRate(750)
+	w.bob.start(w.bob.at(1, 1))
+	w.bob.act()
+	w.mine(1)
+	timeout := w.bob.sent[len(w.bob.sent)-1]
+	require.Len(t, timeout.TxIn, 2)
+	w.bob.offline = true
+	w.chain.SetFeeRate(market)
+
+	w.alice.offline = false
+	w.sync()
+	w.mine(4)
+	require.False(t, w.chain.Output(timeout.TxIn[0].PreviousOutPoint).Unspent)
+}

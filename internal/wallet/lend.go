@@ -1,0 +1,99 @@
+package wallet
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Returned is a coin that a close has no more use for.
+type Returned struct {
+	Coin Coin
+	// Rival is nil unless a claim that was given up could still spend it.
+	Rival *Rival `cbor:",omitempty"`
+}
+
+// Rival is a signed claim, known by its first input. Its Fee may be zero if that is forgotten.
+type Rival struct {
+	Spends wire.OutPoint
+	Fee    ln.Sat
+	Weight ln.Weight
+}
+
+// Lend is Reserve for the fee of a close. Closes that can wait leave coins for those that cannot.
+func (w *Wallet) Lend(owner string, n Need) ([]Coin, *op.Error) {
+	chosen, err := w.pickFrom(w.lendable(n), n)
+	if err != nil && n.Pressing {
+		chosen, err = w.pickFrom(append(w.lendable(n), w.outbiddable(n)...), n)
+	}
+	if err != nil {
+		w.noteWant(n)
+		return nil, err
+	}
+	delete(w.wants.byChannel, n.Claimant)
+	for _, c := range chosen {
+		c.Claimant = n.Claimant
+		w.hold(owner, c)
+	}
+	return plain(chosen), nil
+}
+
+// lendable returns the free coins that a need may have. Half of the reserve is for the first coin of a close with a
+// deadline. Once many coins are out the largest is kept too, since more can be cut from it.
+func (w *Wallet) lendable(n Need) []*coin {
+	lent := w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 })
+	reserveLent := len(slices.DeleteFunc(slices.Clone(lent), func(c *coin) bool { return !w.fitsReserve(c.Amount) }))
+	coins := w.free(n.Pressing && !n.Further || reserveLent < len(w.reserve(w.promised())))
+	if w.AnchorReserve == 0 || len(lent) < anchorCoins/2 || len(coins) == 0 {
+		return coins
+	}
+	largest := slices.MaxFunc(w.free(true), byAmount)
+	return slices.DeleteFunc(coins, func(c *coin) bool { return c == largest && c.Amount >= sparePieces*pieceFor(n.cost()) })
+}
+
+func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }
+
+// outbiddable returns the coins that wait for a refund, if a need's transaction would replace both that and its
+// rival. A close gets over the loss of its coin to either.
+func (w *Wallet) outbiddable(n Need) (coins []*coin) {
+	for _, r := range w.refunds {
+		if r.Rival == nil || n.Amount < 2*max(r.Fee, r.Rival.Fee) || n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee {
+			continue
+		}
+		for _, held := range r.Coins {
+			if c := w.coins[held.OutPoint]; !w.Spent(held) && c.Owner == "" && c.ripe(w.state.Height) {
+				coins = append(coins, c)
+			}
+		}
+	}
+	return coins
+}
+
+// TakeBack ends some of owner's loans, and refunds the coins that have a rival. Height is as for ReleaseAt.
+func (w *Wallet) TakeBack(owner string, returned []Returned, height int32) {
+	var rivals []Rival
+	signed := map[Rival][]Coin{}
+	for _, r := range returned {
+		if c := w.coins[r.Coin.OutPoint]; c != nil && c.Owner == owner {
+			w.release(c, height)
+		}
+		switch earlier := w.refundOf(r.Coin); {
+		case r.Rival == nil:
+		case earlier != nil:
+			earlier.Rival = r.Rival
+			w.saveRefund(earlier)
+		default:
+			if signed[*r.Rival] == nil {
+				rivals = append(rivals, *r.Rival)
+			}
+			signed[*r.Rival] = append(signed[*r.Rival], r.Coin)
+		}
+	}
+	for _, rival := range rivals {
+		w.startRefund(&refund{Coins: signed[rival], Rival: &rival}, 0)
+	}
+}

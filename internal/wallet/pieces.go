@@ -1,0 +1,141 @@
+package wallet
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A claim takes a whole coin for some blocks, however small its fee. So when closes with deadlines outnumber the
+// coins, a node that keeps a reserve cuts large coins into a piece for each.
+const (
+	// A piece pays its claim's fee pieceMargin times, so that the fee can rise.
+	pieceMargin        = 4
+	leastPiece  ln.Sat = 10_000
+	// sparePieces are for the closes that come while the cut is ripening.
+	sparePieces = 8
+	maxPieces   = 1000
+	// gatherWants lets the closes of one block share a cut.
+	gatherWants = time.Second
+	piecesOwner = "pieces for closes"
+)
+
+// wants are the pressing needs that were refused. They are not stored, since a close asks again after each block.
+type wants struct {
+	byChannel map[ln.ShortID]want
+	// cutAt is when to look at them, if no block comes first. They were last looked at at the height cutFor.
+	cutAt  time.Time
+	cutFor int32
+}
+
+type want struct {
+	amount ln.Sat
+	height int32
+}
+
+// cost is the least coin that meets a need.
+func (n Need) cost() ln.Sat { return n.Amount + n.FeeRate.Fee(bolt3.KeyInputWeight) }
+
+func pieceFor(cost ln.Sat) ln.Sat { return max(leastPiece, pieceMargin*cost) }
+
+func (w *Wallet) noteWant(n Need) {
+	if !n.Pressing || w.AnchorReserve == 0 {
+		return
+	}
+	if len(w.wants.byChannel) == 0 {
+		w.wants = wants{byChannel: map[ln.ShortID]want{}, cutFor: w.state.Height}
+	}
+	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height}
+	if w.wants.cutAt.IsZero() {
+		w.wants.cutAt = w.env.Now().Add(gatherWants)
+	}
+}
+
+// CutForCloses makes coins for the closes that Lend has had to refuse. Call it after each block, before the coins
+// that have ripened are lent whole, and at the time that it returns.
+func (w *Wallet) CutForCloses() (wake time.Time) {
+	all := &w.wants
+	due := all.cutFor != w.state.Height || !all.cutAt.IsZero() && !w.env.Now().Before(all.cutAt)
+	if len(all.byChannel) > 0 && !due {
+		return all.cutAt
+	}
+	all.cutAt, all.cutFor = time.Time{}, w.state.Height
+	maps.DeleteFunc(all.byChannel, func(_ ln.ShortID, old want) bool { return chain.Depth(old.height, w.state.Height) > chain.FinalDepth })
+	if len(all.byChannel) > 0 && w.state.Height >= w.source.Tip().Height {
+		w.cutPieces()
+	}
+	return time.Time{}
+}
+
+// unmet returns the wants that no coin will meet once it is ripe, smallest first. The coin that is kept for cutting meets none.
+func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
+	var amounts []ln.Sat
+	for _, c := range w.View().Coins {
+		if c.OutPoint != kept.OutPoint && (c.ReservedBy == "" || c.ReservedBy == anchorOwner) {
+			amounts = append(amounts, c.Amount)
+		}
+	}
+	for _, one := range w.wants.byChannel {
+		costs = append(costs, one.amount)
+	}
+	slices.Sort(amounts)
+	slices.Sort(costs)
+	return slices.DeleteFunc(costs, func(cost ln.Sat) bool {
+		i, _ := slices.BinarySearch(amounts, cost)
+		met := i < len(amounts)
+		amounts = amounts[min(i+1, len(amounts)):]
+		return met
+	})
+}
+
+func (w *Wallet) cutPieces() {
+	free := w.free(true)
+	if len(free) == 0 {
+		return
+	}
+	slices.SortStableFunc(free, func(a, b *coin) int { return byAmount(b, a) })
+	costs := w.unmet(free[0])
+	if len(costs) == 0 {
+		return
+	}
+	costs = append(costs, slices.Repeat(costs[:1], sparePieces)...)
+
+	// Every one of those closes waits for it, so it pays over the market.
+	d := w.newDraft(w.source.FeeRate() * 3 / 2)
+	d.weight += countWeight(maxPieces)
+	var taken []*coin
+	left := -d.rate.Fee(d.weight + changeWeight)
+	for _, cost := range costs[:min(len(costs), maxPieces)] {
+		piece := pieceFor(cost)
+		price := piece + d.rate.Fee(changeWeight) + 1
+		if left < price {
+			// Cutting a coin that makes no more than one piece would only delay its close.
+			if len(taken) == len(free) || len(taken) == maxCoins || free[len(taken)].Amount < 2*price {
+				break
+			}
+			left += free[len(taken)].Amount - d.rate.Fee(bolt3.KeyInputWeight) - 1
+			taken = free[:len(taken)+1]
+		}
+		if left -= price; left < 0 || d.pay(wire.NewTxOut(int64(piece), w.NewScript(true))) != nil {
+			break
+		}
+	}
+	pieces := len(d.tx.TxOut)
+	if pieces == 0 {
+		return
+	}
+	for _, c := range taken {
+		w.hold(piecesOwner, c)
+	}
+	coins := plain(taken)
+	fee := d.finish(piecesOwner, coins)
+	w.Send(d.tx, coins, false)
+	w.Release(piecesOwner)
+	w.Log.Info("cutting coins for the fees of closes", "txid", d.tx.TxHash(), "pieces", pieces, "fee_sat", fee)
+}
