@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
@@ -52,6 +53,14 @@ func (r *resolver) keep(h *commitments.HTLC) {
 	r.c.raise((*Loss)(r.c.loss(h)))
 }
 
+// forfeit enters the loss of an outgoing HTLC that was counted as failed, and that the peer has claimed on chain.
+func (r *resolver) forfeit(h *commitments.HTLC) {
+	loss := r.c.loss(h)
+	loss.Amount = h.Amount
+	r.c.Closing.Forfeited += h.Amount
+	r.c.raise((*Loss)(loss))
+}
+
 // regain undoes lapse.
 func (r *resolver) regain(h *commitments.HTLC) {
 	if preimage := h.Outcome().Preimage; preimage != nil {
@@ -88,8 +97,8 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 // Books describes the channel for an export.
 func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
-		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours,
-		ClosingTx: c.Closing.TxID, Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
+		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours - c.Closing.Forfeited,
+		ClosingTx: cmp.Or(c.Closing.Progress.EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
 	if c.resolver != nil {
 		b.Claimed = c.resolver.closer.Claimed()

@@ -33,6 +33,8 @@ type closing struct {
 	// Fee is that of the last closing transaction that both ends signed, and SignedAt the height of the first.
 	Fee      ln.Sat `cbor:",omitzero"`
 	SignedAt int32  `cbor:",omitzero"`
+	// Forfeited adds up the forwards that we failed, and that the peer has claimed on chain.
+	Forfeited ln.Msat `cbor:",omitzero"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.

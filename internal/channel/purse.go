@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/letters"
@@ -28,6 +29,12 @@ type purse struct {
 
 // Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
 func (c *Channel) Granted(g *letters.Grant) {
+	if g.Back != (chainhash.Hash{}) {
+		if c.resolver != nil {
+			c.resolver.closer.Back(g.Back)
+		}
+		return
+	}
 	if g.Claims {
 		c.resolver.closer.Grant(g.Coins, c.env.Height)
 		return

@@ -74,7 +74,7 @@ func (r *resolver) advance() (wake time.Time) {
 	}
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
-		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve,
+		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.isHub(),
 	})
 	if act.Look {
 		r.nextPeek = time.Time{}
@@ -104,6 +104,9 @@ func (r *resolver) advance() (wake time.Time) {
 	for _, id := range act.Kept {
 		r.keep(c.commits.Find(false, id))
 	}
+	for _, id := range act.Forfeited {
+		r.forfeit(c.commits.Find(false, id))
+	}
 	for _, id := range act.Unclaimable {
 		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
@@ -113,6 +116,9 @@ func (r *resolver) advance() (wake time.Time) {
 	}
 	for _, need := range act.Needs {
 		c.raise(&NeedCoins{Need: need, Claims: true})
+	}
+	for _, splice := range act.WouldBack {
+		c.raise(&NeedCoins{Claims: true, Back: splice})
 	}
 	r.noteProgress(act.Status)
 	return group.Sooner(wake, r.peek())
@@ -260,10 +266,28 @@ func (c *Channel) recovering() ln.Sat {
 			v.Ours += h.Amount
 		}
 	}
-	if k, is := c.likeliest(); is.signed {
+	if k, is := c.likeliest(); is.signed && c.walletShows(k) {
 		v.Ours += k.Stake.LocalDelta.Msat()
 	}
 	return v.Ours.Sat()
+}
+
+// walletShows reports whether the wallet counts what a signed candidate takes and pays. Until it has the whole
+// transaction, which a settlement's member never does, it counts the coins as its own.
+func (c *Channel) walletShows(k *candidate) bool {
+	if c.env.fate(k).ConfirmedAt != 0 {
+		return true
+	}
+	if s := as[*standardSplice](c); s != nil {
+		return s.find(k.OutPoint.Hash).Phase == inputsComplete
+	}
+	return c.isHub()
+}
+
+// Untraced reports whether the channel lives on, on a splice that our state lacks, so that its money is in no balance.
+func (c *Channel) Untraced() bool {
+	p := &c.Closing.Progress
+	return p.Kind == onchain.Lost && p.EndedBy == (chainhash.Hash{}) && p.Pending+p.Swept == 0 && !p.Settled
 }
 
 // alarm says what about the channel needs the operator's attention, or returns "".
@@ -278,7 +302,7 @@ func (c *Channel) alarm() string {
 	case c.Closing.Progress.NeedsCoins:
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Closing.Progress.Outpriced:
-		return "an HTLC's deadline is near, and getting the close mined would cost more than half of what is at stake"
+		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
 	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
 		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
 	case c.Stage == active && c.unsure && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/blockcursor"
@@ -170,7 +171,11 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.NeedCoins:
-		c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
+		if splice := m.Need.Back; splice == (chainhash.Hash{}) {
+			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
+		} else if c.wallet.Back(splice) {
+			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: letters.Grant{Back: splice}})
+		}
 	case *letters.ReleaseCoins:
 		c.release(m)
 	case *letters.Earmark:

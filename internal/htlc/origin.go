@@ -1,6 +1,8 @@
 package htlc
 
 import (
+	"encoding/binary"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -16,6 +18,21 @@ const (
 
 // IsForward reports whether an offered HTLC has an incoming one waiting on it.
 func IsForward(origin []byte) bool { return origin[0] == OriginForward || origin[0] == OriginForward4 }
+
+// Slack returns by how many blocks a forward's incoming HTLC outlasts the offered one, or zero if its origin does not say.
+func Slack(origin []byte) int32 {
+	if origin[0] != OriginForward {
+		return 0
+	}
+	// After the incoming channel it is the fourth number. Those of format 5 have three.
+	var n uint64
+	for rest, i := origin[10:origin[1]], 0; i < 4; i++ {
+		var size int
+		n, size = binary.Uvarint(rest)
+		rest = rest[size:]
+	}
+	return int32(n)
+}
 
 // ToStore returns what must be stored of an offer's origin and onion. A forward's onion and the end of its
 // origin follow from the incoming HTLC's onion, so that is the only copy.

@@ -85,7 +85,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 func onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
 	return htlc.Offer{
 		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
-		Origin: from.origin(room, p.Amount, in.Amount-p.Amount),
+		Origin: from.origin(room, p.Amount, in.Amount-p.Amount, in.Expiry-p.Expiry),
 	}
 }
 

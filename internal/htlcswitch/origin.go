@@ -10,8 +10,8 @@ import (
 )
 
 // An origin is all that is remembered about why an HTLC was offered. After the byte for its kind, a payment's
-// has an attemptID. A forward's has the length of what is stored, the incoming channel and id, the amount and
-// the fee; and then the shared secret, which is not stored.
+// has an attemptID. A forward's has the length of what is stored, the incoming channel and id, the amount, the
+// fee and the [htlc.Slack]; and then the shared secret, which is not stored.
 
 // htlcID names an incoming HTLC.
 type htlcID struct {
@@ -61,9 +61,9 @@ type attemptID struct {
 }
 
 // origin is made in room.
-func (u upstream) origin(room []byte, amount, fee ln.Msat) []byte {
+func (u upstream) origin(room []byte, amount, fee ln.Msat, slack uint32) []byte {
 	origin := binary.BigEndian.AppendUint64(append(room[:0], htlc.OriginForward, 0), uint64(u.HTLC.Channel))
-	for _, n := range [...]uint64{u.HTLC.ID, uint64(amount), uint64(fee)} {
+	for _, n := range [...]uint64{u.HTLC.ID, uint64(amount), uint64(fee), uint64(slack)} {
 		origin = binary.AppendUvarint(origin, n)
 	}
 	origin[1] = byte(len(origin))

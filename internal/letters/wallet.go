@@ -95,6 +95,8 @@ type CoinRequest struct {
 	Script bool
 	// Claims says that the coins pay the fees of a close. They are held apart from a splice's.
 	Claims bool
+	// Back, if set, asks for no coins but for leave to pay what that unconfirmed splice lacks. Only a yes is answered.
+	Back chainhash.Hash `cbor:",omitzero"`
 }
 
 // Grant is the wallet's answer to a CoinRequest.
@@ -107,6 +109,7 @@ type Grant struct {
 	// Passing says that the wallet will have the coins once some that it has are deep enough, or free.
 	Passing bool `cbor:",omitzero"`
 	Claims  bool
+	Back    chainhash.Hash `cbor:",omitzero"`
 }
 
 func init() {

@@ -3,7 +3,9 @@ package onchain
 import (
 	"bytes"
 	"iter"
+	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -49,6 +51,8 @@ type Closer struct {
 	saved    []byte
 
 	drafts map[draftID]*draft
+	// fundingKeys has those of ours that a lost state may have used, as far as they have been derived.
+	fundingKeys map[curve.Point]bool
 	// offered holds the claims that have gone out since the last block.
 	offered map[claimID]bool
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
@@ -62,6 +66,7 @@ type Closer struct {
 // may be repeated. The Closer keeps snapshot and does not change it.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
+	c.fundingKeys = map[curve.Point]bool{}
 	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {
@@ -88,6 +93,13 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
 
+// Back lets our child pay what an unconfirmed splice lacks.
+func (c *Closer) Back(splice chainhash.Hash) {
+	if !slices.Contains(c.state.Backs, splice) {
+		c.state.Backs = append(c.state.Backs, splice)
+	}
+}
+
 // View is the chain at the time of an Act.
 type View struct {
 	// Height is that of the last block connected.
@@ -104,6 +116,8 @@ type View struct {
 	Void bool
 	// KeepsReserve says that a wallet which refuses a coin will soon have one.
 	KeepsReserve bool
+	// SharesFunding says that other channels of ours may be closing on the same unconfirmed splice.
+	SharesFunding bool
 }
 
 // Result is what the caller must do after an Act.
@@ -121,10 +135,14 @@ type Result struct {
 	Lapsed, Regained []uint64
 	// Kept names the offered HTLCs that were reported as paid, and have come back to us all the same.
 	Kept []uint64
+	// Forfeited names those that were reported as failed, and that the peer has claimed all the same.
+	Forfeited []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
 	// Needs are for wallet.Lend, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
+	// WouldBack names the splices that we would pay for, for wallet.Back. Back is the answer, unless another close pays.
+	WouldBack []chainhash.Hash
 	// Look says that a timeout or a child is waiting only because the mempool is Unseen.
 	Look bool
 	// Returned are for wallet.TakeBack.

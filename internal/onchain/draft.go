@@ -70,6 +70,7 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 // describe makes it the draft of tx, which spends a funding of that capacity.
 func (d *draft) describe(tx *wire.MsgTx, capacity ln.Sat) {
 	d.tx, d.id, d.fee, d.weight = tx, tx.TxHash(), capacity, bolt3.TxBaseWeight+bolt3.FundingInputWeight
+	d.weight += 4 * ln.Weight(wire.VarIntSerializeSize(uint64(len(tx.TxOut)))-1)
 	for _, out := range tx.TxOut {
 		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+bolt3.OutputWeight(out.PkScript)
 	}

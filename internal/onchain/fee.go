@@ -70,6 +70,8 @@ type quote struct {
 	limit, due ln.Sat
 	// pressing says that one of the deadlines is near, on either side.
 	pressing bool
+	// deadline is the earliest.
+	deadline int32
 	// prepaid is what the same claims would pay with no coin.
 	prepaid ln.Sat
 
@@ -81,6 +83,7 @@ type quote struct {
 // add counts an amount at stake. Its whole budget is due for the deadline's block, and half as much
 // for each block before.
 func (q *quote) add(amount ln.Sat, deadline, height int32) {
+	q.deadline = min(cmp.Or(q.deadline, noDeadline), deadline)
 	q.limit += budget(amount)
 	q.due += budget(amount) >> max(0, int64(deadline)-int64(height)-1)
 	q.pressing = q.pressing || deadline <= height+pressingAhead && deadline >= height-pressingAfter

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/keys"
 )
 
 // forgotten is a commitment of ours on a funding that the snapshot lacks. Only one is real, but the
@@ -24,11 +25,15 @@ type forgotten struct {
 func (c *Closer) lostSplice() bool { return c.state.Close.Kind == Lost && len(c.snap.Fundings) > 0 }
 
 // findTheirs looks in a block for the peer's commitment on such a funding. Other channels may have
-// our payment key, but not the hint that both keys make.
+// our payment key, and those with one peer that go by keys.ByPeer also have the hint that both keys make.
 func (c *Closer) findTheirs(b *chain.Block) {
 	for _, at := range b.Paying(bolt3.ScriptOutput(c.toRemote)) {
 		tx := b.Tx(at.Hash)
-		if number, ok := bolt3.ObscuredNumber(tx.MsgTx); ok && number.Hint() == bolt3.First(&c.snap.Us, &c.snap.Them, c.snap.WeOpened).Hint() {
+		number, ok := bolt3.ObscuredNumber(tx.MsgTx)
+		if !ok || number.Hint() != bolt3.First(&c.snap.Us, &c.snap.Them, c.snap.WeOpened).Hint() {
+			continue
+		}
+		if c.snap.PaymentKey != keys.ByPeer || c.spendsLostFunding(tx.TxIn[0], farKeys) {
 			c.watch(tx, int(at.Index), b.Height, roleToRemote)
 		}
 	}

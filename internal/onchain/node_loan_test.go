@@ -280,3 +280,38 @@ func TestACloseNeedsNoAnswerFromTheControlGroup(t *testing.T) {
 		w.exported(w.payee.Far)
 	})
 }
+
+func TestOneCloseAlonePaysForTheSettlementUnderSeveral(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	crowd := w.crowd(4, 1_000_000, 800_000)
+	for _, e := range crowd {
+		e.Request(-50_000, op.SpliceAuto)
+	}
+	splice := w.tx(w.settle().Released[0].TxID)
+	for _, e := range crowd {
+		w.owed(e, stake)
+	}
+	const spike ln.FeeRate = 10_000
+	w.Chain.SetFeeRate(spike)
+	w.Mine(1)
+	from := w.height()
+	for _, e := range crowd {
+		w.forceClose(e.Far)
+	}
+	w.Mine(2)
+
+	// Together they pay the market once for all that they got mined.
+	var paid ln.Sat
+	var weight ln.Weight
+	for height := from + 1; height <= w.height(); height++ {
+		for _, tx := range w.Chain.Block(height).Txs[1:] {
+			r, _ := w.Chain.Lookup(tx.ID)
+			paid, weight = paid+r.Fee, weight+ln.Weight(3*tx.SerializeSizeStripped()+tx.SerializeSize())
+		}
+	}
+	for _, e := range crowd {
+		require.Equal(t, splice.TxHash(), w.closedBy(e.Far).TxIn[0].PreviousOutPoint.Hash)
+	}
+	require.Less(t, paid, spike.Fee(weight)*11/10)
+}

@@ -137,7 +137,9 @@ func TestAForwardWhoseRaceNoBlockDecidesIsCollectedInTime(t *testing.T) {
 				w.hub.Broadcast = nil
 				w.hub.Crash()
 				w.reconnect(w.payer)
-				w.Mine(onchain.TimeoutWindow)
+				w.Mine(int(rig.Policy.ExpiryDelta) - 23)
+				require.Nil(w.t, r.payment.Answer, "a block may yet decide")
+				w.Mine(1)
 				r.payment.Succeeds()
 				require.Nil(w.t, lastSpend(w.hub, r.output), "the hub bids against a claim that it has seen")
 				r.finish(timeoutWins)

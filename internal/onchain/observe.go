@@ -32,6 +32,7 @@ func (c *Closer) Connect(b *chain.Block) {
 	} else if c.lostSplice() {
 		c.findTheirs(b)
 		c.findForgotten(b)
+		c.followTrail(b)
 	}
 	for i := 0; i < len(s.Outputs); i++ { // the list grows as HTLC transactions are found
 		if tx := b.Spender(s.Outputs[i].OutPoint); tx != nil {
@@ -86,6 +87,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
 	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
 	c.forgetBid(o, tx)
+	c.nameUnread(o, tx.TxIn[input].Witness)
 	if o.TimedOut && c.timesOut(o) {
 		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
 	}

@@ -39,6 +39,7 @@ func (t *turn) report() {
 			t.reportOffered(i, o)
 		default:
 			t.reportKept(i, o)
+			t.reportForfeited(i, o)
 		}
 	}
 }
@@ -49,6 +50,15 @@ func (t *turn) reportKept(index int, o *output) {
 	if back && t.state.HTLCs[index].Preimage != nil && !t.state.Kept.has(index) {
 		t.state.Kept.add(index)
 		t.result.Kept = append(t.result.Kept, t.snap.HTLCs[index].ID)
+	}
+}
+
+// reportForfeited finds an offered HTLC that was given up as too small, and that its payee has claimed since.
+func (t *turn) reportForfeited(index int, o *output) {
+	claimed := o != nil && !o.TimedOut && t.final(o.SpentAt) && t.timesOut(o)
+	if claimed && t.state.HTLCs[index].Preimage == nil && !t.state.Forfeited.has(index) {
+		t.state.Forfeited.add(index)
+		t.result.Forfeited = append(t.result.Forfeited, t.snap.HTLCs[index].ID)
 	}
 }
 
@@ -118,6 +128,8 @@ type Status struct {
 	TxID    chainhash.Hash
 	Funding wire.OutPoint
 	Height  int32
+	// EndedBy is the transaction that closed the channel after a Lost splice, or zero.
+	EndedBy chainhash.Hash `cbor:",omitzero"`
 
 	// Pending is what confirmed outputs hold that we can claim, now or later. Swept has reached the wallet.
 	Pending, Swept ln.Sat
@@ -143,12 +155,16 @@ func (t *turn) status() Status {
 	} else if closed.Height != 0 {
 		status.Funding = t.snap.Fundings[closed.Funding].OutPoint
 	}
-	last := closed.Height
+	// last is the height of all that we waited for, and lastSpend takes in what the peer has done since.
+	last, lastSpend := closed.Height, int32(0)
+	if end := s.lostEnd(); end != nil {
+		status.EndedBy, last = end.TxID, end.At
+	}
 	for i := range s.Outputs {
 		o := &s.Outputs[i]
 		if o.SpentAt != 0 {
 			status.Swept += o.Swept
-			last = max(last, o.SpentAt)
+			last, lastSpend = max(last, t.resolvedAt(o)), max(lastSpend, o.SpentAt)
 			continue
 		}
 		p := t.path(o)
@@ -157,11 +173,11 @@ func (t *turn) status() Status {
 		}
 		last = max(last, t.abandonAt(o, p))
 	}
-	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0)
+	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0 || s.lostEnd() != nil)
 	for i, h := range t.snap.HTLCs {
 		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
 	}
-	status.Finished = status.Settled && !t.lostSplice() && chain.Depth(last, t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
+	status.Finished = status.Settled && !t.lostSplice() && chain.Depth(max(last, lastSpend), t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
 		!t.awaitsWord() || t.foundNothing()
 	return status
 }
@@ -173,7 +189,7 @@ func (t *turn) awaitsWord() bool {
 	}
 	for i, o := range t.htlcOutputs() {
 		p := &t.state.HTLCs[i]
-		if t.closedWith(i) && (o == nil || o.SpentAt == 0) && (p.Preimage != nil || p.Undecided) {
+		if t.closedWith(i) && (o == nil || o.SpentAt == 0) && (p.Preimage != nil || p.Undecided) || t.mayBeUnread(i) {
 			return true
 		}
 	}
@@ -185,10 +201,28 @@ func (t *turn) pays(rate ln.FeeRate, o *output, p *path) bool {
 	return max(rate.Fee(p.weightAlone(t.snap.Sweep)), bolt3.DustLimit(t.snap.Sweep)) <= budget(o.Amount)
 }
 
+// resolvedAt is the height at which a spent output stopped keeping the close open. The peer may take its time over
+// one that we had left to it.
+func (t *turn) resolvedAt(o *output) int32 {
+	p := t.path(o)
+	if p != nil && (o.Role != roleHTLC || t.state.Close.Kind == Revoked || o.TimedOut == t.timesOut(o)) {
+		return o.SpentAt
+	}
+	return min(o.SpentAt, t.leftAt(o, p))
+}
+
 // abandonAt is the height from which an unspent output no longer keeps the close open.
 func (t *turn) abandonAt(o *output, p *path) int32 {
+	if p != nil && t.pays(t.FeeRate, o, p) {
+		return noDeadline
+	}
+	return t.leftAt(o, p)
+}
+
+// leftAt is abandonAt, unless the market falls.
+func (t *turn) leftAt(o *output, p *path) int32 {
 	switch {
-	case p != nil && t.pays(min(t.FeeRate, wallet.CalmRate), o, p):
+	case p != nil && t.pays(wallet.CalmRate, o, p):
 		return noDeadline
 	case p != nil && t.pays(ln.MinFeeRate, o, p):
 		return max(p.from(o), t.waitingSince(o.OutPoint)) + patience

@@ -158,6 +158,22 @@ func TestACloseThatCostsMoreThanItsStakeSaysSo(t *testing.T) {
 	require.Empty(t, w.bob.lent)
 }
 
+func TestACommitmentThatThePeerHasBloatedIsPaidForInTheLastBlocks(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}
+	p := w.alice.offer(100_000, 18).reveal()
+	for range 400 {
+		w.alice.offer(600, 500)
+	}
+	w.bob.close()
+	w.mine(5)
+	require.Empty(t, w.bob.lent, "half of the stake does not pay the market")
+	w.mineTo(int32(p.expiry))
+	require.Equal(t, p.amount, w.bob.status.Pending)
+	require.Len(t, w.bob.mined(), 2)
+}
+
 func TestAPenaltyOutbidsTheCheatsUnminedClaim(t *testing.T) {
 	w := newWorld(t)
 	p := w.bob.offer(50_000, 1)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -76,7 +77,7 @@ func (c *Closer) Overhear(tx *wire.MsgTx) {
 }
 
 // acceptUnmined takes the preimage from a claim that our own timeout, if that is out, may yet beat. A payment
-// of ours can wait for the winner. A forward can wait only until its deadline, so its preimage is put by.
+// of ours can wait for the winner. A forward can wait only while its incoming HTLC lasts, so its preimage is put by.
 func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
 	switch s := &c.state; {
 	case !s.TimingOut.has(index) || s.Close.Kind == Revoked:
@@ -89,11 +90,17 @@ func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
 	}
 }
 
-// endRace accepts the preimage of a forward that neither the claim nor our timeout has spent by its deadline.
-// Both may pay too little to be mined until the incoming HTLC has expired.
+// collectAhead is what must be left of an incoming HTLC to collect it: the blocks of a claim on chain, and a few to settle it first.
+const collectAhead = 22
+
+// endRace accepts the preimage of a forward that neither the claim nor our timeout has spent, once it can wait no
+// longer. Both may pay too little to be mined until the incoming HTLC has expired.
 func (t *turn) endRace(index int, o *output) {
 	preimage, racing := t.state.Racing[index]
-	if racing && o != nil && o.SpentAt == 0 && t.reached(t.snap.HTLCs[index].deadline()) {
+	if !racing || o == nil || o.SpentAt != 0 {
+		return
+	}
+	if h := &t.snap.HTLCs[index]; t.hopeless(h) || t.reached(max(h.deadline(), int32(h.Expiry)+htlc.Slack(h.Origin)-collectAhead)) {
 		t.accept(index, preimage)
 	}
 }

@@ -41,15 +41,32 @@ func (t *turn) publish() {
 	}
 }
 
-// stake adds the HTLCs that wait for the close. Any commitment decides them, whether it holds them or not.
-func (t *turn) stake(q quote) quote {
+// atStake yields the HTLCs that wait for the close. Any commitment decides them, whether it holds them or not.
+func (t *turn) atStake(yield func(*HTLC) bool) {
 	for i := range t.snap.HTLCs {
 		h := &t.snap.HTLCs[i]
-		if h.Offered == (t.state.HTLCs[i].Preimage == nil) && !t.isDust(h) && t.worth(h.Amount.Sat(), htlcWeight) {
-			q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
+		if h.Offered == (t.state.HTLCs[i].Preimage == nil) && !t.isDust(h) && t.worth(h.Amount.Sat(), htlcWeight) && !yield(h) {
+			return
 		}
 	}
+}
+
+func (t *turn) stake(q quote) quote {
+	for h := range t.atStake {
+		q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
+	}
 	return q
+}
+
+// lastResort is all that the close would save of the HTLCs that are about to be lost. The peer chooses what a commitment
+// weighs and pays, and must gain nothing by making it dearer than their budget.
+func (t *turn) lastResort() (saved ln.Sat) {
+	for h := range t.atStake {
+		if left := h.deadline() - t.Height; !h.Own && left <= 2*commitmentLead && left >= -pressingAfter {
+			saved += max(0, h.Amount.Sat()-ClaimFee(t.FeeRate))
+		}
+	}
+	return saved
 }
 
 func (t *turn) firstOffer(id claimID) bool {
@@ -82,29 +99,18 @@ func (t *turn) bump(funding int, d *draft) {
 		parentWeight: d.weight,
 		parentFee:    d.fee,
 	})
-	unconfirmed, atStake := t.state.ConfirmedAt[funding] == 0, q.limit > 0
-	if !atStake && unconfirmed {
-		return // it can wait for whoever published the splice
-	}
-	if f := &t.snap.Fundings[funding]; unconfirmed {
-		// A settlement can be 100 times our size. Paying part of what it lacks would buy nothing.
-		if lacks := t.FeeRate.Fee(f.Weight) - f.Fee; lacks > q.limit {
-			t.outpriced = t.outpriced || q.pressing
-		} else if lacks > 0 {
-			q.arrears = lacks
-		}
-	}
-	if atStake {
-		q.add(d.balance, noDeadline, t.Height)
-		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parentRate() && !t.affordable(q)
-	} else {
+	if q.limit == 0 {
 		q.limit = t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight)
-		// With nothing at stake, another close can wait for whoever published it, and ours is kept out meanwhile.
-		if t.FeeRate > q.parentRate() && t.affordable(q) {
-			if t.look(); t.Unseen || t.parked[funding] != nil {
-				return
-			}
+		if t.leftToOthers(funding, q) {
+			return
 		}
+	} else {
+		q.limit = max(q.limit, t.lastResort())
+		if t.state.ConfirmedAt[funding] == 0 && !t.addArrears(&q, funding) {
+			return
+		}
+		q.limit += budget(d.balance)
+		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parentRate() && !t.affordable(q)
 	}
 
 	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}
@@ -112,6 +118,41 @@ func (t *turn) bump(funding int, d *draft) {
 		tx.TxIn[0].Witness = t.anchorWitness(d, h, 0)
 		t.broadcast(tx)
 	}
+}
+
+// leftToOthers reports whether a commitment that no HTLC waits for gets no child. A splice under it, or another close
+// that keeps it out of the mempool, can wait for whoever published that.
+func (t *turn) leftToOthers(funding int, q quote) bool {
+	if t.state.ConfirmedAt[funding] == 0 {
+		return true
+	}
+	if t.FeeRate <= q.parentRate() || !t.affordable(q) {
+		return false
+	}
+	t.look()
+	return t.Unseen || t.parked[funding] != nil
+}
+
+// addArrears has a child pay what its unconfirmed funding lacks, and reports whether it should go out.
+func (t *turn) addArrears(q *quote, funding int) bool {
+	f := &t.snap.Fundings[funding]
+	lacks := t.FeeRate.Fee(f.Weight) - f.Fee
+	switch {
+	case lacks <= 0:
+		return true
+	case lacks > q.limit: // a settlement can be 100 times our size, and part of what it lacks would buy nothing
+		t.outpriced = t.outpriced || q.pressing
+		return false
+	}
+	q.arrears = lacks
+	// Children of different commitments do not add up, so one close pays for a settlement while the others can wait.
+	if !t.SharesFunding || slices.Contains(t.state.Backs, f.OutPoint.Hash) || q.deadline+commitmentLead-t.Height <= lastBlocks {
+		return true
+	}
+	if t.firstOffer(claimID{Output: wire.OutPoint{Hash: f.OutPoint.Hash, Index: wire.MaxPrevOutIndex}}) {
+		t.result.WouldBack = append(t.result.WouldBack, f.OutPoint.Hash)
+	}
+	return false
 }
 
 func (t *turn) anchorWitness(d *draft, h *bolt3.Hasher, input int) wire.TxWitness {

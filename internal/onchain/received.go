@@ -1,6 +1,13 @@
 package onchain
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/hashes"
+)
 
 // reportReceived decides for the HTLC at an index of the snapshot. o is its output, if it has one.
 func (t *turn) reportReceived(index int, o *output) {
@@ -34,6 +41,8 @@ func (t *turn) lapsed(index int, o *output) bool {
 	switch {
 	case !t.final(t.state.Close.Height) || o != nil && o.SpentAt != 0 && !t.final(o.SpentAt):
 		return before
+	case o != nil && o.Role == roleOther:
+		return o.SpentAt != 0 && o.TimedOut
 	case !t.closedWith(index):
 		return false
 	case o != nil && o.SpentAt != 0:
@@ -45,6 +54,32 @@ func (t *turn) lapsed(index int, o *output) bool {
 	}
 	// One that is not worth claiming is not worth taking back either, so the peer fails it unspent.
 	return before || t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && !t.pays(t.FeeRate, o, t.path(o))
+}
+
+// nameUnread takes the spend of an output of a commitment that our state lacks. Only then does its script show
+// whether it is one of the HTLCs that we count as received.
+func (c *Closer) nameUnread(o *output, witness wire.TxWitness) {
+	s := &c.state
+	if o.Role != roleOther || o.HTLC != noHTLC || s.Close.Kind != Unknown && s.Close.Kind != Lost || len(witness) == 0 {
+		return
+	}
+	for i, h := range c.snap.HTLCs {
+		short := hashes.RIPEMD160(h.Hash)
+		if !h.Offered && h.Amount.Sat() == o.Amount && bytes.Contains(witness[len(witness)-1], short[:]) &&
+			!slices.ContainsFunc(s.Outputs, func(other output) bool { return other.HTLC == i }) {
+			o.HTLC = i
+			return
+		}
+	}
+}
+
+// mayBeUnread reports whether a received HTLC that we count as paid may lie in such an output, unspent.
+func (t *turn) mayBeUnread(index int) bool {
+	h := &t.snap.HTLCs[index]
+	return !h.Offered && t.state.HTLCs[index].Preimage != nil && t.state.Close.Kind == Unknown &&
+		slices.ContainsFunc(t.state.Outputs, func(o output) bool {
+			return o.Role == roleOther && o.Amount == h.Amount.Sat() && !t.final(o.SpentAt)
+		})
 }
 
 // closedWith reports whether an unrevoked commitment that still holds an HTLC has confirmed.

@@ -25,7 +25,7 @@ func (c *Closer) recognise(funding int, tx *chain.Tx, height int32) {
 		closed.Number = number
 		r := &reading{Closer: c, tx: tx, taken: make([]bool, len(tx.TxOut))}
 		closed.Kind = r.commitment()
-	case len(tx.TxIn) == 1 && tx.TxIn[0].Sequence == wire.MaxTxInSequenceNum: // no splice has this sequence
+	case isMutual(tx.MsgTx):
 		closed.Kind = Mutual
 	default:
 		closed.Kind = Lost
@@ -34,6 +34,11 @@ func (c *Closer) recognise(funding int, tx *chain.Tx, height int32) {
 		// Our signature is on something that we do not remember. That stays true after a reorg.
 		c.MarkBehind()
 	}
+}
+
+// isMutual tells a cooperative close from a splice, which never has that sequence.
+func isMutual(tx *wire.MsgTx) bool {
+	return len(tx.TxIn) == 1 && tx.TxIn[0].Sequence == wire.MaxTxInSequenceNum
 }
 
 // reading goes through the outputs of a confirmed commitment.

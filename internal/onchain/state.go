@@ -43,6 +43,7 @@ type state struct {
 	Close       closing
 	Outputs     []output
 	Forgotten   []forgotten
+	Trail       []lostSpend `cbor:",omitempty"`
 
 	// What we have learned or done. A reorg leaves these alone.
 	Behind    bool
@@ -52,6 +53,8 @@ type state struct {
 	Asking    int   // Needs without a Grant
 	RefusedAt int32 // when the wallet last had no coins for us
 	AskedAt   int32 `cbor:",omitzero"`
+	// Backs has the unconfirmed splices that this close has been chosen to pay for.
+	Backs []chainhash.Hash `cbor:",omitempty"`
 	// Resting has the height until which a purse whose loan came to nothing takes no other, unless it is pressing.
 	Resting map[purse]int32 `cbor:",omitempty"`
 	// Waiting has the height since which we have found the market too dear to spend an output.
@@ -63,6 +66,8 @@ type state struct {
 	// Kept has the offered HTLCs reported as that.
 	Racing map[int]ln.Preimage `cbor:",omitempty"`
 	Kept   htlcSet             `cbor:",omitempty"`
+	// Forfeited has the offered HTLCs reported as that.
+	Forfeited htlcSet `cbor:",omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.
@@ -143,6 +148,7 @@ func (s *state) undo(height int32) {
 	}
 	s.Outputs = slices.DeleteFunc(s.Outputs, func(o output) bool { return o.At >= height })
 	s.Forgotten = slices.DeleteFunc(s.Forgotten, func(f forgotten) bool { return f.At >= height })
+	s.Trail = slices.DeleteFunc(s.Trail, func(l lostSpend) bool { return l.At >= height })
 	for i := range s.Outputs {
 		erase(&s.Outputs[i].SpentAt)
 	}

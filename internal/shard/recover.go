@@ -299,6 +299,9 @@ func (s *shard) doubts() (d op.Doubts) {
 	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.LostHTLCs() > 0 }) {
 		d |= op.DoubtHTLCs
 	}
+	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.Untraced() }) {
+		d |= op.DoubtOpen
+	}
 	if s.Birth == 0 {
 		return d
 	}

@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"slices"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -21,16 +23,16 @@ func (w *Wallet) fitsReserve(amount ln.Sat) bool {
 	return amount <= w.AnchorCoin() && 2*amount > w.AnchorCoin()
 }
 
-// reserve returns the coins that only a close may have: the first free ones of about the right size.
+// reserve returns the coins that only a close may have: the largest free ones of about the right size.
 // It is worked out and not stored, so a change of AnchorReserve takes effect at once.
 func (w *Wallet) reserve(promised map[wire.OutPoint]*published) map[wire.OutPoint]bool {
 	kept := map[wire.OutPoint]bool{}
-	for _, c := range w.coinsWhere(func(c *coin) bool {
+	fit := w.coinsWhere(func(c *coin) bool {
 		return w.fitsReserve(c.Amount) && c.unspent() && c.Owner == "" && promised[c.OutPoint] == nil
-	}) {
-		if len(kept) < anchorCoins {
-			kept[c.OutPoint] = true
-		}
+	})
+	slices.SortStableFunc(fit, func(a, b *coin) int { return byAmount(b, a) })
+	for _, c := range fit[:min(len(fit), anchorCoins)] {
+		kept[c.OutPoint] = true
 	}
 	return kept
 }

@@ -2,8 +2,10 @@ package wallet
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -71,6 +73,22 @@ func (w *Wallet) outbiddable(n Need) (coins []*coin) {
 		}
 	}
 	return coins
+}
+
+// backingBlocks is how long one close has to get a splice mined, before another may try too.
+const backingBlocks = 3
+
+// Back reports whether the close that asks should pay what an unconfirmed splice lacks. A new leader lets one more do so.
+func (w *Wallet) Back(splice chainhash.Hash) bool {
+	maps.DeleteFunc(w.backed, func(_ chainhash.Hash, since int32) bool { return w.state.Height >= since+backingBlocks })
+	if _, taken := w.backed[splice]; taken {
+		return false
+	}
+	if w.backed == nil {
+		w.backed = map[chainhash.Hash]int32{}
+	}
+	w.backed[splice] = w.state.Height
+	return true
 }
 
 // TakeBack ends some of owner's loans, and refunds the coins that have a rival. Height is as for ReleaseAt.

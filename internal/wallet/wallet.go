@@ -133,6 +133,8 @@ type Wallet struct {
 	spends    map[chainhash.Hash]int
 	refunds   []*refund
 	wants     wants
+	// backed has the height at which a close was last chosen to pay for each splice.
+	backed map[chainhash.Hash]int32
 }
 
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.

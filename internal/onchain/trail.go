@@ -1,0 +1,87 @@
+package onchain
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/curve"
+)
+
+// The funding that a lost splice made is known only once it is spent, by our key in the witness. Our funding
+// keys are numbered, and a splice uses a few numbers. These say how far past the snapshot's to search.
+const (
+	nearKeys = 256
+	farKeys  = 4096
+)
+
+// lostSpend is a transaction that spent a funding which the snapshot lacks.
+type lostSpend struct {
+	TxID chainhash.Hash
+	At   int32
+	// Closes says that it is no splice.
+	Closes bool
+}
+
+// lostEnd returns the close that followed the lost splices, or nil.
+func (s *state) lostEnd() *lostSpend {
+	if n := len(s.Trail); n > 0 && s.Trail[n-1].Closes {
+		return &s.Trail[n-1]
+	}
+	return nil
+}
+
+// followTrail looks in a block for the next spend of the channel's funding.
+func (c *Closer) followTrail(b *chain.Block) {
+	s := &c.state
+	for _, tx := range b.Txs {
+		last := s.Close.TxID
+		if n := len(s.Trail); n > 0 {
+			last = s.Trail[n-1].TxID
+		}
+		if s.lostEnd() != nil || !slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
+			return in.PreviousOutPoint.Hash == last && c.spendsLostFunding(in, nearKeys*(1+len(s.Trail)))
+		}) {
+			continue
+		}
+		_, isCommitment := bolt3.ObscuredNumber(tx.MsgTx)
+		s.Trail = append(s.Trail, lostSpend{TxID: tx.ID, At: b.Height, Closes: isCommitment || isMutual(tx.MsgTx)})
+		if isCommitment {
+			r := &reading{Closer: c, tx: tx, taken: make([]bool, len(tx.TxOut))}
+			for _, i := range r.rest() {
+				if at := (wire.OutPoint{Hash: tx.ID, Index: uint32(i)}); !slices.ContainsFunc(s.Outputs, func(o output) bool { return o.OutPoint == at }) {
+					c.watch(tx, i, b.Height, roleOther)
+				}
+			}
+		}
+	}
+}
+
+// spendsLostFunding reports whether an input spends a funding output with one of the channel's next keys.
+func (c *Closer) spendsLostFunding(in *wire.TxIn, reach int) bool {
+	const items, size = 4, 71 // of the witness, and of its script: 2 <key> <key> 2 CHECKMULTISIG
+	if len(in.Witness) != items || len(in.Witness[items-1]) != size {
+		return false
+	}
+	script := in.Witness[items-1]
+	a, b := curve.Point(script[2:35]), curve.Point(script[36:69])
+	if !bytes.Equal(script, bolt3.FundingScript(a, b)) {
+		return false
+	}
+	if more := reach - len(c.fundingKeys); more > 0 {
+		first := c.snap.Fundings[len(c.snap.Fundings)-1].OurKey + uint64(len(c.fundingKeys))
+		points := make([]curve.Point, more)
+		for i := range points {
+			c.cfg.Curve.Public(c.cfg.Ring.Funding(c.snap.Salt, first+uint64(i)), &points[i])
+		}
+		c.cfg.Curve.Wait()
+		for _, point := range points {
+			c.fundingKeys[point] = true
+		}
+	}
+	return c.fundingKeys[a] || c.fundingKeys[b]
+}
