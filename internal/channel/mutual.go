@@ -65,6 +65,9 @@ func (n *mutualClose) advance() (wake time.Time) {
 		c.send(&lnwire.Shutdown{On: c.on(), Script: c.Closing.LocalScript})
 	}
 	if c.Foreign && n.shutdown == byUs {
+		if c.HasHTLCs() { // some answer only when those have ended
+			n.answerBy = now.Add(shutdownWait)
+		}
 		if now.Before(n.answerBy) {
 			return n.answerBy
 		}
