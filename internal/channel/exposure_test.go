@@ -233,3 +233,38 @@ func TestARevokedCommitmentBurnsLittleMoreThanTheCheatStillOwns(t *testing.T) {
 		})
 	}
 }
+
+func TestABondOutlastsARestartAndEndsWithItsFunding(t *testing.T) {
+	w, hub, phone := reserved(t, 500)
+	theirs := w.Open(phone, 10_000_000, 0, hub)[0]
+	whole := theirs.View().Spendable
+	dearFor := func(payments int) {
+		phone.SetFeeRate(ln.SatPerVByte(250))
+		w.Mine(1)
+		w.Advance(2 * time.Second)
+		for _, p := range holdMany(w, theirs, payments, 400) {
+			p.Cancel()
+		}
+		phone.SetFeeRate(0)
+		w.Mine(1)
+		w.Advance(2 * time.Second)
+		hub.Crash()
+		phone.Crash()
+		w.Heal()
+		rig.Equal(w, "what the hub can receive", theirs.Far.View().Receivable, theirs.View().Spendable)
+	}
+	dearFor(50)
+	w.Must(theirs.View().Spendable < whole-1_000_000_000, "the phone keeps a bond", theirs.View())
+	spliceNow(w, theirs, 100_000)
+	w.Mine(3)
+	w.Must(theirs.View().Spendable > whole, "a splice frees it", theirs.View())
+
+	// One that arises while a splice is open holds for its candidate too.
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	w.Advance(rest)
+	id := spliceNow(w, theirs, 100_000)
+	w.Chain.SetFeeRate(500)
+	dearFor(30)
+	confirm(w, id)
+	w.Must(len(theirs.View().Candidates) == 0 && theirs.View().Spendable < whole-300_000_000, "the bond goes with the candidate", theirs.View())
+}

@@ -306,6 +306,7 @@ func (n *Node) checkSaved(c *channel.Channel) {
 	if err := c.CompareWithStore(); err != nil {
 		n.world.T.Errorf("%s: %v", n.Name, err)
 	}
+	n.checkBurns(c)
 }
 
 // checkLeaving holds the node to its promise on input signatures.

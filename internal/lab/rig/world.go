@@ -5,8 +5,8 @@
 // Nothing crosses a Wire until Run, Advance or Mine is called. Reading a node's state delivers nothing.
 // Two of the node's promises are checked in every test: that no pause lasts over 2 s, and that no input
 // signature leaves a node whose disk lacks a signed commitment for that transaction. So is
-// that each channel's records, whenever it is saved, hold all that it has in memory, and that no payment
-// follows a signature on a close.
+// that each channel's records, whenever it is saved, hold all that it has in memory, that no payment
+// follows a signature on a close, and that none is taken which a revoked commitment would burn.
 package rig
 
 import (
@@ -45,11 +45,14 @@ type World struct {
 	keys  int
 	// checked holds the commitments whose scripts have run.
 	checked map[chainhash.Hash]bool
+	// leastLeft is the sum of the outputs of the dearest commitment, if that is dear, and owned the last balance of its victim.
+	leastLeft map[holding]ln.Sat
+	owned     map[holding]ln.Msat
 }
 
 // New returns a World with no nodes. If the test fails, it logs the last messages and log lines.
 func New(t testing.TB, seed uint64) *World {
-	w := &World{T: t, Sim: grouptest.New(seed), checked: map[chainhash.Hash]bool{}}
+	w := &World{T: t, Sim: grouptest.New(seed), checked: map[chainhash.Hash]bool{}, leastLeft: map[holding]ln.Sat{}, owned: map[holding]ln.Msat{}}
 	w.Chain = simchain.New(w.Now())
 	t.Cleanup(func() {
 		if t.Failed() && len(w.nodes) < 10 {
