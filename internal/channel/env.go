@@ -40,6 +40,8 @@ type Env struct {
 	Alone bool
 	// Epoch changes with each sign that the store has gone back.
 	Epoch uint64
+	// FromSeed says that the node was restored from its seed.
+	FromSeed bool
 	// PaymentKeys are those that new channels draw from.
 	PaymentKeys PaymentKeys
 	// Delay is the blocks that a new channel leaves us to punish the peer. Zero means ServerDelay.

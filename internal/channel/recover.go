@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -57,9 +58,19 @@ func (c *Channel) Accounts(add func(chainhash.Hash)) {
 	}
 }
 
-// LostHTLCs counts the HTLCs in a stand-in's commitment.
+// Reestablishes reports whether the channel still begins each connection by comparing histories.
+func (c *Channel) Reestablishes() bool { return c.Stored() && c.Stage < onChain }
+
+// NeedsPeerToClose reports whether, given the peer's numbers, only its commitment can end the channel.
+func (c *Channel) NeedsPeerToClose(m *lnwire.ChannelReestablish) bool {
+	kind := c.Closing.Progress.Kind
+	return c.Stored() && !c.Recovers() && (kind == onchain.Lost || kind == onchain.Unspent && errors.Is(c.checkNumbers(m), errBehind))
+}
+
+// LostHTLCs counts the HTLCs in a stand-in's commitment. Anybody can pay us in the shape of one, so on a
+// disk that may be sound it takes a backup to show that it was a channel.
 func (c *Channel) LostHTLCs() int {
-	if !c.Recovers() || c.resolver.frozen.Found == nil {
+	if !c.Recovers() || c.resolver.frozen.Found == nil || !c.env.FromSeed && c.ID == (ln.ChannelID{}) {
 		return 0
 	}
 	return c.resolver.frozen.Found.HTLCs

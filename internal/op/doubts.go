@@ -10,6 +10,7 @@ const (
 	DoubtBackup
 	DoubtOpen
 	DoubtHTLCs
+	DoubtOutput
 )
 
 var doubtTexts = [...]string{
@@ -18,6 +19,7 @@ var doubtTexts = [...]string{
 	"a peer has not given back a backup, without which a channel with it that this node force-closed cannot be found",
 	"a peer has been asked to close a lost channel, and its commitment has not confirmed",
 	"a recovered channel had payments in flight, which the seed cannot claim",
+	"a recovered channel's close has an output that may be a payment in flight, until its peer says otherwise or spends it",
 }
 
 // Texts gives each reason in words.

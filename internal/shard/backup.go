@@ -22,7 +22,7 @@ const (
 	maxUnfundedBlob = 1024
 	// maxCopiedBlob is the largest record that is kept in memory too.
 	maxCopiedBlob = 1024
-	// blobBytesPerBlock bounds what a peer can make us write. It sends again when it next connects.
+	// blobBytesPerBlock bounds what a peer can make us write.
 	blobBytesPerBlock = 256 << 10
 )
 
@@ -37,6 +37,8 @@ type custody struct {
 	// known says that the peer has given it back, or has passed the point at which it would.
 	known bool
 	held  []onchain.Backup
+	// repeatAt, if set, is the height from which held is to be sent again.
+	repeatAt int32
 }
 
 // blobCopy is a peer's record under blobPrefix, unless that is large. Every connection begins with the
@@ -105,6 +107,21 @@ func (s *shard) returnBlob(r *remote) {
 			s.flush(r)
 		}
 	}
+	// With no channel to re-establish, only the answer to a question shows that the peer has nothing to give back.
+	if init := r.conn.Init; init.Has(lnwire.ProvideStorage) && init.Has(lnwire.Settlements) &&
+		slices.ContainsFunc(r.channels, (*entry).isReal) && !slices.ContainsFunc(r.channels, (*entry).Reestablishes) {
+		r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
+	}
+}
+
+// noteCustody takes a message that a peer sends only after any blob of ours.
+func (s *shard) noteCustody(r *remote) {
+	if !r.custody.known {
+		r.custody.known = true
+		for _, e := range r.channels {
+			s.touch(e)
+		}
+	}
 }
 
 func (e *entry) isReal() bool { return e.Stored() && !e.Recovers() }
@@ -119,13 +136,20 @@ func (s *shard) keepBlob(r *remote, blob []byte) {
 		r.quota = blobQuota{height: s.shared.Height}
 	}
 	r.quota.used += max(len(blob), maxUnfundedBlob)
-	if r.quota.used > blobBytesPerBlock || !slices.ContainsFunc(r.channels, (*entry).isReal) {
+	r.deferredBlob = nil
+	if !slices.ContainsFunc(r.channels, (*entry).isReal) {
+		return
+	}
+	funded := slices.ContainsFunc(r.channels, (*entry).isVouched)
+	if r.quota.used > blobBytesPerBlock {
+		s.deferBlob(r, blob, funded)
 		return
 	}
 	old := s.keptBlob(r)
-	funded := old != nil && old.Funded || slices.ContainsFunc(r.channels, (*entry).isVouched)
-	if funded || len(blob) <= maxUnfundedBlob {
+	if funded = funded || old != nil && old.Funded; funded || len(blob) <= maxUnfundedBlob {
 		s.putBlob(r, &keptBlob{Blob: blob, Funded: funded})
+	} else {
+		s.deferBlob(r, blob, false)
 	}
 }
 
@@ -149,16 +173,13 @@ func (s *shard) retrieved(r *remote, blob []byte) {
 	if r.custody.known {
 		return
 	}
-	r.custody.known = true
+	s.noteCustody(r)
 	plain, ok := s.Ring.Unseal(r.id, blob)
 	if !ok || codec.Unmarshal(plain, &r.custody.held) != nil {
 		r.custody.held = nil
 		s.Log.Debug("the peer has returned a backup that is not ours", "peer", r.id)
 	}
 	s.learnOfLost(r, r.custody.held)
-	for _, e := range r.channels {
-		s.touch(e)
-	}
 }
 
 // backUp has the peer hold a channel's backup. It only ever adds to what the peer has given back, so a
@@ -183,8 +204,14 @@ func (s *shard) backUp(e *entry) {
 	}
 	if added && r.conn.Init.Has(lnwire.ProvideStorage) {
 		r.custody = custody{known: true, held: r.trimBackups(held)}
-		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: s.Ring.Seal(r.id, codec.Marshal(r.custody.held), s.env.Rand())})
+		blob := s.sealBackups(r)
+		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: blob})
+		s.noteSent(r, len(blob))
 	}
+}
+
+func (s *shard) sealBackups(r *remote) []byte {
+	return s.Ring.Seal(r.id, codec.Marshal(r.custody.held), s.env.Rand())
 }
 
 // trimBackups drops the oldest of too many, and first those of channels that we no longer have.

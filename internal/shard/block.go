@@ -26,6 +26,7 @@ func (s *shard) block(b *chain.Block) {
 	}
 	changed = s.makeRoom() || changed
 	s.sweep()
+	s.reviewBlobs()
 	changed = s.findStrays(b) || changed
 	s.htlcSwitch.Block(b.Height)
 	s.blocks.Done(b, changed)

@@ -27,6 +27,8 @@ type lead struct {
 	// Lost holds the channels in its backup that we have no record of. With none, the lead is hearsay.
 	Lost   []*lostChannel `cbor:",omitempty"`
 	Serial uint64
+	// Open counts the lost channels that a peer whom we dial has been asked to close, and that have not been found closed.
+	Open int `cbor:",omitzero"`
 }
 
 type lostChannel struct {
@@ -97,6 +99,20 @@ func (l *leads) lost(peer ln.NodeID) []*lostChannel {
 		return d.Lost
 	}
 	return nil
+}
+
+func (l *leads) open(peer ln.NodeID) int {
+	if d := l.byPeer[peer]; d != nil {
+		return d.Open
+	}
+	return 0
+}
+
+func (l *leads) setOpen(peer ln.NodeID, count int) {
+	if d := l.byPeer[peer]; d != nil && d.Open != count {
+		d.Open = count
+		l.store.Put(leadKey(peer), codec.Marshal(d))
+	}
 }
 
 // add takes channels from a peer's backup.

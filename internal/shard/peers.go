@@ -35,7 +35,11 @@ type remote struct {
 	disowned int
 	custody  custody
 	blob     blobCopy
-	quota    blobQuota
+	// quota counts its blobs, and sent ours.
+	quota, sent blobQuota
+	// deferredBlob is its latest, while that may not be stored yet.
+	deferredBlob []byte
+	followUp     *followUp
 	// link and conn are nil while it is not connected.
 	link   peer.Link
 	conn   *channel.Conn
@@ -158,6 +162,9 @@ func (s *shard) up(link peer.Link, dialled string) {
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
 	r.disowned = 0
+	if s.search != nil && s.search.leads.open(r.id) > 0 {
+		s.followUp(r)
+	}
 	s.returnBlob(r)
 	s.claimFrom(r)
 	for _, e := range r.channels {

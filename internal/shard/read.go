@@ -135,7 +135,12 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		s.retrieved(r, m.Blob)
 		return nil
 	case *lnwire.ChannelReestablish:
-		r.custody.known = true
+		s.noteCustody(r)
+		if e := r.find(m.ID); e == nil || e.NeedsPeerToClose(m) {
+			s.insist(r, m.ID)
+		}
+	case *lnwire.PaidHTLCs:
+		s.heardOfHTLCs(r, m)
 	case *lnwire.LSPS:
 		s.receiveLSPS(r, m.JSON)
 		return nil
@@ -143,6 +148,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		s.tellHeight(r)
 		return nil
 	case *lnwire.Height:
+		s.noteCustody(r)
 		s.heardHeight(r, m)
 		return nil
 	case *lnwire.Warning:
@@ -153,6 +159,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		}
 		return nil
 	case *lnwire.Error:
+		s.noteCustody(r)
 		for _, e := range r.channels {
 			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
 				s.touch(e)

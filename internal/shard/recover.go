@@ -45,7 +45,8 @@ type progress struct {
 	// Behind is the last, while it reads blocks that the shard had passed before the search began.
 	Behind *chain.Cursor `cbor:",omitempty"`
 	// LostHTLCs outlasts the stand-in that had some.
-	LostHTLCs bool `cbor:",omitzero"`
+	LostHTLCs   bool          `cbor:",omitzero"`
+	Unexplained []unexplained `cbor:",omitempty"`
 }
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
@@ -137,7 +138,7 @@ func (s *shard) index(b *chain.Block) (changed bool) {
 		return known[id]
 	})
 	s.search.due = s.search.due || changed
-	return changed
+	return s.explainBy(b) || changed
 }
 
 // searchIsCurrent is false while an output that looks unspent may have been swept by our former self.
@@ -228,10 +229,12 @@ func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 		s.search.LostHTLCs = true
 		s.search.save(s.env)
 	}
+	s.noteOthers(e, found)
 	for _, lost := range s.search.leads.byHint[c.Number.Hint()] {
 		s.identify(e, lost)
 	}
 	e.remote.disowned = max(0, e.remote.disowned-1)
+	s.countOpen(e.remote, max(e.remote.disowned, s.search.leads.open(e.Peer)-1))
 	s.Log.Info("found money of a channel that this disk has no record of", "channel", e.Alias, "txid", c.TxID)
 	return e
 }
@@ -248,6 +251,7 @@ func (s *shard) identify(e *entry, lost *lostChannel) {
 	e.remote.channels = append(e.remote.channels, e)
 	s.tidy(from)
 	s.touch(e)
+	s.nameUnexplained(e)
 }
 
 // learnOfLost takes the channels in a backup of ours that a peer has given back.
@@ -255,6 +259,9 @@ func (s *shard) learnOfLost(r *remote, backups []onchain.Backup) {
 	x := s.search
 	if x == nil {
 		return
+	}
+	for _, u := range x.Unexplained {
+		s.askAbout(r, u)
 	}
 	var news []*lostChannel
 	for _, k := range backups {
@@ -291,6 +298,14 @@ func (s *shard) disown(r *remote, m *lnwire.ChannelReestablish) {
 	}
 	if s.search != nil {
 		s.search.leads.suspect(r.id, s.payout(r))
+		s.countOpen(r, max(r.disowned, s.search.leads.open(r.id)))
+	}
+}
+
+// countOpen stores how many lost channels a peer has yet to close. A new connection lowers that only at its follow-up.
+func (s *shard) countOpen(r *remote, count int) {
+	if s.search != nil && s.Birth > 0 && (len(r.addrs) > 0 || count == 0) {
+		s.search.leads.setOpen(r.id, min(count, maxBackups))
 	}
 }
 
@@ -308,6 +323,9 @@ func (s *shard) doubts() (d op.Doubts) {
 	if s.search.LostHTLCs {
 		d |= op.DoubtHTLCs
 	}
+	if len(s.search.Unexplained) > 0 && d&op.DoubtHTLCs == 0 {
+		d |= op.DoubtOutput
+	}
 	if !s.searchIsCurrent() {
 		d |= op.DoubtUnread
 	}
@@ -320,7 +338,7 @@ func (s *shard) doubts() (d op.Doubts) {
 		if len(s.search.leads.lost(r.id)) == 0 {
 			d |= op.DoubtBackup
 		}
-		if r.disowned > 0 {
+		if r.disowned > 0 || s.search.leads.open(r.id) > 0 {
 			d |= op.DoubtOpen
 		}
 	}

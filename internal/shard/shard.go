@@ -86,6 +86,8 @@ type shard struct {
 	search     *search
 	orders     orderBook
 	shortfalls shortfalls
+	blobs      backlog
+	followUps  []*followUp
 	// holding says that the last Step left events waiting for the chain.
 	holding bool
 	// musters have yet to be answered.
@@ -128,7 +130,7 @@ func Start(cfg Config) group.Start {
 			Stays: cfg.Coordinator || cfg.AlwaysOn,
 		}
 		s.shared.Tip = s.blocks.Tip()
-		s.shared.Epoch = s.epoch()
+		s.shared.Epoch, s.shared.FromSeed = s.epoch(), cfg.Birth > 0
 		s.shared.BeginSpell()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
@@ -213,6 +215,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.expireParked()
 		s.tickOrders()
 		wake = group.Sooner(s.htlcSwitch.Tick(), group.Sooner(s.tickConnecting(), s.tickInquiries()))
+		wake = group.Sooner(wake, s.tickFollowUps())
 	}
 	wake = group.Sooner(wake, s.tickSight(caughtUp))
 	s.htlcSwitch.PeelAgain()

@@ -178,11 +178,14 @@ func appendOutput(outputs []Output, tx *chain.Tx, index int, height int32) []Out
 // htlcWitnessItems counts the spare item, two signatures, the preimage or nothing, and the script.
 const htlcWitnessItems = 5
 
+// SpendsHTLC reports whether an input is that of an HTLC transaction.
+func SpendsHTLC(in *wire.TxIn) bool { return len(in.Witness) == htlcWitnessItems }
+
 func (x *Index) spend(c *Commitment, tx *chain.Tx, input int) {
 	in := tx.TxIn[input]
 	c.Outputs[slices.IndexFunc(c.Outputs, func(o Output) bool { return o.OutPoint == in.PreviousOutPoint })].SpentAt = x.height
 	switch {
-	case in.PreviousOutPoint.Hash == c.TxID && len(in.Witness) == htlcWitnessItems && input < len(tx.TxOut):
+	case in.PreviousOutPoint.Hash == c.TxID && SpendsHTLC(in) && input < len(tx.TxOut):
 		// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 		x.unlink(c)
 		c.Outputs = appendOutput(c.Outputs, tx, input, x.height)

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+const (
+	// followUpAfter is long enough for a peer to have read all that a connection began with, and to have answered.
+	followUpAfter = 3 * time.Second
+	// maxInsisted is how many channels one follow-up names. The rest have theirs on a later connection.
+	maxInsisted = 64
+)
+
+// followUp is the second look at a connection on which a lost channel has been asked to close.
+type followUp struct {
+	remote *remote
+	conn   *channel.Conn
+	due    time.Time
+	insist []ln.ChannelID
+}
+
+func (s *shard) followUp(r *remote) *followUp {
+	if r.followUp == nil || r.followUp.conn != r.conn {
+		r.followUp = &followUp{remote: r, conn: r.conn, due: s.shared.Now.Add(followUpAfter)}
+		s.followUps = append(s.followUps, r.followUp)
+	}
+	return r.followUp
+}
+
+// insist repeats our error a little later. Core Lightning ends a channel's process over our old numbers, and
+// drops the error that came with them.
+func (s *shard) insist(r *remote, id ln.ChannelID) {
+	if r.conn.Init.Has(lnwire.Settlements) {
+		return
+	}
+	if f := s.followUp(r); len(f.insist) < maxInsisted {
+		f.insist = append(f.insist, id)
+	}
+}
+
+// tickFollowUps returns when the next is due.
+func (s *shard) tickFollowUps() (wake time.Time) {
+	for ; len(s.followUps) > 0; s.followUps = s.followUps[1:] {
+		f := s.followUps[0]
+		if left := f.due.Sub(s.shared.Now); left > 0 && left <= followUpAfter {
+			return f.due
+		}
+		s.followUps[0] = nil
+		if r := f.remote; r.conn == f.conn {
+			r.followUp = nil
+			for _, id := range f.insist {
+				r.refuse(id, "this channel's state is lost: please close it")
+			}
+			s.flush(r)
+			s.countOpen(r, r.disowned)
+		}
+	}
+	return wake
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Peer storage has no receipt, and a keeper drops a large blob that is past its quota, or comes before any channel
+// is funded. So the keeper puts such a blob by, and the sender repeats it once neither reason can hold.
+
+// maxDeferred is how many blobs a shard puts by. Peers with no funded channel get half of the places.
+const maxDeferred = 64
+
+// backlog holds the peers whose blobs need a look at each block.
+type backlog struct{ deferred, repeating []*remote }
+
+func (s *shard) deferBlob(r *remote, blob []byte, funded bool) {
+	list := &s.blobs.deferred
+	switch {
+	case slices.Contains(*list, r):
+	case len(*list) < maxDeferred/2 || funded && len(*list) < maxDeferred:
+		*list = append(*list, r)
+	default:
+		return
+	}
+	r.deferredBlob = bytes.Clone(blob)
+}
+
+// noteSent follows the sending of a blob. The peer's view of the chain may trail ours by a few blocks.
+func (s *shard) noteSent(r *remote, size int) {
+	if s.shared.Height >= r.sent.height+chain.FinalDepth {
+		r.sent.used = 0
+	}
+	r.sent = blobQuota{height: s.shared.Height, used: r.sent.used + max(size, maxUnfundedBlob)}
+	// A peer vouches for its own channels, and for those of a node that it has dialled.
+	vouched := len(r.addrs) == 0 || slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isReal() && !e.Opener || s.isMined(e) })
+	if r.sent.used <= blobBytesPerBlock && (vouched || size <= maxUnfundedBlob) {
+		return
+	}
+	r.custody.repeatAt = s.shared.Height + chain.FinalDepth
+	if !slices.Contains(s.blobs.repeating, r) {
+		s.blobs.repeating = append(s.blobs.repeating, r)
+	}
+}
+
+// reviewBlobs follows each block.
+func (s *shard) reviewBlobs() {
+	deferred := s.blobs.deferred
+	s.blobs.deferred = nil
+	for _, r := range deferred {
+		if blob := r.deferredBlob; blob != nil {
+			s.keepBlob(r, blob)
+		}
+	}
+	s.blobs.repeating = slices.DeleteFunc(s.blobs.repeating, func(r *remote) bool {
+		switch at := r.custody.repeatAt; {
+		case r.conn == nil || at == 0 || len(r.channels) == 0: // the next connection shows what it holds
+			return true
+		case s.shared.Height < at:
+			return false
+		case !slices.ContainsFunc(r.channels, s.isMined):
+			return false
+		}
+		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: s.sealBackups(r)})
+		s.flush(r)
+		return true
+	})
+}
+
+func (s *shard) isMined(e *entry) bool {
+	return e.Opening.Height != 0 && chain.Depth(e.Opening.Height, s.shared.Height) >= chain.FinalDepth
+}
