@@ -37,9 +37,14 @@ func (sw *Switch) offersOf(stubs []*forwardStub) []any {
 	}
 	bodies := make([]any, len(stubs))
 	for i, r := range sw.repeel(ids) {
-		bodies[i] = &void{}
-		if r.payload != nil {
+		switch {
+		case r.payload != nil:
 			bodies[i] = &offer{onward(r.from, &r.in, r.layer, r.payload, nil)}
+		case r.lost:
+			// Only the receiver knows whether the offer has arrived. If not, it refuses this one as expired.
+			bodies[i] = &offer{htlc.Offer{Origin: r.from.origin(nil, 0, 0, r.in.Expiry)}}
+		default:
+			bodies[i] = &void{}
 		}
 	}
 	return bodies
@@ -51,6 +56,8 @@ type repeeled struct {
 	in      htlc.Incoming
 	layer   onion.Layer
 	payload *onion.Payload
+	// lost says that it is not over, and that its onion cannot be read.
+	lost bool
 }
 
 // repeel peels the stored onions of forwarded HTLCs, in one batch.
@@ -68,7 +75,7 @@ func (sw *Switch) repeel(ids []htlcID) []repeeled {
 		r := places[i]
 		payload, err := onion.DecodePayload(peeled.layer.Payload)
 		if err != nil || peeled.layer.Next == nil {
-			// Its offer may have arrived, so this is no reason to fail the HTLC. If it has not, the HTLC expires.
+			r.in, r.lost = htlcs[i], true
 			sw.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", r.from.HTLC.Channel, "htlc", r.from.HTLC.ID)
 			continue
 		}

@@ -140,7 +140,7 @@ func (s *shard) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
 // instead would cost us a whole round of commitments each time.
 func (s *shard) hold(e *entry, o htlc.Offer) bool {
-	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) {
+	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
 		return false
 	}
 	until := s.holdEnds()
@@ -149,6 +149,27 @@ func (s *shard) hold(e *entry, o htlc.Offer) bool {
 	}
 	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
 	return true
+}
+
+// lapse is a hold that has run out.
+type lapse struct {
+	hash    ln.Hash
+	channel ln.ShortID
+	at      time.Time
+}
+
+// nextRouteWithin is how soon a payer whose payment has lapsed has tried the payee's other channels.
+const nextRouteWithin = 10 * time.Second
+
+// heldElsewhere reports whether a payment has just had its wait, for another channel of the same peer. A new
+// attempt begins with the same channel, and waits again.
+func (s *shard) heldElsewhere(r *remote, o htlc.Offer) bool {
+	s.forgetLapses(r)
+	return slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.hash == o.Hash && l.channel != o.Channel })
+}
+
+func (s *shard) forgetLapses(r *remote) {
+	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return s.shared.Now.Sub(l.at).Abs() > nextRouteWithin })
 }
 
 func errAbsent(channel ln.ShortID) *op.Error {
@@ -188,7 +209,11 @@ func (s *shard) expireParked() {
 		s.htlcSwitch.Offer(s.unpark(p))
 	}
 	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
+		r := p.remote
 		o := s.unpark(p)
+		if s.forgetLapses(r); len(r.channels) > 1 {
+			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})
+		}
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
 	}
 }

@@ -56,6 +56,7 @@ type remote struct {
 	graceUntil time.Time
 	// parked holds the payments that wait for it.
 	parked []*parked
+	lapses []lapse
 	haste  haste
 	// throttling is nil unless one end has lately rationed the other.
 	throttling *throttling
