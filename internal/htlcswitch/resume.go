@@ -42,7 +42,7 @@ func (sw *Switch) offersOf(stubs []*forwardStub) []any {
 			bodies[i] = &offer{onward(r.from, &r.in, r.layer, r.payload, nil)}
 		case r.lost:
 			// Only the receiver knows whether the offer has arrived. If not, it refuses this one as expired.
-			bodies[i] = &offer{htlc.Offer{Origin: r.from.origin(nil, 0, 0, r.in.Expiry)}}
+			bodies[i] = &offer{htlc.Offer{Origin: r.from.origin(nil, 0, 0, 0)}}
 		default:
 			bodies[i] = &void{}
 		}
@@ -75,7 +75,7 @@ func (sw *Switch) repeel(ids []htlcID) []repeeled {
 		r := places[i]
 		payload, err := onion.DecodePayload(peeled.layer.Payload)
 		if err != nil || peeled.layer.Next == nil {
-			r.in, r.lost = htlcs[i], true
+			r.lost = true
 			sw.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", r.from.HTLC.Channel, "htlc", r.from.HTLC.ID)
 			continue
 		}
