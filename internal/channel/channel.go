@@ -55,8 +55,10 @@ type slowState struct {
 	Prepays bool `cbor:",omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
 	FeeFloor ln.FeeRate `cbor:",omitzero"`
-	// RateAsked says that we last raised the commitment's rate further than our own estimate called for.
-	RateAsked bool `cbor:",omitzero"`
+	// FeeAsked is the highest estimate of ours that a fee update may yet answer, on any connection.
+	FeeAsked ln.FeeRate `cbor:",omitzero"`
+	// FeeGranted is a rate that we have set on the peer's word, for as long as our own estimate calls for less.
+	FeeGranted ln.FeeRate `cbor:",omitzero"`
 
 	Funding *funding
 	Retired []*retired `cbor:",omitzero"`
@@ -264,7 +266,7 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 		return c.receiveCommitmentSigned(m)
 	case *lnwire.RevokeAndAck:
 		c.endRound()
-		c.session.estimates.unanswered = c.session.estimates.sinceSigning
+		c.FeeAsked = c.session.estimates.sinceSigning
 		return c.commits.Revoke(m.Secret, m.NextPoint)
 	case *lnwire.SpliceLocked:
 		c.splice.receiveLock(m.TxID)

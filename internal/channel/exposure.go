@@ -162,7 +162,8 @@ func (c *Channel) dearestRate() ln.FeeRate {
 // checkAskedFee refuses the peer's newest HTLC if it takes the commitment's fee past the limit, at a rate that we pay
 // only because the peer asked for it. The peer knows of that rate before we do, so it can always keep within this.
 func (c *Channel) checkAskedFee() error {
-	if !c.Opener || !c.RateAsked && c.peerEstimate() <= c.env.believed(c.peerEstimate()) {
+	rate := min(c.commits.HighestRate(), max(c.FeeGranted, aheadOf(c.peerEstimate(), c.leastCapacity())))
+	if !c.Opener || rate <= c.ownRate() {
 		return nil
 	}
 	capacity := c.Funding.Capacity
@@ -171,8 +172,7 @@ func (c *Channel) checkAskedFee() error {
 			capacity = max(capacity, k.Capacity)
 		}
 	}
-	rate, outputs := c.commits.HighestRate(), c.commits.OutputsKnownToPeer()
-	if rate > c.ownRate() && outputs > 1 && bolt3.Cost(rate, outputs) > feeLimit(capacity) {
+	if outputs := c.commits.OutputsKnownToPeer(); outputs > 1 && bolt3.Cost(rate, outputs) > feeLimit(capacity) {
 		return errors.New("too many HTLCs for the commitment fee rate that you have asked for")
 	}
 	return nil

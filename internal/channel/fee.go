@@ -26,9 +26,9 @@ const (
 // estimates are the market's rate as each end has told it on this connection. Only an end with no reserve does.
 type estimates struct {
 	ours, theirs ln.FeeRate
-	// unanswered is the highest of ours that a fee update on its way may be for. The peer's revocation shows that it has
-	// heard all that came before our signature, so it then falls to sinceSigning.
-	unanswered, sinceSigning ln.FeeRate
+	// sinceSigning is the highest of ours since our last signature. The revocation for that shows that the peer has
+	// answered all earlier ones.
+	sinceSigning ln.FeeRate
 	// idleFrom is the first time for a fee update that needs a commitment of its own.
 	idleFrom time.Time
 }
@@ -75,7 +75,7 @@ func (c *Channel) askedRate() ln.FeeRate {
 	if c.Opener {
 		return 0
 	}
-	return aheadOf(c.session.estimates.unanswered, c.Funding.Capacity)
+	return aheadOf(c.FeeAsked, c.Funding.Capacity)
 }
 
 // ownRate is the highest that our own estimate calls for.
@@ -109,7 +109,11 @@ func (c *Channel) tellEstimate() ln.FeeRate {
 	if c.needsPrepaid() {
 		e := &s.estimates
 		e.ours = c.env.market()
-		e.unanswered, e.sinceSigning = max(e.unanswered, e.ours), max(e.sinceSigning, e.ours)
+		if !s.live && !c.Opener && c.commits.AwaitsRevocation() {
+			// The opener may answer before it has seen the HTLCs that we are about to repeat. The rest is told after them.
+			e.ours = min(e.ours, max(2*c.dearestRate()/3, ln.MinFeeRate))
+		}
+		c.FeeAsked, e.sinceSigning = max(c.FeeAsked, e.ours), max(e.sinceSigning, e.ours)
 	}
 	c.FeeFloor = min(c.FeeFloor, s.estimates.ours)
 	return s.estimates.ours
@@ -213,7 +217,9 @@ func (c *Channel) updateFee() (until time.Time) {
 		return until
 	}
 	now := c.commits.Rate()
-	c.RateAsked = c.RateAsked && now > c.ownRate()
+	if c.FeeGranted != 0 && now <= c.ownRate() {
+		c.FeeGranted = 0
+	}
 	rate, stale := c.nextRate()
 	switch idle := c.commits.OwnSigned(); {
 	case rate == now || idle && !stale:
@@ -221,7 +227,9 @@ func (c *Channel) updateFee() (until time.Time) {
 	case idle && c.selfPaid() && c.env.Now.Before(c.session.estimates.idleFrom):
 		return c.session.estimates.idleFrom
 	}
-	c.RateAsked = c.RateAsked || rate > max(now, c.ownRate())
+	if rate > max(now, c.ownRate()) {
+		c.FeeGranted = rate
+	}
 	c.commits.SetRate(rate)
 	c.send(&lnwire.UpdateFee{On: c.on(), FeeRate: rate})
 	return until

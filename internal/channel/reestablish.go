@@ -23,6 +23,7 @@ func (c *Channel) beginSession(conn *Conn) {
 	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
 	in := &c.inline
 	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
+	in.session.estimates.sinceSigning = c.FeeAsked
 	in.hub, in.member, c.session = hubSession{c: c}, memberSession{c: c}, &in.session
 	if c.isHub() {
 		c.session.role = &in.hub

@@ -19,6 +19,9 @@ kept a commitment with a fee of 4,870,509 sat, spent its balance, and published 
 **Tried first.** Believing the peer's estimate only up to 1.5 times ours is simpler, and stops a phone that sees 40 sat/vB being paid by a hub that sees 2. Believing it as far as 483
 HTLCs could pay for does the same above 14 sat/vB on a channel of 2,000,000. `TestHonestEndsGetOnWhateverTheirEstimates` forbids both.
 
+**Wrong first.** The phone's memory of what it had asked for lasted one connection. `TestHonestEndsNeverRefuseEachOtherAtTheLimits` then stopped an honest channel in 2 seeds of 200. A rise can be
+repeated on the next connection, or meet payments that are. So the estimate is stored, and a phone that has payments to repeat first tells only as much as they allow. 700 seeds then passed.
+
 **Tests.** Those in `channel/exposure_test.go`. Every test on the rig checks the bond's rule on the real transactions (`checkBurns`); the simulator's market never passes 12 sat/vB, so it could not fail there. With 5e3de31 as the cheat, the first script burns 140,176 sat, and in the second the hub refuses the payment that would empty the channel.
 
 **Cost.** A channel of 1,000,000 sat holds about 85 payments toward a phone at 5 sat/vB, where it held 483. After 100 payments at once, a merchant must keep some 350,000 sat until its next splice.
