@@ -276,7 +276,7 @@ func TestPrepaidTransactionsPassTheScriptEngineAndCannotBeChanged(t *testing.T) 
 			r.spec.HTLCs[i].Fee = ln.Sat((i + 1) % 3 * 10)
 		}
 		sigs := r.sign()
-		require.LessOrEqual(t, len(sigs[1].HTLCs), maxHTLCSigs)
+		require.LessOrEqual(t, len(sigs[1].HTLCs), MaxHTLCSigs)
 		slices.Reverse(r.spec.HTLCs) // the two ends may list them in different orders
 		require.NoError(t, r.verify(sigs))
 
@@ -284,7 +284,7 @@ func TestPrepaidTransactionsPassTheScriptEngineAndCannotBeChanged(t *testing.T) 
 		htlcKey := DeriveSecret(r.owner.HTLC, r.spec.Owner.HTLC, r.spec.Point)
 		tx, outputs := NewTemplate(r.b, r.spec).Unsigned(r.fundings[1])
 		outputs = slices.DeleteFunc(outputs, func(out HTLCOutput) bool { return out.PrepaidSig == 0 })
-		require.Len(t, outputs, min(htlcs-htlcs/3, maxHTLCSigs-htlcs))
+		require.Len(t, outputs, min(htlcs-htlcs/3, MaxHTLCSigs-htlcs))
 		for _, out := range outputs {
 			h := r.spec.HTLCs[out.HTLC]
 			var preimage []byte

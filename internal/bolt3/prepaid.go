@@ -27,14 +27,14 @@ func MaxTimeoutFee(amount ln.Msat) ln.Sat {
 	return max(ln.FeeRate(2500).Fee(TimeoutWeight), amount.Sat()/50)
 }
 
-// maxHTLCSigs is as many as fit in one message. Past it, the smallest HTLCs have no prepaid transaction.
-const maxHTLCSigs = 1020
+// MaxHTLCSigs is as many as fit in one message. Past it, the smallest HTLCs have no prepaid transaction.
+const MaxHTLCSigs = 1020
 
 // numberPrepaid places the signatures of the prepaid transactions after the others, the largest first.
 func (t *Template) numberPrepaid() {
 	t.htlcSigs = len(t.htlcs)
 	for i := range slices.Backward(t.htlcs) {
-		if h := &t.htlcs[i]; h.fee > 0 && t.htlcSigs < maxHTLCSigs {
+		if h := &t.htlcs[i]; h.fee > 0 && t.htlcSigs < MaxHTLCSigs {
 			h.prepaidSig = t.htlcSigs
 			t.htlcSigs++
 		}

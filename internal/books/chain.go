@@ -171,6 +171,9 @@ func (c *onChain) sweeps() {
 		for _, id := range a.Claimed {
 			claimedBy[id] = a
 		}
+		for _, id := range a.Lost {
+			closedBy[id] = a
+		}
 		if a.ClosingTx != (chainhash.Hash{}) {
 			closedBy[a.ClosingTx] = a
 		}

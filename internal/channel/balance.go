@@ -35,6 +35,9 @@ func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error 
 	case !r.PeerCanPay && c.HasOutput(amount), amount > r.Spare:
 		return op.Errorf(op.Busy, "the peer of channel %v cannot pay the fee for another payment", c.Alias)
 	}
+	if err := c.checkSignatures(add); err != nil {
+		return err
+	}
 	return c.checkExposure(add)
 }
 

@@ -101,7 +101,7 @@ func (c *Channel) Books() *op.ChannelBooks {
 		ClosingTx: cmp.Or(c.Closing.Progress.EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
 	}
 	if c.resolver != nil {
-		b.Claimed = c.resolver.closer.Claimed()
+		b.Claimed, b.Lost = c.resolver.closer.Claimed(), c.resolver.closer.LostSplices()
 	}
 	for k := range c.candidates {
 		b.Candidates = append(b.Candidates, *c.resized(k))

@@ -30,6 +30,8 @@ type closing struct {
 	LeftToPeer bool
 	// TxID is the closing transaction or commitment.
 	TxID chainhash.Hash
+	// Agreed is the closing transaction that the wallet broadcasts and counts, also once the close is Forced.
+	Agreed chainhash.Hash `cbor:",omitzero"`
 	// Fee is that of the last closing transaction that both ends signed, and SignedAt the height of the first.
 	Fee      ln.Sat `cbor:",omitzero"`
 	SignedAt int32  `cbor:",omitzero"`
@@ -65,6 +67,7 @@ func (c *Channel) advanceClosing() (wake time.Time) {
 	if !c.Closing.Wanted {
 		return wake
 	}
+	defer c.noteAgreed()
 	if c.closeSigned() && c.Closing.SignedAt == 0 {
 		c.Closing.SignedAt = c.env.Height
 	}
@@ -80,6 +83,12 @@ func (c *Channel) advanceClosing() (wake time.Time) {
 		wake = c.session.close.advance()
 	}
 	return wake
+}
+
+func (c *Channel) noteAgreed() {
+	if cl := &c.Closing; !cl.Forced && cl.Progress.Kind == onchain.Unspent {
+		cl.Agreed = cl.TxID
+	}
 }
 
 // slowCloseAlarm says why a cooperative close that both ends have signed may never be mined, or returns "".

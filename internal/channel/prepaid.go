@@ -73,7 +73,7 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 		return true
 	case !c.needsPrepaid() || c.Local.Trims(h.Amount):
 		return false
-	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))):
+	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))), c.crowdsOut(0, h.ID):
 		return true
 	}
 	return c.commits.HeldRate() < market && h.Amount > c.largestOnTrust()

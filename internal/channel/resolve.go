@@ -219,8 +219,12 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		if reason := spentReasons[s.Kind]; reason != "" && (!cl.Forced || s.Kind == onchain.Revoked || s.Kind == onchain.Lost) {
 			cl.Reason = reason
 		}
-		if cl.TxID != s.TxID && cl.TxID != (chainhash.Hash{}) && !cl.Forced {
-			c.raise(&Lost{TxIDs: []chainhash.Hash{cl.TxID}})
+		if !cl.Forced {
+			cl.Agreed = cl.TxID
+		}
+		if cl.Agreed != s.TxID && cl.Agreed != (chainhash.Hash{}) {
+			c.raise(&Lost{TxIDs: []chainhash.Hash{cl.Agreed}})
+			cl.Agreed = chainhash.Hash{}
 		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
 		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
@@ -257,7 +261,7 @@ func (c *Channel) recovering() ln.Sat {
 	switch {
 	case c.Closing.Progress.Kind != onchain.Unspent:
 		return c.Closing.Progress.Pending
-	case !c.Closing.Forced && c.Closing.TxID != (chainhash.Hash{}):
+	case c.Closing.Agreed != (chainhash.Hash{}) || !c.Closing.Forced && c.closeSigned():
 		return 0 // the wallet shows the closing transaction
 	}
 	v := c.commits.Newest()

@@ -106,16 +106,19 @@ func (t *turn) affordable(q quote) bool { return t.marketFee(q, q.weightWith(1))
 
 // patientFee is the limit for spending an output when there is no deadline. It notes whether the market is over that.
 func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight) ln.Sat {
-	s := &t.state
-	switch {
-	case t.FeeRate.Fee(weight) <= wallet.PatientFee(amount, weight, 0):
-		delete(s.Waiting, at)
-	case s.Waiting == nil:
-		s.Waiting = map[wire.OutPoint]int32{at: t.Height}
-	default:
-		s.Waiting[at] = t.waitingSince(at)
+	if t.FeeRate.Fee(weight) <= wallet.PatientFee(amount, weight, 0) {
+		delete(t.state.Waiting, at)
+	} else {
+		t.wait(at)
 	}
 	return wallet.PatientFee(amount, weight, t.Height-t.waitingSince(at))
+}
+
+func (t *turn) wait(at wire.OutPoint) {
+	if t.state.Waiting == nil {
+		t.state.Waiting = map[wire.OutPoint]int32{}
+	}
+	t.state.Waiting[at] = t.waitingSince(at)
 }
 
 // waitingSince counts from our own first sight of a dear market: what that did while we were away is unknown.

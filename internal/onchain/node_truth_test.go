@@ -91,7 +91,9 @@ func TestAnOldDiskFollowsLostSplicesToTheirClose(t *testing.T) {
 	w.Mine(3)
 	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 	require.Zero(t, w.doubts(w.payee.Node))
-	w.exported(w.payee)
+	sums := w.exported(w.payee)
+	require.Equal(t, (3 * rig.Coin).Msat(), sums[books.Deposit])
+	require.Zero(t, sums[books.Unknown]+sums[books.Close])
 }
 
 func TestALostSpliceDoesNotTakeASiblingsCloseForItsOwn(t *testing.T) {
@@ -133,6 +135,27 @@ func TestAPaymentSettledOnAnOldDiskIsReversedWhenItsPayerTakesItBack(t *testing.
 			require.NotNil(t, p.Failure())
 			require.NotEqual(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 			w.exported(w.payee)
+		})
+	}
+}
+
+func TestACooperativeCloseThatWaitsCountsOnce(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]func(w *town){
+		"it is forced": func(w *town) {
+			w.forceClose(w.payee)
+			w.payee.Crash()
+			w.Mine(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			w.Chain.Hold(w.payee.View().Funding)
+			w.payee.Call(&op.Close{Channel: w.payee.Alias})
+			w.Run()
+			wait(w)
+			require.Equal(t, w.opening[w.payee.Node], w.shown(w.payee))
 		})
 	}
 }

@@ -194,3 +194,22 @@ func TestAPenaltyOutbidsTheCheatsUnminedClaim(t *testing.T) {
 	w.mine(4)
 	require.False(t, w.chain.Output(timeout.TxIn[0].PreviousOutPoint).Unspent)
 }
+
+func TestACommitmentStaysOffAFundingThatIsNotMined(t *testing.T) {
+	for name, inFlight := range map[string]bool{"with nothing in flight": false, "but not with a payment": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			if inFlight {
+				w.bob.offer(100_000, 500).reveal()
+			}
+			s := w.alice.latest()
+			s.Fundings[0].ConfirmedAt = 0
+			w.alice.start(s)
+			w.alice.act()
+			w.mine(fundingPatience - 1)
+			require.Equal(t, inFlight, len(w.alice.sent) > 0)
+			w.mine(2)
+			require.Equal(t, Ours, w.alice.status.Kind)
+		})
+	}
+}

@@ -22,6 +22,9 @@ func (t *turn) publish() {
 		if f.Sigs == nil || !t.possible(i) {
 			continue
 		}
+		if i == 0 && t.awaitsFunding() {
+			continue
+		}
 		ours := t.draft(i, &t.snap.Ours)
 		if t.firstOffer(claimID{Output: f.OutPoint}) {
 			t.broadcast(ours.tx)
@@ -39,6 +42,20 @@ func (t *turn) publish() {
 			t.bumpParked(i)
 		}
 	}
+}
+
+// fundingPatience is how long a commitment that no HTLC waits for stays off a funding that is not mined.
+const fundingPatience = 144
+
+// awaitsFunding reports whether it does so now. Nodes take only 24 descendants of a transaction, and the opener
+// needs one of those places to bump a funding that many channels share.
+func (t *turn) awaitsFunding() bool {
+	if t.state.ConfirmedAt[0] != 0 || t.stake(quote{}).limit > 0 {
+		return false
+	}
+	at := t.snap.Fundings[0].OutPoint
+	t.wait(at)
+	return t.Height < t.waitingSince(at)+fundingPatience
 }
 
 // atStake yields the HTLCs that wait for the close. Any commitment decides them, whether it holds them or not.

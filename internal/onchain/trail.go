@@ -35,6 +35,19 @@ func (s *state) lostEnd() *lostSpend {
 	return nil
 }
 
+// LostSplices lists the splices that the snapshot lacks, as far as they have been followed.
+func (c *Closer) LostSplices() (ids []chainhash.Hash) {
+	if !c.lostSplice() {
+		return nil
+	}
+	for _, l := range c.state.Trail {
+		if !l.Closes {
+			ids = append(ids, l.TxID)
+		}
+	}
+	return append(ids, c.state.Close.TxID)
+}
+
 // followTrail looks in a block for the next spend of the channel's funding.
 func (c *Closer) followTrail(b *chain.Block) {
 	s := &c.state

@@ -71,8 +71,10 @@ type ChannelBooks struct {
 	// zero until they all have.
 	ClosingTx chainhash.Hash
 	Claimed   []chainhash.Hash
-	Script    []byte
-	ClosedAt  time.Time
+	// Lost has the splices that its disk had no record of.
+	Lost     []chainhash.Hash `cbor:",omitempty"`
+	Script   []byte
+	ClosedAt time.Time
 }
 
 // Start is a channel's first funding, and our share of it.

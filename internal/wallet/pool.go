@@ -67,9 +67,9 @@ func (w *Wallet) Room() (used, left int) {
 	return used, left
 }
 
-// toSplit returns the largest free coin, if the pool is under half full and that coin would help.
+// toSplit returns the largest free coin, if the pool or the reserve is under half full and that coin would help.
 func (w *Wallet) toSplit() *coin {
-	if w.Pool == 0 || w.PoolShort(w.Pool/2, splitOwner) <= 0 {
+	if w.Pool == 0 {
 		return nil
 	}
 	free := w.free(false)
@@ -77,7 +77,8 @@ func (w *Wallet) toSplit() *coin {
 		return nil
 	}
 	largest := slices.MaxFunc(free, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
-	if largest.Amount < ln.Sat(w.Pool)*PoolCoin {
+	forPool := w.PoolShort(w.Pool/2, splitOwner) > 0 && largest.Amount >= ln.Sat(w.Pool)*PoolCoin
+	if !forPool && w.AnchorsToAdd(largest.Amount) <= anchorCoins/2 {
 		return nil
 	}
 	return largest

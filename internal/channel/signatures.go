@@ -1,0 +1,52 @@
+package channel
+
+import (
+	"math"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A commitment with more signatures than fit in a message leaves its smallest HTLCs without their prepaid ones. The
+// peer can add as many as we accept at any time, even after it has a preimage. So an end that needs prepaid claims
+// has room for only a few payments of its own beside them, or else for no more incoming money than it takes on trust.
+
+// signaturesFor counts those that an HTLC of ours adds to our commitment.
+func (c *Channel) signaturesFor(amount ln.Msat, prepaid bool) int {
+	switch {
+	case c.Local.Trims(amount):
+		return 0
+	case prepaid:
+		return 2
+	}
+	return 1
+}
+
+// crowdsOut reports whether the peer could strip prepaid claims from more than we take on trust, with some more
+// signatures of ours, and the incoming HTLCs up to an id.
+func (c *Channel) crowdsOut(more int, last uint64) bool {
+	room := bolt3.MaxHTLCSigs - 2*int(c.Local.MaxHTLCs) - more
+	if !c.needsPrepaid() || 2*len(c.commits.HTLCs()) <= room {
+		return false
+	}
+	var incoming ln.Msat
+	for _, h := range c.commits.HTLCs() {
+		switch {
+		case !h.Incoming:
+			room -= c.signaturesFor(h.Amount, h.FeeOn(true) > 0)
+		case h.ID <= last && atStake(h):
+			incoming += h.Amount
+		}
+	}
+	return room < 0 && incoming > maxSmall.Msat()
+}
+
+// checkSignatures says why we cannot offer an HTLC now.
+func (c *Channel) checkSignatures(add *commitments.Add) *op.Error {
+	if more := c.signaturesFor(add.Amount, add.Fees.Timeout > 0); more > 0 && c.crowdsOut(more, math.MaxUint64) {
+		return op.Errorf(op.Busy, "channel %v has too many payments in flight both ways", c.Alias)
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# closes-4: forcing a cooperative close that is stuck counts the money twice
+
+**Found** by the model that tested closes: 500,000 sat both `closing` and `pending`.
+
+**Cause.** The channel counted nothing while the wallet had the signed close, and knew that by a txid which forcing replaces.
+
+**Fix.** `Closing.Agreed` keeps that txid until another close is mined. The wallet goes on broadcasting it, since the commitment may be held back or kept out by it.
+
+**Test.** `TestACooperativeCloseThatWaitsCountsOnce`.
+
+**Left.** One that was forced before the upgrade counts twice until either is mined.

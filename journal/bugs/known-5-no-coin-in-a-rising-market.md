@@ -1,0 +1,17 @@
+# known-5: a phone with no coin loses payments in flight if the market more than doubles, or its peer is older
+
+**Known** from the manual. The model that tested closes took the market from 5 to 20 sat/vB with the hub silent, and the commitment was unmined 6 blocks after the expiry.
+
+**Not fixed.** Until the commitment is mined, the phone can add a fee only from an input that it controls, and it has one: its anchor, of 330 sat. Its balance and every HTLC output have a relative lock, so they cannot pay
+for their own parent. A commitment at another rate needs the signature of the peer, which is silent by assumption. So with the signatures that it holds, no transaction of the phone's pays more.
+
+**What was weighed.**
+
+| Idea | Verdict |
+| --- | --- |
+| The peer signs commitments at several rates | A new protocol that multiplies the signatures of each payment. The dearest rate is still a bound, and a revoked one could burn that much of the hub's money |
+| A higher margin than two | The same, paid for by every close |
+| Close as soon as the market passes the commitment's rate | More blocks for a dip, but every short outage of the hub in a spike would close channels |
+
+**Narrowed** by others' fixes and [closes-8](closes-8-past-1020-signatures.md): the rate follows the market while a channel is closing or its opener is drained, and prepaid claims go out even when the market is past them, so that a dip takes them while the phone is off.
+A coin deposited in the last 18 blocks still saves the payment, and the alarm asks for one.
