@@ -142,6 +142,7 @@ func TestAPaymentSettledOnAnOldDiskIsReversedWhenItsPayerTakesItBack(t *testing.
 func TestACooperativeCloseThatWaitsCountsOnce(t *testing.T) {
 	t.Parallel()
 	for name, wait := range map[string]func(w *town){
+		"it outlasts a mempool's patience": func(w *town) { w.Mine(2100) },
 		"it is forced": func(w *town) {
 			w.forceClose(w.payee)
 			w.payee.Crash()

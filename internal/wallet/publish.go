@@ -199,7 +199,9 @@ func (w *Wallet) follow(b *chain.Block) (changed bool) {
 }
 
 func (w *Wallet) hasForeignInput(p *published) bool {
-	return p.Own == nil && slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return w.coins[in.PreviousOutPoint] == nil })
+	return p.Own == nil && slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
+		return w.coins[in.PreviousOutPoint] == nil && !slices.Contains(p.Signed, in.PreviousOutPoint)
+	})
 }
 
 // live returns the unconfirmed transactions that nothing has beaten or superseded, oldest first.
