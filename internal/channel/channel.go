@@ -67,6 +67,7 @@ type slowState struct {
 
 	Request *request `cbor:",omitzero"`
 	Purse   purse    `cbor:",omitzero"`
+	Backing backing  `cbor:",omitzero"`
 	Closing closing  `cbor:",omitzero"`
 	// PeerRequest and Missed are a hub's notes on the member.
 	PeerRequest *peerRequest `cbor:",omitzero"`
@@ -322,6 +323,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	if e := roleAs[*memberSession](c); e != nil {
 		wake = group.Sooner(wake, e.announceRequest())
 	}
+	c.returnBacking()
 	if c.Stage == onChain {
 		wake = c.resolver.advance()
 	}

@@ -138,8 +138,12 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 	earlier := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || h.ID < list[0].ID) }
 	e, spare := c.exposure(earlier), c.commits.PeerSpare(earlier)
 	for _, h := range list {
-		refuse := c.Closing.sealed() || c.uprooted() || c.unenforceable(h) || h.Amount > spare ||
-			e.admit(h.Amount, h.Fees, true, c.commits.HighestRate()) != nil
+		refuse := c.Closing.sealed() || c.uprooted() || c.unenforceable(h) || h.Amount > spare
+		if !refuse && c.tooSlowFor(h) {
+			refuse = true
+			c.askBacking()
+		}
+		refuse = refuse || e.admit(h.Amount, h.Fees, true, c.commits.HighestRate()) != nil
 		if !refuse {
 			spare -= h.Amount
 		}

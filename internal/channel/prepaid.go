@@ -73,10 +73,13 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 		return true
 	case !c.needsPrepaid() || c.Local.Trims(h.Amount):
 		return false
-	case fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))), c.crowdsOut(0, h.ID):
-		return true
 	}
-	return c.commits.HeldRate() < market && h.Amount > c.largestOnTrust()
+	return fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))) || c.crowdsOut(0, h.ID)
+}
+
+// tooSlowFor reports whether our commitment would not be mined in time for an incoming HTLC.
+func (c *Channel) tooSlowFor(h *commitments.HTLC) bool {
+	return c.needsPrepaid() && c.commits.HeldRate() < c.env.market() && h.Amount > c.largestOnTrust() && !c.backed()
 }
 
 // largestOnTrust is the largest HTLC that could not pay for its own claim, so that a slow commitment makes no difference.
@@ -85,7 +88,7 @@ func (c *Channel) largestOnTrust() ln.Msat {
 	return (fee + max(fee, c.Local.DustLimit)).Msat() - 1
 }
 
-// pricedOut reports whether we refuse payments for a commitment that is behind the market, and that its opener cannot raise so far.
+// pricedOut reports whether our commitment has to pay its own way and is behind the market, and its opener cannot raise it so far.
 func (c *Channel) pricedOut() bool {
 	market := c.env.market()
 	if !c.needsPrepaid() || c.commits.HeldRate() >= market {
@@ -98,7 +101,7 @@ func (c *Channel) pricedOut() bool {
 	return min(rateWithin(c.Funding.Capacity, selfPaidPercent), bolt3.RateFor(balance.Sat(), 1)) < market
 }
 
-const pricedOutAlarm = "the commitment cannot pay the market's fee rate, so the channel receives only small payments until fees fall"
+const pricedOutAlarm = "the commitment cannot pay the market's fee rate, so until fees fall the channel receives large payments only if the wallet has a free confirmed coin"
 
 func (c *Channel) needsPrepaid() bool { return c.Prepays && c.env.unreserved() }
 

@@ -35,6 +35,10 @@ func (c *Channel) Granted(g *letters.Grant) {
 		}
 		return
 	}
+	if g.Claims && g.Ticket != 0 {
+		c.Backing.granted(g)
+		return
+	}
 	if g.Claims {
 		c.resolver.closer.Grant(g.Coins, c.env.Height)
 		return

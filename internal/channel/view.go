@@ -34,7 +34,7 @@ func (c *Channel) View() *op.Channel {
 		r := c.room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
 		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
-		if c.pricedOut() {
+		if c.pricedOut() && !c.backed() {
 			v.Receivable = min(v.Receivable, c.largestOnTrust())
 			v.Alarm = cmp.Or(v.Alarm, pricedOutAlarm)
 		}

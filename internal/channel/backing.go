@@ -1,0 +1,79 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// An end with no reserve refuses payments while its commitment cannot pay the market. A coin for the commitment's child
+// does as well, but only if nothing else can take it. So such a refusal asks the wallet for one, and the payer's next try is taken.
+const (
+	// backingBlocks is how long a coin waits for that try.
+	backingBlocks = 2
+	// backingCoins keeps the child small.
+	backingCoins = 4
+)
+
+// backing is what the wallet holds for a close that has not begun.
+type backing struct {
+	// Ticket names the answer that we are waiting for, if any.
+	Ticket uint64
+	// Worth is what the coins bring.
+	Worth ln.Sat
+	// Until is the height from which they go back, unless a payment rests on them. Zero means that we have not asked.
+	Until int32
+}
+
+// childPrice is what a child pays at the market's rate, for itself and for our commitment with that many HTLCs.
+func (c *Channel) childPrice(htlcs int) ln.Sat {
+	market := c.env.market()
+	return bolt3.Cost(market, htlcs) + onchain.ClaimFee(market)
+}
+
+func (c *Channel) backed() bool { return c.Backing.Worth >= c.childPrice(len(c.commits.HTLCs())) }
+
+// askBacking follows a refusal for a slow commitment. A commitment that will soon be raised needs none.
+func (c *Channel) askBacking() {
+	b := &c.Backing
+	if b.Ticket != 0 || !c.pricedOut() {
+		return
+	}
+	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks
+	// Half as much again allows for more payments, and for a rise.
+	need := wallet.Need{Amount: 3*c.childPrice(len(c.commits.HTLCs()))/2 - b.Worth, FeeRate: c.env.market(), MaxCoins: backingCoins}
+	c.raise(&NeedCoins{Ticket: b.Ticket, Need: need, Claims: true})
+}
+
+// granted takes the wallet's answer. A stale one was followed by our ReleaseCoins.
+func (b *backing) granted(g *letters.Grant) {
+	if g.Ticket == b.Ticket {
+		b.Ticket, b.Worth = 0, b.Worth+wallet.Sum(g.Coins)
+	}
+}
+
+// backingIsSpare reports whether the coins should go back. At a close they do so just before its Closer asks for them.
+func (c *Channel) backingIsSpare() bool {
+	needsIt := func(h *commitments.HTLC) bool { return h.Incoming && atStake(h) && c.HasOutput(h.Amount) }
+	switch b := &c.Backing; {
+	case b.Until == 0:
+		return false
+	case c.Stage > active:
+		return true
+	default:
+		ahead := 2*c.commits.HeldRate() >= 3*c.env.market()
+		return c.env.Height >= b.Until && (ahead || !slices.ContainsFunc(c.commits.HTLCs(), needsIt))
+	}
+}
+
+func (c *Channel) returnBacking() {
+	if c.backingIsSpare() {
+		c.Backing = backing{}
+		c.raise(&ReleaseCoins{Claims: true})
+	}
+}
