@@ -150,8 +150,8 @@ func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
 	return nil
 }
 
-// Offer implements htlcswitch.Channels. Of several refusals, it reports one that is worth retrying, and
-// that a channel is offline only if no other is worth it. A payment waits only for the channel that said so.
+// Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
+// A payment waits only for the channel that said so.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {
@@ -182,7 +182,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			}
 			return nil
 		}
-		if refusal == nil || err.Code.Retryable() && (err.Code != op.PeerOffline || !refusal.Code.Retryable()) {
+		if refusal == nil || worthTelling(err) > worthTelling(refusal) {
 			refusal, refuser = err, e
 		}
 	}
@@ -193,4 +193,21 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		return nil
 	}
 	return refusal
+}
+
+// worthTelling ranks a channel's refusal by what the payer can do about it. That a channel has ended says nothing of the others.
+func worthTelling(refusal *op.Error) int {
+	switch code := refusal.Code; {
+	case code == op.NotFound:
+		return 0
+	case code == op.Rejected:
+		return 1
+	case code == op.Unsupported: // a full onion may do
+		return 3
+	case code == op.PeerOffline:
+		return 4
+	case code.Retryable():
+		return 5
+	}
+	return 2
 }

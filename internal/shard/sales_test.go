@@ -234,3 +234,15 @@ func TestAnAbandonedOpeningHasALastEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosedChannelDoesNotHideARefusal(t *testing.T) {
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Advance(time.Second)
+	w.Mine(3)
+	w.Open(alice.Node, rig.Capacity/10, 0, bob.Node)
+	preimage := ln.Preimage{7}
+	call := alice.Call(&op.Pay{Key: "k", Payee: bob.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: rig.Half.Msat()})
+	w.Advance(time.Second)
+	rig.Equal(w, "code", rig.Answer[op.Payment](w, call).Failure.Code, op.InsufficientFunds)
+}
