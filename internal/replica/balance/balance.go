@@ -109,7 +109,7 @@ func Plan(standings []Standing, groups []core.Status, conditions ...Condition) [
 			p.shedLead(from)
 		}
 	}
-	if len(p.wishes) == 0 && len(p.groups) == len(groups) {
+	if len(p.wishes) == 0 && len(p.groups) == len(groups) && !p.makeRoom() {
 		p.spreadHeirs()
 	}
 	return p.wishes

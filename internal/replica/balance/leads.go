@@ -115,7 +115,7 @@ func (p *planner) shedLead(from int) {
 		return
 	}
 	// A failover leaves the counts uneven, but a handover then would add its peers to the crowd at the doors.
-	failingOver := slices.ContainsFunc(p.machines, func(m machine) bool { return m.Shaken })
+	failingOver := p.failingOver()
 	best, ok := p.bestMove(from, func(g core.Status, to int) gain {
 		if pinned(g) {
 			return gain{}
@@ -135,6 +135,36 @@ func (p *planner) shedLead(from int) {
 	if ok {
 		p.moveLead(best)
 	}
+}
+
+func (p *planner) failingOver() bool {
+	return slices.ContainsFunc(p.machines, func(m machine) bool { return m.Shaken })
+}
+
+// makeRoom helps a machine that leads two more than another, and shares none of those groups with it. A third hands
+// a lead to the other, so that it can take one in the next round. It reports whether there was such a move.
+func (p *planner) makeRoom() bool {
+	plain := func(m machine) bool { return m.Verdict == Verdict{} && m.load < hotLoad/4 }
+	for _, surplus := range p.groups {
+		from := p.machines[surplus.Leader]
+		if pinned(surplus) || !plain(from) || p.failingOver() {
+			continue
+		}
+		for _, third := range p.heirs(surplus) {
+			best, ok := p.bestMove(third, func(g core.Status, to int) gain {
+				between, last := p.machines[third], p.machines[to]
+				if pinned(g) || !plain(between) || !plain(last) || between.leads != from.leads-1 || last.leads != from.leads-2 {
+					return gain{}
+				}
+				return gain{1, -g.Load}
+			})
+			if ok {
+				p.moveLead(best)
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // leadGain puts relief of a full machine first, then of a hot one, then evening out the count. Among those
