@@ -183,9 +183,15 @@ func (l *link) connect(addr string) error {
 	m.running.Go(func() {
 		for ctx.Err() == nil {
 			silence.Reset(patience)
-			l.queue(route{kind: alive}, [][]byte{nil}, l.ready)
 			if err := l.readEcho(echoes); err != nil {
 				cancel(err)
+			}
+		}
+	})
+	m.running.Go(func() {
+		for sleep(ctx, echoEvery) {
+			if l.idleFor(3 * echoEvery / 2) {
+				l.queue(route{kind: alive}, [][]byte{nil}, l.ready)
 			}
 		}
 	})

@@ -76,10 +76,10 @@ func (h *Host) urgency() float64 {
 // leastBacklog keeps a log of small segments from stopping for every checkpoint.
 const leastBacklog = 64 << 20
 
-// backlogged reports whether the log has run too far ahead of the checkpoint under way.
+// backlogged reports whether the log has run too far ahead of the checkpoint under way, which is paced to take half as long.
 func (h *Host) backlogged() bool {
 	s := h.saving.Load()
-	return s != nil && h.log.Logged()-s.logged > max(h.cfg.SegmentBytes, leastBacklog)
+	return s != nil && h.log.Logged()-s.logged > max(h.cfg.SegmentBytes*3/2, leastBacklog)
 }
 
 // checkpoint moves what the closed segments hold into the DB, and then deletes them.

@@ -145,7 +145,7 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	}
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
-	if time.Since(h.gossip.heard[from].at) >= answerLife || theirs.Sent < h.gossip.heard[from].Sent {
+	if time.Since(h.gossip.heard[from].at) >= goneAfter || theirs.Sent < h.gossip.heard[from].Sent {
 		h.gossip.due.Ring() // It has just come, and waits for an echo.
 	}
 	h.gossip.heard[from] = heard

@@ -6,7 +6,7 @@
 
 **Cause.** All that is logged since the last checkpoint is in memory, and only unflushed bytes held a machine back.
 
-**Fix.** Once a whole segment, and at least 64 MiB, has been logged since the checkpoint under way began, the machine takes on nothing until that ends. Its groups get no Steps, and it takes no records as a
+**Fix.** Once a segment and a half, and at least 64 MiB, has been logged since the checkpoint under way began, the machine takes on nothing until that ends. Its groups get no Steps, and it takes no records as a
 follower. It still votes and answers heartbeats, and the other two go on.
 
 **Tests.** `TestAMachineWhoseCheckpointLagsStopsLogging`, `TestABackloggedMachineTakesOnNoRecords`.

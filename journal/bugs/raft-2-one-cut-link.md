@@ -10,12 +10,12 @@ had no way, and the hub lost a forward of 200,000 sat at its expiry.
 **Fix** (`mesh/detour.go`). The echo that each link's receiver sends twice a second lists the machines that it has links to. While a link is down its packets go through the first
 machine that lists the far end, for one hop. Raft, letters, calls and gossip all lie above this. It does not rest on gossip, which a busy worker could hold up.
 
-An echo is sent only if bytes have come since the last, and each is answered. Before, a link that swallowed data and still carried echoes counted as up for ever.
+An echo is sent only if bytes have come since the last, and an idle link sends a few. Before, a link that swallowed data and still carried echoes counted as up for ever.
 
 The status and the alert stay with the direct link. Every machine says that the cluster is not settled, since the one in between must not be stopped.
 
 **Tests.** `TestOneCutLinkStopsNoCallAndNoLetter`, one way and both; `TestAMessageGoesRoundALinkThatCarriesOnlyEchoes`.
 
-**Cost.** Two more small packets a second on each link. A cut that swallows packets stalls the two for 3 s. The machines' protocol changed.
+**Cost.** A cut that swallows packets stalls the two for 3 s. The machines' protocol changed.
 
 **Considered.** Making one of the two unfit leaves its API's calls hanging. Passing on only letters fails, since a machine would not learn who leads.

@@ -91,6 +91,7 @@ type life struct {
 	unfit bool
 	// refused has the other machines whose ports refuse connections, and needed the channels that keep a phone awake.
 	refused     [3]bool
+	reach       [3]core.Reach
 	needed      map[ln.ShortID]bool
 	startHeight int32
 	// slept counts the blocks that were found while it was suspended.

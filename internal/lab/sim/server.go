@@ -130,6 +130,14 @@ func (l *life) beat() {
 			l.refused[other.number] = refused
 			l.Resume(core.Do(func(c *core.Core) { c.SetStopped(other.number, refused) }))
 		}
+		reach := core.Doubtful
+		if reached && other.life != nil && l.now >= l.mesh.cut[l.number][other.number] {
+			reach = core.Answering
+		}
+		if reach != l.reach[other.number] {
+			l.reach[other.number] = reach
+			l.Resume(core.Do(func(c *core.Core) { c.SetReach(other.number, reach) }))
+		}
 	}
 	if unfit := lookout.Sight(l.clock()).Blind != ""; unfit != l.unfit {
 		l.unfit = unfit
