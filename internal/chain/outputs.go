@@ -2,10 +2,12 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -65,7 +67,9 @@ func (c *Client) serveOutputs(ctx context.Context) error {
 		}
 	}
 	for chunk := range slices.Chunk(missing, outputsPerCall) {
-		if err := c.readOutputs(ctx, chunk); err != nil {
+		if err := c.readOutputs(ctx, chunk); errors.Is(err, errTipMoved) {
+			return c.serveAhead(ctx, lookups)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -79,19 +83,27 @@ func (c *Client) serveOutputs(ctx context.Context) error {
 		}
 		l.done(answer)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lookups = slices.Delete(c.lookups, 0, len(lookups))
+	c.served(len(lookups))
 	return nil
 }
 
-func (c *Client) readOutputs(ctx context.Context, outpoints []wire.OutPoint) error {
-	answers := make([]*struct {
-		Confirmations int
-		Value         float64
-		ScriptPubKey  struct{ Hex Hex }
-		Coinbase      bool
-	}, len(outpoints))
+func (c *Client) served(lookups int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookups = slices.Delete(c.lookups, 0, lookups)
+}
+
+// txOut is gettxout's answer, which is null for an output that is spent or unknown.
+type txOut struct {
+	Confirmations int
+	Value         float64
+	ScriptPubKey  struct{ Hex Hex }
+	Coinbase      bool
+}
+
+// askOutputs makes the calls for some outputs by way of send.
+func askOutputs(outpoints []wire.OutPoint, send func(...*call) error) ([]Output, error) {
+	answers := make([]*txOut, len(outpoints))
 	var calls []*call
 	for i, o := range outpoints {
 		// A peer can name any index. bitcoind refuses one past int32, and no block has room for it.
@@ -99,19 +111,69 @@ func (c *Client) readOutputs(ctx context.Context, outpoints []wire.OutPoint) err
 			calls = append(calls, newCall(&answers[i], "gettxout", o.Hash, o.Index, false))
 		}
 	}
-	if err := c.atTip(ctx, calls...); err != nil {
+	if err := send(calls...); err != nil {
+		return nil, err
+	}
+	outputs := make([]Output, len(outpoints))
+	for i, a := range answers {
+		if a == nil {
+			continue
+		}
+		amount, err := btcutil.NewAmount(a.Value)
+		if err != nil || amount < 0 || ln.Sat(amount) > ln.MaxMoney {
+			return nil, fmt.Errorf("gettxout: %v has the impossible value %v", outpoints[i], a.Value)
+		}
+		outputs[i] = Output{true, ln.Sat(amount), a.ScriptPubKey.Hex, a.Confirmations, a.Coinbase}
+	}
+	return outputs, nil
+}
+
+func (c *Client) readOutputs(ctx context.Context, outpoints []wire.OutPoint) error {
+	outputs, err := askOutputs(outpoints, func(calls ...*call) error { return c.atTip(ctx, calls...) })
+	for i, out := range outputs {
+		c.outputs[outpoints[i]] = remembered{out, c.tip.Height}
+	}
+	return err
+}
+
+// serveAhead answers the oldest look-ups from a server that has got past our tip, as it may in every turn. The
+// answer is as of a block that we have yet to read, so it is not remembered, nor mixed with any that is.
+func (c *Client) serveAhead(ctx context.Context, lookups []lookup) error {
+	var outpoints []wire.OutPoint
+	for i, l := range lookups {
+		if len(outpoints) >= outputsPerCall {
+			lookups = lookups[:i]
+			break
+		}
+		outpoints = append(outpoints, l.outpoints...)
+	}
+	answer, err := askOutputs(outpoints, func(calls ...*call) error { return c.pastTip(ctx, calls...) })
+	if err != nil {
 		return err
 	}
-	for i, a := range answers {
-		r := remembered{tip: c.tip.Height}
-		if a != nil {
-			amount, err := btcutil.NewAmount(a.Value)
-			if err != nil || amount < 0 || ln.Sat(amount) > ln.MaxMoney {
-				return fmt.Errorf("gettxout: %v has the impossible value %v", outpoints[i], a.Value)
-			}
-			r.Output = Output{true, ln.Sat(amount), a.ScriptPubKey.Hex, a.Confirmations, a.Coinbase}
-		}
-		c.outputs[outpoints[i]] = r
+	for _, l := range lookups {
+		n := len(l.outpoints)
+		l.done(answer[:n:n])
+		answer = answer[n:]
+	}
+	c.served(len(lookups))
+	c.asked.Ring()
+	return nil
+}
+
+// pastTip makes calls whose answers must describe one chain that holds the Client's tip.
+func (c *Client) pastTip(ctx context.Context, calls ...*call) error {
+	var before, ours, after chainhash.Hash
+	holds := newCall(&ours, "getblockhash", c.tip.Height)
+	calls = slices.Concat([]*call{newCall(&before, "getbestblockhash"), holds}, calls, []*call{newCall(&after, "getbestblockhash")})
+	if err := c.rpc.batch(ctx, calls...); err != nil {
+		return err
+	}
+	if before != after || holds.err != nil || ours != c.tip.Hash {
+		return errTipMoved
+	}
+	if i := slices.IndexFunc(calls, func(call *call) bool { return call.err != nil }); i >= 0 {
+		return calls[i].err
 	}
 	return nil
 }

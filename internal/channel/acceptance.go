@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harborlane.example/spliced/internal/ln"
 )
@@ -20,6 +21,16 @@ type Acceptance struct {
 	NoStandardSplices bool
 }
 
+// The words of a refusal by these settings. A peer that is told them does not try again.
+const (
+	noSuchChannel   = "we take no channel "
+	onlySettlements = "we take splices only in settlements"
+)
+
+func ruledOut(reason string) bool {
+	return strings.HasPrefix(reason, noSuchChannel) || reason == onlySettlements
+}
+
 func (a *Acceptance) checkOpen(peer ln.NodeID, capacity ln.Sat) error {
 	if a.NoOpens && !slices.Contains(a.OpensFrom, peer) {
 		return errors.New("we take no channels from this peer")
@@ -34,9 +45,9 @@ func (a *Acceptance) checkOpen(peer ln.NodeID, capacity ln.Sat) error {
 func (a *Acceptance) checkSize(capacity, peerDelta ln.Sat) error {
 	switch {
 	case peerDelta < 0 && capacity < a.MinCapacity:
-		return fmt.Errorf("we take no channel below %d sat", a.MinCapacity)
+		return fmt.Errorf(noSuchChannel+"below %d sat", a.MinCapacity)
 	case peerDelta > 0 && a.MaxCapacity != 0 && capacity > a.MaxCapacity:
-		return fmt.Errorf("we take no channel above %d sat", a.MaxCapacity)
+		return fmt.Errorf(noSuchChannel+"above %d sat", a.MaxCapacity)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -8,7 +10,9 @@ import (
 
 // bump is an operator's order to replace the open standard splice. It lasts as long as the connection.
 type bump struct {
-	rate  ln.FeeRate
+	rate ln.FeeRate
+	// limit is for a replacement that holds no request of ours, since one has its own.
+	limit ln.Sat
 	tries int
 }
 
@@ -36,8 +40,14 @@ func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Err
 	if r := c.Request.direct(); r != nil && feeLimit != 0 {
 		r.FeeLimit = feeLimit
 	}
-	s.bump = &bump{rate: rate}
+	s.bump = &bump{rate: rate, limit: cmp.Or(feeLimit, s.defaultLimit())}
 	return false, nil
+}
+
+// defaultLimit is that of a request which moves as much as the open splice does.
+func (s *standardSplice) defaultLimit() ln.Sat {
+	moved := s.last().Stake
+	return DefaultFeeLimit(max(moved.LocalDelta, -moved.LocalDelta, moved.RemoteDelta, -moved.RemoteDelta, splice.MinOutput))
 }
 
 // errUnfinished is for a replacement that we have begun to sign, and so must finish if the peer does.

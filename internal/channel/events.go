@@ -38,6 +38,8 @@ type (
 	ReleaseCoins struct {
 		Claims bool
 		Only   []wallet.Returned
+		// Signed has the coins of a splice that must be spent back first.
+		Signed []wallet.Coin
 	}
 	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
 	Earmark struct{ Amount ln.Sat }
@@ -51,6 +53,7 @@ type (
 	Publish struct {
 		Tx      *wire.MsgTx
 		Funding wire.OutPoint
+		Shared  *wallet.Shared
 	}
 	// Accepted says that the peer agreed to our proposal, and gives the output to fund.
 	Accepted struct{ Output wire.TxOut }

@@ -3,8 +3,6 @@ package channel
 import (
 	"errors"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
@@ -34,6 +32,8 @@ type exposure struct {
 	// prepaid is what the others' prepaid transactions pay beyond the price of a claim.
 	prepaid ln.Sat
 	outputs int
+	// staked is the sum of them all.
+	staked ln.Msat
 }
 
 // exposure counts the output of every HTLC, and the amount of those that match.
@@ -54,6 +54,7 @@ func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
 func atStake(h *commitments.HTLC) bool { return !h.Incoming || h.Outcome() == nil || h.Preimage != nil }
 
 func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) {
+	e.staked += amount
 	if e.c.IsDust(amount) || !onchain.WorthClaiming(amount, e.market) || incoming && e.c.underpaid(fees) {
 		e.small += amount
 	} else {
@@ -72,7 +73,7 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool, r
 	if c := e.c; c.HasOutput(amount) {
 		// A commitment that pays less than the market leaves the rest to its child.
 		cost, arrears, limit := bolt3.Cost(max(rate, e.market), e.outputs), c.arrears(), feeLimit(c.leastCapacity())
-		if arrears > limit {
+		if arrears > limit || next.staked > limit.Msat() && c.mayBeClogged(limit) {
 			return errCheapSplice
 		}
 		if e.outputs > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {
@@ -86,7 +87,7 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool, r
 var (
 	errTooManySmall = errors.New("has too many small payments in flight")
 	errTooManyFees  = errors.New("has as many payments in flight as a close could pay the fees for")
-	errCheapSplice  = errors.New("has a splice open that pays far less than the market, and would hold up a close")
+	errCheapSplice  = errors.New("has a splice open that may pay far less than the market, and hold up a close")
 )
 
 // leastCapacity is that of the smallest funding that a commitment could spend.
@@ -96,28 +97,6 @@ func (c *Channel) leastCapacity() ln.Sat {
 		least = min(least, k.Capacity)
 	}
 	return least
-}
-
-// arrears is the most that a close would have to pay for an open standard splice. A settlement is its hub's to bump.
-func (c *Channel) arrears() (most ln.Sat) {
-	s, market := as[*standardSplice](c), c.env.market()
-	if s == nil {
-		return 0
-	}
-	for _, k := range s.Candidates {
-		if c.env.fate(&k.candidate).ConfirmedAt != 0 {
-			return 0
-		}
-		if k.Tx.FeeRate < market {
-			most = max(most, market.Fee(spliceWeight(c.env.Txs.Tx(k.OutPoint.Hash)))-k.Tx.Fee)
-		}
-	}
-	return most
-}
-
-// spliceWeight is about what a splice weighs once it is signed.
-func spliceWeight(tx *wire.MsgTx) ln.Weight {
-	return ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
 }
 
 // checkExposure says why we cannot offer an HTLC now.

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -31,6 +32,8 @@ type hubSplice struct {
 	Step  letters.Step
 	Until time.Time
 	Place place
+	// DraftedAt is a height at which the inputs of every draft so far were in the chain.
+	DraftedAt int32
 
 	pursuit
 }
@@ -101,7 +104,7 @@ func (c *Channel) Obey(o *letters.Order) {
 		s.step(o)
 		return
 	}
-	if s := as[*hubSplice](c); s != nil && s.Roll == o.Roll && c.Stage == active {
+	if s := as[*hubSplice](c); s != nil && s.Roll == o.Roll && c.Stage == active && !s.Over {
 		s.obey(o)
 	} else if o.Step <= letters.Ask {
 		c.raise((*Report)(Refusal(o, c.Alias, "it has left the settlement, or is offline")))
@@ -153,6 +156,7 @@ func (s *hubSplice) step(o *letters.Order) {
 		return
 	case o.Step == letters.Draft:
 		s.Draft, s.raw, s.draft, s.tries = o.TxID, o.Tx, draftDue, 0
+		s.DraftedAt = max(s.DraftedAt, o.Height)
 	case o.Step != letters.Call && (s.Step != o.Step-1 || s.Draft != o.TxID):
 		c.raise((*Report)(Refusal(o, c.Alias, "it lost its place in the round")))
 		return
@@ -203,15 +207,42 @@ func (s *hubSplice) callAgain() {
 	s.Phase, s.Planned, s.Member, s.Own, s.draft = planning, funding{}, splice.Share{}, splice.Share{}, draftDue
 	s.Request, s.PeerRequest = 0, 0
 	c.prepareSale()
-	if c.ownRequestDue() {
+	if c.ownRequestDue() && (s.without != byUs || c.Request.Sale != nil) {
 		s.Request = c.Request.ID
 	}
-	if c.peerRequestDue() {
+	if c.peerRequestDue() && s.without != byPeer {
 		s.PeerRequest = c.PeerRequest.ID
 	}
 	if s.Request == 0 && s.PeerRequest == 0 {
 		s.leave(requestCancelled)
 	}
+}
+
+// callForOne follows a roll call that came to nothing, and reports whether it has begun another. A refusal does not say
+// which of two requests it is for, so each is then called alone, ours first.
+func (s *hubSplice) callForOne(reason string) bool {
+	r := s.request()
+	switch {
+	case r == nil || r.Sale != nil:
+		return false
+	case ruledOut(reason):
+		r.finish(op.SpliceFailed, "the peer refuses it: "+reason)
+		s.without = byUs
+	case s.PeerRequest != 0:
+		s.noteLeftOut(reason)
+		s.without = byPeer
+	case s.without == byPeer:
+		r.hinder(reason)
+		s.without = byUs
+	default:
+		return false
+	}
+	if s.without == byUs && !s.c.peerRequestDue() {
+		return false
+	}
+	s.keepAlive()
+	s.callAgain()
+	return true
 }
 
 // callRoll sends the roll call, once the wallet has given us coins.
@@ -241,7 +272,11 @@ func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
 		return
 	}
 	if err := s.takeAnswer(m); err != nil {
-		s.leave(answerRefused + err.Error())
+		if reason := answerRefused + err.Error(); s.PeerRequest != 0 && s.callForOne(reason) {
+			s.c.send(&lnwire.RollEnd{On: s.c.on(), Settlement: s.Roll, Reason: reason})
+		} else {
+			s.leave(reason)
+		}
 		return
 	}
 	s.Phase, s.draft = agreed, draftOut // no draft so far holds this answer
@@ -274,7 +309,11 @@ func (s *hubSplice) takeAnswer(m *lnwire.RollAnswer) (err error) {
 	if c.commits.Folded().Theirs+m.Delta.Msat()+c.room(c.commits.Rate()).InFlight < 0 || m.Delta > ln.MaxMoney-c.Funding.Capacity {
 		return errors.New("it takes out more than it has")
 	}
-	return c.env.Accept.checkSize(c.Funding.Capacity+s.Planned.Stake.LocalDelta+m.Delta, m.Delta)
+	moved := m.Delta
+	if r := s.request(); r != nil && r.Sale != nil {
+		moved += r.Sale.Inbound + r.Sale.Price // it is the member that grows the channel
+	}
+	return c.env.Accept.checkSize(c.Funding.Capacity+s.Planned.Stake.LocalDelta+m.Delta, moved)
 }
 
 // receiveTxSignatures records that the candidate can now confirm, and passes the channel's witnesses to

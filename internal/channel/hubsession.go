@@ -62,12 +62,14 @@ func (e *hubSession) receiveRollEnd(s *hubSplice, reason string) {
 	case r.ID != e.request:
 		// A member that takes no notices withdraws a request by not repeating it.
 		e.c.withdraw(r.ID)
-	case r.ID != s.PeerRequest: // it has a newer one than it was called for
+	case r.ID != s.PeerRequest && s.without != byPeer && e.c.peerRequestDue(): // it has a newer one than it was called for
 		s.keepAlive()
 		s.callAgain()
 		return
 	}
-	s.peerLeft(reason, s.Phase == agreed)
+	if s.Phase == agreed || !s.callForOne(reason) {
+		s.peerLeft(reason, s.Phase == agreed)
+	}
 }
 
 // objection says why the hub's settings rule out the member's request, or returns "".
@@ -76,7 +78,7 @@ func (e *hubSession) objection(r *peerRequest) string {
 		if err := c.checkSale(r); err != nil {
 			return err.Error()
 		}
-		if err := c.env.Accept.checkSize(c.Funding.Capacity+r.Amount, r.Amount); err != nil {
+		if err := c.env.Accept.checkSize(c.Funding.Capacity+r.Amount, r.Amount); err != nil && r.Inbound == 0 {
 			return err.Error()
 		}
 	}

@@ -106,12 +106,17 @@ func (c *Channel) prepareSale() {
 	}
 }
 
+// bought is what a roll call for that request adds to the hub's balance at our own wish.
+func (r *request) bought(id uint64) ln.Sat {
+	if r == nil || r.ID != id || r.Inbound == 0 {
+		return 0
+	}
+	return r.Inbound - r.Amount
+}
+
 // purchase is the member's share. It has no output, since the price stays in the channel.
 func (r *request) purchase(rate ln.FeeRate, common ln.Weight) (splice.Share, error) {
 	s, _ := splice.Plan(0, nil, nil, rate, common)
 	s.Delta += r.Amount
-	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
-		return s, errors.New(err.Message)
-	}
-	return s, nil
+	return s, r.checkFee(s)
 }

@@ -35,8 +35,7 @@ const maxCommitRate ln.FeeRate = 2500
 
 // Splices.
 const (
-	// maxCandidates keeps a batch of signatures within BOLT 2's 20.
-	maxCandidates = 16
+	maxCandidates = splice.MaxCandidates
 	// askTimeout is how long a member signs for a candidate that it has not been asked to complete.
 	askTimeout = 30 * time.Second
 	// partTimeout is how long coins stay promised to a settlement that has gone quiet.

@@ -120,20 +120,14 @@ func (s *memberSplice) checkInputs() {
 	if c.checking {
 		return
 	}
-	check := &CheckInputs{TxID: s.Draft}
-	for _, in := range c.env.Txs.Tx(s.Draft).TxIn {
-		check.Inputs = append(check.Inputs, in.PreviousOutPoint)
-	}
-	c.checking = true
-	c.raise(check)
+	c.lookUp(s.Draft, c.env.Txs.inputs(s.Draft))
 }
 
-// InputsChecked answers CheckInputs. Every input must be segwit, or its owner could change the txid
+// inputsChecked answers the draft. Every input must be segwit, or its owner could change the txid
 // after we have signed, and leave us with no commitment on the output that confirms.
-func (c *Channel) InputsChecked(id chainhash.Hash, outputs []chain.Output) {
-	c.checking = false
-	s := as[*memberSplice](c)
-	if s == nil || s.Draft == (chainhash.Hash{}) || !c.Online() {
+func (s *memberSplice) inputsChecked(id chainhash.Hash, outputs []chain.Output) {
+	c := s.c
+	if s.Draft == (chainhash.Hash{}) || !c.Online() {
 		return
 	}
 	if s.Draft != id {

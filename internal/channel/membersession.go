@@ -100,7 +100,7 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 		r.hinder(refusal)
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = "the roll call has a bad key or fee rate"
-	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta); err != nil {
+	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta-r.bought(m.Request)); err != nil {
 		refusal = err.Error()
 	}
 	if refusal != "" {
@@ -134,7 +134,7 @@ func (e *memberSession) receiveDraft(m *lnwire.Draft) error {
 	c := e.c
 	if s := as[*memberSplice](c); s != nil && s.Roll == m.Settlement {
 		s.keepAlive()
-		if s.Phase == answered && !c.Closing.Wanted {
+		if s.Phase == answered && !s.Over && !c.Closing.Wanted {
 			return s.takeDraft(tx)
 		}
 	}

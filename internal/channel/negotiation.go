@@ -106,4 +106,8 @@ func (n *negotiation) takeTurn() {
 	if m := n.builder.Turn(); m != nil {
 		n.c.send(m)
 	}
+	// A round trip for each input and output would not fit the pause.
+	if n.c.session.conn.Init.Has(lnwire.Settlements) {
+		n.c.send(n.builder.Ahead()...)
+	}
 }

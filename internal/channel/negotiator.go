@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"harborlane.example/spliced/internal/curve"
@@ -25,8 +26,11 @@ type negotiator struct {
 	peerLags bool
 }
 
-// lockedAhead refuses a proposal. It may be only our chain server that is behind.
-const lockedAhead = "the lock time is in the future"
+// Refusals of a proposal that the peer acts on. With the first, it may be only our chain server that is behind.
+const (
+	lockedAhead = "the lock time is in the future"
+	rateTooLow  = "the fee rate is too low"
+)
 
 // obstacle says why no standard splice, or replacement, can be negotiated now.
 func (g *negotiator) obstacle(replace bool) error {
@@ -66,7 +70,7 @@ func (g *negotiator) plan() *negotiation {
 		if err == nil && rate < splice.ReplacingFeeRate(s.last().Tx.FeeRate) {
 			err = errors.New("the peer has replaced the splice first")
 		}
-	case r != nil && r.Mode == op.SpliceNow && g.obstacle(false) == nil:
+	case r != nil && r.Mode == op.SpliceNow && !r.rest.pending(c.env) && g.obstacle(false) == nil:
 		rate = max(cmp.Or(r.FeeRate, c.env.FeeRate), ln.MinFeeRate)
 	case r != nil && r.Mode == op.SpliceJoin && !r.carried():
 		g.prefetch(r)
@@ -80,6 +84,11 @@ func (g *negotiator) plan() *negotiation {
 	}
 	if err == nil {
 		err = n.contribute(r, initiatorWeight)
+	}
+	if err == nil && s.bumping() && n.request == 0 {
+		if over := CheckFee(n.share.Fee, s.bump.limit); over != nil {
+			err = errors.New(over.Message)
+		}
 	}
 	if err == nil {
 		return n
@@ -100,6 +109,8 @@ func (g *negotiator) prefetch(r *request) {
 		g.giveUp(err.Error())
 	} else if errors.Is(err, errPassing) {
 		r.hinder(err.Error())
+	} else if err == nil && g.c.stuck() == "" {
+		r.Hindered = 0
 	}
 }
 
@@ -109,6 +120,15 @@ func (g *negotiator) giveUp(reason string) {
 		s.endBump(op.Errorf(op.Rejected, "the splice was not replaced: %s", reason))
 	} else if r := g.c.Request.direct(); r != nil && !r.carried() {
 		r.finish(op.SpliceFailed, reason)
+	}
+}
+
+// refused follows a negotiation of ours that came to nothing, for a reason that may pass.
+func (g *negotiator) refused(reason string) {
+	if as[*standardSplice](g.c).bumping() {
+		g.giveUp(reason)
+	} else {
+		g.c.Request.direct().refused(reason)
 	}
 }
 
@@ -152,7 +172,7 @@ func (g *negotiator) askForQuiet() {
 	}
 	*tries++
 	if *tries > maxTries {
-		g.giveUp(fmt.Sprintf("the peer did not finish in %d pauses of under 2 s", maxTries))
+		g.giveUp(fmt.Sprintf("it did not finish in %d pauses of under 2 s: the peer or the link is too slow for a standard splice, and a settlement needs less", maxTries))
 		return
 	}
 	c.pause.Ask(c.env.clock())
@@ -227,7 +247,9 @@ func (g *negotiator) receiveTurn(m lnwire.Message) error {
 	}
 	if err != nil {
 		g.abort(err.Error())
-		if n.initiator { // the same would only come up again
+		if n.initiator && errors.Is(err, errPassing) {
+			g.refused(err.Error())
+		} else if n.initiator { // the same would only come up again
 			g.giveUp(err.Error())
 		}
 	}
@@ -265,9 +287,9 @@ func (g *negotiator) consider(n *negotiation, replace bool) error {
 	case err != nil:
 		return err
 	case !replace && c.env.Accept.NoStandardSplices:
-		return errors.New("we take splices only in settlements")
+		return errors.New(onlySettlements)
 	case n.rate < ln.MinFeeRate || replace && n.rate < splice.NextFeeRate(as[*standardSplice](c).last().Tx.FeeRate):
-		return errors.New("the fee rate is too low")
+		return errors.New(rateTooLow)
 	case int64(n.lockTime) > int64(c.env.Height)+maxLockAhead:
 		return errors.New(lockedAhead)
 	}
@@ -309,18 +331,24 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 		return
 	}
 	refused := s.negotiating() && s.negotiation.initiator
+	// A refusal of the transaction would only come again. One of the proposal is for the peer's state, which changes.
+	why := peerText(m.Data)
+	passing := strings.HasPrefix(why, errPassing.Error()) || refused && s.negotiation.builder == nil && !ruledOut(why) && why != rateTooLow
 	c.send(&lnwire.TxAbort{On: c.on()})
 	// Once our input signatures are out, the peer can publish whatever it says here.
 	if k != nil && k.Phase == inputsUnsigned {
 		s.dropUnsigned(k)
 	}
 	c.resume()
-	lags := string(m.Data) == lockedAhead
+	lags := why == lockedAhead
 	g.peerLags = g.peerLags || lags
-	if reason := "the peer aborted: " + peerText(m.Data); refused && !lags && string(m.Data) != outOfTime {
-		g.giveUp(reason)
-	} else {
+	switch reason := peerAborted + why; {
+	case lags || why == outOfTime || !refused && !passing:
 		c.Request.requeue(reason)
+	case passing:
+		g.refused(reason)
+	default:
+		g.giveUp(reason)
 	}
 }
 

@@ -37,6 +37,8 @@ type part struct {
 	Own     splice.Share
 	Request uint64
 	Draft   chainhash.Hash
+	// Over says that it holds nothing but dead candidates, and takes no more drafts.
+	Over bool
 
 	end partEnd
 	// attempt is the candidate that the channel is paused for. It is listed when either side first signs for it.
@@ -228,6 +230,9 @@ func (p *part) announceDeaths() {
 		}
 	}
 	p.bury()
+	if h := as[*hubSplice](c); h == nil || h.Step == 0 {
+		p.letGo(c.env.longDead)
+	}
 }
 
 func (p *part) receiveDeath(id chainhash.Hash) {
@@ -245,7 +250,7 @@ func (p *part) bury() {
 	}
 	if slices.ContainsFunc(p.Candidates, dead) {
 		p.drop(dead)
-		p.c.Request.requeue("its transaction can no longer confirm")
+		p.c.Request.requeue(cannotConfirm)
 	}
 }
 

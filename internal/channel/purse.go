@@ -7,6 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -25,6 +27,8 @@ type purse struct {
 	Script  []byte
 	Refusal string
 	Passing bool `cbor:",omitzero"`
+	// Roll is the settlement that was asked to pay for a hub's splice-in.
+	Roll uint64 `cbor:",omitzero"`
 }
 
 // Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
@@ -85,22 +89,24 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		return r.purchase(rate, common)
 	}
 	c := r.c
+	if h := as[*hubSplice](c); h != nil && r.draws() {
+		if r.Sale == nil { // it pays as it was quoted
+			common += bolt3.KeyInputWeight + bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{}))
+		}
+		return r.draw(h.Roll, splice.Draw(r.Amount, rate, common))
+	}
 	p, script := &c.Purse, r.Script
 	if r.Amount > 0 || len(script) == 0 {
 		script = p.Script
 	}
 	inSettlement := r.Mode == op.SpliceAuto
 	s, need := Plan(&op.PriceSplice{Quote: op.SpliceQuote{InSettlement: inSettlement, FeeRate: rate}, Amount: r.Amount, Script: script, Common: common}, p.Coins)
-	switch refusal := p.Refusal; {
-	case need != nil && refusal != "":
-		p.Refusal = ""
-		if !p.Passing {
-			return s, fmt.Errorf("%w: %s", errNoCoins, refusal)
-		}
-		if !inSettlement {
+	switch {
+	case need != nil && p.Refusal != "":
+		if p.Passing && !inSettlement {
 			r.retry.later(c.env)
 		}
-		return s, errUnripe
+		return s, p.takeRefusal()
 	case need != nil && r.retry.pending(c.env):
 		return s, errUnripe
 	case need != nil:
@@ -110,8 +116,42 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		c.askWallet(wallet.Need{})
 		return s, errWaiting
 	}
+	return s, r.checkFee(s)
+}
+
+func (p *purse) takeRefusal() error {
+	refusal := p.Refusal
+	if p.Refusal, p.Roll = "", 0; p.Passing {
+		return errUnripe
+	}
+	return fmt.Errorf("%w: %s", errNoCoins, refusal)
+}
+
+func (r *request) checkFee(s splice.Share) error {
 	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
-		return s, errors.New(err.Message)
+		return errors.New(err.Message)
+	}
+	return nil
+}
+
+// draws reports whether the request is a hub's splice-in in a settlement. With coins of their own, a settlement
+// could hold only as many of those as the hub has coins.
+func (r *request) draws() bool { return r.c.env.Coordinator && r.settling() != nil && r.Amount > 0 }
+
+// draw is share for such a request.
+func (r *request) draw(roll uint64, s splice.Share) (splice.Share, error) {
+	c, p := r.c, &r.c.Purse
+	switch err := r.checkFee(s); {
+	case err != nil:
+		return s, err
+	case p.Roll != roll:
+		p.Roll, p.Ticket, p.Refusal = roll, c.serial(), ""
+		c.raise(&Report{Roll: roll, Channel: c.Alias, Draw: s.Drawn, Ticket: p.Ticket})
+		return s, errWaiting
+	case p.Ticket != 0:
+		return s, errWaiting
+	case p.Refusal != "":
+		return s, p.takeRefusal()
 	}
 	s.Delta += r.Sale.price()
 	return s, nil
@@ -120,7 +160,7 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 // returnCoins gives the coins back as soon as no negotiation and no candidate can use them.
 func (c *Channel) returnCoins() {
 	p, r := &c.Purse, c.Request
-	if p.Ticket == 0 && len(p.Coins) == 0 && p.Refusal == "" {
+	if p.Ticket == 0 && len(p.Coins) == 0 && p.Refusal == "" && p.Roll == 0 {
 		return
 	}
 	inSettlement := r != nil && c.part() != nil && c.part().holds(r.ID)

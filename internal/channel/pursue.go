@@ -32,6 +32,8 @@ type pursuit struct {
 	absent bool
 	// lapsed says that a connection has ended, and with it the member's side of the part, unless it holds a candidate.
 	lapsed bool
+	// without says whose request the roll call leaves out, since one with both was refused.
+	without sides
 }
 
 type draftProgress uint8

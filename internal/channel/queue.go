@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -16,6 +17,8 @@ const (
 	hinderedBlocks = 144
 	// A wallet that is short for now is asked again after waits that double, from each block on.
 	firstRetry, lastRetry = time.Second, time.Minute
+	// A peer that refuses is asked again in that way quickRefusals times, and then once in a block, or in slowRetry.
+	quickRefusals, slowRetry = 3, time.Hour
 )
 
 // errPassing marks a reason that a request may outlast.
@@ -72,7 +75,23 @@ func (r *request) review() (wake time.Time) {
 	} else if r.retry.pending(c.env) {
 		wake = r.retry.at
 	}
+	if r.rest.pending(c.env) {
+		wake = group.Sooner(wake, r.rest.at)
+	}
 	return wake
+}
+
+// refused has a standard splice wait for another try. The peer may only be a block behind, or busy.
+func (r *request) refused(reason string) {
+	if r == nil {
+		return
+	}
+	env := r.c.env
+	r.Tries, r.refusals = 0, r.refusals+1
+	if r.rest.later(env); r.refusals > quickRefusals {
+		r.rest.at = env.Now.Add(slowRetry)
+	}
+	r.hinder(reason)
 }
 
 // fail ends the request, and takes it out of a settlement that was counting on it alone.

@@ -21,13 +21,16 @@ type request struct {
 	Tries int
 	// FirstFee is what it would have paid when it was made.
 	FirstFee ln.Sat `cbor:",omitzero"`
-	// Hindered is the height at which it first could not be carried out.
+	// Hindered is the height since which it could not be carried out.
 	Hindered int32 `cbor:",omitzero"`
 	// Sale is set on a hub's request that adds what the member has bought.
 	Sale *sale `cbor:",omitzero"`
 
 	c     *Channel
 	retry retry
+	// refusals counts the peer's aborts, after the last of which it rests.
+	refusals int
+	rest     retry
 }
 
 // RequestSplice queues a request. Repeating a key returns that request as it is now.
@@ -119,7 +122,16 @@ func (r *request) describe() op.Splice {
 
 // noteStatus tells observers when that has changed.
 func (r *request) noteStatus() {
+	if r.bound() {
+		r.Hindered = 0
+	}
 	if v := r.describe(); v.Status != r.Status {
+		// The wallet cannot see that a settlement's transaction has taken the money that it keeps for us.
+		if r.draws() && r.Sale == nil && v.Status == op.SplicePending {
+			r.c.raise(&Earmark{})
+		} else if r.draws() && r.Sale == nil && r.Status == op.SplicePending {
+			r.c.raise(&Earmark{Amount: r.kept()})
+		}
 		r.Status = v.Status
 		r.c.raise(new(SpliceChanged(v)))
 	}
@@ -132,7 +144,7 @@ func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", c.Alias)
 	}
 	r := c.Request
-	if r.bound() {
+	if r.release(); r.bound() {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", c.Alias)
 	}
 	if c.splice.holds(r.ID) {

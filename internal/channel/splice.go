@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -130,6 +132,28 @@ func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	return nil
 }
 
+// lookUp asks the chain about a transaction's inputs. Only one look-up is under way at a time.
+func (c *Channel) lookUp(id chainhash.Hash, inputs []wire.OutPoint) {
+	c.checking = true
+	c.raise(&CheckInputs{TxID: id, Inputs: inputs})
+}
+
+// InputsChecked answers CheckInputs.
+func (c *Channel) InputsChecked(id chainhash.Hash, outputs []chain.Output) {
+	c.checking = false
+	switch s := c.splice.(type) {
+	case *memberSplice:
+		s.inputsChecked(id, outputs)
+	case *hubSplice:
+		s.inputsChecked(id, outputs)
+	case *standardSplice:
+		if k := s.find(id); k != nil {
+			k.coinsChecked(outputs)
+		}
+	case noSplice:
+	}
+}
+
 // expireSettlement frees what a settlement that has gone quiet still holds.
 func (c *Channel) expireSettlement() (wake time.Time) {
 	switch s := c.splice.(type) {
@@ -163,7 +187,9 @@ func (c *Channel) advanceSplice() (wake time.Time) {
 		s.signAttempt()
 	case *hubSplice:
 		wake = s.advanceAttempt()
-	case noSplice, *standardSplice:
+	case *standardSplice:
+		s.signFirst()
+	case noSplice:
 	}
 	return group.Sooner(wake, c.session.negotiator.advance())
 }

@@ -32,8 +32,9 @@ type candidateRecord struct {
 
 type standardRecord struct {
 	splice.Result
-	Coins    []wallet.Coin
-	Complete bool
+	Coins              []wallet.Coin
+	Complete           bool
+	Vouched, Withdrawn bool `cbor:",omitzero"`
 }
 
 type partRecord struct {
@@ -48,6 +49,8 @@ type partRecord struct {
 	Held                 bool      `cbor:",omitzero"`
 	Until                time.Time `cbor:",omitzero"`
 	Dropped              bool      `cbor:",omitzero"`
+	Over                 bool      `cbor:",omitzero"`
+	DraftedAt            int32     `cbor:",omitzero"`
 }
 
 // slowRecord is what is read from under slowKind. Only format 4 has the splice there.
@@ -92,7 +95,7 @@ func (s *standardSplice) record(r *spliceRecord) {
 	for _, k := range s.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
-			Standard: &standardRecord{Result: k.Tx, Coins: k.Coins, Complete: k.Phase == inputsComplete},
+			Standard: &standardRecord{Result: k.Tx, Coins: k.Coins, Complete: k.Phase == inputsComplete, Vouched: k.Vouched, Withdrawn: k.Withdrawn},
 		})
 	}
 }
@@ -102,6 +105,7 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	s.Lock = lock{Sent: r.LockSent, Got: r.LockGot}
 	for _, stored := range r.Candidates {
 		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
+		k.Vouched, k.Withdrawn = stored.Standard.Vouched, stored.Standard.Withdrawn
 		if stored.Standard.Complete {
 			k.Phase = inputsComplete
 		} else if stored.Signed {
@@ -114,7 +118,7 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 
 func (r *spliceRecord) putPart(p *part) {
 	r.LockSent, r.LockGot = p.Lock.Sent, p.Lock.Got
-	r.Part = &partRecord{funding: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft}
+	r.Part = &partRecord{funding: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over}
 	for _, k := range p.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Roll: p.Roll, Asked: k.Phase == asked, Signed: k.Phase == memberSigned,
@@ -126,6 +130,7 @@ func (r *spliceRecord) putPart(p *part) {
 func (r *spliceRecord) getPart(p *part) {
 	p.Lock = lock{Sent: r.LockSent, Got: r.LockGot}
 	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.funding, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
+	p.Over = r.Part.Over
 	for _, stored := range r.Candidates {
 		k := &settlementCandidate{candidate: stored.candidate}
 		if stored.Signed {
@@ -163,6 +168,7 @@ func (s *hubSplice) record(r *spliceRecord) {
 	p := r.Part
 	p.Hub, p.Member, p.PeerRequest, p.Step, p.Until = s.Own, s.Member, s.PeerRequest, s.Step, s.Until
 	p.Planned, p.Agreed, p.Held, p.Dropped = s.Phase != planning, s.Phase == agreed, s.Place == held, s.Place == dropped
+	p.DraftedAt = s.DraftedAt
 	for _, k := range r.Candidates {
 		k.Asked = k.Asked || k.Signed
 	}
@@ -172,6 +178,7 @@ func (r *spliceRecord) hub(c *Channel) *hubSplice {
 	s, p := newHubSplice(c), r.Part
 	r.getPart(&s.part)
 	s.Own, s.Member, s.PeerRequest, s.Step, s.Until = p.Hub, p.Member, p.PeerRequest, p.Step, p.Until
+	s.DraftedAt = p.DraftedAt
 	if p.Agreed {
 		s.Phase = agreed
 	} else if p.Planned {

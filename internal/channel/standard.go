@@ -37,6 +37,14 @@ const (
 
 type standardCandidate struct {
 	candidate
+	// Vouched says that the chain has shown the peer's coins. It was last asked at askedAt, and looked says that it has answered.
+	Vouched bool
+	askedAt int32
+	looked  bool
+	// Withdrawn says that we are spending Coins elsewhere, and sign only once that is final. It was last replaced at clearedAt.
+	Withdrawn bool
+	clearedAt int32
+
 	Phase standardPhase
 	Tx    splice.Result
 	Coins []wallet.Coin
@@ -129,13 +137,44 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	}
 	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
 	k.OutPoint = wire.OutPoint{Hash: c.env.Txs.Watch(tx), Index: result.FundingIndex}
+	if err := s.checkClog(k); errors.Is(err, errClogs) {
+		return err
+	}
 	if s.find(k.OutPoint.Hash) != nil {
 		return errors.New("that transaction is a candidate already")
 	}
 	s.negotiation = nil
 	s.add(k)
-	s.sendCommitment(k)
+	s.lookUpCoins()
+	s.signFirst()
 	return nil
+}
+
+// signFirst sends what the unfinished candidate needs of us before the peer's input signatures.
+func (s *standardSplice) signFirst() {
+	k := s.unfinished()
+	if k == nil || k.Phase != inputsUnsigned {
+		return
+	}
+	if !k.Sent {
+		if err := s.checkClog(k); errors.Is(err, errWaiting) {
+			return
+		} else if err != nil {
+			s.abortUnsigned(k, err.Error())
+			s.c.Request.direct().refused(err.Error())
+			return
+		}
+		s.sendCommitment(k)
+	}
+	switch {
+	case !k.Got || !k.Tx.SignFirst:
+	case s.beaten(k):
+		s.abortUnsigned(k, overtaken)
+	case k.Withdrawn:
+		s.abortUnsigned(k, requestCancelled)
+	default:
+		s.sendTxSignatures(k)
+	}
 }
 
 func (s *standardSplice) sendCommitment(k *standardCandidate) {
@@ -148,17 +187,11 @@ func (s *standardSplice) receiveCommitment(k *standardCandidate, m *lnwire.Commi
 	if k.Got {
 		return
 	}
-	if k.Tx.SignFirst && s.beaten(k) {
-		s.abortUnsigned(k, overtaken)
-		return
-	}
 	if err := s.c.commits.AcceptFirst(&k.Funding, bolt3.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
 		s.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
 		return
 	}
-	if k.Tx.SignFirst {
-		s.sendTxSignatures(k)
-	}
+	s.signFirst()
 }
 
 // dropUnsigned drops a candidate whose inputs we have not signed. The peer may have signed its own,
@@ -187,6 +220,8 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return nil // a repeat, or for a candidate that was aborted
 	case !s.signable(&k.candidate):
 		return errors.New("tx_signatures before commitment_signed")
+	case k.Withdrawn && !c.env.conflicted(&k.candidate):
+		return nil // it repeats them when the pause has run out
 	case k.Phase == inputsUnsigned && s.beaten(k):
 		return nil // the peer has signed and cannot abort, so the lock must end this round
 	}
@@ -209,7 +244,9 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	for n, i := range k.ourInputs() {
 		tx.TxIn[i].Witness = ours.Witnesses[n]
 	}
-	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
+	if !k.Withdrawn {
+		c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint, Shared: &wallet.Shared{Ours: k.Tx.Ours}})
+	}
 	s.complete(k)
 	return nil
 }
@@ -238,7 +275,7 @@ func (s *standardSplice) resend(m *lnwire.ChannelReestablish) bool {
 		return false
 	}
 	wanted := m.NextFunding.Retransmit&lnwire.RetransmitCommitment != 0 || m.NextCommitment == s.c.commits.AckedNumber()
-	if wanted && k.Phase != inputsComplete {
+	if wanted && k.Sent && k.Phase != inputsComplete {
 		s.sendCommitment(k)
 	}
 	if k.Phase != inputsUnsigned {
@@ -254,6 +291,8 @@ func (s *standardSplice) followChain() {
 			s.complete(k) // the chain has the signatures that the peer never sent
 		}
 	}
+	s.lookUpCoins()
+	s.letGo()
 	s.announceLock()
 	winner := s.winner()
 	if winner == nil {

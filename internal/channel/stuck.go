@@ -20,13 +20,13 @@ func (c *Channel) stuck() string {
 			return ""
 		}
 		alive = alive || !c.env.conflicted(k)
-		old = old || is.signed && !is.dead && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks
+		old = old || is.binding && !is.dead && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks
 	}
 	switch {
 	case !alive:
 		return "an input of the open splice was spent elsewhere; only a replacement or a force-close ends it"
 	case old:
-		return fmt.Sprintf("a signed splice has not been mined in %d blocks; have it bumped, or force-close", stuckBlocks)
+		return fmt.Sprintf("an open splice has not been mined in %d blocks; have it bumped, or force-close", stuckBlocks)
 	}
 	return ""
 }

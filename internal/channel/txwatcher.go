@@ -20,6 +20,8 @@ type TxWatcher struct {
 	order []*watched
 	// kept is how many the last Sweep left.
 	kept int
+	// height is that of the last block since it was loaded.
+	height int32
 }
 
 type watched struct {
@@ -27,6 +29,10 @@ type watched struct {
 	tx     *wire.MsgTx
 	hasher *bolt3.Hasher
 	fate   chain.Fate
+	// checked says that its inputs have been looked up, since the last reorg. If another transaction had spent
+	// one, beatenBy is a height by which we will have read that block, or have missed it.
+	checked  bool
+	beatenBy int32
 }
 
 func watchKey(kind byte, id chainhash.Hash) []byte { return append([]byte{kind}, id[:]...) }
@@ -70,6 +76,13 @@ func (t *TxWatcher) Watch(tx *wire.MsgTx) chainhash.Hash {
 // Tx returns a watched transaction, which the caller must not change.
 func (t *TxWatcher) Tx(id chainhash.Hash) *wire.MsgTx { return t.txs[id].tx }
 
+func (t *TxWatcher) inputs(id chainhash.Hash) (inputs []wire.OutPoint) {
+	for _, in := range t.Tx(id).TxIn {
+		inputs = append(inputs, in.PreviousOutPoint)
+	}
+	return inputs
+}
+
 // Hasher returns the signature hasher of a watched transaction.
 func (t *TxWatcher) Hasher(id chainhash.Hash) *bolt3.Hasher {
 	w := t.txs[id]
@@ -84,8 +97,17 @@ func (t *TxWatcher) Fate(id chainhash.Hash) chain.Fate { return t.txs[id].fate }
 
 // Connect takes in a block, and reports whether it changed any fate.
 func (t *TxWatcher) Connect(b *chain.Block) (changed bool) {
+	reorg := b.Height <= t.height
+	t.height = b.Height
 	for _, w := range t.order {
-		if w.fate.Apply(b, w.id, w.tx) {
+		if reorg {
+			w.checked, w.beatenBy = false, 0
+		}
+		news := w.fate.Apply(b, w.id, w.tx)
+		if w.fate == (chain.Fate{}) && w.beatenBy != 0 && b.Height >= w.beatenBy {
+			w.fate.ConflictAt, news = b.Height, true
+		}
+		if news {
 			t.store.Put(watchKey(fatePrefix, w.id), codec.Marshal(w.fate))
 			changed = true
 		}

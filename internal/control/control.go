@@ -89,6 +89,7 @@ func Start(cfg Config) group.Start {
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
+			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.resumeOpens()
@@ -181,7 +182,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
 	case *letters.Publish:
-		c.wallet.Publish(m.Tx, m.Funding)
+		c.wallet.PublishShared(m.Tx, m.Funding, m.Shared)
 	case *letters.Forget:
 		for _, id := range m.TxIDs {
 			c.wallet.Forget(id)

@@ -87,6 +87,9 @@ type Report struct {
 	Roll    uint64
 	Channel ln.ShortID
 	TxID    chainhash.Hash `cbor:",omitzero"`
+	// Draw takes no step. It asks the settlement for that much of its coins, and Granted answers it under Ticket.
+	Draw   ln.Sat `cbor:",omitempty"`
+	Ticket uint64 `cbor:",omitempty"`
 	// Part answers Call, or a later step if the member had to be called again.
 	Part *splice.Part `cbor:",omitempty"`
 	// Witnesses answer Ask: the funding's, then one for each of Part.Coins.

@@ -76,6 +76,8 @@ type (
 	Publish struct {
 		Tx      *wire.MsgTx
 		Funding wire.OutPoint
+		// Shared is set for a splice.
+		Shared *wallet.Shared `cbor:",omitempty"`
 	}
 	// Forget names transactions that can never confirm.
 	Forget struct{ TxIDs []chainhash.Hash }

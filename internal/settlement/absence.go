@@ -179,7 +179,8 @@ func (s *settlement) recall(m *member, part *splice.Part) {
 		s.leaveOut(m, "it lost its place too often", true)
 		return
 	}
-	m.Part, m.Recalled, m.Done = part, true, stepOf(s.Phase)
+	m.takePart(part)
+	m.Recalled, m.Done = true, stepOf(s.Phase)
 	s.saveMember(m)
 }
 

@@ -32,6 +32,8 @@ type Config struct {
 	Wait       time.Duration
 	MaxMembers int
 	Fees       Fees
+	// Owner is a channel's name in the wallet.
+	Owner func(ln.ShortID) string
 	// Height returns the last block that the group has seen.
 	Height   func() int32
 	Feed     *feed.Feed
@@ -113,6 +115,10 @@ func (c *Coordinator) Waiting(shard group.Index, count int) {
 
 // Report takes a channel's answer to an order.
 func (c *Coordinator) Report(m *letters.Report) {
+	if m.Draw != 0 {
+		c.draw(m)
+		return
+	}
 	for _, s := range c.open {
 		switch {
 		case s.Roll != m.Roll:

@@ -59,15 +59,19 @@ func (s *settlement) draft() {
 	if s.Change == nil {
 		// Only once, because a view of the wallet reads every input of every open settlement.
 		s.Change, s.PoolShort = s.c.Wallet.NewScript(true), s.c.Wallet.PoolShort(poolSize, s.owner())
-		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(s.c.Wallet.View().Spendable+wallet.Sum(s.Coins)), s.c.Wallet.AnchorCoin()
+		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(s.c.Wallet.View().Spendable+wallet.Sum(s.Coins)-s.drawn()), s.c.Wallet.AnchorCoin()
 	}
 	d, short := s.build(present)
-	if short > 0 && len(s.Coins) < 3*splice.MaxCoins && s.reserve(short+short/4, splice.MaxCoins) == nil {
+	if short > 0 && s.cover(short) == nil {
 		d, short = s.build(present)
 	}
 	if short > 0 && s.Anchors > 0 {
 		s.Anchors = 0 // the reserve can wait for the next settlement
 		d, short = s.build(present)
+	}
+	if short > 0 && s.dropLargestDraw() {
+		s.draft()
+		return
 	}
 	if short > 0 {
 		s.giveUp("the hub's wallet cannot pay the fee")
@@ -114,7 +118,12 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		paid += m.Part.Member.Fee + m.Part.Hub.Fee
 	}
 
-	pieces := max(1, min(s.PoolShort, int(wallet.Sum(s.Coins)/(4*wallet.PoolCoin))))
+	// The pool gets back as many coins as the draws have taken from it.
+	funds, wanted := wallet.Sum(s.Coins)-s.drawn(), s.PoolShort
+	if s.drawn() > 0 {
+		wanted = max(wanted, len(s.Coins))
+	}
+	pieces := max(1, min(wanted, int(funds/(4*wallet.PoolCoin))))
 	for range s.Anchors {
 		tx.AddTxOut(wire.NewTxOut(int64(s.AnchorCoin), s.Change))
 	}
@@ -127,7 +136,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 			fee = max(fee, old.Fee+old.Child.Fee+ln.MinFeeRate.Fee(weight), outbid(old.Fee, old.Weight, weight))
 		}
 	}
-	change := wallet.Sum(s.Coins) + paid - fee - ln.Sat(s.Anchors)*s.AnchorCoin
+	change := funds + paid - fee - ln.Sat(s.Anchors)*s.AnchorCoin
 	if least := ln.Sat(pieces) * splice.MinOutput; change < least {
 		return nil, least - change
 	}

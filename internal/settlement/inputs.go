@@ -66,6 +66,8 @@ func (s *settlement) inputsChecked(check *inputsChecked) {
 		check.waitForBlock = true
 		return
 	}
+	// The answer can be from past the server's last known tip.
+	check.tip = max(check.tip, s.c.Wallet.MinedAt(s.Coins[0])+int32(check.outputs[0].Confirmations)-1)
 	unspent := make(map[wire.OutPoint]chain.Output, len(check.asked))
 	for i, out := range check.outputs[own:] {
 		if out.Unspent {

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ func (s *settlement) report(r *letters.Report) {
 		m.Done, m.Witnesses, m.Objection, m.Missed = step, r.Witnesses, r.Objection, false
 		s.noteHeard(m)
 		if step == letters.Call {
-			m.Part = r.Part
+			m.takePart(r.Part)
 		}
 		s.saveMember(m)
 	default:
@@ -158,6 +159,8 @@ func (s *settlement) redo() {
 	}
 	s.abortRound()
 	if present := s.present(); s.spoiled() && len(present) > 1 {
+		// The coins stay, so those that draw on them do too, if there are enough others.
+		slices.SortStableFunc(present, func(a, b *member) int { return cmp.Compare(b.Draws, a.Draws) })
 		s.split(present[len(present)/2:])
 	}
 	s.enter(checking)

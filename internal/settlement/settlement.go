@@ -106,6 +106,8 @@ func (d *draft) holds(m *member) bool {
 type member struct {
 	letters.Waiter
 	Part *splice.Part
+	// Draws is what the hub's share takes from the settlement's coins.
+	Draws ln.Sat `cbor:",omitzero"`
 	// Done is the last step that it has taken in this round.
 	Done      letters.Step
 	Witnesses []wire.TxWitness
@@ -310,9 +312,9 @@ func (s *settlement) enter(p phase) {
 // fund finds the coin that every round will spend.
 func (s *settlement) fund() {
 	// A coin that can pay for several bumps is best, but any will do.
-	weight := ln.Weight(len(s.members)) * 2 * splice.ChannelWeight
+	weight, drawn := ln.Weight(len(s.members))*2*splice.ChannelWeight, s.drawn()
 	switch {
-	case !s.rationed() && (s.reserve(max(8*s.FeeRate.Fee(weight), 2*minCoin), 1) == nil || s.reserve(minCoin, splice.MaxCoins) == nil):
+	case !s.rationed() && (s.reserve(drawn+max(8*s.FeeRate.Fee(weight), 2*minCoin), 1) == nil || s.reserve(drawn+minCoin, splice.MaxCoins) == nil):
 		s.Reason = ""
 		s.enter(queued)
 		s.c.head.FundedAt = s.c.Height()

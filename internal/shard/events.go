@@ -70,11 +70,11 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.NeedCoins:
 		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
 	case *channel.ReleaseCoins:
-		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only})
+		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed})
 	case *channel.Earmark:
 		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
 	case *channel.Publish:
-		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding})
+		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding, Shared: ev.Shared})
 	case *channel.Accepted:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Output: &ev.Output})
 	case *channel.FundingSigned:

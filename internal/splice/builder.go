@@ -55,6 +55,8 @@ type Builder struct {
 	ourTurn                   bool
 	weCompleted, theyComplete bool
 	inputsAdded, outputsAdded int
+	// early counts the turns to come whose messages Ahead has given out.
+	early int
 }
 
 // NewBuilder starts a construction. funding is the output that a splice must spend.
@@ -104,11 +106,31 @@ func (b *Builder) AddOutput(out wire.TxOut) {
 // Done reports whether both sides have sent tx_complete in succession.
 func (b *Builder) Done() bool { return b.weCompleted && b.theyComplete }
 
-// Turn returns our next message, or nil if it is not our turn.
+// Turn returns our next message, or nil if it is not our turn or Ahead has given that out.
 func (b *Builder) Turn() lnwire.Message {
 	if !b.ourTurn || b.Done() {
 		return nil
 	}
+	m := b.turn()
+	if b.early > 0 {
+		b.early--
+		return nil
+	}
+	return m
+}
+
+// Ahead follows a Turn, and returns the messages of our next turns up to tx_complete. None depends on what the
+// peer adds, and the construction cannot end before them. So a peer that answers each message before it reads
+// the next sees the same turns, if they are all sent at once.
+func (b *Builder) Ahead() []lnwire.Message {
+	if b.ourTurn || b.weCompleted || b.early > 0 {
+		return nil
+	}
+	b.early = len(b.queue) + 1
+	return append(slices.Clone(b.queue), &lnwire.TxComplete{On: b.on})
+}
+
+func (b *Builder) turn() lnwire.Message {
 	b.ourTurn = false
 	if len(b.queue) == 0 {
 		b.weCompleted = true

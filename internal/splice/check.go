@@ -31,8 +31,10 @@ type Terms struct {
 type Result struct {
 	FundingIndex uint32
 	Inputs       []Input
-	FeeRate      ln.FeeRate
-	Fee          ln.Sat
+	// Ours lists the outputs that we added. Formats 4 and 5 have none.
+	Ours    []int `cbor:",omitempty"`
+	FeeRate ln.FeeRate
+	Fee     ln.Sat
 	// SignFirst says that we send tx_signatures without waiting for the peer's.
 	SignFirst bool
 }
@@ -83,7 +85,9 @@ func (b *Builder) Finish(t Terms) (*wire.MsgTx, *Result, error) {
 		amount := ln.Sat(out.Out.Value)
 		r.Fee -= amount
 		weight += bolt3.OutputWeight(out.Out.PkScript)
-		if !out.Ours {
+		if out.Ours {
+			r.Ours = append(r.Ours, i)
+		} else {
 			peerWeight += bolt3.OutputWeight(out.Out.PkScript)
 		}
 		if bytes.Equal(out.Out.PkScript, t.Funding.PkScript) {

@@ -30,11 +30,13 @@ type Share struct {
 	Coins   []wallet.Coin
 	Outputs []wire.TxOut
 	Fee     ln.Sat
+	// Drawn is what a hub's share takes from the settlement's own coins, in place of bringing any.
+	Drawn ln.Sat `cbor:",omitzero"`
 }
 
 // Received is what the side's balance gains from the other's, and not from its own coins.
 func (s Share) Received() ln.Sat {
-	received := s.Delta + s.Fee - wallet.Sum(s.Coins)
+	received := s.Delta + s.Fee - wallet.Sum(s.Coins) - s.Drawn
 	for _, out := range s.Outputs {
 		received += ln.Sat(out.Value)
 	}
@@ -63,6 +65,12 @@ func Plan(amount ln.Sat, script []byte, coins []wallet.Coin, rate ln.FeeRate, co
 		s.Fee, s.Outputs = fee, []wire.TxOut{{Value: int64(spare - fee), PkScript: script}}
 	}
 	return s, 0
+}
+
+// Draw is Plan for a hub's splice-in in a settlement.
+func Draw(amount ln.Sat, rate ln.FeeRate, common ln.Weight) Share {
+	fee := rate.Fee(common)
+	return Share{Delta: amount, Fee: fee, Drawn: amount + fee}
 }
 
 // Relays reports whether an output is one that every node relays. Data carriers are left out,

@@ -79,7 +79,7 @@ func (w *Wallet) transactions(r *op.ListWalletTxs) *op.Rows {
 	unmined := map[wire.OutPoint]ln.Sat{}
 	for _, p := range w.expected() {
 		// No height begins with that byte.
-		row, key := w.describe(p.id, p.tx, unmined), binary.BigEndian.AppendUint64([]byte{0xff}, p.Order)
+		row, key := w.describe(p.id, &wire.MsgTx{TxIn: p.tx.TxIn, TxOut: w.trusted(p)}, unmined), binary.BigEndian.AppendUint64([]byte{0xff}, p.Order)
 		if row.Spent+row.Received == 0 || bytes.Compare(key, r.After) <= 0 {
 			continue
 		}

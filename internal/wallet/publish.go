@@ -28,6 +28,7 @@ type published struct {
 	Fate  chain.Fate
 	// Signed lists the inputs that need our signature and are not the wallet's coins.
 	Signed []wire.OutPoint
+	Shared *Shared `cbor:",omitempty"`
 	// Own is set if the wallet built it from its coins alone.
 	Own *own `cbor:",omitempty"`
 

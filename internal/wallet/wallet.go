@@ -216,7 +216,7 @@ func (w *Wallet) View() *op.Wallet {
 		for _, in := range p.tx.TxIn {
 			leaving[in.PreviousOutPoint] = true
 		}
-		for n, out := range p.tx.TxOut {
+		for n, out := range w.trusted(p) {
 			if w.scripts[string(out.PkScript)] != nil {
 				incoming = append(incoming, op.Coin{OutPoint: wire.OutPoint{Hash: p.id, Index: uint32(n)}, Amount: ln.Sat(out.Value)})
 			}

@@ -200,7 +200,10 @@ func (l *life) observe(event any) {
 	case *op.Wake:
 		l.describe(l, "raises", e)
 		l.nodeByID(e.Peer).push()
-	case *op.Splice, *op.Settlement:
+	case *op.Splice:
+		l.describe(l, "reports", e)
+		l.checkFailure(e)
+	case *op.Settlement:
 		l.describe(l, "reports", e)
 	}
 }

@@ -1,0 +1,28 @@
+package chain_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+)
+
+func TestALookUpEndsThoughABlockComesBeforeEveryCall(t *testing.T) {
+	r := newRig(t, 2)
+	born := r.Tip().Height
+	c := dial(t, chain.Config{URL: r.url})
+	require.NoError(t, r.Submit(chaintest.Spend(r.coins[:1], worth/2)))
+	server := *r.handler.Load()
+	r.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		r.Mine(epoch)
+		server.ServeHTTP(w, req)
+	}))))
+	next(t, c, r.Block(born).Cursor)
+
+	got := outputs(t, c, r.coins...)
+	require.Zero(t, got[0])
+	require.True(t, got[1].Unspent)
+}

@@ -1,0 +1,100 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// A candidate is kept until the peer agrees to drop it. Our request, its coins and its balance are not: this
+// file frees them without the peer, once no candidate can carry the request out.
+
+// letGoAfter is the blocks that a peer has to agree that a candidate is dead, or a hub to replace it.
+const letGoAfter = 6
+
+func (env *Env) longDead(k *candidate) bool {
+	return chain.Depth(env.fate(k).ConflictAt, env.Height) >= chain.FinalDepth+letGoAfter
+}
+
+const cannotConfirm = "its transaction can no longer confirm"
+
+// letGo ends the part, but for its candidates, if they are all dead.
+func (p *part) letGo(dead func(*candidate) bool) {
+	alive := func(k *settlementCandidate) bool { return !k.Dead.has(byUs) || !dead(&k.candidate) }
+	if p.Over || len(p.Candidates) == 0 || slices.ContainsFunc(p.Candidates, alive) {
+		return
+	}
+	p.leave(cannotConfirm)
+	r := p.request()
+	p.Over, p.Request, p.Own, p.Planned.Stake = true, 0, splice.Share{}, stake{}
+	for _, k := range p.Candidates {
+		k.Request = 0
+	}
+	r.requeue(cannotConfirm)
+}
+
+// letGo frees our request from candidates that are dead, and withdraws it from one that has stood half signed for long.
+func (s *standardSplice) letGo() {
+	c := s.c
+	for _, k := range s.Candidates {
+		if k.Request != 0 && c.env.longDead(&k.candidate) {
+			k.Request = 0
+			c.Request.requeue(cannotConfirm)
+		}
+	}
+	if k := s.withdrawable(); k != nil && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks {
+		s.withdraw(k)
+		c.Request.finish(op.SpliceFailed, "the peer never finished signing it")
+	}
+	s.clearWithdrawn()
+}
+
+// withdrawable returns the candidate that we have yet to sign our coins for, if no other carries our request.
+func (s *standardSplice) withdrawable() *standardCandidate {
+	k, r := s.unfinished(), s.c.Request
+	if k == nil || r == nil || k.Request != r.ID || k.Phase != inputsUnsigned || len(k.Coins) == 0 ||
+		r.carriedBy(func(is standing) bool { return is.signed }) {
+		return nil
+	}
+	return k
+}
+
+// withdraw spends the candidate's coins back to the wallet. To drop it is no way out: the peer may have signed its
+// inputs, and then cannot. So we sign too if it returns, once the transaction can never confirm.
+func (s *standardSplice) withdraw(k *standardCandidate) {
+	c := s.c
+	k.Withdrawn, k.Request, c.Purse = true, 0, purse{Script: c.Purse.Script}
+	c.raise(&ReleaseCoins{Signed: k.Coins})
+}
+
+// clearWithdrawn replaces a withdrawn candidate that has been signed after all, since nothing else ends it in BOLT 2.
+func (s *standardSplice) clearWithdrawn() {
+	c, k := s.c, s.last()
+	if k == nil || !k.Withdrawn || k.Phase != inputsComplete || s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
+		return
+	}
+	k.clearedAt = c.env.Height
+	// It has none of our coins, and must still pay as much in all.
+	sameFee := ln.FeeRate(k.Tx.Fee*1000/ln.Sat(initiatorWeight)) + 1
+	s.bump = &bump{rate: max(c.env.FeeRate, splice.ReplacingFeeRate(k.Tx.FeeRate), sameFee), limit: s.defaultLimit()}
+}
+
+// release frees a request that is to be cancelled from its candidates, as far as it can.
+func (r *request) release() {
+	c := r.c
+	switch s := c.splice.(type) {
+	case *standardSplice:
+		// A peer that is there gets a block to finish.
+		if k := s.withdrawable(); k != nil && (!c.Online() || c.env.Height > k.Height) {
+			s.withdraw(k)
+		}
+	case *memberSplice, *hubSplice:
+		if p := c.part(); p.holds(r.ID) {
+			p.letGo(c.env.conflicted)
+		}
+	case noSplice:
+	}
+}

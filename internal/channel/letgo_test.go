@@ -1,0 +1,122 @@
+package channel_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
+		for _, cancel := range []bool{false, true} {
+			for _, early := range []bool{false, true} {
+				w, alice, bob := standardPair(t)
+				before := alice.Wallet().Spendable
+				bob.Out.HoldAt(lost)
+				alice.Request(300_000, op.SpliceNow)
+				w.Run()
+				alice.Wire.Cut()
+				w.Run()
+				want := op.SpliceFailed
+				if cancel {
+					want = rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status
+				} else {
+					w.Mine(144)
+				}
+				alice.Crash()
+				if early { // Bob is back while the splice could still confirm
+					w.Heal()
+					w.Advance(3 * time.Second)
+					w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
+				}
+				w.Mine(4)
+				wallet := alice.Wallet()
+				w.Must(alice.Splice().Status == want && wallet.Reserved+wallet.Pending == 0 && wallet.Spendable > before-1000, "her coin is free", alice.Splice(), wallet)
+
+				for range 5 {
+					w.Heal()
+					w.Advance(time.Minute)
+					w.Mine(1)
+				}
+				alice.Agree(0)
+				w.Must(alice.View().Capacity < rig.Capacity && alice.View().Capacity > rig.Capacity-2000, "a replacement without her coin has ended it", alice.View())
+				paysBothWays(alice)
+			}
+		}
+	}
+}
+
+func TestABumpWithoutARequestKeepsToItsLimit(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	spliceNow(w, alice, 100_000)
+	try := func(rate ln.FeeRate, limit ln.Sat) any {
+		call := bob.Call(&op.BumpSplice{Channel: bob.Alias, FeeRate: rate, FeeLimit: limit})
+		w.Advance(rest)
+		return call.Answer
+	}
+	w.Must(isError(try(4*market, 2000)), "the limit binds")
+	alice.Agree(1)
+	w.Must(!isError(try(4*market, 4000)), "a higher one lets it through")
+	alice.Agree(2)
+}
+
+func isError(answer any) bool {
+	_, is := answer.(*op.Error)
+	return is
+}
+
+func TestABumpWithoutARequestHasADefaultLimit(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: -10_000, Mode: op.SpliceNow, FeeLimit: 100_000})
+	w.Advance(rest)
+	call := orderBump(bob, 10*market)
+	w.Advance(rest)
+	rig.Equal(w, "code", rig.Answer[op.Error](w, call).Code, op.Rejected)
+}
+
+func TestAProposalThatIsRefusedForNowIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	bob.Out.Rewrite = func(m lnwire.Message) []lnwire.Message {
+		if ack, ok := m.(*lnwire.SpliceAck); ok {
+			m = &lnwire.TxAbort{On: ack.On, Data: []byte("the channel's funding is not confirmed yet")}
+		}
+		return []lnwire.Message{m}
+	}
+	alice.Request(-50_000, op.SpliceNow)
+	w.Advance(10 * time.Minute)
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceQueued)
+	rig.Equal(w, "pauses within one block", len(rig.Events[op.Pause](alice.Node)), 4)
+	w.Heal()
+	w.Mine(1)
+	w.Advance(rest)
+	alice.Agree(1)
+}
+
+func TestManyCoinsFitThePauseOfASlowLink(t *testing.T) {
+	t.Parallel()
+	for _, both := range []bool{false, true} {
+		w, alice, bob := rig.Pair(t, rig.Options{})
+		for range 20 {
+			w.Fund([]*rig.Node{alice.Node, bob.Node}, 100_000)
+		}
+		const all = 3*rig.Coin + 1_900_000
+		alice.Wire.Delay = 150 * time.Millisecond
+		if both {
+			bob.Request(all, op.SpliceJoin)
+		}
+		alice.Request(all-rig.Capacity, op.SpliceNow)
+		w.Advance(10 * time.Second)
+		alice.Agree(1)
+		rig.Equal(w, "pauses", len(rig.Events[op.Pause](alice.Node)), 1)
+		w.Must(len(rig.Sent[*lnwire.TxAddInput](alice.Out)) > 20 && both == (len(rig.Sent[*lnwire.TxAddInput](bob.Out)) > 20), "the coins were many")
+		alice.Wire.Civil()
+	}
+}

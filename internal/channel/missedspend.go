@@ -1,0 +1,51 @@
+package channel
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// A hub's shard begins to watch a draft when the order comes, and may by then have read a block that the coordinator had
+// not. So it looks up, once, the inputs of each candidate that a later block leaves out.
+
+// assumedLag is how far behind its coordinator a shard may have been, for formats 4 and 5, which have no DraftedAt.
+const assumedLag = 20
+
+func (s *hubSplice) followChain() {
+	s.seekMissedSpends()
+	s.part.followChain()
+}
+
+func (s *hubSplice) seekMissedSpends() {
+	c := s.c
+	for _, k := range s.Candidates {
+		// Before the height of the draft, an input may only be missing because our server has yet to get it.
+		since := s.DraftedAt
+		if since == 0 {
+			since = k.Height + assumedLag
+		}
+		w := c.env.Txs.txs[k.OutPoint.Hash]
+		if c.checking || w.checked || w.fate != (chain.Fate{}) || c.env.Height <= since {
+			continue
+		}
+		w.checked = true
+		// Ours goes last, in case a block comes between the answers.
+		others := slices.DeleteFunc(c.env.Txs.inputs(w.id), func(o wire.OutPoint) bool { return o == c.Funding.OutPoint })
+		c.lookUp(w.id, append(others, c.Funding.OutPoint))
+	}
+}
+
+// inputsChecked takes a missing input for a conflict only if our funding is unspent, since the candidate itself
+// would have spent that too. The answer may be a little ahead of our Tip.
+func (s *hubSplice) inputsChecked(id chainhash.Hash, outputs []chain.Output) {
+	switch w := s.c.env.Txs.txs[id]; {
+	case w == nil || !w.checked:
+	case missing(outputs[len(outputs)-1]): // that spend is an input's too, and we were watching by then
+	case slices.ContainsFunc(outputs, missing):
+		w.beatenBy = max(s.c.env.Height, s.c.env.Tip) + 2
+	}
+}

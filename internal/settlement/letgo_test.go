@@ -1,0 +1,78 @@
+package settlement_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestADeadCandidateHoldsNothingWhileItsPeerIsAway(t *testing.T) {
+	for _, byHub := range []bool{false, true} {
+		for _, cancel := range []bool{false, true} {
+			h := newHarbor(t, 1, rig.Options{})
+			p := h.phones[0]
+			asker := map[bool]*rig.End{false: p, true: p.Far}[byHub]
+			asker.Request(in, op.SpliceAuto)
+			p.Out.HoldAt(lnwire.TypeTxSignatures)
+			h.settle(brief)
+			putAway(p)
+			h.Advance(long)
+			if h.Mine(3); cancel {
+				rig.Ask[op.Splice](asker.Node, &op.CancelSplice{Channel: asker.Alias})
+			} else {
+				h.Mine(6)
+				rig.Equal(h.World, "status", asker.Splice().Status, op.SpliceQueued)
+			}
+			h.Must(asker.Wallet().Reserved == 0 && len(asker.View().Candidates) == 1, "only the candidate is kept", asker.Wallet(), asker.View())
+			asker.Crash()
+			h.Heal()
+			h.Advance(2 * time.Minute)
+			p.Agree(0)
+			if !cancel {
+				h.settle(long)
+				h.Mine(3)
+				rig.Equal(h.World, "status", asker.Splice().Status, op.SpliceLocked)
+			}
+			h.civil()
+		}
+	}
+}
+
+func TestACandidateDiesOfABlockThatItsShardHasMissed(t *testing.T) {
+	h := queued(t, 2)
+	p := h.phones[0]
+	h.settle(brief)
+	putAway(p)
+	h.bump(2*market, brief)
+	h.Mine(1)
+	// So it is for a shard that read the block before it got the draft.
+	shard := p.Far.Shard()
+	for _, key := range shard.Keys("f") {
+		if codec.Stored[chain.Fate](shard.Committed(key)).ConflictAt != 0 {
+			shard.Env().Delete([]byte(key))
+		}
+	}
+	shard.Step()
+	shard.Commit()
+	h.hub.Failover(shard)
+	h.Heal()
+	h.Mine(6)
+	h.Advance(2 * time.Minute)
+	h.waiting(p)
+	h.finish()
+}
+
+func TestALookUpFromPastTheTipKillsNoCandidate(t *testing.T) {
+	h := queued(t, 2)
+	h.hub.Mute = true
+	h.settle(brief)
+	h.hub.Lookups = func(outputs []chain.Output, done func([]chain.Output)) { done(make([]chain.Output, len(outputs))) }
+	h.Mine(8) // as if its server had the settlement in a block
+	h.phones[0].Agree(1)
+	h.Must(!h.phones[0].Far.View().Candidates[0].Dead, "the candidate lives")
+}

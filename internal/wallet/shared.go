@@ -1,0 +1,37 @@
+package wallet
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+// Shared describes a transaction that a peer has added to. The peer's coins may not exist, and it can keep the
+// transaction out of blocks. So what it pays to our addresses counts, like any deposit, only once it is mined.
+type Shared struct {
+	// Ours lists the outputs that we added.
+	Ours []int
+}
+
+// PublishShared is Publish for the spend of a channel's funding. shared is nil if the peer has added nothing.
+func (w *Wallet) PublishShared(tx *wire.MsgTx, funding wire.OutPoint, shared *Shared) {
+	w.publish(&published{Signed: []wire.OutPoint{funding}, Shared: shared}, tx)
+}
+
+// trusted returns the transaction's outputs, with those that may be a peer's emptied.
+func (w *Wallet) trusted(p *published) []*wire.TxOut {
+	// Formats 4 and 5 do not say whose the outputs are.
+	peerCoin := func(in *wire.TxIn) bool {
+		return w.coins[in.PreviousOutPoint] == nil && !slices.Contains(p.Signed, in.PreviousOutPoint)
+	}
+	if p.Shared == nil && (len(p.Signed) == 0 || !slices.ContainsFunc(p.tx.TxIn, peerCoin)) {
+		return p.tx.TxOut
+	}
+	outputs := slices.Repeat([]*wire.TxOut{{}}, len(p.tx.TxOut))
+	if p.Shared != nil {
+		for _, n := range p.Shared.Ours {
+			outputs[n] = p.tx.TxOut[n]
+		}
+	}
+	return outputs
+}

@@ -1,0 +1,21 @@
+# splices-1: a phone that vanishes before it signs holds a whole coin of the hub's for good
+
+**Found by** the model that tested splices.
+
+**How it showed.** A phone bought capacity and was killed as it was asked to sign. 2,100 blocks later the hub's coin of 1 BTC was reserved, with no alarm, and `CancelSplice` was refused.
+A standard splice did the same.
+
+**Cause.** Coins were held for as long as a candidate was, and a candidate goes only when the peer agrees.
+
+**Fix** (`channel/letgo.go`). The candidate is still kept for the peer, but the request is freed from it.
+
+- Of either kind, 6 blocks after all its candidates are dead, or in a settlement at once on a cancel. The request is queued again. The part takes no more drafts, since it would sign with coins that it has given back.
+- A standard splice-in whose inputs we have not signed is withdrawn on a cancel, or after 144 blocks. Its coins are spent back to the wallet. The peer may have signed and then cannot abort, so if it returns we sign
+  too, once that spend is final. That leaves a splice that can never confirm, which BOLT 2 ends only by a replacement. So we make one, with nothing in it.
+- The alarm for an old splice also covers one that is not fully signed.
+
+**Tests.** `TestADeadCandidateHoldsNothingWhileItsPeerIsAway`, `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`. Channels that an earlier release left so are freed by the same rules.
+
+**Cost.** A withdrawal pays for one small transaction, and for a replacement if the peer returns. A peer that returns within those three blocks finds the channel paused until they are mined.
+
+**Left.** A half-signed standard splice-out holds no coin, and has none to spend. It waits for the peer, with the alarm.
