@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -32,11 +33,15 @@ type wants struct {
 	// cutAt is when to look at them, if no block comes first. They were last looked at at the height cutFor.
 	cutAt  time.Time
 	cutFor int32
+	// cut is the last transaction that made pieces, and sentAt its height.
+	cut    chainhash.Hash
+	sentAt int32
 }
 
 type want struct {
-	amount ln.Sat
-	height int32
+	amount  ln.Sat
+	height  int32
+	further bool
 }
 
 // cost is the least coin that meets a need.
@@ -49,9 +54,9 @@ func (w *Wallet) noteWant(n Need) {
 		return
 	}
 	if len(w.wants.byChannel) == 0 {
-		w.wants = wants{byChannel: map[ln.ShortID]want{}, cutFor: w.state.Height}
+		w.wants.byChannel, w.wants.cutFor = map[ln.ShortID]want{}, w.state.Height
 	}
-	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height}
+	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height, n.Further}
 	if w.wants.cutAt.IsZero() {
 		w.wants.cutAt = w.env.Now().Add(gatherWants)
 	}
@@ -73,16 +78,19 @@ func (w *Wallet) CutForCloses() (wake time.Time) {
 	return time.Time{}
 }
 
-// unmet returns the wants that no coin will meet once it is ripe, smallest first. The coin that is kept for cutting meets none.
+// unmet returns the wants that no coin is sure to meet once it is ripe, smallest first. The coin that is kept for cutting
+// meets none, and nor does change that may never be mined.
 func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
+	further := false
+	for _, one := range w.wants.byChannel {
+		costs, further = append(costs, one.amount), further || one.further
+	}
 	var amounts []ln.Sat
 	for _, c := range w.View().Coins {
-		if c.OutPoint != kept.OutPoint && (c.ReservedBy == "" || c.ReservedBy == anchorOwner) {
+		coming := c.Confirmations > 0 || c.OutPoint.Hash == w.wants.cut && w.state.Height < w.wants.sentAt+bumpAfter
+		if coming && c.OutPoint != kept.OutPoint && (c.ReservedBy == "" || c.ReservedBy == anchorOwner && !further) {
 			amounts = append(amounts, c.Amount)
 		}
-	}
-	for _, one := range w.wants.byChannel {
-		costs = append(costs, one.amount)
 	}
 	slices.Sort(amounts)
 	slices.Sort(costs)
@@ -137,5 +145,6 @@ func (w *Wallet) cutPieces() {
 	fee := d.finish(piecesOwner, coins)
 	w.Send(d.tx, coins, false)
 	w.Release(piecesOwner)
+	w.wants.cut, w.wants.sentAt = d.tx.TxHash(), w.state.Height
 	w.Log.Info("cutting coins for the fees of closes", "txid", d.tx.TxHash(), "pieces", pieces, "fee_sat", fee)
 }

@@ -11,4 +11,6 @@ Once four coins are out, the largest is kept for that, so that claims which a pe
 
 **Cost.** Those claims start 3 or 4 blocks later, or 8 with only the reserve. A piece costs a sixth of a claim's fee, and leaves a small coin.
 
+**Wrong guess.** All pending change first counted as coins on their way. A withdrawal stuck under the market then stopped the cut, while the largest coin was kept back for it: `TestAPressingCloseDoesNotWaitForChangeThatIsStuck`.
+
 **Not built.** Merging successes across channels would save the pieces, but they are in different shards, and one peer could hold up the others' claims.
