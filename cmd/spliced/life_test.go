@@ -176,7 +176,9 @@ func (l *life) open() {
 		b := clitest.Answer[pb.GetBalanceResponse](l.alice.Machine, "balance").Channels
 		return []int64{b.SpendableMsat, b.OpeningMsat}
 	}
-	require.Equal(l, []int64{0, 0}, early(), "until it is mined, the push is only the hub's word")
+	if l.alice.Program == "" { // an earlier release counts it at once
+		require.Equal(l, []int64{0, 0}, early(), "until it is mined, the push is only the hub's word")
+	}
 	l.Mine(1, l.alice.Machine)
 	l.Until("the push is counted", func() bool { return early()[1] != 0 })
 	require.Equal(l, []int64{0, 400_000_000}, early())
