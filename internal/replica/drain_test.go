@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,4 +39,19 @@ func TestAMachineThatIsCutOffAcceptsNoDrain(t *testing.T) {
 		require.ErrorContains(t, c.hosts[3].DrainMember(t.Context(), m), "control group's leader")
 		require.False(t, c.hosts[3].Members()[m].Drained)
 	}
+}
+
+func TestADeadMachineIsDrainedThoughTheLeaderCanCommitNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, nil)
+	c.even(0)
+	voters := c.settled(0)[0].Membership.Voters
+	leader := c.settled(0)[0].Leader
+	dead := slices.DeleteFunc(voters[:], func(m int) bool { return m == leader })
+	for _, m := range dead {
+		c.stop(m)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	require.NoError(t, c.hosts[leader].DrainMember(ctx, dead[0]))
 }

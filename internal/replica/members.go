@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/op"
@@ -95,11 +94,11 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 		return refusal
 	}
 	if !known[machine].Drained {
-		if agreed, err := h.claimDrain(ctx, request); err == nil {
-			drained = agreed
-		} else if !errors.Is(err, errNoRegistry) || !h.spare(machine) {
+		agreed, err := h.claimDrain(ctx, request)
+		if err != nil {
 			return err
 		}
+		drained = drained.merge(agreed)
 	}
 	if err := h.amend(func(roster) (roster, error) { return drained, nil }); err != nil {
 		return err

@@ -63,23 +63,29 @@ func granted(answer any, err error) (machine int, given roster, _ error) {
 	return g.Machine, g.Given, nil
 }
 
-var errNoRegistry = op.Errorf(op.Busy, "this machine can be drained only through one that reaches the control group's leader")
-
-// claimDrain asks only once there is a leader, so that a drain which is refused for want of one takes no effect later.
-func (h *Host) claimDrain(ctx context.Context, d *drain) (roster, error) {
-	brief, cancel := context.WithTimeout(ctx, claimPatience)
-	defer cancel()
-	err := h.await(brief, func() bool {
+// claimDrain returns the registry's listings, or none if that does not answer and the machine is spare. It asks only
+// once there is a leader, and refuses for want of one only if it never asked, since what was asked may take effect later.
+func (h *Host) claimDrain(ctx context.Context, d *drain) (given roster, err error) {
+	led := func() bool {
 		leader, ok := h.Leader(registryGroup)
-		return ok && (leader == h.cfg.Self || h.answers(leader))
-	})
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return nil, errNoRegistry
-	} else if err != nil {
-		return nil, err
+		return ok && h.answers(leader)
 	}
-	_, given, err := granted(h.Call(ctx, registryGroup, d))
-	return given, err
+	for asked := false; ; {
+		brief, cancel := context.WithTimeout(ctx, claimPatience)
+		if err = h.await(brief, led); err == nil {
+			asked = true
+			_, given, err = granted(h.Call(brief, registryGroup, d))
+		}
+		cancel()
+		switch {
+		case !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil:
+			return given, err
+		case h.spare(d.Machine):
+			return nil, nil
+		case !asked:
+			return nil, op.Errorf(op.Busy, "this machine can be drained only through one that reaches the control group's leader")
+		}
+	}
 }
 
 // apply returns the listings with the caller's and the drain added, unless that would leave too few machines.
