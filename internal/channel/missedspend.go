@@ -22,6 +22,9 @@ func (s *hubSplice) followChain() {
 
 func (s *hubSplice) seekMissedSpends() {
 	c := s.c
+	if slices.ContainsFunc(s.Candidates, func(k *settlementCandidate) bool { return c.env.fate(&k.candidate).ConfirmedAt != 0 }) {
+		return // our funding is spent, so another channel of the transaction must ask
+	}
 	for _, k := range s.Candidates {
 		// Before the height of the draft, an input may only be missing because our server has yet to get it.
 		since := s.DraftedAt
@@ -29,10 +32,10 @@ func (s *hubSplice) seekMissedSpends() {
 			since = k.Height + assumedLag
 		}
 		w := c.env.Txs.txs[k.OutPoint.Hash]
-		if c.checking || w.checked || w.fate != (chain.Fate{}) || c.env.Height <= since {
+		if c.checking || w.checked || w.askedAt == c.env.Height || w.fate != (chain.Fate{}) || c.env.Height <= since {
 			continue
 		}
-		w.checked = true
+		w.askedAt = c.env.Height
 		// Ours goes last, in case a block comes between the answers.
 		others := slices.DeleteFunc(c.env.Txs.inputs(w.id), func(o wire.OutPoint) bool { return o == c.Funding.OutPoint })
 		c.lookUp(w.id, append(others, c.Funding.OutPoint))
@@ -42,10 +45,11 @@ func (s *hubSplice) seekMissedSpends() {
 // inputsChecked takes a missing input for a conflict only if our funding is unspent, since the candidate itself
 // would have spent that too. The answer may be a little ahead of our Tip.
 func (s *hubSplice) inputsChecked(id chainhash.Hash, outputs []chain.Output) {
-	switch w := s.c.env.Txs.txs[id]; {
-	case w == nil || !w.checked:
-	case missing(outputs[len(outputs)-1]): // that spend is an input's too, and we were watching by then
-	case slices.ContainsFunc(outputs, missing):
+	w := s.c.env.Txs.txs[id]
+	if w == nil || w.askedAt == 0 || missing(outputs[len(outputs)-1]) {
+		return
+	}
+	if w.checked = true; slices.ContainsFunc(outputs, missing) {
 		w.beatenBy = max(s.c.env.Height, s.c.env.Tip) + 2
 	}
 }

@@ -33,6 +33,8 @@ type watched struct {
 	// one, beatenBy is a height by which we will have read that block, or have missed it.
 	checked  bool
 	beatenBy int32
+	// askedAt is the height of the last look-up, which may have told nothing.
+	askedAt int32
 }
 
 func watchKey(kind byte, id chainhash.Hash) []byte { return append([]byte{kind}, id[:]...) }
@@ -101,7 +103,7 @@ func (t *TxWatcher) Connect(b *chain.Block) (changed bool) {
 	t.height = b.Height
 	for _, w := range t.order {
 		if reorg {
-			w.checked, w.beatenBy = false, 0
+			w.checked, w.beatenBy, w.askedAt = false, 0, 0
 		}
 		news := w.fate.Apply(b, w.id, w.tx)
 		if w.fate == (chain.Fate{}) && w.beatenBy != 0 && b.Height >= w.beatenBy {

@@ -44,8 +44,14 @@ func TestADeadCandidateHoldsNothingWhileItsPeerIsAway(t *testing.T) {
 }
 
 func TestACandidateDiesOfABlockThatItsShardHasMissed(t *testing.T) {
-	h := queued(t, 2)
-	p := h.phones[0]
+	for away := range 2 {
+		h := newHarbor(t, 2, rig.Options{})
+		h.request(h.phones...)
+		h.missTheWinner(h.phones[away])
+	}
+}
+
+func (h *harbor) missTheWinner(p *rig.End) {
 	h.settle(brief)
 	putAway(p)
 	h.bump(2*market, brief)

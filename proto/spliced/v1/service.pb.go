@@ -3416,7 +3416,7 @@ type BumpSpliceRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Channel            string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
-	// If set, it replaces the fee limit of our request.
+	// If set, it replaces the fee limit of our request. With no request in the splice, it limits this bump.
 	FeeLimitSat   int64 `protobuf:"varint,3,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
