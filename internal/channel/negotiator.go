@@ -333,7 +333,8 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 	refused := s.negotiating() && s.negotiation.initiator
 	// A refusal of the transaction would only come again. One of the proposal is for the peer's state, which changes.
 	why := peerText(m.Data)
-	passing := strings.HasPrefix(why, errPassing.Error()) || refused && s.negotiation.builder == nil && !ruledOut(why) && why != rateTooLow
+	passing := strings.HasPrefix(why, errPassing.Error()) ||
+		refused && (why == requestCancelled || s.negotiation.builder == nil && !ruledOut(why) && why != rateTooLow)
 	c.send(&lnwire.TxAbort{On: c.on()})
 	// Once our input signatures are out, the peer can publish whatever it says here.
 	if k != nil && k.Phase == inputsUnsigned {
