@@ -8,7 +8,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// maxBurn is the most that a penalty may fall short of the victim's balance, unless it did when the commitment was signed.
+// maxBurn is the most that a penalty may fall short of the victim's balance.
 const maxBurn ln.Sat = 100_000
 
 // holding names the commitments that one node has held on one funding.
@@ -37,6 +37,9 @@ func (n *Node) checkBurns(c *channel.Channel) {
 	if left, ok := w.leastLeft[holding{c.Peer, v.Funding}]; ok {
 		ours := holding{n.ID, v.Funding}
 		had, seen := w.owned[ours]
+		if c.Opener { // it may raise the fee after it has taken the payment, within the limit on fees
+			left += max(0, v.Capacity*15/100-maxBurn)
+		}
 		if w.owned[ours] = c.Balance(); seen && c.Balance() > had && c.Balance().Sat() > left+maxBurn {
 			w.T.Errorf("%s has been paid up to %d sat, and its peer holds a commitment that leaves %d", n.Name, c.Balance().Sat(), left)
 		}
