@@ -157,7 +157,7 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	}
 	cfg, cfgErr := here.Config()
 	seed, seedErr := here.Seed()
-	token, tokenErr := here.Token()
+	tokens, tokenErr := here.AdminTokens()
 	if err := cmp.Or(j.Check("--mesh", "--listen"), j.dir.CheckUnused(), cfgErr, seedErr, tokenErr); err != nil {
 		return nil, err
 	}
@@ -179,7 +179,7 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	if cfg, err = cfg.Joining(cluster, cmp.Or(j.api, loopback(firstAPIPort+cluster.Self))); err != nil {
 		return nil, err
 	}
-	return added, j.dir.Join(cfg, config.Secrets{Seed: seed, Token: token})
+	return added, j.dir.Join(cfg, config.Secrets{Seed: seed, Token: tokens[0], OldTokens: tokens[1:]})
 }
 
 func (a *app) clusterDrainCommand() *cobra.Command {

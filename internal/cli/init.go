@@ -89,18 +89,8 @@ func (a *app) initialize(p *plan) error {
 		NodeID string       `json:"node_id"`
 		Dirs   []config.Dir `json:"dirs"`
 	}{NodeID: keys.NewRing(secrets.Seed).NodeID().String()}
-	for i, c := range configs {
-		dir := root
-		if len(configs) > 1 {
-			dir = config.Dir(root.Path(fmt.Sprintf("machine%d", i)))
-		}
-		if err := dir.Create(c, secrets); err != nil {
-			return err
-		}
-		if err := dir.Certify(c, p.tlsHosts); err != nil {
-			return err
-		}
-		made.Dirs = append(made.Dirs, dir)
+	if made.Dirs, err = root.CreateNode(configs, secrets, p.tlsHosts); err != nil {
+		return err
 	}
 	if a.json {
 		return json.NewEncoder(a.stdout).Encode(made)

@@ -33,6 +33,8 @@ const (
 type Secrets struct {
 	Seed  keys.Seed
 	Token string
+	// OldTokens has one during a rotation.
+	OldTokens []string
 	// KeptElsewhere leaves the seed out of the directory.
 	KeptElsewhere bool
 }
@@ -64,85 +66,11 @@ func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
 
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
 
-// CheckUnused refuses a directory that holds anything, so that no seed is ever overwritten.
-func (d Dir) CheckUnused() error {
-	entries, err := os.ReadDir(string(d))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if len(entries) > 0 {
-		return fmt.Errorf("%s is not empty; a new node needs a new directory", d)
-	}
-	return nil
-}
-
-// Create writes the files of a new node's machine, and formats its data directory.
-func (d Dir) Create(c *Config, secrets Secrets) error {
-	if err := d.Join(c, secrets); err != nil {
-		return err
-	}
-	return replica.Format(d.Replica(c, secrets.Seed))
-}
-
-// Join writes the files of a machine that is to copy its data from the others. Only the owner can
-// read them.
-func (d Dir) Join(c *Config, secrets Secrets) error {
-	text, err := c.Text()
-	if err != nil {
-		return err
-	}
-	if err := d.CheckUnused(); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(d.Data(), 0o700); err != nil {
-		return err
-	}
-	for _, f := range []struct{ name, content string }{
-		{seedFile, hex.EncodeToString(secrets.Seed[:]) + "\n"},
-		{tokenFile, secrets.Token + "\n"},
-		{configFile, string(text)},
-	} {
-		if f.name == seedFile && secrets.KeptElsewhere {
-			continue
-		}
-		if err := writeFile(d.Path(f.name), []byte(f.content)); err != nil {
-			return err
-		}
-	}
-	if err := d.writeIdentity(identityOf(c, secrets.Seed)); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(filepath.Clean(string(d))))
-}
-
-// writeFile makes a new file, whole or not at all, and flushes it: money may follow a seed at once.
-func writeFile(path string, content []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(content)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	// Unlike a rename, a link fails if another process got there first.
-	if err := os.Link(f.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // Config reads and checks the settings.
 func (d Dir) Config() (*Config, error) {
+	if err := d.checkFinished(); err != nil {
+		return nil, err
+	}
 	path := d.Path(configFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -103,7 +103,7 @@ func (d Dir) lostIdentity(want identity, how error) error {
 }
 
 func (d Dir) claimEmpty(id identity) error {
-	if err := os.MkdirAll(d.Data(), 0o700); err != nil {
+	if err := store.MakeDurably(vfs.Default, d.Data()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(d.Data())

@@ -45,7 +45,7 @@ func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
 func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error) {
 	db := &DB{dir: dir, broken: make(chan struct{})}
 	options := &pebble.Options{
-		FS:                 pacedFS{fs, db},
+		FS:                 pacedFS{orderedFS{fs, db}, db},
 		ReadOnly:           readOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,

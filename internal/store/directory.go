@@ -66,10 +66,10 @@ type Directory struct {
 // Claim locks a directory. It gives an empty one the label, and checks any other against it.
 func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 	label.Version = FormatVersion
-	if err := makeDurably(files, path); err != nil {
+	if err := MakeDurably(files, path); err != nil {
 		return nil, fmt.Errorf("creating the data directory: %w", err)
 	}
-	lock, err := files.Lock(files.PathJoin(path, lockName))
+	lock, err := lockDirectory(files, path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
 	}
@@ -81,13 +81,13 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 	return d, nil
 }
 
-// makeDurably makes a directory and those above it, so that a power cut cannot take one with all that it holds.
-func makeDurably(files vfs.FS, path string) error {
+// MakeDurably makes a directory and those above it, so that a power cut cannot take one with all that it holds.
+func MakeDurably(files vfs.FS, path string) error {
 	parent := files.PathDir(path)
 	if _, err := files.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return files.MkdirAll(path, 0o700)
 	}
-	if err := makeDurably(files, parent); err != nil {
+	if err := MakeDurably(files, parent); err != nil {
 		return err
 	}
 	if err := files.MkdirAll(path, 0o700); err != nil {

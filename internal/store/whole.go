@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,15 +30,15 @@ func (db *DB) SetLogStart(segment uint64) error {
 // Verify fails unless the state and the log together hold every record. It changes nothing: opened for
 // writing, pebble would delete the tables that a damaged manifest no longer lists.
 func (d *Directory) Verify() error {
-	if d.use.New {
-		return nil
-	}
-	if err := d.verify(); errors.Is(err, fs.ErrPermission) || errors.Is(err, wal.ErrCorrupt) {
+	var failed syscall.Errno
+	switch err := d.verify(); {
+	case err == nil, errors.Is(err, wal.ErrCorrupt):
 		return err
-	} else if err != nil {
+	case errors.As(err, &failed) && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR}, failed):
+		return fmt.Errorf("reading the data directory: %w", err) // The data may well be there.
+	default:
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
-	return nil
 }
 
 func (d *Directory) verify() error {
@@ -45,13 +47,19 @@ func (d *Directory) verify() error {
 		return err
 	}
 	state, err := d.inspectState()
-	if err != nil {
+	// A first start may have been cut anywhere, but had saved nothing. Beside a saved state such a label is from a copy.
+	if d.use.New && (state.empty || err != nil) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	start := cmp.Or(state.logStart, d.use.LogStart)
 	switch {
 	case last == 0 && (start > 0 || state.exists):
 		return fmt.Errorf("%s holds no log", d.Log)
+	case last == 0:
+		// Format 4 has no word for a directory that was never run. Upgrade stores this, before there is a state.
+		d.use.New = true
 	case state.empty && first > 1:
 		return fmt.Errorf("%s holds no state, and the log no longer begins at its first record", d.State)
 	case start > 0 && start < first:

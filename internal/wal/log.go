@@ -3,7 +3,6 @@
 package wal
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +20,9 @@ const (
 	suffix = ".log"
 	// keptBuffer is the largest buffer that is kept after a burst.
 	keptBuffer = 4 << 20
+
+	// Rewritten is the category of a segment that is opened to be given bytes that it already holds.
+	Rewritten vfs.DiskWriteCategory = "rewritten-log"
 )
 
 // Log has no goroutine of its own. Append may be called from any goroutine, Flush from one, and
@@ -105,8 +107,8 @@ func (l *Log) begun(number uint64) (bool, error) {
 		return false, err
 	}
 	defer s.file.Close()
-	if s.size != headerSize {
-		return s.size > headerSize, nil
+	if s.size < headerSize || s.size > saltedHeaderSize {
+		return s.size > saltedHeaderSize, nil
 	}
 	if err := s.readHeader(); !errors.Is(err, ErrCorrupt) {
 		return true, err
@@ -166,10 +168,7 @@ func (l *Log) recover(visit func([]byte) error) error {
 		segments = append(segments, s)
 	}
 
-	for i, s := range segments {
-		if i == len(segments)-1 {
-			return l.recoverLast(s, visit)
-		}
+	for i, s := range segments[:max(len(segments)-1, 0)] {
 		length := segments[i+1].previousLength
 		end, err := s.replay(min(length, s.size), visit)
 		if err != nil {
@@ -179,23 +178,35 @@ func (l *Log) recover(visit func([]byte) error) error {
 			return s.corrupt(end)
 		}
 	}
-	return l.checkReceipts(0, 0)
+	if len(segments) > 0 {
+		s := segments[len(segments)-1]
+		if l.offset, err = s.replay(s.size, visit); err != nil {
+			return err
+		}
+		if err := s.checkTorn(l.offset); err != nil {
+			return err
+		}
+	}
+	if err := l.checkReceipts(last, l.offset); err != nil {
+		return err
+	}
+	for _, s := range segments {
+		if err := l.rewriteLast(s); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (l *Log) recoverLast(s *segment, visit func([]byte) error) (err error) {
-	l.offset, err = s.replay(s.size, visit)
+// rewriteLast makes all that was read of a segment durable. A run ends at its first failure, so only the last write can be
+// missing from the disk. A sync would not do: after a failed one Linux keeps the pages in its cache, and calls them clean.
+func (l *Log) rewriteLast(s *segment) error {
+	f, err := l.fs.OpenReadWrite(s.path, Rewritten)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkTorn(l.offset), l.checkReceipts(s.number, l.offset)); err != nil {
-		return err
-	}
-	// If only the process died, what was just read may not be on the disk yet.
-	f, err := l.fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	_, err = f.WriteAt(s.last.data, s.last.offset)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func (l *Log) beginSegment() error {
@@ -216,13 +227,13 @@ func (l *Log) beginSegment() error {
 		return errors.Join(err, f.Close())
 	}
 	err = l.closeSegment()
-	l.file, l.layout, l.receipts, l.offset = f, shape, receipts, shape.next(headerSize)
+	l.file, l.layout, l.receipts, l.offset = f, shape, receipts, shape.start()
 	l.current.Store(number)
 	return err
 }
 
 func (l *Log) createSegment(number uint64) (vfs.File, layout, error) {
-	shape := layout{number: number}
+	shape := newLayout(number, false)
 	f, err := l.fs.Create(l.path(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, shape, err
@@ -351,7 +362,7 @@ func (l *Log) DropBefore(number uint64) error {
 // to the last records cannot pass for a torn write.
 func (l *Log) Close() error {
 	var err error
-	if l.failed == nil && l.offset > headerSize {
+	if l.failed == nil && l.offset > l.layout.start() {
 		l.everyFlush = true
 		err = l.write(make([]byte, frameHead))
 	}

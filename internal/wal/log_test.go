@@ -83,7 +83,7 @@ func TestTornTailIsCut(t *testing.T) {
 	fs, l := written(t, 1<<20, "one", "two")
 	whole := int(l.offset)
 	// A record may hold what looks like a frame.
-	require.NoError(t, commit(l, string(contents(t, fs, first)[headerSize:]), "three"))
+	require.NoError(t, commit(l, string(contents(t, fs, first)[saltedHeaderSize:]), "three"))
 	data := contents(t, fs, first)
 	for size := whole; size < len(data); size++ {
 		zeroed := append(bytes.Clone(data[:size]), make([]byte, len(data)-size)...)
@@ -101,11 +101,11 @@ func TestTornTailIsCut(t *testing.T) {
 }
 
 func TestAnyFlippedByteIsCorruption(t *testing.T) {
-	for name, segmentBytes := range map[string]int64{"last segment": 1 << 20, "earlier segment": 60} {
+	for name, segmentBytes := range map[string]int64{"last segment": 1 << 20, "earlier segment": saltedHeaderSize + 28} {
 		fs, l := written(t, segmentBytes, "one", "two", "three")
 		require.NoError(t, l.Close())
 		data := contents(t, fs, first)
-		for i := range headerSize + 2*(frameHead+4) {
+		for i := range saltedHeaderSize + 2*(frameHead+4) {
 			data[i] ^= 0x10
 			_, _, err := reopen(overwrite(t, fs, first, data), segmentBytes)
 			require.ErrorIs(t, err, ErrCorrupt, "%s, byte %d", name, i)
@@ -127,6 +127,7 @@ func TestMissingSegmentAndUnknownVersion(t *testing.T) {
 	header := contents(t, fs, first)
 	le.PutUint32(header[8:], 2)
 	le.PutUint32(header[28:], checksum(header[:28]))
+	le.PutUint32(header[headerSize+8:], checksum(header[:headerSize+8]))
 	_, _, err := reopen(overwrite(t, vfs.NewMem(), first, header), 1)
 	require.ErrorContains(t, err, "format version 2")
 

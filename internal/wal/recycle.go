@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"crypto/rand"
 	"errors"
 	"os"
 	"syscall"
@@ -22,7 +21,7 @@ const (
 	block       = 4096
 	stagedBytes = 256 << 10
 
-	// Only files that are opened in these categories are written in place: the spare from its start, and a
+	// Only files that are opened in these categories are changed in place: the spare from its start, and a
 	// recycled segment after its header.
 	Spare    vfs.DiskWriteCategory = "spare-log"
 	Recycled vfs.DiskWriteCategory = "recycled-log"
@@ -59,9 +58,7 @@ func (l *Log) retire(number uint64) error {
 // reuseSpare makes the spare a segment.
 func (l *Log) reuseSpare(number uint64) (vfs.File, layout, error) {
 	defer l.hasSpare.Store(false)
-	var salt [8]byte
-	rand.Read(salt[:])
-	shape := layout{number: number, recycled: true, salt: le.Uint64(salt[:])}
+	shape := newLayout(number, true)
 	direct, err := l.headSpare(shape)
 	if err != nil {
 		return nil, shape, err

@@ -83,7 +83,7 @@ func TestATornOverwriteIsCut(t *testing.T) {
 func TestAFrameInAnOldRecordIsNotReplayed(t *testing.T) {
 	forged := append(make([]byte, frameHead), "\x06forged"...)
 	layout{number: 3}.seal(forged, block)
-	const before = headerSize + frameHead + 2
+	const before = saltedHeaderSize + frameHead + 2
 	fs := vfs.NewMem()
 	recycled(t, fs, "/", string(slices.Concat(make([]byte, block-before), forged)))
 	require.Equal(t, forged, contents(t, fs, third)[block:])

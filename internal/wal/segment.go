@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,18 +18,20 @@ import (
 //	frame:  length u32, checksum of the body u32, checksum of both and of their place u32, body
 //	body:   records, each with a uvarint length in front
 //
-// Nothing that has been flushed is rewritten while it is needed. A torn tail is cut by the next segment's header.
+// Nothing that has been flushed is changed while it is needed. A torn tail is cut by the next segment's header.
 //
-// A recycled segment lies over an old one. It has a magic of its own, its header goes on with a salt u64 and
-// a checksum of all before, and the header and each frame begin a block. The salt is random and is in both
-// of a frame's checksums, so nothing that the file held before can pass for a frame, not even bytes that a
-// peer chose.
+// The header goes on with a salt u64 and a checksum of all before. The salt is random and is in both of a frame's
+// checksums, so nothing else can pass for a frame: not zeros, nor what the file held before, nor bytes that a peer chose.
+//
+// A recycled segment lies over an old one. It has a magic of its own, and its header and each frame begin a block.
 const (
-	magic            = "splicelg"
-	recycledMagic    = "splicerc"
-	saltedHeaderSize = headerSize + 12
+	magic         = "splicesl"
+	recycledMagic = "splicerc"
+	// plainMagic marks a segment of formats 4 and 5 that has no salt.
+	plainMagic       = "splicelg"
 	version          = 1
 	headerSize       = 32
+	saltedHeaderSize = headerSize + 12
 	frameHead        = 12
 )
 
@@ -46,7 +49,22 @@ func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 type layout struct {
 	number   uint64
 	recycled bool
+	plain    bool
 	salt     uint64
+}
+
+func newLayout(number uint64, recycled bool) layout {
+	var salt [8]byte
+	rand.Read(salt[:])
+	return layout{number: number, recycled: recycled, salt: le.Uint64(salt[:])}
+}
+
+// start returns where the first frame begins.
+func (l layout) start() int64 {
+	if l.plain {
+		return headerSize
+	}
+	return l.next(saltedHeaderSize)
 }
 
 func (l layout) header(previousLength int64) []byte {
@@ -58,11 +76,8 @@ func (l layout) header(previousLength int64) []byte {
 	b = le.AppendUint64(b, l.number)
 	b = le.AppendUint64(b, uint64(previousLength))
 	b = le.AppendUint32(b, checksum(b))
-	if l.recycled {
-		b = le.AppendUint64(b, l.salt)
-		b = le.AppendUint32(b, checksum(b))
-	}
-	return b
+	b = le.AppendUint64(b, l.salt)
+	return le.AppendUint32(b, checksum(b))
 }
 
 // next returns where a frame begins, if what comes before it ends at an offset.
@@ -93,6 +108,11 @@ type segment struct {
 	path           string
 	size           int64
 	previousLength int64
+	// last is the last thing that was read whole: the header, or a frame.
+	last struct {
+		offset int64
+		data   []byte
+	}
 }
 
 func (s *segment) corrupt(offset int64) error {
@@ -104,14 +124,15 @@ func (s *segment) readHeader() error {
 	if _, err := s.file.ReadAt(b[:min(s.size, saltedHeaderSize)], 0); err != nil {
 		return err
 	}
-	s.recycled = string(b[:8]) == recycledMagic
-	if s.recycled {
-		s.salt = le.Uint64(b[headerSize:])
-		if le.Uint32(b[headerSize+8:]) != checksum(b[:headerSize+8]) {
+	s.recycled, s.plain = string(b[:8]) == recycledMagic, string(b[:8]) == plainMagic
+	s.last.data = b[:headerSize]
+	if !s.plain {
+		s.salt, s.last.data = le.Uint64(b[headerSize:]), b[:]
+		if s.size < saltedHeaderSize || le.Uint32(b[headerSize+8:]) != checksum(b[:headerSize+8]) {
 			return s.corrupt(0)
 		}
 	}
-	if string(b[:8]) != magic && !s.recycled || le.Uint32(b[28:]) != checksum(b[:28]) || le.Uint64(b[12:]) != s.number {
+	if string(b[:8]) != magic && !s.recycled && !s.plain || le.Uint32(b[28:]) != checksum(b[:28]) || le.Uint64(b[12:]) != s.number {
 		return s.corrupt(0)
 	}
 	if v := le.Uint32(b[8:]); v != version {
@@ -129,10 +150,10 @@ func (s *segment) bodyLength(head []byte, offset, limit int64) (int64, bool) {
 
 // replay visits the records of every whole frame before limit, and returns where those frames end.
 func (s *segment) replay(limit int64, visit func(record []byte) error) (int64, error) {
-	offset := s.next(headerSize)
+	offset := s.start()
 	in := bufio.NewReaderSize(io.NewSectionReader(s.file, offset, limit-offset), 64<<10)
 	var head [frameHead]byte
-	var body []byte
+	var frame []byte
 	for offset+frameHead <= limit {
 		if _, err := io.ReadFull(in, head[:]); err != nil {
 			return 0, err
@@ -141,7 +162,8 @@ func (s *segment) replay(limit int64, visit func(record []byte) error) (int64, e
 		if !ok {
 			break
 		}
-		body = append(body[:0], make([]byte, n)...)
+		frame = append(append(frame[:0], head[:]...), make([]byte, n)...)
+		body := frame[frameHead:]
 		if _, err := io.ReadFull(in, body); err != nil {
 			return 0, err
 		}
@@ -158,6 +180,7 @@ func (s *segment) replay(limit int64, visit func(record []byte) error) (int64, e
 			}
 			rest = rest[k:][size:]
 		}
+		s.last.offset, s.last.data, frame = offset, frame, s.last.data
 		end := offset + frameHead + n
 		offset = s.next(end)
 		if _, err := in.Discard(int(min(offset, limit) - end)); err != nil {
@@ -179,7 +202,8 @@ func (s *segment) checkTorn(end int64) error {
 			return err
 		}
 		n, ok := s.bodyLength(head, offset, s.size)
-		if !ok {
+		// With no salt, zeros are an empty frame at one offset.
+		if !ok || [frameHead]byte(head) == [frameHead]byte{} {
 			continue
 		}
 		frame := make([]byte, frameHead+n)

@@ -143,7 +143,7 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return f, nil
 }
 
-// OpenReadWrite implements vfs.FS, for a file that exists. Unless it is recycled, it can only be read or flushed.
+// OpenReadWrite implements vfs.FS, for a file that exists. Unless it is recycled, it cannot be changed.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -157,7 +157,7 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: f, disk: d, inode: d.named[name], inPlace: category == wal.Recycled}, nil
+	return &file{File: f, disk: d, inode: d.named[name], inPlace: category == wal.Recycled, rewritten: category == wal.Rewritten}, nil
 }
 
 // recycle needs mu.

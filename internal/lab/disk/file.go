@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"os"
@@ -19,6 +20,8 @@ type file struct {
 	fresh bool
 	// inPlace says that it may write over a recycled file, each time where the last write ended.
 	inPlace bool
+	// rewritten says that it may write what the file already holds.
+	rewritten bool
 }
 
 func (f *file) Write(p []byte) (int, error) {
@@ -36,6 +39,13 @@ func (f *file) wrote(n int, err error) (int, error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	if f.rewritten {
+		held := make([]byte, len(p))
+		if _, err := f.ReadAt(held, offset); err != nil || !bytes.Equal(held, p) {
+			return 0, errors.Join(err, errOverwrite)
+		}
+		return f.File.WriteAt(p, offset)
+	}
 	f.disk.mu.Lock()
 	end := f.inode.written
 	f.disk.mu.Unlock()

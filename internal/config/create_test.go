@@ -1,0 +1,44 @@
+package config
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnInterruptedMakingCannotRunAndCanBeRepeated(t *testing.T) {
+	root, c, first := Dir(filepath.Join(t.TempDir(), "new", "hub")), Default(Phone), NewSecrets()
+	machine, interrupted := Dir(root.Path("machine0")), errors.New("interrupted")
+	require.ErrorIs(t, root.make(func() error {
+		require.ErrorContains(t, root.Create(c, NewSecrets()), "is another process making it?")
+		return errors.Join(machine.found(c, first), interrupted)
+	}), interrupted)
+	for _, d := range []Dir{root, machine} {
+		_, err := d.Config()
+		require.ErrorContains(t, err, "was interrupted")
+	}
+
+	second := NewSecrets()
+	require.NoError(t, root.Create(c, second))
+	_, err := root.Config()
+	require.NoError(t, err)
+	require.NoError(t, root.Claim(c, second.Seed))
+	kept, err := filepath.Glob(root.Path(leftoversPrefix + "*/machine0/seed"))
+	require.NoError(t, err)
+	require.Len(t, kept, 1, "no seed is deleted")
+	require.ErrorContains(t, root.Create(c, NewSecrets()), "is not empty")
+	_, err = os.Stat(root.Path(unfinishedFile))
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestAMachineThatJoinsDuringARotationAcceptsTheOldToken(t *testing.T) {
+	d, secrets := Dir(t.TempDir()), NewSecrets()
+	secrets.OldTokens = []string{NewSecrets().Token}
+	require.NoError(t, d.Join(Default(Phone), secrets))
+	tokens, err := d.AdminTokens()
+	require.NoError(t, err)
+	require.Equal(t, []string{secrets.Token, secrets.OldTokens[0]}, tokens)
+}
