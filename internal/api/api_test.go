@@ -33,6 +33,12 @@ var stranger = keys.NewRing(keys.Seed{9}).NodeID().String()
 
 // serve starts a hub of one machine, and returns the URL of its API.
 func serve(t *testing.T) (string, *node.Node) {
+	_, n := startHub(t)
+	url, _ := listen(t.Context(), t, n)
+	return url, n
+}
+
+func startHub(t *testing.T) (*replica.Host, *node.Node) {
 	host, err := replica.Open(replica.Config{Dir: t.TempDir(), Workers: 1})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
@@ -42,8 +48,7 @@ func serve(t *testing.T) (string, *node.Node) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
-	url, _ := listen(t.Context(), t, n)
-	return url, n
+	return host, n
 }
 
 // listen serves n's API, with a public /healthz, until stop ends.

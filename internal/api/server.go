@@ -5,6 +5,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -118,7 +119,7 @@ func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 func accept(ctx context.Context, decoded any) error {
 	request := decoded.(proto.Message)
 	visitOf(ctx).decoded(proto.Size(request))
-	if fault := decodingError(request); fault != nil {
+	if fault := cmp.Or(decodingError(request), checkLengths(request.ProtoReflect())); fault != nil {
 		return wireError(fault)
 	}
 	return nil

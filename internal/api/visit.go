@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -37,6 +38,8 @@ type visit struct {
 	admitted bool
 	held     usage
 	turn     *semaphore.Weighted
+	// tab keeps all that until the groups have done with what the request asked of them.
+	tab node.Tab
 
 	source     io.Reader
 	compressed bool
@@ -73,12 +76,12 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		v.admitted, porch = v.take(usage{calls: 1, bytes: size}), &v.grant.quota.porch
 	}
 	if v.admitted {
-		defer v.release()
+		defer v.tab.Settle(v.release)
 	} else {
 		defer porch.enter(conn, size)()
 	}
 	placed(v.grant != nil)
-	inner := r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+	inner := r.WithContext(context.WithValue(v.tab.Context(r.Context()), visitKey{}, v))
 	inner.Body = io.NopCloser(&v.body)
 	var answer http.ResponseWriter = v
 	if wantsLines(r) {

@@ -4,7 +4,9 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/binary"
+	"sort"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
@@ -15,6 +17,8 @@ import (
 const (
 	// Kept is how many events a group keeps.
 	Kept = 100_000
+	// slack is how many more it stores, for a reader that has begun at the oldest while new ones push those out.
+	slack = 10_000
 	// batch bounds the work of one read.
 	batch = 256
 	// maxWaiting bounds the reads that wait for an event. Most of them have been given up.
@@ -55,6 +59,10 @@ func Open(env group.Env) *Feed {
 	if data := env.Get(firstKey); data != nil {
 		f.first = binary.BigEndian.Uint64(data)
 	}
+	// Formats 4 and 5 have no slack.
+	if oldest := f.oldest(); oldest < f.promised() && env.Get(eventKey(oldest)) == nil {
+		f.first = oldest + uint64(sort.Search(int(f.promised()-oldest), func(i int) bool { return env.Get(eventKey(oldest+uint64(i))) != nil }))
+	}
 	if data := env.Get(runningKey); data != nil {
 		f.forwards = op.Forwards(*codec.Stored[running](data))
 	}
@@ -69,8 +77,8 @@ func (f *Feed) Add(body any) {
 	f.File(body)
 	event := op.Event{At: f.env.Now(), Body: codec.Pack(brief(body))}
 	f.env.Create(eventKey(f.next), codec.Marshal(&event))
-	if f.next >= Kept {
-		f.env.Delete(eventKey(f.next - Kept))
+	if f.next >= Kept+slack {
+		f.env.Delete(eventKey(f.next - Kept - slack))
 	}
 	f.next++
 	f.env.Put(nextKey, binary.BigEndian.AppendUint64(nil, f.next))
@@ -87,9 +95,9 @@ func (f *Feed) Call(call *group.Call) bool {
 	}
 	switch r := call.Request.(type) {
 	case *op.GetEventSpan:
-		call.Reply(&op.EventSpan{Oldest: f.oldest(), Next: f.next})
+		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next})
 	case *op.ReadEvents:
-		f.read(r.From, call)
+		f.read(r.From, uint64(min(cmp.Or(r.Most, batch), batch)), call)
 	case *op.ListRows:
 		if r.Table == op.ForwardTable {
 			f.fileForwards()
@@ -101,9 +109,11 @@ func (f *Feed) Call(call *group.Call) bool {
 	return true
 }
 
-func (f *Feed) oldest() uint64 { return max(f.first, f.next-min(f.next, Kept)) }
+func (f *Feed) oldest() uint64 { return max(f.first, f.next-min(f.next, Kept+slack)) }
 
-func (f *Feed) read(from uint64, call *group.Call) {
+func (f *Feed) promised() uint64 { return max(f.first, f.next-min(f.next, Kept)) }
+
+func (f *Feed) read(from, most uint64, call *group.Call) {
 	switch {
 	case from < f.oldest():
 		call.Reply(&op.Error{Code: op.NotFound, Field: "cursor", Message: "events after it are no longer kept; read the lists, and follow from now"})
@@ -116,8 +126,9 @@ func (f *Feed) read(from uint64, call *group.Call) {
 			f.waiting = f.waiting[1:]
 		}
 	default:
-		answer := &op.Events{}
-		for n := from; n < min(f.next, from+batch); n++ {
+		end := min(f.next, from+most)
+		answer := &op.Events{Left: int(f.next - end)}
+		for n := from; n < end; n++ {
 			answer.Events = append(answer.Events, f.wholeEvent(*codec.Stored[op.Event](f.env.Get(eventKey(n)))))
 		}
 		call.Reply(answer)

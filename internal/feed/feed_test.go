@@ -35,25 +35,48 @@ func read(f *Feed, from uint64) *any {
 func TestTheLogIsBoundedAndSaysWhatItHasDropped(t *testing.T) {
 	env := memory{records: map[string][]byte{}}
 	f := Open(env)
-	for i := range Kept + 5 {
+	for i := range Kept + slack + 5 {
 		f.Add(&op.Wake{Amount: ln.Msat(i)})
 	}
-	require.Len(t, env.records, Kept+1)
+	require.Len(t, env.records, Kept+slack+1)
 
 	f = Open(env)
 	require.Equal(t, op.NotFound, (*read(f, 4)).(*op.Error).Code)
-	require.Equal(t, op.Invalid, (*read(f, Kept+6)).(*op.Error).Code)
+	require.Equal(t, op.Invalid, (*read(f, Kept+slack+6)).(*op.Error).Code)
 	require.Equal(t, codec.Pack(&op.Wake{Amount: 5}), (*read(f, 5)).(*op.Events).Events[0].Body)
 
-	first := read(f, Kept+5)
+	first := read(f, Kept+slack+5)
 	var last *any
 	for range maxWaiting {
-		last = read(f, Kept+5)
+		last = read(f, Kept+slack+5)
 	}
 	require.Equal(t, &op.Events{}, *first)
 	require.Nil(t, *last)
 	f.Add(&op.Wake{})
 	require.Len(t, (*last).(*op.Events).Events, 1)
+}
+
+func TestTheOldestEventCanStillBeReadAfterNewOnes(t *testing.T) {
+	env := memory{records: map[string][]byte{}}
+	f := Open(env)
+	add := func(events int) {
+		for range events {
+			f.Add(&op.Wake{})
+		}
+	}
+	add(2 * Kept)
+	var span *op.EventSpan
+	f.Call(&group.Call{Request: &op.GetEventSpan{}, Reply: func(a any) { span = a.(*op.EventSpan) }})
+	require.EqualValues(t, Kept, span.Next-span.Oldest)
+	for n := range span.Oldest { // as a release left it
+		env.Delete(eventKey(n))
+	}
+	for range 2 {
+		f = Open(env)
+		add(slack / 2)
+		require.Len(t, (*read(f, span.Oldest)).(*op.Events).Events, batch)
+		require.Equal(t, op.NotFound, (*read(f, span.Oldest-1)).(*op.Error).Code)
+	}
 }
 
 // forwarder is a group that forwards a payment for each amount that it is given.

@@ -57,12 +57,15 @@ type Response struct {
 
 const version = "2.0"
 
+// encode leaves HTML alone, or an answer would echo a request at six times its size.
 func encode(v any) []byte {
-	data, err := json.Marshal(v)
-	if err != nil {
+	var data bytes.Buffer
+	out := json.NewEncoder(&data)
+	out.SetEscapeHTML(false)
+	if err := out.Encode(v); err != nil {
 		panic(err) // our own types, and JSON that has been parsed
 	}
-	return data
+	return bytes.TrimSpace(data.Bytes())
 }
 
 // Ask encodes a request.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
@@ -26,8 +27,13 @@ type Event struct {
 	Body any
 }
 
-// readGap lets a busy group's events gather, since each read costs it a record.
-const readGap = 20 * time.Millisecond
+const (
+	// readGap lets a busy group's events gather, since each read costs it a record.
+	readGap = 20 * time.Millisecond
+	// A stream that is not read holds the events that it has fetched. So it asks each group for only ownEvents, and
+	// the groups that have more take turns at sharedEvents.
+	ownEvents, sharedEvents = 4, 128
+)
 
 // SubscribeEvents calls deliver, one call at a time, until ctx ends or something fails. The first call
 // has no events. Each has the cursor that resumes after its events, on any machine. Events of one
@@ -41,41 +47,49 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 		return err
 	}
 	var turn sync.Mutex
+	shared := semaphore.NewWeighted(sharedEvents)
 	readers, ctx := errgroup.WithContext(ctx)
 	for i := range next {
 		readers.Go(func() error {
-			for {
-				events, err := n.readEvents(ctx, group.Index(i), next[i])
+			for left := 0; ; {
+				extra := min(max(left-ownEvents, 0), sharedEvents)
+				for extra > 0 && !shared.TryAcquire(int64(extra)) {
+					extra /= 2
+				}
+				events, more, err := n.readEvents(ctx, group.Index(i), &op.ReadEvents{From: next[i], Most: ownEvents + extra})
 				if err == nil && len(events) > 0 {
 					turn.Lock()
 					next[i] += uint64(len(events))
 					err = deliver(events, n.cursor(next))
 					turn.Unlock()
 				}
+				shared.Release(int64(extra))
 				if err != nil {
 					return err
 				}
-				time.Sleep(readGap)
+				if left = more; left == 0 {
+					time.Sleep(readGap)
+				}
 			}
 		})
 	}
 	return readers.Wait()
 }
 
-func (n *Node) readEvents(ctx context.Context, from group.Index, number uint64) ([]Event, error) {
-	answer, err := call[op.Events](ctx, n, from, &op.ReadEvents{From: number})
+func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvents) (events []Event, left int, err error) {
+	answer, err := call[op.Events](ctx, n, from, r)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	events := make([]Event, len(answer.Events))
+	events = make([]Event, len(answer.Events))
 	for i, e := range answer.Events {
 		events[i].At = e.At
 		events[i].Body, err = codec.Unpack(e.Body)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return events, nil
+	return events, answer.Left, nil
 }
 
 // startOf returns the number of the first event wanted from each group.

@@ -140,7 +140,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 
 	splice.Prepare()
-	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: cfg.Host}
+	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: tabbed{cfg.Host}}
 	if cfg.Coordinator {
 		n.meters = make([]meter.Meter, cfg.Shards)
 	}

@@ -11,10 +11,16 @@ import (
 type ReadEvents struct {
 	// From is the first one wanted. If it has yet to happen, the answer waits for it.
 	From uint64
+	// Most, if set, is the most events wanted.
+	Most int
 }
 
 // Events answers ReadEvents with at least one event, unless too many readers wait.
-type Events struct{ Events []Event }
+type Events struct {
+	Events []Event
+	// Left counts the events after those.
+	Left int
+}
 
 // Event is a stored change.
 type Event struct {
@@ -26,7 +32,8 @@ type Event struct {
 // GetEventSpan asks one group for its EventSpan.
 type GetEventSpan struct{}
 
-// EventSpan says that a group keeps its events from Oldest, up to but without Next.
+// EventSpan says that a group keeps its events from Oldest, up to but without Next. It has some older ones, so that Oldest
+// can still be read a moment later.
 type EventSpan struct{ Oldest, Next uint64 }
 
 // Table is a list that is spread over groups. Its rows' keys are in one order for them all.

@@ -85,6 +85,10 @@ type Limits struct {
 	UnreadInput int
 	// UnreadOutput is how many bytes may wait for the socket before the link is cut (16 MiB).
 	UnreadOutput int
+	// AllInput is the sum of unread input past which each link has only a 64th of UnreadInput (32 MiB).
+	AllInput int
+	// AllOutput is the sum of unread output past which links are cut (64 MiB).
+	AllOutput int
 }
 
 func (l Limits) withDefaults() Limits {
@@ -104,6 +108,8 @@ func (l Limits) withDefaults() Limits {
 		Rate:         cmp.Or(l.Rate, 50_000),
 		UnreadInput:  cmp.Or(l.UnreadInput, 1<<20),
 		UnreadOutput: cmp.Or(l.UnreadOutput, 16<<20),
+		AllInput:     cmp.Or(l.AllInput, 32<<20),
+		AllOutput:    cmp.Or(l.AllOutput, 64<<20),
 	}
 }
 

@@ -37,6 +37,7 @@ func (d *delivery) add(message lnwire.Message, size int) {
 func (d *delivery) done() {
 	s, size := d.session, d.size
 	d.recycle()
+	s.m.unread.Add(int64(-size))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unread -= size

@@ -45,6 +45,8 @@ func (s *session) read() {
 		open, over := s.account(&in)
 		if open && (len(in.Messages) > 0 || in.answers) {
 			s.m.cfg.Deliver(s.peer, &in.Received)
+		} else if in.size > 0 {
+			in.done()
 		} else {
 			in.recycle()
 		}
@@ -75,7 +77,7 @@ func (s *session) gather(in *input) error {
 			s.Send(warning(err))
 			return err
 		}
-		ready = !s.tapped() && in.work < min(turnWork, s.m.cfg.Limits.Rate) && s.conn.Ready()
+		ready = !s.tapped() && in.work < min(turnWork, s.m.cfg.Limits.Rate) && in.size < s.m.inputLimit() && s.conn.Ready()
 	}
 	return nil
 }
@@ -100,6 +102,7 @@ func (s *session) account(in *input) (open, over bool) {
 		in.answers, s.life.probed = s.life.probed, false
 	}
 	s.unread += in.size
+	s.m.unread.Add(int64(in.size))
 	// An idle link saves up one second's allowance.
 	if saved := now.Add(-time.Second); s.allowedAt.Before(saved) {
 		s.allowedAt = saved
@@ -109,9 +112,17 @@ func (s *session) account(in *input) (open, over bool) {
 	return s.reason == nil, s.held(now)
 }
 
+// inputLimit is how much of a link's input may wait for its shard. It never falls to nothing, or a crowd could shut others out.
+func (m *Manager) inputLimit() int {
+	if limits := &m.cfg.Limits; m.unread.Load() > int64(limits.AllInput) {
+		return limits.UnreadInput/64 + 1
+	}
+	return m.cfg.Limits.UnreadInput
+}
+
 // held reports whether reading must wait. The caller holds mu.
 func (s *session) held(now time.Time) bool {
-	return s.reason == nil && (s.unread >= s.m.cfg.Limits.UnreadInput || s.allowedAt.After(now))
+	return s.reason == nil && (s.unread >= s.m.inputLimit() || s.allowedAt.After(now))
 }
 
 // pause stops reading from a peer that is too fast for its shard or its rate, so that TCP holds it

@@ -44,6 +44,8 @@ type Manager struct {
 	turnstile  *turnstile
 	admission  *admission
 	crew       *crew
+	backlog    backlog
+	unread     atomic.Int64 // the sum of the links'
 	expected   expectations
 	addresses  atomic.Pointer[lnwire.Addresses]
 	crowded    rate.Sometimes
@@ -77,6 +79,7 @@ func NewManager(cfg Config) *Manager {
 		handshakes: newHandshakes(cfg.Limits),
 		turnstile:  newTurnstile(),
 		admission:  newAdmission(cfg.Limits),
+		backlog:    backlog{limit: cfg.Limits.AllOutput, links: map[*session]stuck{}},
 		crowded:    rate.Sometimes{Interval: time.Minute},
 		sockets:    map[net.Conn]struct{}{},
 		links:      map[ln.NodeID]*session{},

@@ -145,6 +145,9 @@ func (s *session) queue(messages ...lnwire.Message) bool {
 // flush empties the outbox. Usually the socket takes it all at once. A goroutine does the waiting if
 // it does not, or if a tap might stall. The caller holds mu.
 func (s *session) flush() {
+	if s.out.writing {
+		s.m.backlog.note(s, s.out.size)
+	}
 	if s.out.writing || s.out.next == nil {
 		return
 	}
@@ -156,6 +159,7 @@ func (s *session) flush() {
 	if rest := s.out.eager.rest; len(rest) > 0 || s.out.next != nil {
 		s.out.writing, s.out.eager.rest = true, nil
 		s.out.size += len(rest)
+		s.m.backlog.note(s, s.out.size)
 		s.writer.Go(func() { s.write(rest) })
 	}
 }
@@ -173,12 +177,14 @@ func (s *session) write(rest []byte) {
 	for s.out.next != nil {
 		b := s.out.next
 		s.out.next = nil
+		s.m.backlog.note(s, s.out.size)
 		s.mu.Unlock()
 		err := s.stream.Write(b.split())
 		s.mu.Lock()
 		s.written(b, err)
 	}
 	s.out.writing = false
+	s.m.backlog.note(s, 0)
 }
 
 // written needs mu.

@@ -5,6 +5,7 @@
 package socket
 
 import (
+	"context"
 	"net"
 
 	"harborlane.example/spliced/internal/prefetch"
@@ -66,7 +67,7 @@ func adopt(conn net.Conn, poll func(net.Conn) Conn) Conn {
 
 // Listen listens for TCP connections, which cost less to Adopt than those of net.Listen.
 func Listen(addr string) (net.Listener, error) {
-	l, err := net.Listen("tcp", addr)
+	l, err := (&net.ListenConfig{Control: limitUnsent}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
