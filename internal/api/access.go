@@ -99,7 +99,7 @@ func (a access) gate(ctx context.Context, spec connect.Spec, _ connect.Peer, hea
 	if !v.admitted || spec.StreamType != connect.StreamTypeUnary && !v.take(usage{streams: 1}) {
 		return nil, wireError(v.errNoRoom())
 	}
-	return ctx, v.readBody()
+	return ctx, v.readBody(path.Base(spec.Procedure))
 }
 
 // Route is something that the API's port serves besides the API.

@@ -42,12 +42,13 @@ func TestEveryTextOfEveryRequestIsRefusedForItsLength(t *testing.T) {
 	url, _ := serve(t)
 	for method, body := range map[string]string{
 		"ListInvoices": `{"page_token": "` + strings.Repeat("A", 400) + `"}`,
+		"ListPeers":    `{` + strings.Repeat(" ", 20_000) + `}`,
 		"Withdraw":     `{"address": "` + long.String() + `"}`,
 		"OpenChannels": `{"channels": [{"node_id": "` + long.String() + `"}]}`,
 	} {
 		status, _, answer := post(t, url, "Bearer "+token, method, body)
 		require.Equal(t, http.StatusBadRequest, status)
-		require.Contains(t, answer["message"], "must be at most", method)
+		require.Contains(t, answer["message"], "at most", method)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,6 +25,8 @@ const (
 	maxInflation = 1032
 	// maxBody leaves room for a request's envelope, and for gzip to make it longer.
 	maxBody = MaxRequestBytes + 1<<10
+	// maxListRequest is ample, since those have only short fields. A longer one would cost megabytes to decode.
+	maxListRequest = 16 << 10
 	// fieldOverhead is what a header's field costs in a map.
 	fieldOverhead = 96
 )
@@ -154,7 +157,7 @@ func (v *visit) chargeBody(size int) bool {
 
 // readBody takes in the whole body before Connect sees any, since a stalled one would hold a buffer
 // of any size from Connect's pool. A compressed one is charged for the most that it could become.
-func (v *visit) readBody() error {
+func (v *visit) readBody(method string) error {
 	var data []byte
 	for {
 		if len(data) == cap(data) {
@@ -168,9 +171,11 @@ func (v *visit) readBody() error {
 		data = data[:len(data)+n]
 		switch {
 		case len(data) > maxBody:
-			// A caller that is still sending might not hear the refusal.
-			_, _ = io.CopyN(io.Discard, v.source, 16*MaxRequestBytes)
+			v.skipBody()
 			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request is larger than %d bytes", MaxRequestBytes))
+		case len(data) > maxListRequest && strings.HasPrefix(method, "List"):
+			v.skipBody()
+			return wireError(op.Errorf(op.Invalid, "a request for a list may have at most %d bytes", maxListRequest))
 		case errors.Is(err, io.EOF):
 			if v.compressed && !v.chargeBody(min(maxInflation*len(data), maxBody)) {
 				return wireError(v.errNoRoom())
@@ -185,6 +190,9 @@ func (v *visit) readBody() error {
 		}
 	}
 }
+
+// skipBody is for a refusal, which a caller that is still sending might not hear.
+func (v *visit) skipBody() { _, _ = io.CopyN(io.Discard, v.source, 16*MaxRequestBytes) }
 
 // decoded lets go of the body, and charges no more than the request that was made of it.
 func (v *visit) decoded(size int) {

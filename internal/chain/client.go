@@ -66,7 +66,13 @@ type Client struct {
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
 	feesRead time.Time
+	// guessing says that no server has an estimate of fees.
+	guessing bool
 	dates    dates
+	// work is the tip's, if the server says.
+	work Hex
+	// window is how many blocks to ask for at once.
+	window   int32
 	refusing bool
 	greeted  bool
 	// Only the broadcasting goroutine uses this.
@@ -144,14 +150,18 @@ func (c *Client) meet(ctx context.Context, offline *Offline) error {
 func (c *Client) greetAny(ctx context.Context) error {
 	for told := false; ; told = true {
 		var failures []error
-		for _, one := range c.rpc.all {
-			c.rpc.use(one)
-			err := c.greet(ctx)
-			if err == nil {
-				one.info = &chainInfo{Blocks: c.tip.Height}
+		// One that hangs must not hold up the others, but may be only slow, and the only one.
+		for queue, i := slices.Clone(c.rpc.all), 0; i < len(queue); i++ {
+			one, hurried := queue[i], len(c.rpc.all) > 1 && i < len(c.rpc.all)
+			err := c.greetOne(ctx, one, hurried)
+			switch {
+			case err == nil:
 				return nil
+			case hurried && errors.Is(err, context.DeadlineExceeded):
+				queue = append(queue, one)
+			default:
+				failures = append(failures, err)
 			}
-			failures = append(failures, err)
 		}
 		err := errors.Join(failures...)
 		if !slices.ContainsFunc(failures, func(err error) bool { return HasCode(err, CodeWarmingUp) }) {
@@ -168,6 +178,20 @@ func (c *Client) greetAny(ctx context.Context) error {
 	}
 }
 
+func (c *Client) greetOne(ctx context.Context, one *server, hurried bool) error {
+	if hurried {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.rpc.patience)
+		defer cancel()
+	}
+	c.rpc.use(one)
+	if err := c.greet(ctx); err != nil {
+		return err
+	}
+	one.info = &chainInfo{Blocks: c.tip.Height}
+	return nil
+}
+
 func (c *Client) greet(ctx context.Context) error {
 	var genesis chainhash.Hash
 	if err := c.rpc.Call(ctx, &genesis, "getblockhash", 0); err != nil {
@@ -175,18 +199,11 @@ func (c *Client) greet(ctx context.Context) error {
 	}
 	if c.genesis == (chainhash.Hash{}) {
 		c.genesis = genesis
-	} else if genesis != c.genesis {
-		return fmt.Errorf("%w, whose first block is %v", errWrongNetwork, genesis)
+	} else if err := checkNetwork(genesis, c.genesis); err != nil {
+		return err
 	}
 	if err := c.moveTip(ctx); err != nil {
 		return err
-	}
-	err := c.readFees(ctx)
-	if HasCode(err, CodeNoMethod) {
-		return fmt.Errorf("fees: the server lacks this call; use estimatesmartfee with bitcoind and estimatefee with btcd: %w", err)
-	}
-	if err != nil {
-		c.log.Warn("no fee estimate yet", "assuming_sat_per_vbyte", c.feeRate.SatPerVByte(), "error", err)
 	}
 	c.greeted = true
 	return nil
@@ -227,6 +244,7 @@ const maxBeat = time.Second
 func (c *Client) beat(ctx context.Context) {
 	ticker := time.NewTicker(c.lookout.Period)
 	defer ticker.Stop()
+	var awake time.Time
 	for logged := Blindness(""); ; {
 		select {
 		case <-ctx.Done():
@@ -235,7 +253,12 @@ func (c *Client) beat(ctx context.Context) {
 		}
 		now := time.Now()
 		c.lookout.Beat(now)
-		switch sight := c.lookout.Sight(now); {
+		sight := c.lookout.Sight(now)
+		if sight.Waking && !sight.Awake.Equal(awake) {
+			awake = sight.Awake
+			c.rpc.renew()
+		}
+		switch {
 		case sight.Waking:
 			c.asked.Ring()
 		case sight.Blind == logged:

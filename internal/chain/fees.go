@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,25 +45,61 @@ func parseFees(setting string) (feeSource, error) {
 	return feeSource{}, fmt.Errorf("chain fees: must be estimatesmartfee, estimatefee or a rate from 1 to %d sat/vB, not %q", maxFeeRate, setting)
 }
 
+// readFees keeps the last estimate if none can be had, and warns. It fails if it was cut short, as it is by a suspension.
 func (c *Client) readFees(ctx context.Context) error {
-	if c.fees.method == "" || time.Since(c.feesRead) < feePolls*c.poll {
+	// By the wall clock, since the other stands still while a device sleeps.
+	now := time.Now().Round(0)
+	if c.fees.method == "" || now.Sub(c.feesRead).Abs() < feePolls*c.poll {
 		return nil
 	}
-	c.feesRead = time.Now()
-	// Both calls answer in bitcoin per 1,000 virtual bytes.
-	var smart struct{ FeeRate float64 }
-	var result any = &smart
-	if c.fees.method == "estimatefee" {
-		result = &smart.FeeRate
+	rate, err := c.fees.estimate(ctx, c.rpc.Call)
+	if !c.greeted && HasCode(err, CodeNoMethod) {
+		return fmt.Errorf("fees: the server lacks this call; use estimatesmartfee with bitcoind and estimatefee with btcd: %w", err)
 	}
-	if err := c.rpc.Call(ctx, result, c.fees.method, feeTarget); err != nil {
+	if errors.Is(err, context.Canceled) {
 		return err
 	}
-	if smart.FeeRate <= 0 {
-		return errors.New("the server has too little data for an estimate")
+	c.feesRead = now
+	if err != nil {
+		rate = c.estimateElsewhere(ctx)
+	}
+	if rate == 0 && !c.guessing {
+		c.log.Warn("no chain server has a fee estimate", "assuming_sat_per_vbyte", c.feeRate.SatPerVByte(), "error", err)
+	} else if rate != 0 && c.guessing {
+		c.log.Info("there is a fee estimate again", "sat_per_vbyte", rate.SatPerVByte())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.feeRate = max(ln.SatPerVByte(min(smart.FeeRate*1e5, maxFeeRate)), ln.MinFeeRate)
+	c.feeRate, c.guessing = cmp.Or(rate, c.feeRate), rate == 0
 	return nil
+}
+
+// estimateElsewhere returns zero if no other server has one either.
+func (c *Client) estimateElsewhere(ctx context.Context) ln.FeeRate {
+	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience)
+	defer cancel()
+	for _, other := range c.rpc.standby() {
+		if rate, err := c.fees.estimate(ctx, other.Call); err == nil {
+			return rate
+		}
+	}
+	return 0
+}
+
+var errNoEstimate = errors.New("the server has too little data for an estimate")
+
+func (f feeSource) estimate(ctx context.Context, ask func(ctx context.Context, result any, method string, params ...any) error) (ln.FeeRate, error) {
+	// Both calls answer in bitcoin per 1,000 virtual bytes.
+	var smart struct{ FeeRate float64 }
+	var result any = &smart
+	if f.method == "estimatefee" {
+		result = &smart.FeeRate
+	}
+	if err := ask(ctx, result, f.method, feeTarget); err != nil {
+		return 0, err
+	}
+	if smart.FeeRate <= 0 {
+		return 0, errNoEstimate
+	}
+	return max(ln.SatPerVByte(min(smart.FeeRate*1e5, maxFeeRate)), ln.MinFeeRate), nil
 }

@@ -2,10 +2,12 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -13,43 +15,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 )
 
-const (
-	// The cache counts blocks by their size on the wire, and none as less than minBlockCost.
-	blockCacheBytes = 32 << 20
-	minBlockCost    = 16 << 10
-	// blockLife is ample for every reader that keeps up. Indexed, a block takes many times its size.
-	blockLife     = 30 * time.Second
-	maxBestHashes = 1 << 14
-)
+const maxBestHashes = 1 << 14
 
 var errTipMoved = errors.New("the tip moved during the call")
-
-// blockCache drops its oldest download first. Nodes read blocks in order, so that is also the one
-// least likely to be wanted again.
-type blockCache struct {
-	byHash map[chainhash.Hash]*Block
-	queue  []cachedBlock
-	bytes  int
-}
-
-type cachedBlock struct {
-	hash chainhash.Hash
-	cost int
-	at   time.Time
-}
-
-func (c *blockCache) add(b *Block, size int) {
-	cost := max(size, minBlockCost)
-	c.byHash[b.Hash], c.queue, c.bytes = b, append(c.queue, cachedBlock{b.Hash, cost, time.Now()}), c.bytes+cost
-	c.trim(time.Now())
-}
-
-func (c *blockCache) trim(now time.Time) {
-	for len(c.queue) > 0 && (c.bytes > blockCacheBytes || now.Sub(c.queue[0].at) > blockLife) {
-		delete(c.byHash, c.queue[0].hash)
-		c.queue, c.bytes = c.queue[1:], c.bytes-c.queue[0].cost
-	}
-}
 
 // Next implements Source.
 func (c *Client) Next(after Cursor, deliver func(*Block)) {
@@ -76,18 +44,23 @@ func (c *Client) follow(ctx context.Context) error {
 	if !c.greeted {
 		poll = c.greet
 	}
+	active, _ := c.rpc.current()
 	if err := poll(ctx); err != nil {
-		c.lookout.Failed(err)
-		return err
+		if !errors.Is(err, context.Canceled) {
+			c.lookout.Failed(err)
+			c.rpc.leave(active, c.tip.Height)
+		}
+		return c.again(err)
 	}
 	// A call that hangs from here on keeps the next poll back, so it counts as that poll's.
 	c.lookout.Asked(time.Now())
 	defer c.lookout.Withdrawn()
-	if err := c.readFees(ctx); err != nil {
-		c.log.Debug("keeping the last fee estimate", "error", err)
-	}
-	err := errors.Join(c.serveBlocks(ctx), c.serveOutputs(ctx))
-	if errors.Is(err, errTipMoved) {
+	return c.again(errors.Join(c.serveBlocks(ctx), c.serveOutputs(ctx)))
+}
+
+// again repeats at once a turn that ended through no fault of the server's: a new block, a suspension or a change of server.
+func (c *Client) again(err error) error {
+	if errors.Is(err, errTipMoved) || errors.Is(err, context.Canceled) {
 		c.asked.Ring()
 		return nil
 	}
@@ -115,6 +88,10 @@ func (c *Client) moveTip(ctx context.Context) error {
 	if err := c.readPace(ctx); err != nil {
 		return err
 	}
+	// The answer ends the wait after a suspension, so the fees must be today's by then.
+	if err := c.readFees(ctx); err != nil {
+		return err
+	}
 	// A suspension must be known before the blocks that it hid are, even one before the first tick.
 	c.lookout.Beat(time.Now())
 	c.lookout.Answered(asked, Report{
@@ -124,20 +101,39 @@ func (c *Client) moveTip(ctx context.Context) error {
 	return nil
 }
 
+// blockHeader is the part of getblockheader's answer that we read.
+type blockHeader struct {
+	Height int32
+	Time   int64
+	Prev   chainhash.Hash `json:"previousblockhash"`
+	// Work is that of the chain up to the block. btcd leaves it out.
+	Work Hex `json:"chainwork"`
+}
+
+// compareWork calls two equal if either is unknown.
+func compareWork(a, b Hex) int {
+	if len(a) == 0 || len(b) == 0 {
+		return 0
+	}
+	return new(big.Int).SetBytes(a).Cmp(new(big.Int).SetBytes(b))
+}
+
 // adopt makes a block the tip.
 func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	if hash == c.tip.Hash {
 		return nil
 	}
-	var header struct {
-		Height int32
-		Time   int64
-		Prev   chainhash.Hash `json:"previousblockhash"`
-	}
-	if err := c.rpc.Call(ctx, &header, "getblockheader", hash, true); err != nil {
+	var header blockHeader
+	var first chainhash.Hash
+	// The server may have been started again on another network.
+	calls := []*call{newCall(&header, "getblockheader", hash, true), newCall(&first, "getblockhash", 0)}
+	if err := c.rpc.batch(ctx, calls...); err != nil {
 		return err
 	}
-	if header.Height < c.tip.Height {
+	if err := cmp.Or(calls[1].err, checkNetwork(first, c.genesis), calls[0].err); err != nil {
+		return err
+	}
+	if header.Height < c.tip.Height && compareWork(header.Work, c.work) <= 0 {
 		// A server that is rebuilding its index would call spent outputs unspent.
 		return fmt.Errorf("the server has gone back from height %d to %d", c.tip.Height, header.Height)
 	}
@@ -156,7 +152,7 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	if !extends {
 		clear(c.best)
 	}
-	c.tip, c.dates = tip, dates{stamp: time.Unix(header.Time, 0)}
+	c.tip, c.work, c.dates = tip, header.Work, dates{stamp: time.Unix(header.Time, 0)}
 	c.noteBest(tip)
 	return nil
 }
@@ -226,10 +222,15 @@ func (c *Client) serveBlocks(ctx context.Context) error {
 // following returns nil if there is no such block yet.
 func (c *Client) following(ctx context.Context, after Cursor) (*Block, error) {
 	if after.Height > c.tip.Height {
-		return nil, nil
+		if outdone, err := c.outdone(ctx, after); !outdone {
+			return nil, err
+		}
 	}
 	fork, err := c.forkHeight(ctx, after)
 	if err != nil || fork == c.tip.Height {
+		return nil, err
+	}
+	if err := c.readAhead(ctx, fork+1); err != nil {
 		return nil, err
 	}
 	hash, err := c.hashAt(ctx, fork+1)
@@ -239,13 +240,27 @@ func (c *Client) following(ctx context.Context, after Cursor) (*Block, error) {
 	return c.block(ctx, Cursor{fork + 1, hash})
 }
 
+// outdone reports whether a block above the tip is on a chain with no more work. Otherwise the server has yet to reach it.
+func (c *Client) outdone(ctx context.Context, at Cursor) (bool, error) {
+	if len(c.work) == 0 || at.Hash == (chainhash.Hash{}) {
+		return false, nil
+	}
+	var header blockHeader
+	err := c.rpc.Call(ctx, &header, "getblockheader", at.Hash, true)
+	if errors.As(err, new(*RPCError)) {
+		return false, nil
+	}
+	return err == nil && len(header.Work) > 0 && compareWork(header.Work, c.work) <= 0, err
+}
+
 // forkHeight walks back from a block to the best chain.
 func (c *Client) forkHeight(ctx context.Context, from Cursor) (int32, error) {
 	at := from
 	for at.Hash != (chainhash.Hash{}) && at.Height > 0 {
-		hash, err := c.hashAt(ctx, at.Height)
-		if err != nil || hash == at.Hash {
-			return at.Height, err
+		if at.Height <= c.tip.Height {
+			if hash, err := c.hashAt(ctx, at.Height); err != nil || hash == at.Hash {
+				return at.Height, err
+			}
 		}
 		if b := c.blocks.byHash[at.Hash]; b != nil {
 			at = Cursor{at.Height - 1, b.Prev}
@@ -256,7 +271,7 @@ func (c *Client) forkHeight(ctx context.Context, from Cursor) (int32, error) {
 		if HasCode(err, CodeNotFound) {
 			// Another server gave the reader that block. All that was not final may be lost with it.
 			c.log.Warn("chain server never saw a block that we did; reading the last blocks again", "height", at.Height, "hash", at.Hash)
-			return max(0, min(at.Height-1, from.Height-(FinalDepth-1))), nil
+			return max(0, min(c.tip.Height-1, at.Height-1, from.Height-(FinalDepth-1))), nil
 		}
 		if err == nil {
 			err = header.Deserialize(bytes.NewReader(raw))
@@ -281,33 +296,4 @@ func (c *Client) hashAt(ctx context.Context, height int32) (chainhash.Hash, erro
 	defer c.mu.Unlock()
 	c.noteBest(Cursor{height, hash})
 	return hash, nil
-}
-
-func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
-	if b := c.blocks.byHash[at.Hash]; b != nil {
-		return b, nil
-	}
-	raw, err := c.fetch(ctx, "getblock", at.Hash, 0)
-	if err != nil {
-		return nil, err
-	}
-	var msg wire.MsgBlock
-	if err := msg.Deserialize(bytes.NewReader(raw)); err != nil {
-		return nil, fmt.Errorf("block %v: %w", at.Hash, err)
-	}
-	b := NewBlock(at.Height, &msg)
-	if b.Hash != at.Hash {
-		return nil, fmt.Errorf("asked for block %v and got %v", at.Hash, b.Hash)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.blocks.add(b, len(raw))
-	return b, nil
-}
-
-// fetch asks for something by its hash, which comes in hexadecimal.
-func (c *Client) fetch(ctx context.Context, method string, params ...any) ([]byte, error) {
-	var raw Hex
-	err := c.rpc.callAny(ctx, &raw, method, params...)
-	return raw, err
 }

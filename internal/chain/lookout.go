@@ -49,7 +49,9 @@ type Lookout struct {
 	failure error
 	// moved is when the tip last rose.
 	moved, beat, awake time.Time
-	waking             bool
+	// watched is the last such moment at which we were looking. The tip is no older, whatever our clock makes of its date.
+	watched time.Time
+	waking  bool
 
 	hunger hunger
 	missed int32
@@ -104,6 +106,15 @@ func (l *Lookout) Asked(now time.Time) {
 	}
 }
 
+// Heard says that the answer to the open question is arriving.
+func (l *Lookout) Heard(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.open.IsZero() && l.failure == nil && !l.waking {
+		l.open = now
+	}
+}
+
 // Withdrawn says that no question is open after all.
 func (l *Lookout) Withdrawn() {
 	l.mu.Lock()
@@ -139,6 +150,9 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 	}
 	if r.Height > l.report.Height {
 		l.moved = asked
+		if l.report.Height > 0 && !l.waking && (was == "" || was == Stale) && !leaps {
+			l.watched = asked.Round(0)
+		}
 	}
 	l.report = r
 	if !asked.Before(l.awake) {
@@ -256,7 +270,7 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Behind, fmt.Sprintf("the chain server is at block %d, and %s at %d", r.Height, l.doubt.who, l.doubt.height)
 	case l.MaxTipAge > 0 && age > l.MaxTipAge:
 		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
-	case r.stalled(now):
+	case r.stalled(min(age, now.Sub(l.watched))):
 		return Stale, fmt.Sprintf("the chain server had a block every %v, but its newest, %d, is dated %s",
 			r.Pace.Round(time.Second), r.Height, r.Stamp.UTC().Format(time.RFC3339))
 	}

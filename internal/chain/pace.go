@@ -40,9 +40,9 @@ func Pace(stamps []time.Time) time.Duration {
 	return mean
 }
 
-// stalled reports whether the tip is too old for the pace of the blocks before it.
-func (r Report) stalled(now time.Time) bool {
-	return r.Pace > 0 && now.Sub(r.Stamp) > max(minStall, stallGaps*r.Pace)
+// stalled reports whether a tip of that age is too old for the pace of the blocks before it.
+func (r Report) stalled(age time.Duration) bool {
+	return r.Pace > 0 && age > max(minStall, stallGaps*r.Pace)
 }
 
 // dates is what the Client knows of when its tip, and the blocks before, were made.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -9,10 +10,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 )
 
-var errPassword = errors.New("the chain server refused the user name or password")
+var (
+	errPassword = errors.New("the chain server refused the user name or password")
+	errSilence  = errors.New("the chain server has stopped answering")
+	errTooLong  = errors.New("the chain server's answer is too long")
+)
 
 // The error codes of bitcoind, which btcd shares.
 const (
@@ -44,7 +50,8 @@ func HasCode(err error, code int) bool {
 }
 
 const (
-	rpcTimeout = 30 * time.Second
+	// rpcSilence is how long an exchange may go without a byte. It has no other limit, since a slow link needs minutes for a block.
+	rpcSilence = 30 * time.Second
 	// maxReply is several times the largest block in hexadecimal.
 	maxReply   = 64 << 20
 	maxRefusal = 4 << 10
@@ -54,13 +61,14 @@ const (
 type RPC struct {
 	url, user, password string
 	http                *http.Client
+	silence             time.Duration
 }
 
 // NewRPC does not connect yet.
-func NewRPC(url, user, password string) *RPC {
+func NewRPC(address, user, password string) *RPC {
 	// A transport of its own, so that the password never goes to a proxy named in the environment.
 	transport := &http.Transport{IdleConnTimeout: 20 * time.Second}
-	return &RPC{url, user, password, &http.Client{Transport: transport, Timeout: rpcTimeout}}
+	return &RPC{address, user, password, &http.Client{Transport: transport}, rpcSilence}
 }
 
 // Close drops idle connections.
@@ -89,6 +97,51 @@ func (r *RPC) Call(ctx context.Context, result any, method string, params ...any
 
 // batch makes calls in one round trip. It fails only if the exchange as a whole did.
 func (r *RPC) batch(ctx context.Context, calls ...*call) error {
+	return r.run(ctx, exchange{calls: calls})
+}
+
+// exchange is one round trip.
+type exchange struct {
+	calls []*call
+	// most, if set, is the longest answer that is wanted.
+	most int
+	// heard, if set, is called whenever some of the answer has come.
+	heard func()
+}
+
+// progress reports each read that brings something.
+type progress struct {
+	io.Reader
+	made func()
+}
+
+func (p progress) Read(b []byte) (int, error) {
+	n, err := p.Reader.Read(b)
+	if n > 0 {
+		p.made()
+	}
+	return n, err
+}
+
+func (r *RPC) run(ctx context.Context, x exchange) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(r.silence, func() { cancel(errSilence) })
+	defer silence.Stop()
+	err := r.post(ctx, x.calls, cmp.Or(x.most, maxReply), func() {
+		silence.Reset(r.silence)
+		if x.heard != nil {
+			x.heard()
+		}
+	})
+	// Its text has the whole URL, whose path or query may be a secret.
+	if named, ok := errors.AsType[*url.Error](err); ok {
+		return named.Err
+	}
+	return err
+}
+
+func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) error {
 	type request struct {
 		Version string `json:"jsonrpc"`
 		ID      int    `json:"id"`
@@ -128,8 +181,10 @@ func (r *RPC) batch(ctx context.Context, calls ...*call) error {
 		}
 		return fmt.Errorf("the chain server answered with HTTP status %d", resp.StatusCode)
 	}
-	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxReply)); err != nil {
+	if body, err = io.ReadAll(io.LimitReader(progress{resp.Body, heard}, int64(most)+1)); err != nil {
 		return err
+	} else if len(body) > most {
+		return errTooLong
 	}
 	return matchReplies(body, calls)
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ const (
 	inspectPolls = 4
 	// inspectTimeout is shorter than hangingFor, so that a server is left before the node is blind.
 	inspectTimeout = 4 * time.Second
+	// disgraceFor is how long a server that has failed the node is not changed to for the same reason.
+	disgraceFor = time.Minute
 )
 
 var errWrongNetwork = errors.New("it is on another network")
@@ -30,6 +33,8 @@ type server struct {
 	name string
 	// info is nil while it does not answer.
 	info *chainInfo
+	// failed is when it last failed a call that the node needed, which inspection may not show.
+	failed time.Time
 }
 
 // chainInfo is the part of getblockchaininfo's answer that we read.
@@ -42,6 +47,8 @@ type chainInfo struct {
 type servers struct {
 	all []*server
 	log *slog.Logger
+	// patience is how long a call may hang while another server could take it.
+	patience time.Duration
 
 	mu     sync.Mutex
 	active *server
@@ -51,7 +58,7 @@ type servers struct {
 }
 
 func newServers(list []Server, log *slog.Logger) (*servers, error) {
-	s := &servers{log: log}
+	s := &servers{log: log, patience: inspectTimeout}
 	for _, one := range list {
 		u, err := url.Parse(one.URL)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
@@ -77,12 +84,55 @@ func (s *servers) current() (*server, context.Context) {
 	return s.active, s.term
 }
 
+// renew drops every connection, and the calls on them. After a sleep they may be dead with no sign of it.
+func (s *servers) renew() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Close()
+	s.use(s.active)
+}
+
 func (s *servers) batch(ctx context.Context, calls ...*call) error {
+	return s.run(ctx, exchange{calls: calls})
+}
+
+func (s *servers) run(ctx context.Context, x exchange) error {
 	active, term := s.current()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(term, cancel)()
-	return active.batch(ctx, calls...)
+	return active.run(ctx, x)
+}
+
+// download is run for what the node cannot do without. It leaves a server that hangs on it for one that has the given height.
+func (s *servers) download(ctx context.Context, x exchange, height int32) error {
+	active, _ := s.current()
+	hung := time.AfterFunc(s.patience, func() { s.leave(active, height) })
+	defer hung.Stop()
+	heard := x.heard
+	x.heard = func() {
+		hung.Reset(s.patience)
+		heard()
+	}
+	return s.run(ctx, x)
+}
+
+// leave changes from a server that has failed to one that has the given height, and has not lately failed too.
+func (s *servers) leave(failed *server, height int32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	failed.failed = time.Now()
+	for _, other := range s.all {
+		if s.active == failed && other.info != nil && other.info.Blocks >= height && time.Since(other.failed) > disgraceFor {
+			s.change(other)
+		}
+	}
+}
+
+// change needs mu.
+func (s *servers) change(to *server) {
+	s.log.Warn("changing to another chain server", "from", s.active.name, "to", to.name)
+	s.use(to)
 }
 
 // Call is RPC.Call on the active server.
@@ -94,19 +144,14 @@ func (s *servers) Call(ctx context.Context, result any, method string, params ..
 	return c.err
 }
 
-// callAny is Call for an answer that proves itself. What the active server refuses, as it does a block
-// that it has pruned, the others are asked for.
-func (s *servers) callAny(ctx context.Context, result any, method string, params ...any) error {
-	refusal := s.Call(ctx, result, method, params...)
-	if !errors.As(refusal, new(*RPCError)) {
-		return refusal
-	}
+// elsewhere asks the other servers for what the active one has refused, and returns that refusal if they all do.
+func (s *servers) elsewhere(ctx context.Context, refused *call) error {
 	for _, other := range s.standby() {
-		if other.Call(ctx, result, method, params...) == nil {
+		if other.Call(ctx, refused.result, refused.method, refused.params...) == nil {
 			return nil
 		}
 	}
-	return refusal
+	return refused.err
 }
 
 func (s *servers) standby() (answering []*server) {
@@ -130,8 +175,7 @@ func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Ha
 	one.info = info
 	for _, other := range s.all {
 		if other.beats(s.active) {
-			s.log.Warn("changing to another chain server", "from", s.active.name, "to", other.name)
-			s.use(other)
+			s.change(other)
 		}
 	}
 	if err != nil {
@@ -147,13 +191,22 @@ func (one *server) describe(ctx context.Context, genesis chainhash.Hash) (*chain
 	if err := one.batch(ctx, calls...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(calls[0].err, calls[1].err); err != nil {
+	if err := cmp.Or(calls[1].err, checkNetwork(first, genesis)); err != nil {
 		return nil, err
 	}
-	if first != genesis {
-		return nil, fmt.Errorf("%w, whose first block is %v", errWrongNetwork, first)
+	if calls[0].err != nil { // as it is for btcd's limited user
+		if err := one.Call(ctx, &info.Blocks, "getblockcount"); err != nil {
+			return nil, err
+		}
 	}
 	return &info, nil
+}
+
+func checkNetwork(first, genesis chainhash.Hash) error {
+	if first != genesis {
+		return fmt.Errorf("%w, whose first block is %v", errWrongNetwork, first)
+	}
+	return nil
 }
 
 // beats reports whether a server is enough better than another to be worth a change.

@@ -142,11 +142,11 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 	}
 	source, err := chain.Dial(ctx, settings)
 	if err != nil {
-		return nil, fmt.Errorf("chain.url %s: %w", c.URL, err)
+		return nil, fmt.Errorf("chain.url: %w", err)
 	}
 	if genesis := source.Genesis(); genesis != *cfg.Params().GenesisHash {
 		source.Close()
-		return nil, fmt.Errorf("wrong network: chain.url %s does not serve %s; its first block is %s", c.URL, cfg.Network, genesis)
+		return nil, fmt.Errorf("wrong network: chain.url does not serve %s; its first block is %s", cfg.Network, genesis)
 	}
 	// Such a node would read no block until then, and show an empty wallet as the truth.
 	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && source.Lookout().Sight(time.Now()).Blind == "" {

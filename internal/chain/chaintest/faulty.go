@@ -8,9 +8,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
@@ -24,6 +26,12 @@ type Fault struct {
 	// StuckAt, if set, is its tip. With Syncing it admits to the headers past that.
 	StuckAt chain.Cursor
 	Syncing bool
+	// HangsOn and Refuses name a call.
+	HangsOn, Refuses string
+	// Genesis, if set, is its first block.
+	Genesis chainhash.Hash
+	// Work, if set, is that of the block with that hash.
+	Work map[chainhash.Hash]string
 }
 
 // Faulty stands in front of a chain server, and goes wrong when told.
@@ -51,33 +59,47 @@ func (f *Faulty) Set(fault Fault) { f.fault.Store(&fault) }
 func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	fault := f.fault.Load()
-	if fault.Hung {
+	hung := fault.Hung || fault.HangsOn != "" && bytes.Contains(body, []byte(strconv.Quote(fault.HangsOn)))
+	if hung {
 		<-r.Context().Done()
 	}
-	if fault.Hung || fault.Down {
+	if hung || fault.Down {
 		panic(http.ErrAbortHandler)
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	answer := httptest.NewRecorder()
 	f.real.ServeHTTP(answer, r)
-	var calls []struct{ Method string }
+	var calls []struct {
+		Method string
+		Params []any
+	}
 	var replies []map[string]any
 	if json.Unmarshal(body, &calls) != nil || json.Unmarshal(answer.Body.Bytes(), &replies) != nil {
 		w.WriteHeader(answer.Code)
 		return
 	}
 	for i, reply := range replies {
-		fault.spoil(calls[i].Method, reply)
+		fault.spoil(calls[i].Method, calls[i].Params, reply)
 	}
 	_ = json.NewEncoder(w).Encode(replies) // the caller may have gone
 }
 
-func (f *Fault) spoil(method string, reply map[string]any) {
+func (f *Fault) spoil(method string, params []any, reply map[string]any) {
 	switch {
 	case f.WarmingUp:
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeWarmingUp, Message: "Loading block index…"}
 	case f.Pruned && method == "getblock":
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "Block not available (pruned data)"}
+	case method == f.Refuses:
+		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "not for you"}
+	case method == "getblockhash" && params[0] == 0.0 && f.Genesis != chainhash.Hash{}:
+		reply["result"] = f.Genesis
+	case method == "getblockheader" && params[1] == true:
+		for hash, work := range f.Work {
+			if params[0] == hash.String() {
+				reply["result"].(map[string]any)["chainwork"] = work
+			}
+		}
 	case f.StuckAt.Height == 0:
 	case method == "getbestblockhash":
 		reply["result"] = f.StuckAt.Hash

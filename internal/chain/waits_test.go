@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+func TestAnExchangeEndsOnlyForSilence(t *testing.T) {
+	t.Parallel()
+	const silence = 2 * time.Second
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		for range 150 {
+			_, _ = io.WriteString(w, " ")
+			w.(http.Flusher).Flush()
+			if strings.Contains(string(body), "stall") {
+				<-r.Context().Done()
+				return
+			}
+			time.Sleep(silence / 100)
+		}
+		_, _ = io.WriteString(w, `[{"id":0,"result":7}]`)
+	}))
+	defer s.Close()
+	rpc := NewRPC(s.URL, "", "")
+	rpc.silence = silence
+	require.NoError(t, rpc.Call(t.Context(), nil, "trickle"))
+	require.ErrorIs(t, rpc.Call(t.Context(), nil, "stall"), errSilence)
+}
+
+// serving answers every call of a batch with what a function gives for its method.
+func serving(t *testing.T, answer func(method string) any) string {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var calls []map[string]any
+		require.NoError(t, json.NewDecoder(r.Body).Decode(&calls))
+		for _, c := range calls {
+			c["result"] = answer(c["method"].(string))
+		}
+		require.NoError(t, json.NewEncoder(w).Encode(calls))
+	}))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+func TestTheFeesAreTodaysBeforeAWokenNodeGoesOn(t *testing.T) {
+	var rate atomic.Int64
+	rate.Store(300)
+	c, err := Dial(t.Context(), Config{Poll: time.Minute, URL: serving(t, func(method string) any {
+		if method == "estimatesmartfee" {
+			return map[string]any{"feerate": float64(rate.Load()) / 1e5}
+		}
+		return nil
+	})})
+	require.NoError(t, err)
+	c.Close()
+	rate.Store(5)
+	require.Equal(t, c.feesRead, c.feesRead.Round(0), "the monotonic clock stands still during a sleep")
+	c.feesRead = c.feesRead.Add(-time.Hour)
+	c.lookout.Woke(time.Now())
+	require.NoError(t, c.moveTip(t.Context()))
+	require.False(t, c.lookout.Sight(time.Now()).Waking)
+	require.Equal(t, ln.SatPerVByte(5), c.FeeRate())
+}
