@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
@@ -64,6 +66,11 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 	if data := env.Get(cursorKey); data != nil {
 		r.at = *codec.Stored[chain.Cursor](data)
 		r.stored = r.at.Height
+		// With no hash it has acted on no block, so a birth that was set too late can be put right.
+		if birth > 0 && birth <= r.at.Height && r.at.Hash == (chainhash.Hash{}) {
+			r.at.Height = birth - 1
+			r.store()
+		}
 	} else {
 		r.at = source.Tip()
 		if birth > 0 {
@@ -116,7 +123,7 @@ func (r *Reader) Blind() string {
 	case r.sight.Blind != "":
 		return r.sight.Reason
 	case r.sight.Waking:
-		return "the node has been suspended, and has yet to hear from its chain server"
+		return "the node has been started or suspended, and has yet to hear from its chain server"
 	case r.Behind():
 		return r.progress()
 	}
@@ -217,7 +224,8 @@ func (r *Reader) letGlance(handle func(event any)) {
 // holding reports whether blocks are on their way that events should wait for. Without a server that
 // gives them, the group goes on blind: it can still hear preimages, and say what is wrong.
 func (r *Reader) holding() bool {
-	r.caughtUp = r.caughtUp || r.at.Height >= r.tip
+	// A source that has yet to hear its server has no tip to catch up with.
+	r.caughtUp = r.caughtUp || r.at.Height >= r.tip && r.sight.Blind != chain.Silent && !r.sight.Waking
 	if !r.Behind() {
 		r.lagging = time.Time{}
 	} else if r.lagging.IsZero() || r.lagging.Before(r.sight.Awake) {

@@ -77,6 +77,8 @@ type Client struct {
 	greeted  bool
 	// Only the broadcasting goroutine uses this.
 	cheap cheapTxs
+	// peeksFail is since when looks into the mempool have failed. Only their goroutine uses it.
+	peeksFail time.Time
 
 	mu      sync.Mutex
 	tip     Cursor
@@ -136,13 +138,19 @@ func (c *Client) meet(ctx context.Context, offline *Offline) error {
 		return c.greetAny(ctx)
 	}
 	c.genesis = offline.Genesis
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, offline.After)
 	defer cancel()
 	err := c.greetAny(ctx)
 	if err == nil || errors.Is(err, errWrongNetwork) || errors.Is(err, errPassword) || HasCode(err, CodeNoMethod) {
 		return err
 	}
-	c.lookout.Absent(time.Now(), err)
+	if errors.Is(err, context.DeadlineExceeded) && offline.After < hangingFor {
+		c.lookout.Expected(began) // It may be only far away.
+		c.asked.Ring()
+	} else {
+		c.lookout.Absent(time.Now(), err)
+	}
 	return nil
 }
 

@@ -191,3 +191,28 @@ func TestAWakeDropsTheCallThatHangs(t *testing.T) {
 		}
 	}
 }
+
+func TestALookIntoTheMempoolOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	c, tx := dial(t, chain.Config{URL: r.url}), chaintest.Spend(r.coins, worth/2)
+	require.NoError(t, r.Submit(tx))
+	r.handler.Store(nil)
+	done, found := callback[[]*wire.MsgTx](1)
+	c.Mempool(r.coins, done)
+	sees(t, c, chain.Silent)
+	r.serve(r.Chain)
+	require.Len(t, await(t, found), 1)
+}
+
+func TestAServerThatIsSlowToGreetIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	f := chaintest.NewFaulty(t, r.url)
+	f.Set(chaintest.Fault{Hung: true})
+	began := time.Now()
+	c := dial(t, chain.Config{URL: f.URL, Offline: &chain.Offline{Genesis: r.Block(0).Hash, After: 10 * time.Millisecond}})
+	sight := c.Lookout().Sight(began)
+	require.Empty(t, sight.Blind)
+	require.True(t, sight.Waking)
+}

@@ -138,6 +138,13 @@ func (l *Lookout) Absent(now time.Time, err error) {
 	l.open, l.failure = now.Add(-failingFor), err
 }
 
+// Expected says that no server has answered yet, nor failed, since the given time. That is treated as the wait after a suspension is.
+func (l *Lookout) Expected(since time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open, l.waking = since, true
+}
+
 // Answered takes the Report that was asked for at the given time. The Source's Tip must be r's by now.
 func (l *Lookout) Answered(asked time.Time, r Report) {
 	l.mu.Lock()

@@ -2,11 +2,16 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 )
+
+// peekPatience is long enough for a server that fails every call to be known as silent.
+const peekPatience = 2 * hangingFor
 
 // peek is one call of Mempool.
 type peek struct {
@@ -27,17 +32,22 @@ func (c *Client) servePeeks(ctx context.Context) error {
 	var outpoints []wire.OutPoint
 	var peeks []peek
 	c.mu.Lock()
-	for len(c.peeks) > 0 && len(outpoints) < outputsPerCall {
-		outpoints, peeks, c.peeks = append(outpoints, c.peeks[0].outpoints...), append(peeks, c.peeks[0]), c.peeks[1:]
+	for len(peeks) < len(c.peeks) && len(outpoints) < outputsPerCall {
+		outpoints, peeks = append(outpoints, c.peeks[len(peeks)].outpoints...), c.peeks[:len(peeks)+1]
 	}
 	c.mu.Unlock()
 	if len(peeks) == 0 {
 		return nil
 	}
 	spenders, err := c.readSpenders(ctx, outpoints)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && !c.cannotSay(err) {
+		return err
+	} else if err != nil {
 		c.log.Warn("cannot look into the mempool", "error", err)
 	}
+	c.mu.Lock()
+	c.peeks, c.peeksFail = c.peeks[len(peeks):], time.Time{}
+	c.mu.Unlock()
 	for _, p := range peeks {
 		var txs []*wire.MsgTx
 		for _, o := range p.outpoints {
@@ -49,6 +59,15 @@ func (c *Client) servePeeks(ctx context.Context) error {
 	}
 	c.peeked.Ring()
 	return nil
+}
+
+// cannotSay reports whether asking again would not help: the server has refused the call, or fails it while it answers others.
+func (c *Client) cannotSay(err error) bool {
+	now := time.Now()
+	if sight := c.lookout.Sight(now); c.peeksFail.IsZero() || sight.Blind == Silent || sight.Waking {
+		c.peeksFail = now
+	}
+	return errors.Is(err, errForbidden) || errors.As(err, new(*RPCError)) && !HasCode(err, CodeWarmingUp) || now.Sub(c.peeksFail) > peekPatience
 }
 
 func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (map[wire.OutPoint]*wire.MsgTx, error) {

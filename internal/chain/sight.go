@@ -27,7 +27,7 @@ type Sight struct {
 	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
 	Blind  Blindness
 	Reason string
-	// Waking says that the process has just been suspended, and the server is about to be heard again.
+	// Waking says that the process has just been started or suspended, and the server is about to be heard again.
 	Waking bool
 	// Coming is the height that a syncing server is on its way to, and otherwise zero.
 	Coming int32

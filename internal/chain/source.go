@@ -34,8 +34,8 @@ type Source interface {
 	// Outputs looks outputs up, trying until it works. The answer is never older than a block
 	// that Next has delivered.
 	Outputs(outpoints []wire.OutPoint, done func([]Output))
-	// Mempool finds the unconfirmed transactions that spend any of the outputs. It tries once, and
-	// finds none if the server cannot say, so nothing may depend on it.
+	// Mempool finds the unconfirmed transactions that spend any of the outputs. It tries until the server
+	// answers, and finds none if that lacks the call.
 	Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx))
 	// Broadcast reports nil if the transaction is accepted or already known. done may be nil.
 	Broadcast(tx *wire.MsgTx, done func(error))

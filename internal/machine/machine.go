@@ -149,7 +149,8 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 		return nil, fmt.Errorf("wrong network: chain.url does not serve %s; its first block is %s", cfg.Network, genesis)
 	}
 	// Such a node would read no block until then, and show an empty wallet as the truth.
-	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && source.Lookout().Sight(time.Now()).Blind == "" {
+	sight := source.Lookout().Sight(time.Now())
+	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && sight.Blind == "" && !sight.Waking {
 		source.Close()
 		return nil, fmt.Errorf("wallet.restore_height %d is past the chain's tip, %d: set it from before the node's first coin or channel", from, tip)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -45,7 +46,9 @@ type Faulty struct {
 func NewFaulty(t *testing.T, server string) *Faulty {
 	target, err := url.Parse(server)
 	require.NoError(t, err)
-	f := &Faulty{real: httputil.NewSingleHostReverseProxy(target)}
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // Callers hang up.
+	f := &Faulty{real: proxy}
 	f.Set(Fault{})
 	s := httptest.NewServer(f)
 	t.Cleanup(s.Close)

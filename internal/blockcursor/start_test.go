@@ -1,0 +1,59 @@
+package blockcursor_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/blockcursor"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/group"
+)
+
+// disk is as much of an Env as a Reader needs.
+type disk struct {
+	group.Env
+	now     time.Time
+	records map[string][]byte
+}
+
+func newDisk() *disk { return &disk{now: time.Unix(1, 0), records: map[string][]byte{}} }
+
+func (d *disk) Now() time.Time        { return d.now }
+func (d *disk) Get(key []byte) []byte { return d.records[string(key)] }
+func (d *disk) Put(key, value []byte) { d.records[string(key)] = value }
+
+// distant is a Source whose blocks never arrive.
+type distant struct {
+	chain.Source
+	lookout chain.Lookout
+	tip     int32
+}
+
+func (s *distant) Tip() chain.Cursor                     { return chain.Cursor{Height: s.tip} }
+func (s *distant) Lookout() *chain.Lookout               { return &s.lookout }
+func (s *distant) Next(chain.Cursor, func(*chain.Block)) {}
+
+func TestEventsWaitForTheReadingAfterAStartWithNoServer(t *testing.T) {
+	env, source := newDisk(), &distant{}
+	source.lookout.Absent(env.now, errors.New("no network"))
+	r := blockcursor.Open(env, source, 100)
+	require.True(t, r.Deliver(nil, nil))
+
+	source.tip = 300
+	source.lookout.Answered(env.now, chain.Report{Height: source.tip})
+	for range 2 {
+		r.Look()
+		require.False(t, r.Deliver(nil, nil))
+		env.now = env.now.Add(time.Minute)
+	}
+}
+
+func TestABirthThatWasSetTooLateCanBePutRight(t *testing.T) {
+	env, source := newDisk(), &distant{tip: 112}
+	require.EqualValues(t, 1059, blockcursor.Open(env, source, 1060).Height())
+	require.EqualValues(t, 105, blockcursor.Open(env, source, 106).Height())
+	require.EqualValues(t, 105, blockcursor.Open(env, source, 1060).Height())
+}
