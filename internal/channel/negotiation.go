@@ -35,6 +35,9 @@ type negotiation struct {
 // contribute puts in our request, which may be nil, if we can afford it.
 func (n *negotiation) contribute(r *request, common ln.Weight) error {
 	c := n.c
+	if !as[*standardSplice](c).mayJoin(r) {
+		r = nil
+	}
 	share, err := r.share(n.rate, common)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ type spliceRecord struct {
 	Candidates        []*candidateRecord `cbor:",omitzero"`
 	LockSent, LockGot chainhash.Hash     `cbor:",omitzero"`
 	Part              *partRecord        `cbor:",omitzero"`
+	Given             givenCommitments   `cbor:",omitzero"`
 }
 
 type candidateRecord struct {
@@ -91,7 +92,7 @@ func (r *spliceRecord) splice(c *Channel) spliceState {
 }
 
 func (s *standardSplice) record(r *spliceRecord) {
-	r.LockSent, r.LockGot = s.Lock.Sent, s.Lock.Got
+	r.LockSent, r.LockGot, r.Given = s.Lock.Sent, s.Lock.Got, s.given
 	for _, k := range s.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
@@ -102,7 +103,7 @@ func (s *standardSplice) record(r *spliceRecord) {
 
 func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	s := newStandardSplice(c)
-	s.Lock = lock{Sent: r.LockSent, Got: r.LockGot}
+	s.Lock, s.given = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given
 	for _, stored := range r.Candidates {
 		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
 		k.Vouched, k.Withdrawn = stored.Standard.Vouched, stored.Standard.Withdrawn

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -22,6 +23,8 @@ type standardSplice struct {
 	// negotiation is that of the first candidate or of a replacement, until we sign it.
 	negotiation *negotiation
 	bump        *bump
+	// given outlasts the candidates that are dropped.
+	given givenCommitments
 }
 
 // standardPhase is how far the signing of a standard candidate's inputs has got.
@@ -48,7 +51,11 @@ type standardCandidate struct {
 	Phase standardPhase
 	Tx    splice.Result
 	Coins []wallet.Coin
+	// restsUntil follows witnesses that were bad, since checking them costs far more than sending them again.
+	restsUntil time.Time
 }
+
+const witnessRest = time.Minute
 
 func (k *standardCandidate) standing() standing {
 	return standing{binding: true, signed: k.Phase != inputsUnsigned}
@@ -70,7 +77,7 @@ func (k *standardCandidate) ourInputs() (inputs []int) {
 
 func newStandardSplice(c *Channel) *standardSplice {
 	s := new(standardSplice)
-	s.c = c
+	s.c, s.given.Whole = c, true
 	return s
 }
 
@@ -142,6 +149,9 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	}
 	if s.find(k.OutPoint.Hash) != nil {
 		return errors.New("that transaction is a candidate already")
+	}
+	if err := s.given.admit(k.OutPoint.Hash, k.Stake.LocalDelta); err != nil {
+		return err
 	}
 	s.negotiation = nil
 	s.add(k)
@@ -224,6 +234,8 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return nil // it repeats them when the pause has run out
 	case k.Phase == inputsUnsigned && s.beaten(k):
 		return nil // the peer has signed and cannot abort, so the lock must end this round
+	case c.env.Now.Before(k.restsUntil):
+		return errors.New("tx_signatures again, too soon after bad ones")
 	}
 	tx := c.env.Txs.Tx(m.TxID).Copy()
 	err := s.verifyShared(m, k.sharedInput())
@@ -231,6 +243,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		err = k.Tx.AttachPeer(tx, m.Witnesses)
 	}
 	if err != nil && k.Phase == inputsSigned {
+		k.restsUntil = c.env.Now.Add(witnessRest)
 		return fmt.Errorf("the splice stays open, since we have signed it: %w", err)
 	} else if err != nil {
 		s.abortUnsigned(k, err.Error())

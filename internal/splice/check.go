@@ -150,6 +150,16 @@ func (r *Result) AttachPeer(tx *wire.MsgTx, witnesses []wire.TxWitness) error {
 	if len(witnesses) != len(theirs) {
 		return fmt.Errorf("%d witnesses for %d inputs", len(witnesses), len(theirs))
 	}
+	checks, most := 0, spareChecks+checksPerInput*len(theirs)
+	for n, i := range theirs {
+		if !standardWitness(r.Inputs[i].Spends.PkScript, witnesses[n]) {
+			return fmt.Errorf("witness %d is not standard", n)
+		}
+		checks += signatureChecks(r.Inputs[i].Spends.PkScript, witnesses[n])
+	}
+	if checks > most {
+		return fmt.Errorf("the witnesses need %d signature checks, and may have %d", checks, most)
+	}
 	hashes := txscript.NewTxSigHashes(tx, spent)
 	for n, i := range theirs {
 		out := r.Inputs[i].Spends
@@ -161,9 +171,6 @@ func (r *Result) AttachPeer(tx *wire.MsgTx, witnesses []wire.TxWitness) error {
 		if err != nil {
 			return fmt.Errorf("witness %d: %w", n, err)
 		}
-		if !standardWitness(out.PkScript, witnesses[n]) {
-			return fmt.Errorf("witness %d is not standard", n)
-		}
 		if !signsAll(out.PkScript, witnesses[n]) {
 			return fmt.Errorf("witness %d does not use SIGHASH_ALL", n)
 		}
@@ -171,7 +178,26 @@ func (r *Result) AttachPeer(tx *wire.MsgTx, witnesses []wire.TxWitness) error {
 	return nil
 }
 
-// standardWitness applies to a valid witness the limits that mempools have and the script engine lacks.
+// A peer's scripts run inside a Step, and its coins may be invented. These allow for common multisig coins.
+const checksPerInput, spareChecks = 3, 20
+
+// signatureChecks is the most that running a standard witness can take.
+func signatureChecks(script []byte, witness wire.TxWitness) (checks int) {
+	if !txscript.IsPayToTaproot(script) {
+		return txscript.GetWitnessSigOpCount(nil, script, witness)
+	}
+	if len(witness) < 2 {
+		return 1
+	}
+	for ops := txscript.MakeScriptTokenizer(0, witness[len(witness)-2]); ops.Next(); {
+		if slices.Contains([]byte{txscript.OP_CHECKSIG, txscript.OP_CHECKSIGVERIFY, txscript.OP_CHECKSIGADD}, ops.Opcode()) {
+			checks++
+		}
+	}
+	return checks
+}
+
+// standardWitness applies the limits that mempools have and the script engine lacks.
 func standardWitness(script []byte, witness wire.TxWitness) bool {
 	const maxScript, maxItems, maxItem = 3600, 100, 80
 	small := func(stack wire.TxWitness) bool {
@@ -183,7 +209,7 @@ func standardWitness(script []byte, witness wire.TxWitness) bool {
 	case txscript.IsPayToWitnessScriptHash(script):
 		return len(witness[last]) <= maxScript && last <= maxItems && small(witness[:last])
 	case txscript.IsPayToTaproot(script) && last > 0: // a script and its control block, or an annex
-		return witness[last][0] != txscript.TaprootAnnexTag && small(witness[:last-1])
+		return len(witness[last]) > 0 && witness[last][0] != txscript.TaprootAnnexTag && small(witness[:last-1])
 	}
 	return true
 }
