@@ -23,6 +23,9 @@ func parseAmount(text string) (ln.Msat, error) {
 	if parts == nil {
 		return 0, errors.New("must be a number and its unit with no commas, such as 25000sat, 1500msat or 0.01btc")
 	}
+	if strings.Contains(text, "Msat") || strings.Contains(text, "MSat") {
+		return 0, errors.New("is ambiguous: write msat for thousandths of a satoshi, and write millions out")
+	}
 	whole, fraction, unit := strings.ReplaceAll(parts[1], "_", ""), strings.TrimPrefix(parts[2], "."), parts[3]
 	if fraction != "" && unit != "btc" {
 		return 0, fmt.Errorf("is ambiguous: write a whole number of %s, without a point", unit)

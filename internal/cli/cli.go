@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/config"
@@ -77,8 +78,9 @@ func (a *app) root() *cobra.Command {
 		Long: "A Lightning node that resizes live channels, hundreds in one transaction.\n\n" +
 			"Amounts carry their unit: 25000sat, 1500msat or 0.01btc.\n" +
 			"A CHANNEL is an alias or a channel id, as `spliced channels` shows them.",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: refuseEmptyFlags,
 	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		root.Version = build.Main.Version
@@ -133,6 +135,18 @@ func command(use, short string) *cobra.Command {
 	}}
 }
 
+// refuseEmptyFlags does for flags what command does for arguments. It spares those for which empty is a value.
+func refuseEmptyFlags(c *cobra.Command, _ []string) (err error) {
+	c.Flags().Visit(func(f *pflag.Flag) {
+		list, isList := f.Value.(pflag.SliceValue)
+		empty := f.Value.String() == "" || isList && strings.Join(list.GetSlice(), "") == ""
+		if empty && !slices.Contains([]string{"description", "external-id", "page-token", "cursor", "chain-user", "hub-token"}, f.Name) {
+			err = op.BadField("--"+f.Name, "is empty; give it a value, or leave it out")
+		}
+	})
+	return err
+}
+
 // parent groups commands. Left to itself, cobra answers a mistyped one with help and success.
 func parent(name, short string, children ...*cobra.Command) *cobra.Command {
 	c := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(c *cobra.Command, _ []string) error { return c.Help() }}
@@ -162,8 +176,8 @@ func (a *app) report(err error) int {
 		}
 		failure = &pb.Error{Code: string(local.Code), Field: local.Field, Message: strings.ToValidUTF8(local.Message, "?"), Retryable: local.Code.Retryable()}
 	}
-	if failure.Code == string(api.NoAnswer) && a.key != "" {
-		failure.Message += fmt.Sprintf(". To find out, and never do it twice, repeat the command with --key %q", a.key)
+	if failure.Code == string(op.NoAnswer) {
+		failure.Message += a.keyAdvice("To find out")
 	}
 
 	switch {

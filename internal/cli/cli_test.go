@@ -28,7 +28,7 @@ func TestAmountsAreExactOrRefused(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, want, got, text)
 	}
-	for _, text := range []string{"", "1000", "0.01", "1,000sat", "1.000sat", "0,5btc", "-5sat", "1e3sat", "1mbtc", "5k", "1 000sat",
+	for _, text := range []string{"", "1000", "0.01", "1,000sat", "1.000sat", "0,5btc", "-5sat", "1e3sat", "1mbtc", "5k", "5Msat", "5 Msats", "1 000sat",
 		"0.000000000001btc", "21000000.00000000001btc", "99999999999999999999999sat"} {
 		_, err := parseAmount(text)
 		require.Error(t, err, text)

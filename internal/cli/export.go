@@ -5,8 +5,8 @@ import (
 	"encoding/csv"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -59,12 +59,19 @@ func (a *app) readBooks(ctx context.Context, request *pb.ExportBooksRequest) (*p
 	return books, stream.Err()
 }
 
-// asText puts an apostrophe before a user's text that does not begin with a letter or digit, or a spreadsheet could take it for a formula.
+// asText puts an apostrophe where a spreadsheet may begin a cell in a user's text, unless a letter or digit is there, or it could
+// take the cell for a formula. Many split at semicolons and tabs too, and then heed no quotes.
 func asText(s string) string {
-	if first, _ := utf8.DecodeRuneInString(s); s == "" || unicode.IsLetter(first) || unicode.IsDigit(first) {
-		return s
+	var out strings.Builder
+	begins := true
+	for _, r := range s {
+		if begins && !unicode.IsLetter(r) && !unicode.IsDigit(r) {
+			out.WriteByte('\'')
+		}
+		out.WriteRune(r)
+		begins = strings.ContainsRune(";\t\r\n", r)
 	}
-	return "'" + s
+	return out.String()
 }
 
 func (a *app) writeCSV(entries []*pb.Entry) error {

@@ -38,23 +38,25 @@ func (a *app) invoiceCommand() *cobra.Command {
 func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 	description := c.Flags().StringP("description", "m", "", "what the payment is for")
 	expiry := c.Flags().Duration("expiry", node.DefaultExpiry, "how long the invoice can be paid")
-	key := c.Flags().String("key", "", "an idempotency key: repeating the command with it gives the same invoice")
 	externalID := c.Flags().String("external-id", "", "your own name for it, such as an order number")
 	buy := &pb.BuyChannel{}
 	feeLimit := c.Flags().String("buy-channel", "", "if no channel can receive the amount, buy one from the hub for at most this `fee`")
 	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, "use that channel at once; until it confirms, the hub could take the payment back")
 	addHubFlags(c, &buy.NodeId, &buy.Token)
-	return remote(a, c,
+	return remote(a, a.keyed(c),
 		func(ctx context.Context, client api.Client, args []string) (*pb.CreateInvoiceResponse, error) {
 			if *expiry < time.Second || *expiry > node.MaxExpiry {
 				return nil, op.BadField("--expiry", "must be from 1s to %.0fh", node.MaxExpiry.Hours())
 			}
-			request := &pb.CreateInvoiceRequest{Description: *description, ExpirySeconds: uint32(expiry.Seconds()), IdempotencyKey: *key, ExternalId: *externalID}
+			request := &pb.CreateInvoiceRequest{Description: *description, ExpirySeconds: uint32(expiry.Seconds()), IdempotencyKey: a.key, ExternalId: *externalID}
 			if hold {
 				request.PaymentHash, args = args[0], args[1:]
 			}
 			var parse amounts
 			request.AmountMsat = parse.msat("AMOUNT", optional(args))
+			if len(args) > 0 && request.AmountMsat == 0 {
+				parse.fail("AMOUNT", args[0], "must be more than zero; leave it out to let the payer choose")
+			}
 			if *feeLimit != "" {
 				buy.OpeningFeeLimitMsat, request.BuyChannel = parse.msat("--buy-channel", *feeLimit), buy
 			}

@@ -8,8 +8,12 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/api"
@@ -26,8 +30,8 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 		if a.timeout <= 0 {
 			return op.BadField("--timeout", "must be more than zero")
 		}
-		if c.Flags().Changed("key") && a.key == "" {
-			return op.BadField("--key", "is empty; leave it out to have a new key made")
+		if err := checkText(c, args); err != nil {
+			return err
 		}
 		client, err := a.client()
 		if err != nil {
@@ -44,13 +48,48 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 			return err
 		}
 		if a.json {
-			return writeJSON(a.stdout, answer)
+			err = writeJSON(a.stdout, answer)
+		} else {
+			p := newPage(a.stdout)
+			show(p, answer)
+			err = p.flush()
 		}
-		p := newPage(a.stdout)
-		show(p, answer)
-		return p.flush()
+		if err != nil && !wantedForItself(answer) {
+			// A script that took this for a failure would pay again.
+			fmt.Fprintf(a.stderr, "spliced: done, but the answer could not be written: %v%s\n", err, a.keyAdvice("To see it"))
+			return nil
+		}
+		return err
 	}
 	return c
+}
+
+// wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.
+func wantedForItself(answer proto.Message) bool {
+	name := string(answer.ProtoReflect().Descriptor().Name())
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice"}, func(prefix string) bool {
+		return strings.HasPrefix(name, prefix)
+	})
+}
+
+func (a *app) keyAdvice(purpose string) string {
+	if a.key == "" {
+		return ""
+	}
+	return fmt.Sprintf(". %s, and never do it twice, repeat the command with --key %q", purpose, a.key)
+}
+
+// checkText refuses what no request can hold. The client's failure to send it would look like a lost answer.
+func checkText(c *cobra.Command, args []string) (err error) {
+	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {
+		return op.Errorf(op.Invalid, "argument %d is not UTF-8", i+1)
+	}
+	c.Flags().Visit(func(f *pflag.Flag) {
+		if f.Name != "dir" && !utf8.ValidString(f.Value.String()) {
+			err = op.BadField("--"+f.Name, "is not UTF-8")
+		}
+	})
+	return err
 }
 
 // keyed gives c an idempotency key.

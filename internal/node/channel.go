@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
@@ -150,13 +151,17 @@ func (n *Node) ChannelByID(ctx context.Context, id ln.ChannelID) (*op.Channel, e
 
 func (n *Node) oneChannel(ctx context.Context, r *op.ListChannels, name fmt.Stringer) (*op.Channel, error) {
 	channels, err := n.ListChannels(ctx, r)
+	// The opener chooses the funding output, so a stranger can claim any id. But its channel can never be used.
+	genuine := func(c op.Channel) bool { return c.Opener || c.Status == op.ChannelOpen || c.LocalNumber > 0 }
+	if slices.ContainsFunc(channels, genuine) {
+		channels = slices.DeleteFunc(channels, func(c op.Channel) bool { return !genuine(c) })
+	}
 	switch {
 	case err != nil:
 		return nil, err
 	case len(channels) == 0:
 		return nil, noChannel(name.String())
 	case len(channels) > 1:
-		// The opener chooses the funding output, so two peers can claim the same id.
 		return nil, &op.Error{Code: op.Conflict, Field: "channel", Message: "several channels have this id; give an alias"}
 	}
 	return &channels[0], nil

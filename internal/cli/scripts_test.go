@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	pb "harborlane.example/spliced/proto/spliced/v1"
+	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
+)
+
+// lateNode withdraws at once, and loses the answer for an invoice.
+type lateNode struct {
+	splicedv1connect.UnimplementedNodeServiceHandler
+	keys chan string
+}
+
+func (n lateNode) CreateInvoice(_ context.Context, r *pb.CreateInvoiceRequest) (*pb.CreateInvoiceResponse, error) {
+	n.keys <- r.IdempotencyKey
+	return nil, connect.NewError(connect.CodeDeadlineExceeded, io.EOF)
+}
+
+func (n lateNode) Withdraw(_ context.Context, r *pb.WithdrawRequest) (*pb.WithdrawResponse, error) {
+	n.keys <- r.IdempotencyKey
+	return &pb.WithdrawResponse{}, nil
+}
+
+func (lateNode) NewAddress(context.Context, *pb.NewAddressRequest) (*pb.NewAddressResponse, error) {
+	return &pb.NewAddressResponse{Address: "somewhere"}, nil
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+// onLateNode runs commands whose output goes to a full disk.
+func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan string) {
+	node, dir := lateNode{keys: make(chan string, 1)}, t.TempDir()
+	_, handler := splicedv1connect.NewNodeServiceHandler(node)
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	require.Zero(t, Main(t.Context(), []string{"init", "--dir", dir}, io.Discard, io.Discard))
+	return func(args ...string) (int, string) {
+		var stderr bytes.Buffer
+		status := Main(t.Context(), append([]string{"--dir", dir, "--url", server.URL}, args...), fullDisk{}, &stderr)
+		return status, stderr.String()
+	}, node.keys
+}
+
+func TestAnInvoicesRetryKeyIsTheOneThatWasSent(t *testing.T) {
+	run, keys := onLateNode(t)
+	for _, flags := range [][]string{nil, {"--key", "order-1"}} {
+		status, said := run(append([]string{"invoice", "create", "5sat"}, flags...)...)
+		require.Equal(t, exitRetry, status)
+		require.Contains(t, said, `--key "`+<-keys+`"`)
+	}
+}
+
+func TestAnAnswerThatCannotBeWrittenIsNoFailureToPay(t *testing.T) {
+	run, keys := onLateNode(t)
+	status, said := run("withdraw", "address", "5000sat")
+	require.Zero(t, status)
+	require.Contains(t, said, <-keys)
+	status, _ = run("address")
+	require.Equal(t, exitFailed, status)
+}
+
+func TestWhatCannotBeMeantIsRefusedBeforeAnyCall(t *testing.T) {
+	run, keys := onLateNode(t)
+	for command, want := range map[string]string{
+		"withdraw \xff 5sat": "not UTF-8", "withdraw address 5sat --key \xff": "not UTF-8", "invoice create 0sat": "more than zero",
+		"withdraw address all --dir=": "--dir: is empty", "init --restore=": "--restore: is empty", "pay invoice --fee-limit=": "--fee-limit: is empty",
+	} {
+		status, said := run(strings.Split(command, " ")...)
+		require.Equal(t, exitFailed, status, command)
+		require.Contains(t, said, want)
+	}
+	require.Empty(t, keys)
+}
+
+func TestNoCellOfAUsersTextIsAFormula(t *testing.T) {
+	for text, want := range map[string]string{
+		"": "", "order-1": "order-1", "a;b": "a;b", "=6*7": "'=6*7", "A1;=6*7;": "A1;'=6*7;", "A2\t@x\n-1": "A2\t'@x\n'-1", `;"=1`: `';'"=1`,
+	} {
+		require.Equal(t, want, asText(text))
+	}
+}
