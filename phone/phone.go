@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"sync/atomic"
 
 	"harborlane.example/spliced/internal/api"
 	"harborlane.example/spliced/internal/config"
@@ -67,6 +68,7 @@ type Phone struct {
 	splicedv1connect.NodeServiceClient
 	server  io.Closer
 	machine *machine.Machine
+	closed  atomic.Bool
 }
 
 // Start runs the node in dir, and returns once it can show its balance, with or without a network. It then
@@ -101,7 +103,12 @@ func start(ctx context.Context, dir string, seed func() (keys.Seed, error), log 
 }
 
 // Close stops the node. Nothing that a call has reported is lost if the process ends without it.
-func (p *Phone) Close() error { return errors.Join(p.server.Close(), p.machine.Close()) }
+func (p *Phone) Close() error {
+	p.closed.Store(true)
+	return errors.Join(p.server.Close(), p.machine.Close())
+}
+
+func (p *Phone) stopped() bool { return p.closed.Load() || p.machine.Host.Err() != nil }
 
 // Failure gives the code of an error from one of the API's methods, and says whether to retry. It
 // returns nil for any other error.

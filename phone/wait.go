@@ -2,11 +2,13 @@ package phone
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -18,7 +20,7 @@ const hubsTurn = 2 * time.Second
 
 // WaitCurrent waits until the node sees the chain and has read it, and returns the balance.
 func (p *Phone) WaitCurrent(ctx context.Context) (*pb.GetBalanceResponse, error) {
-	return await(ctx, func() (*pb.GetBalanceResponse, error) {
+	return await(ctx, p, func() (*pb.GetBalanceResponse, error) {
 		balance, err := p.GetBalance(ctx, &pb.GetBalanceRequest{})
 		if err != nil || balance.Stale != "" {
 			return nil, err
@@ -27,15 +29,18 @@ func (p *Phone) WaitCurrent(ctx context.Context) (*pb.GetBalanceResponse, error)
 	})
 }
 
-// WaitOpen waits until a channel can carry payments, which it cannot just after a start either. It
-// fails if the channel is closing or closed.
+// WaitOpen waits until a channel can carry payments, which it cannot just after a start either, nor while the node
+// does not see the chain. It fails if the channel is closing or closed.
 func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, error) {
-	return await(ctx, func() (*pb.Channel, error) {
+	return await(ctx, p, func() (*pb.Channel, error) {
 		answer, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel})
 		switch c := answer.GetChannel(); {
 		case err != nil:
 			return nil, err
 		case c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Online && c.Hint != nil:
+			if balance, err := p.GetBalance(ctx, &pb.GetBalanceRequest{}); err != nil || balance.Stale != "" {
+				return nil, err
+			}
 			return c, nil
 		case c.Status != pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Status != pb.ChannelStatus_CHANNEL_STATUS_OPENING:
 			return nil, fmt.Errorf("channel %s will not open: %s", channel, c.CloseReason)
@@ -46,7 +51,7 @@ func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, erro
 
 // WaitPaid waits until an invoice is paid. It fails if the invoice expires, is cancelled or is taken back.
 func (p *Phone) WaitPaid(ctx context.Context, paymentHash string) (*pb.Invoice, error) {
-	return await(ctx, func() (*pb.Invoice, error) {
+	return await(ctx, p, func() (*pb.Invoice, error) {
 		answer, err := p.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: paymentHash})
 		switch status := answer.GetInvoice().GetStatus(); {
 		case err != nil || status == pb.InvoiceStatus_INVOICE_STATUS_OPEN || status == pb.InvoiceStatus_INVOICE_STATUS_HELD:
@@ -61,7 +66,7 @@ func (p *Phone) WaitPaid(ctx context.Context, paymentHash string) (*pb.Invoice, 
 // WaitLocked waits until a splice counts: it has 3 confirmations, and both ends have said so. It fails
 // if the splice fails or is cancelled. Of the splice it reads only Channel and IdempotencyKey.
 func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, error) {
-	return await(ctx, func() (*pb.Splice, error) {
+	return await(ctx, p, func() (*pb.Splice, error) {
 		s, err := p.findSplice(ctx, splice.GetChannel(), splice.GetIdempotencyKey())
 		switch s.GetStatus() {
 		case pb.SpliceStatus_SPLICE_STATUS_LOCKED:
@@ -75,23 +80,33 @@ func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, 
 	})
 }
 
-// WaitUnneeded waits until no splice would be held up if the node stopped. An app that the hub has woken
-// calls it before Close. It first waits for the channel to be online.
+// WaitUnneeded waits until no splice or cooperative close would be held up if the node stopped. An app that the hub
+// has woken calls it before Close. It first waits to hear from the peer.
 func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
-	var free time.Time
-	_, err := await(ctx, func() (*pb.Channel, error) {
+	// Until the peer has been heard, what the channel shows may be from before a sleep.
+	since, free := time.Now(), time.Time{}
+	_, err := await(ctx, p, func() (*pb.Channel, error) {
 		answer, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel})
-		switch c := answer.GetChannel(); {
-		case err != nil || c.Status != pb.ChannelStatus_CHANNEL_STATUS_OPEN:
+		c := answer.GetChannel()
+		if err != nil || !live(c) || c.ClosingTxid != "" {
 			return c, err
-		case c.Needed || !c.Online:
-			free = time.Time{}
-		case free.IsZero():
-			free = time.Now()
-		case time.Since(free) >= hubsTurn:
+		}
+		if c.Needed || !c.Online {
+			since, free = time.Now(), time.Time{}
+			return nil, nil
+		}
+		if !free.IsZero() && time.Since(free) >= hubsTurn {
 			return c, nil
 		}
-		return nil, nil
+		var peer ln.NodeID
+		if _, err := hex.Decode(peer[:], []byte(c.NodeId)); err != nil {
+			return nil, err
+		}
+		heard, err := p.machine.Node.Heard(ctx, peer, since)
+		if heard && free.IsZero() {
+			free = time.Now()
+		}
+		return nil, err
 	})
 	return err
 }
@@ -99,10 +114,11 @@ func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 // Leave is for an app that is about to be suspended. It ends the foreground, and waits until no channel
 // has an HTLC. One that is left when ctx ends is finished after the hub has had the app woken.
 func (p *Phone) Leave(ctx context.Context) error {
-	if _, err := p.SetForeground(ctx, &pb.SetForegroundRequest{}); err != nil {
+	_, err := await(ctx, p, func() (*pb.SetForegroundResponse, error) { return p.SetForeground(ctx, &pb.SetForegroundRequest{}) })
+	if err != nil {
 		return err
 	}
-	_, err := await(ctx, func() (*pb.ListChannelsResponse, error) {
+	_, err = await(ctx, p, func() (*pb.ListChannelsResponse, error) {
 		for request := new(pb.ListChannelsRequest); ; {
 			page, err := p.ListChannels(ctx, request)
 			if err != nil || slices.ContainsFunc(page.Channels, unfinished) {
@@ -117,8 +133,11 @@ func (p *Phone) Leave(ctx context.Context) error {
 	return err
 }
 
-func unfinished(c *pb.Channel) bool {
-	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && c.Htlcs > 0
+func unfinished(c *pb.Channel) bool { return live(c) && c.Htlcs > 0 }
+
+// live includes a cooperative close, which waits for payments and splices.
+func live(c *pb.Channel) bool {
+	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN || c.Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSING
 }
 
 func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice, error) {
@@ -140,11 +159,11 @@ func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice
 	}
 }
 
-// await looks until there is an answer or an error.
-func await[T any](ctx context.Context, look func() (*T, error)) (*T, error) {
+// await looks until there is an answer, or an error that a retry would not mend.
+func await[T any](ctx context.Context, p *Phone, look func() (*T, error)) (*T, error) {
 	for {
 		answer, err := look()
-		if answer != nil || (err != nil && ctx.Err() == nil) {
+		if answer != nil || err != nil && ctx.Err() == nil && (p.stopped() || !Failure(err).GetRetryable()) {
 			return answer, err
 		}
 		select {

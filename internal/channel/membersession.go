@@ -12,7 +12,7 @@ import (
 	"harborlane.example/spliced/internal/splice"
 )
 
-// callDelay is how long the hub may take to call the roll after its timer, or to confirm a request.
+// callDelay is how long the hub may take to call the roll after its timer, or an old one to store a request.
 const callDelay = 5 * time.Second
 
 // memberSession is a member's end of settlements on one connection, whether or not it is in one.
@@ -53,8 +53,8 @@ func (e *memberSession) receive(m lnwire.Message) error {
 	return nil
 }
 
-// announceRequest keeps the hub's copy of our request current. It returns when to stop waiting for the
-// hub to confirm that, since an older one never does.
+// announceRequest keeps the hub's copy of our request current. It returns when to stop waiting for a hub
+// that never confirms that.
 func (e *memberSession) announceRequest() (wake time.Time) {
 	c, r := e.c, e.c.Request.settling()
 	switch {
@@ -65,8 +65,12 @@ func (e *memberSession) announceRequest() (wake time.Time) {
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: e.request})
 		e.request = 0
 	}
-	if !e.noticeDue.IsZero() && (r == nil || !c.env.Now.Before(e.noticeDue)) {
+	confirms := c.session.conn.Init.Has(lnwire.Resets) // which came in the same release as notices
+	if !e.noticeDue.IsZero() && (r == nil || !confirms && !c.env.Now.Before(e.noticeDue)) {
 		e.noticeDue, c.unsaved.view = time.Time{}, true
+	}
+	if confirms {
+		return wake
 	}
 	return e.noticeDue
 }
@@ -182,10 +186,14 @@ func (e *memberSession) forgetCall(attempt uint32) {
 	}
 }
 
-// needed reports whether a splice would wait for us if we stopped running now.
+// needed reports whether a splice or a cooperative close would wait for us if we stopped running now.
 func (c *Channel) needed() bool {
-	if !c.Online() || c.env.Coordinator || c.Status() != op.ChannelOpen {
+	closing := c.Status() == op.ChannelClosing && !c.closeSigned()
+	if !c.Online() || c.env.Coordinator || c.Status() != op.ChannelOpen && !closing {
 		return false
+	}
+	if closing && !c.HasHTLCs() && !c.Splicing() {
+		return true
 	}
 	if e := roleAs[*memberSession](c); e != nil && !e.noticeDue.IsZero() || c.pause.Paused() || c.splice.locks() != (lock{}) {
 		return true

@@ -88,12 +88,14 @@ func (f *Feed) Add(body any) {
 	f.waiting = nil
 }
 
-// Call answers ReadEvents, GetEventSpan and ListRows. It returns false for any other request.
+// Call answers Mark, ReadEvents, GetEventSpan and ListRows. It returns false for any other request.
 func (f *Feed) Call(call *group.Call) bool {
 	if f == nil {
 		return false
 	}
 	switch r := call.Request.(type) {
+	case *op.Mark:
+		call.Reply(&op.Done{})
 	case *op.GetEventSpan:
 		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next})
 	case *op.ReadEvents:

@@ -70,7 +70,7 @@ func (h tabbed) Call(ctx context.Context, id replica.GroupID, request any) (any,
 }
 
 // awaitInbox returns once a group has taken all that it was sent so far, or has dropped that with its leader. A group takes
-// its calls in order, so a small one shows it, whereas the answer to a payment or a wait for events could take for ever.
+// its calls in order, so a Mark shows it, whereas the answer to a payment or a wait for events could take for ever.
 func (h tabbed) awaitInbox(id replica.GroupID) {
 	moved := h.Moved(id)
 	if _, led := h.Leader(id); !led {
@@ -85,5 +85,5 @@ func (h tabbed) awaitInbox(id replica.GroupID) {
 		case <-ctx.Done():
 		}
 	}()
-	_, _ = h.leaders.Call(ctx, id, &op.GetEventSpan{}) // Any end will do.
+	_, _ = h.leaders.Call(ctx, id, &op.Mark{}) // Any end will do.
 }

@@ -29,6 +29,9 @@ type Event struct {
 	Body []byte
 }
 
+// Mark does nothing. Its Done shows that a group has taken all that came before it, and is not catching up with the chain.
+type Mark struct{}
+
 // GetEventSpan asks one group for its EventSpan.
 type GetEventSpan struct{}
 
@@ -116,5 +119,5 @@ type Row struct {
 func init() {
 	codec.Register(220, &ReadEvents{}, &Events{}, &GetEventSpan{}, &EventSpan{}, &ListRows{}, &Rows{}, &Wake{}, &Resized{},
 		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{}, &GetBooks{}, &WalletBooks{}, &ShardBooks{},
-		&GetCensus{}, &Census{}, &Prune{}, &Pruning{}, &ListWithdrawals{})
+		&GetCensus{}, &Census{}, &Prune{}, &Pruning{}, &ListWithdrawals{}, &Mark{})
 }

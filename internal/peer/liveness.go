@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -46,6 +47,24 @@ func (s *session) Silence() time.Duration {
 		return 0
 	}
 	return time.Since(s.life.heard)
+}
+
+// Heard reports whether a peer's link has had input since a time. If not, it is probed.
+func (m *Manager) Heard(peer ln.NodeID, since time.Time) bool {
+	s := m.linkTo(peer)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	watched, heard := s.life.timer != nil, s.life.heard.After(since)
+	if watched && s.reason == nil && s.life.overslept(time.Now()) {
+		s.life.timer.Reset(0) // Its own clock has stood still.
+	}
+	s.mu.Unlock()
+	if watched && !heard {
+		s.Probe()
+	}
+	return heard
 }
 
 func (s *session) Probe() {

@@ -362,7 +362,17 @@ func TestAWokenPhoneKnowsHowLongItIsNeeded(t *testing.T) {
 }
 
 func TestAPhoneIsNeededUntilTheHubHasStoredItsRequest(t *testing.T) {
-	h := newHarbor(t, 2, rig.Options{SettleWait: wait})
+	h, unanswered := requestUnanswered(t, nil)
+	h.Advance(time.Minute)
+	h.Must(unanswered.View().Needed, "no wait stands in for the hub's answer")
+
+	h, unanswered = requestUnanswered(t, rig.Released())
+	h.Advance(5 * time.Second)
+	h.Must(!unanswered.View().Needed, "a hub that takes requests in silence keeps no phone awake")
+}
+
+func requestUnanswered(t *testing.T, hub lnwire.Features) (*harbor, *rig.End) {
+	h := newHarbor(t, 2, rig.Options{SettleWait: wait, Features: hub})
 	p, unanswered := h.phones[0], h.phones[1]
 	unanswered.Far.Out.Hold()
 	h.request(unanswered)
@@ -372,8 +382,7 @@ func TestAPhoneIsNeededUntilTheHubHasStoredItsRequest(t *testing.T) {
 	p.Far.Shard().Stalled = false
 	h.Run()
 	h.Must(!p.View().Needed && unanswered.View().Needed, "it is free once the hub has answered")
-	h.Advance(5 * time.Second)
-	h.Must(!unanswered.View().Needed, "a hub that takes requests in silence keeps no phone awake")
+	return h, unanswered
 }
 
 func TestARequestThatWasCancelledOfflineIsWithdrawn(t *testing.T) {

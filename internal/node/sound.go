@@ -1,0 +1,19 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Heard reports whether a peer has sent this machine anything since a time, and its shard has been given that. If not,
+// it pings the peer. After a sleep nothing else tells a dead link from a quiet one.
+func (n *Node) Heard(ctx context.Context, id ln.NodeID, since time.Time) (bool, error) {
+	if !n.peers.Heard(id, since) {
+		return false, nil
+	}
+	_, err := call[op.Done](ctx, n, n.shardOf(id[:]), &op.Mark{})
+	return err == nil, err
+}
