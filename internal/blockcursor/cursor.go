@@ -19,6 +19,7 @@ const (
 	// storeEvery bounds the blocks that are replayed after a restart. A block that changed nothing is
 	// safe to replay, so most blocks cost a group no write.
 	storeEvery = 16
+	storeAfter = time.Second
 	// holdFor is how long events wait for a group that has fallen behind while it ran.
 	holdFor = 5 * time.Second
 	// lookEvery is the time between looks while events wait, since a server that fails sends no event.
@@ -39,11 +40,12 @@ type Reader struct {
 	// Glances lets calls that only read through a catch-up that takes long.
 	Glances bool
 
-	env    group.Env
-	source chain.Source
-	at     chain.Cursor
-	stored int32
-	wait   *chain.Wait
+	env      group.Env
+	source   chain.Source
+	at       chain.Cursor
+	stored   int32
+	storedAt time.Time
+	wait     *chain.Wait
 
 	sight chain.Sight
 	tip   int32
@@ -62,7 +64,7 @@ type Reader struct {
 
 // Open starts from the stored cursor. A new group starts at birth, or at the tip if that is zero.
 func Open(env group.Env, source chain.Source, birth int32) *Reader {
-	r := &Reader{env: env, source: source, opened: env.Now(), read: env.Now()}
+	r := &Reader{env: env, source: source, opened: env.Now(), read: env.Now(), storedAt: env.Now()}
 	if data := env.Get(cursorKey); data != nil {
 		r.at = *codec.Stored[chain.Cursor](data)
 		r.stored = r.at.Height
@@ -89,7 +91,7 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 
 func (r *Reader) store() {
 	r.env.Put(cursorKey, codec.Marshal(&r.at))
-	r.stored = r.at.Height
+	r.stored, r.storedAt = r.at.Height, r.env.Now()
 }
 
 func (r *Reader) next() {
@@ -176,7 +178,8 @@ func (r *Reader) noteDate(date time.Time) bool {
 func (r *Reader) Done(b *chain.Block, changed bool) {
 	r.known, r.read = max(r.known, b.Height), r.env.Now()
 	r.at = b.Cursor
-	if changed || b.Height >= r.stored+storeEvery {
+	// A run may be too short for storeEvery blocks, and must not leave the next with the same ones.
+	if changed || b.Height >= r.stored+storeEvery || r.Behind() && r.read.Sub(r.storedAt).Abs() >= storeAfter {
 		r.store()
 	}
 	r.next()

@@ -57,3 +57,11 @@ func TestABirthThatWasSetTooLateCanBePutRight(t *testing.T) {
 	require.EqualValues(t, 105, blockcursor.Open(env, source, 106).Height())
 	require.EqualValues(t, 105, blockcursor.Open(env, source, 1060).Height())
 }
+
+func TestARunTooShortForManyBlocksKeepsThoseThatItRead(t *testing.T) {
+	env, source := newDisk(), &distant{tip: 300}
+	r := blockcursor.Open(env, source, 100)
+	env.now = env.now.Add(2 * time.Second)
+	r.Done(&chain.Block{Cursor: chain.Cursor{Height: 100, Hash: [32]byte{1}}}, false)
+	require.EqualValues(t, 100, blockcursor.Open(env, source, 100).Height())
+}

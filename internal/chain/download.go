@@ -107,7 +107,7 @@ func (c *Client) readAhead(ctx context.Context, from int32) error {
 	}
 	size := 0
 	for i, raw := range raws {
-		if byHash[i].err != nil {
+		if len(raw) == 0 { // refused
 			return nil
 		}
 		at := Cursor{from + int32(i), hashes[i]}

@@ -45,4 +45,4 @@ func (g *givenCommitments) admit(id chainhash.Hash, delta ln.Sat) error {
 
 // mayJoin reports whether a request can be put in. With part of the list missing, the peer may hold a commitment
 // that counts it as its own, so it waits for the next splice.
-func (s *standardSplice) mayJoin(r *request) bool { return s == nil || s.given.Whole || r.carried() }
+func (s *standardSplice) mayJoin(r *request) bool { return s == nil || s.Given.Whole || r.carried() }

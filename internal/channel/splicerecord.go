@@ -92,7 +92,7 @@ func (r *spliceRecord) splice(c *Channel) spliceState {
 }
 
 func (s *standardSplice) record(r *spliceRecord) {
-	r.LockSent, r.LockGot, r.Given = s.Lock.Sent, s.Lock.Got, s.given
+	r.LockSent, r.LockGot, r.Given = s.Lock.Sent, s.Lock.Got, s.Given
 	for _, k := range s.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
@@ -103,7 +103,7 @@ func (s *standardSplice) record(r *spliceRecord) {
 
 func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	s := newStandardSplice(c)
-	s.Lock, s.given = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given
+	s.Lock, s.Given = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given
 	for _, stored := range r.Candidates {
 		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
 		k.Vouched, k.Withdrawn = stored.Standard.Vouched, stored.Standard.Withdrawn

@@ -23,8 +23,8 @@ type standardSplice struct {
 	// negotiation is that of the first candidate or of a replacement, until we sign it.
 	negotiation *negotiation
 	bump        *bump
-	// given outlasts the candidates that are dropped.
-	given givenCommitments
+	// Given outlasts the candidates that are dropped.
+	Given givenCommitments
 }
 
 // standardPhase is how far the signing of a standard candidate's inputs has got.
@@ -77,7 +77,7 @@ func (k *standardCandidate) ourInputs() (inputs []int) {
 
 func newStandardSplice(c *Channel) *standardSplice {
 	s := new(standardSplice)
-	s.c, s.given.Whole = c, true
+	s.c, s.Given.Whole = c, true
 	return s
 }
 
@@ -150,7 +150,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	if s.find(k.OutPoint.Hash) != nil {
 		return errors.New("that transaction is a candidate already")
 	}
-	if err := s.given.admit(k.OutPoint.Hash, k.Stake.LocalDelta); err != nil {
+	if err := s.Given.admit(k.OutPoint.Hash, k.Stake.LocalDelta); err != nil {
 		return err
 	}
 	s.negotiation = nil

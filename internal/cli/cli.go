@@ -139,7 +139,7 @@ func command(use, short string) *cobra.Command {
 func refuseEmptyFlags(c *cobra.Command, _ []string) (err error) {
 	c.Flags().Visit(func(f *pflag.Flag) {
 		list, isList := f.Value.(pflag.SliceValue)
-		empty := f.Value.String() == "" || isList && strings.Join(list.GetSlice(), "") == ""
+		empty := f.Value.Type() == "string" && f.Value.String() == "" || isList && strings.Join(list.GetSlice(), "") == ""
 		if empty && !slices.Contains([]string{"description", "external-id", "page-token", "cursor", "chain-user", "hub-token"}, f.Name) {
 			err = op.BadField("--"+f.Name, "is empty; give it a value, or leave it out")
 		}

@@ -42,7 +42,7 @@ func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 // onLateNode runs commands whose output goes to a full disk.
 func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan string) {
-	node, dir := lateNode{keys: make(chan string, 1)}, t.TempDir()
+	node, dir := lateNode{keys: make(chan string, 16)}, t.TempDir()
 	_, handler := splicedv1connect.NewNodeServiceHandler(node)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)

@@ -49,7 +49,7 @@ func (d *Directory) verify() error {
 	state, err := d.inspectState()
 	// A first start may have been cut anywhere, but had saved nothing. Beside a saved state such a label is from a copy.
 	if d.use.New && (state.empty || err != nil) {
-		return nil
+		return nil //nolint:nilerr // Opening the state mends it, or fails with the cause.
 	} else if err != nil {
 		return err
 	}
