@@ -28,6 +28,8 @@ const (
 	suspendedAfter = time.Second
 	// hearsayLife is how long a peer's word holds without being repeated.
 	hearsayLife = 30 * time.Second
+	// rumourGaps is how many blocks must be overdue, on a chain that keeps a pace, before peers are believed.
+	rumourGaps = 5
 	// bitcoind reports an initial download whenever it starts on a tip that is older than idleTip.
 	idleTip = 24 * time.Hour
 )
@@ -206,13 +208,23 @@ func (l *Lookout) Hearsay(now time.Time, peer ln.NodeID, height int32) {
 	l.weigh(now)
 }
 
+// rumoured reports whether most peers say that the server is behind.
+func (l *Lookout) rumoured() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.rumour.height-maxLag > l.report.Height
+}
+
 // weigh keeps doubt current. It holds on to its first claim, so that a server which keeps up with a
 // fast chain a moment late is not taken for one that has stopped.
 func (l *Lookout) weigh(now time.Time) {
 	if now.Sub(l.rumour.at) > hearsayLife {
 		l.rumour = claim{}
 	}
-	best := l.rumour
+	var best claim
+	if l.report.Pace == 0 || max(now.Sub(l.report.Stamp), now.Sub(l.moved)) >= rumourGaps*l.report.Pace {
+		best = l.rumour
+	}
 	for who, height := range l.witnesses {
 		if height > best.height || height == best.height && who < best.who {
 			best = claim{who: who, height: height}

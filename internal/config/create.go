@@ -135,6 +135,9 @@ func (d Dir) found(c *Config, secrets Secrets) error {
 	if err := d.writeFiles(c, secrets); err != nil {
 		return err
 	}
+	if err := d.writeMade(); err != nil {
+		return err
+	}
 	return replica.Format(d.Replica(c, secrets.Seed))
 }
 

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
@@ -54,7 +53,7 @@ func (d Dir) Claim(c *Config, seed keys.Seed) error {
 	if err != nil {
 		return err
 	}
-	if records, _ := os.ReadDir(d.records()); want.Machines == 1 && !labelled && !slices.ContainsFunc(records, fs.DirEntry.IsDir) {
+	if want.Machines == 1 && !labelled && !store.HoldsRecords(vfs.Default, d.records()) {
 		return fmt.Errorf("%s holds no records: this node's data is gone or its disk is not mounted, and it will not start afresh; if it is gone, see spliced init --restore", d.Data())
 	}
 	text, err := os.ReadFile(d.identityPath())

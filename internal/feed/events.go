@@ -97,9 +97,9 @@ func (f *Feed) Call(call *group.Call) bool {
 	case *op.Mark:
 		call.Reply(&op.Done{})
 	case *op.GetEventSpan:
-		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next})
+		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next, Last: f.stampBefore(f.next)})
 	case *op.ReadEvents:
-		f.read(r.From, uint64(min(cmp.Or(r.Most, batch), batch)), call)
+		f.read(r, call)
 	case *op.ListRows:
 		if r.Table == op.ForwardTable {
 			f.fileForwards()
@@ -115,12 +115,23 @@ func (f *Feed) oldest() uint64 { return max(f.first, f.next-min(f.next, Kept+sla
 
 func (f *Feed) promised() uint64 { return max(f.first, f.next-min(f.next, Kept)) }
 
-func (f *Feed) read(from, most uint64, call *group.Call) {
+// stampBefore returns zero if that event is not kept.
+func (f *Feed) stampBefore(n uint64) uint32 {
+	if n <= f.oldest() {
+		return 0
+	}
+	return op.Stamp(codec.Stored[op.Event](f.env.Get(eventKey(n - 1))).At)
+}
+
+func (f *Feed) read(r *op.ReadEvents, call *group.Call) {
+	from, most := r.From, uint64(min(cmp.Or(r.Most, batch), batch))
 	switch {
 	case from < f.oldest():
 		call.Reply(&op.Error{Code: op.NotFound, Field: "cursor", Message: "events after it are no longer kept; read the lists, and follow from now"})
 	case from > f.next:
 		call.Reply(op.BadField("cursor", "is ahead of this node's events"))
+	case r.After != 0 && r.After != cmp.Or(f.stampBefore(from), r.After):
+		call.Reply(op.BadField("cursor", "follows events that this node has lost in a restore; follow from now, and read the lists"))
 	case from == f.next:
 		f.waiting = append(f.waiting, call)
 		if len(f.waiting) > maxWaiting {

@@ -90,7 +90,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		host.Close()
 		return nil, err
 	}
-	m.Node, err = s.startNode(m, log, observer)
+	m.Node, err = s.startNode(ctx, m, log, observer)
 	if err != nil {
 		m.chain.Close()
 		host.Close()
@@ -176,16 +176,32 @@ func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	return cfg
 }
 
-func (s Setup) startNode(m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
+// firstHeight returns where a first start begins to read the chain. It may be that of a copy from before the real one.
+func (s Setup) firstHeight(ctx context.Context, m *Machine) (int32, error) {
+	if !m.Host.FirstRun() {
+		return 0, nil
+	}
+	made, fresh, err := s.Dir.Made()
+	if err != nil || fresh {
+		return 0, err
+	}
+	return m.chain.HeightSince(ctx, made), nil
+}
+
+func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
 	c := s.Config
 	cfg := NodeConfig(c, s.seed)
+	first, err := s.firstHeight(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	cfg.FirstHeight = first
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	cfg.Glances = s.InApp
 	if c.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}
 	if c.Peer.Listen != "" {
-		var err error
 		cfg.Listener, err = socket.Listen(c.Peer.Listen)
 		if err != nil {
 			return nil, fmt.Errorf("peer.listen: %w", err)

@@ -56,10 +56,10 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 				for extra > 0 && !shared.TryAcquire(int64(extra)) {
 					extra /= 2
 				}
-				events, more, err := n.readEvents(ctx, group.Index(i), &op.ReadEvents{From: next[i], Most: ownEvents + extra})
+				events, more, err := n.readEvents(ctx, group.Index(i), &op.ReadEvents{From: next[i].number, After: next[i].after, Most: ownEvents + extra})
 				if err == nil && len(events) > 0 {
 					turn.Lock()
-					next[i] += uint64(len(events))
+					next[i] = place{next[i].number + uint64(len(events)), op.Stamp(events[len(events)-1].At)}
 					err = deliver(events, n.cursor(next))
 					turn.Unlock()
 				}
@@ -92,8 +92,14 @@ func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvent
 	return events, answer.Left, nil
 }
 
-// startOf returns the number of the first event wanted from each group.
-func (n *Node) startOf(ctx context.Context, w Watch) ([]uint64, error) {
+// place is the number of the next event wanted from a group, and the op.Stamp of the one before, or zero.
+type place struct {
+	number uint64
+	after  uint32
+}
+
+// startOf returns a place for each group.
+func (n *Node) startOf(ctx context.Context, w Watch) ([]place, error) {
 	switch {
 	case len(w.Cursor) > 0 && w.FromStart:
 		return nil, op.BadField("from_start", "cannot be given together with a cursor")
@@ -101,36 +107,42 @@ func (n *Node) startOf(ctx context.Context, w Watch) ([]uint64, error) {
 		return n.parseCursor(w.Cursor)
 	}
 	spans, err := callGroups[op.EventSpan](ctx, n, group.Control, &op.GetEventSpan{})
-	next := make([]uint64, len(spans))
+	next := make([]place, len(spans))
 	for i, span := range spans {
-		next[i] = span.Next
+		next[i] = place{span.Next, span.Last}
 		if w.FromStart {
-			next[i] = span.Oldest
+			next[i] = place{number: span.Oldest}
 		}
 	}
 	return next, err
 }
 
-// A cursor begins with some of the node's id, so that another node's is refused.
-func (n *Node) cursor(next []uint64) []byte {
+// A cursor begins with some of the node's id, so that another node's is refused. Then come the numbers, and then
+// the stamps, which those of earlier releases lack.
+func (n *Node) cursor(next []place) []byte {
 	id := n.ID()
 	cursor := bytes.Clone(id[1:5])
-	for _, number := range next {
-		cursor = binary.AppendUvarint(cursor, number)
+	for _, p := range next {
+		cursor = binary.AppendUvarint(cursor, p.number)
+	}
+	for _, p := range next {
+		cursor = binary.BigEndian.AppendUint32(cursor, p.after)
 	}
 	return cursor
 }
 
-func (n *Node) parseCursor(cursor []byte) (next []uint64, err error) {
+func (n *Node) parseCursor(cursor []byte) ([]place, error) {
+	next := make([]place, 1+n.cfg.Shards)
 	rest, ok := bytes.CutPrefix(cursor, n.cursor(nil))
-	for ok && len(rest) > 0 {
+	for i := 0; ok && i < len(next); i++ {
 		number, size := binary.Uvarint(rest)
-		if ok = size > 0; ok {
-			next, rest = append(next, number), rest[size:]
-		}
+		next[i].number, rest, ok = number, rest[max(0, size):], size > 0
 	}
-	if !ok || len(next) != 1+n.cfg.Shards {
+	if !ok || len(rest) != 0 && len(rest) != 4*len(next) {
 		return nil, op.BadField("cursor", "is not one that this node gave")
+	}
+	for i := range len(rest) / 4 {
+		next[i].after = binary.BigEndian.Uint32(rest[4*i:])
 	}
 	return next, nil
 }

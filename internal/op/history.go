@@ -11,6 +11,8 @@ import (
 type ReadEvents struct {
 	// From is the first one wanted. If it has yet to happen, the answer waits for it.
 	From uint64
+	// After, if set, is the Stamp that the reader saw on the event before From.
+	After uint32
 	// Most, if set, is the most events wanted.
 	Most int
 }
@@ -37,7 +39,14 @@ type GetEventSpan struct{}
 
 // EventSpan says that a group keeps its events from Oldest, up to but without Next. It has some older ones, so that Oldest
 // can still be read a moment later.
-type EventSpan struct{ Oldest, Next uint64 }
+type EventSpan struct {
+	Oldest, Next uint64
+	// Last is the Stamp of the event before Next, or zero.
+	Last uint32
+}
+
+// Stamp tells an event at that time from one that has the same number after a restore. It is not zero.
+func Stamp(at time.Time) uint32 { return uint32(at.UnixMicro()) | 1 }
 
 // Table is a list that is spread over groups. Its rows' keys are in one order for them all.
 type Table byte

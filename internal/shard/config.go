@@ -57,6 +57,8 @@ type Config struct {
 	AskHeights bool
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
 	Birth int32
+	// FirstHeight, if set, takes the place of that tip.
+	FirstHeight int32
 	// Glances is as for a blockcursor.Reader.
 	Glances bool
 	// NoHistory leaves out the event log and the tables.

@@ -115,7 +115,7 @@ func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return func(env group.Env) group.App {
 		s := &shard{
-			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cfg.Birth),
+			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
 			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), intake: newIntake(),
 			shortfalls: newShortfalls(), refusals: refusal.Open(env, cfg.Clock),
 		}

@@ -101,7 +101,7 @@ func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
 	err := d.Load(labelName, &stored)
 	d.Label, d.use = stored.Label, stored.use
 	if errors.Is(err, fs.ErrNotExist) {
-		if held, _ := files.List(path); slices.Contains(held, logName) || slices.Contains(held, stateName) {
+		if HoldsRecords(files, path) {
 			return fmt.Errorf("%w: its %s file is gone", wal.ErrCorrupt, labelName)
 		}
 		d.Label, d.Fresh, d.use.New = want, true, true
@@ -144,6 +144,15 @@ func Labelled(files vfs.FS, path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// Imprint is that of the label, which only a first start or an upgrade changes.
+func (d *Directory) Imprint() uint64 { return Imprint(d.files.PathJoin(d.path, labelName)) }
+
+// HoldsRecords reports whether a directory has a log or a state, whatever its label.
+func HoldsRecords(files vfs.FS, path string) bool {
+	held, _ := files.List(path)
+	return slices.Contains(held, logName) || slices.Contains(held, stateName)
 }
 
 // Load reads a small file that Save wrote.

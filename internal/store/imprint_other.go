@@ -3,4 +3,4 @@
 package store
 
 // Imprint is unknown on this system.
-func (d *Directory) Imprint() uint64 { return 0 }
+func Imprint(string) uint64 { return 0 }

@@ -1,0 +1,51 @@
+package chain
+
+import (
+	"context"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+)
+
+const (
+	// misdated is how many blocks may be dated too early: two hours' worth.
+	misdated = 12
+	// quickestPace is far quicker than Bitcoin has ever kept up.
+	quickestPace = time.Minute
+)
+
+// HeightSince returns a height from before every block that was found after t, or zero if the tip is older than t.
+// If the server fails, it errs toward the past.
+func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
+	height, err := c.searchDates(ctx, t)
+	if err != nil {
+		c.log.Warn("cannot read the dates of blocks", "error", err)
+		return int32(max(1, int64(c.Tip().Height)-misdated-int64(max(0, time.Since(t))/quickestPace)))
+	}
+	return height
+}
+
+func (c *Client) searchDates(ctx context.Context, t time.Time) (int32, error) {
+	// The block at newer is not older than t. Dates do not always rise, but nearly.
+	tip := c.Tip().Height
+	older, newer := int32(0), tip+1
+	for at := tip; at > older; at = (older + newer) / 2 {
+		var hash chainhash.Hash
+		var header struct{ Time int64 }
+		if err := c.rpc.Call(ctx, &hash, "getblockhash", at); err != nil {
+			return 0, err
+		}
+		if err := c.rpc.Call(ctx, &header, "getblockheader", &hash, true); err != nil {
+			return 0, err
+		}
+		if header.Time < t.Unix() {
+			older = at
+		} else {
+			newer = at
+		}
+	}
+	if newer > tip {
+		return 0, nil
+	}
+	return max(1, newer-misdated), nil
+}
