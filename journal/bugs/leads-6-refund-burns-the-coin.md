@@ -8,6 +8,6 @@
 The limit can leave a coin waiting through a spike, which is just when a claim needs it. So `Lend` gives such a coin to a pressing claim that would replace both the refund and the old claim.
 
 **Tests.** `TestARefundWaitsOutASpike`, `TestAClaimWithADeadlineTakesACoinThatWaitsForItsRefund`. The tester's script wants the coin spent while the market stays at 175 sat/vB, which only the bug does.
-The first test plays its scene and lets the spike end.
+Its set-up also needs the hub to pay that rate for a commitment that no HTLC waits for, which known-7 ended. The first test plays its scene and lets the spike end.
 
 **Cost.** A small coin is pending for as long as the market is dear.
