@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"syscall"
@@ -44,7 +45,10 @@ func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan string) {
 	node, dir := lateNode{keys: make(chan string, 16)}, t.TempDir()
 	_, handler := splicedv1connect.NewNodeServiceHandler(node)
-	server := httptest.NewServer(handler)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
 	t.Cleanup(server.Close)
 	require.Zero(t, Main(t.Context(), []string{"init", "--dir", dir}, io.Discard, io.Discard))
 	return func(args ...string) (int, string) {
@@ -59,6 +63,7 @@ func TestAnInvoicesRetryKeyIsTheOneThatWasSent(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--key", "order-1"}} {
 		status, said := run(append([]string{"invoice", "create", "5sat"}, flags...)...)
 		require.Equal(t, exitRetry, status)
+		require.Len(t, keys, 1, said)
 		require.Contains(t, said, `--key "`+<-keys+`"`)
 	}
 }
@@ -67,6 +72,7 @@ func TestAnAnswerThatCannotBeWrittenIsNoFailureToPay(t *testing.T) {
 	run, keys := onLateNode(t)
 	status, said := run("withdraw", "address", "5000sat")
 	require.Zero(t, status)
+	require.Len(t, keys, 1, said)
 	require.Contains(t, said, <-keys)
 	status, _ = run("address")
 	require.Equal(t, exitFailed, status)
