@@ -35,7 +35,9 @@ type machine struct {
 	flush  time.Duration // the longest that a flush takes
 	skew   time.Duration // its clock's error
 	frozen time.Duration // until when
-	cutOff time.Duration // from all other machines and nodes, until when
+	// crashed is the last life's Core, which is closed only once its turn is over.
+	crashed *core.Core
+	cutOff  time.Duration // from all other machines and nodes, until when
 	// upset is when its clock last jumped or it last thawed. No deadline across that can be kept.
 	upset time.Duration
 	// downUntil keeps it from starting.
@@ -64,6 +66,9 @@ func (m *machine) dispose() {
 	if l := m.life; l != nil {
 		m.life = nil
 		l.core.Close()
+	}
+	if m.crashed != nil {
+		m.crashed.Close() // It may still be reading a snapshot for another machine.
 	}
 	if db := m.db; db != nil {
 		m.db = nil
@@ -165,6 +170,7 @@ func (m *machine) crash() {
 	m.counts["writes lost in crashes"] += len(l.unflushed) - kept
 	m.life, m.frozen, m.refuses, m.hindered.stirred = nil, 0, m.oneIn(2), m.now
 	l.persist(l.unflushed[:kept])
+	m.crashed = l.core
 	m.after(0, l.core.Close)
 	l.severAll()
 	for _, r := range l.asked {
