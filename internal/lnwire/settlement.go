@@ -44,10 +44,15 @@ func (m *Heirs) layout(c *Coder) {
 // Relay comes in place of Init from another machine of the same node. What follows is Peer's.
 type Relay struct {
 	Peer ln.NodeID
+	// Onward asks the receiver to relay it in turn, since the sender has no link to the leader's machine.
+	Onward bool
 	Extension
 }
 
-func (m *Relay) layout(c *Coder) { c.Fixed(m.Peer[:]) }
+func (m *Relay) layout(c *Coder) {
+	c.Fixed(m.Peer[:])
+	c.Flag(0, &m.Onward)
+}
 
 // WholeShare is what the Share of a Throttle is counted out of.
 const WholeShare = 1<<16 - 1

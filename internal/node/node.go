@@ -148,7 +148,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
-		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf,
+		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(),
 		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
 	pool, gap := 0, uint32(wallet.PhoneGap)
@@ -180,6 +180,7 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Host.Machines() > 1 {
 		cfg.Host.Attach(door{n})
 		go n.compareViews(running)
+		go door{n}.knock(running)
 		go n.arrivals.watch(running)
 	}
 	if cfg.Listener != nil {

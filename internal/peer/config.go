@@ -31,6 +31,8 @@ type Config struct {
 	// Heirs, if set, returns who would take over a peer's shard from this machine, or nil. The result
 	// must be the same pointer until it changes, and Readvertise must be called then. It must be quick.
 	Heirs func(ln.NodeID) *lnwire.Heirs
+	// Siblings is nil on a node that has one machine.
+	Siblings Siblings
 	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
 	// and one link's Down comes before the next link's Up. It must not block.
 	Deliver func(peer ln.NodeID, event any)

@@ -97,6 +97,7 @@ type visitor struct {
 	peer    ln.NodeID
 	init    *lnwire.Init
 	relayed bool // it comes through another of our machines
+	onward  bool // which asks this one to pass it on
 	greeted bool // our init is sent or owed
 }
 
@@ -112,6 +113,7 @@ func (m *Manager) identify(v *visitor) (err error) {
 		return err
 	}
 	v.peer = v.Remote()
+	m.siblings().Arrived()
 	// Only our own machines hold our key, so only they can speak for someone else.
 	if self := m.identity.Public(); v.peer == self {
 		first, err := v.receive()
@@ -122,7 +124,7 @@ func (m *Manager) identify(v *visitor) (err error) {
 		if !ok || relay.Peer == self {
 			return v.refuse(errors.New("a node cannot connect to itself"))
 		}
-		v.peer, v.relayed = relay.Peer, true
+		v.peer, v.relayed, v.onward = relay.Peer, true, relay.Onward
 		m.handshakes.trust(v.socket)
 	}
 	if here, _ := m.cfg.Locate(v.peer); here {
@@ -153,12 +155,14 @@ func (m *Manager) route(v *visitor) (*session, error) {
 		case err != nil:
 		case addr == "":
 			m.greet(v)
-		case v.relayed:
-			// Machines can disagree about the leader, so a second hop could go round in circles.
+		case v.relayed && !v.onward:
+			// Machines can disagree about the leader, so further hops could go round in circles.
 			err = errElsewhere
 		case v.init.Has(lnwire.Settlements):
+			m.siblings().Referred(v.peer)
 			return nil, v.send(&lnwire.Redirect{Addr: addr})
 		default:
+			m.siblings().Referred(v.peer)
 			return nil, m.relay(v, addr)
 		}
 		if err != nil {

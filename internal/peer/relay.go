@@ -10,7 +10,11 @@ import (
 // relay carries a standard peer's messages to and from the leader at addr. It holds one batch in
 // each direction, so the leader's bounds and pings reach through it to the peer.
 func (m *Manager) relay(v *visitor, addr string) error {
-	leader, err := m.open(m.ctx, addr, m.identity.Public(), firstDialTimeout, &lnwire.Relay{Peer: v.peer}, v.init)
+	request := &lnwire.Relay{Peer: v.peer}
+	if through := m.siblings().Detour(v.peer); through != "" && !v.relayed {
+		addr, request.Onward = through, true
+	}
+	leader, err := m.open(m.ctx, addr, m.identity.Public(), firstDialTimeout, request, v.init)
 	if err != nil {
 		return fmt.Errorf("relay to %s: %w", addr, err)
 	}

@@ -30,18 +30,28 @@ func (h *Host) SetUnfit(reason string) {
 // Unfit says why a machine should not lead, by its own last word. It is empty for one that is fit, or
 // cannot be reached.
 func (h *Host) Unfit(machine int) string {
-	switch reason := h.fitness.reason.Load(); {
+	switch {
 	case !h.reaches(machine):
+		return ""
 	case machine != h.cfg.Self:
 		return h.heard(machine).Unfit
 	case h.DiskHung():
 		return fmt.Sprintf("its disk has not answered for %d s", h.diskWait()/time.Second)
 	case h.stuckWorker() != nil:
 		return "its work on some groups hangs"
+	}
+	return h.ailment()
+}
+
+// ailment is what makes this machine unfit while its disk and workers run.
+func (h *Host) ailment() string {
+	switch reason := h.fitness.reason.Load(); {
 	case h.Space().Low():
 		return "its disk is nearly full"
 	case h.clock.wrong.Load():
 		return "its clock is far from the others'"
+	case h.arrivals.unreachable():
+		return "neither peers nor the other machines reach its address for peers"
 	case reason != nil:
 		return *reason
 	}

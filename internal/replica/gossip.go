@@ -54,6 +54,9 @@ type report struct {
 	// RunsGroups and Joined are as in presence.go. Unlinked has the active machines to which its own link is down.
 	RunsGroups, Joined bool
 	Unlinked           []int
+	// Referred and Deserted are as in arrivals.go.
+	Referred []int
+	Deserted bool
 	// Date is by the sender's own clock.
 	Date time.Time
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
@@ -217,6 +220,7 @@ func (h *Host) report() report {
 		}
 	}
 	mine.Sent, mine.Echoes = h.echoes()
+	mine.Referred, mine.Deserted = h.arrivals.referrals(), h.arrivals.deserted.Load() > 0
 	mine.Date = time.Now()
 	return mine
 }

@@ -55,6 +55,7 @@ type Host struct {
 	shortOfSpace atomic.Bool
 	pulses       pulses
 	clock        clock
+	arrivals     arrivals
 	meter        core.Meter
 
 	appended bell.Bell

@@ -25,6 +25,7 @@ func (h *Host) watch() {
 		}
 		h.measureDisk()
 		h.compareClocks()
+		h.watchArrivals()
 		for _, w := range h.workers {
 			if door := h.gossip.door.Load(); w.judge() && door != nil {
 				(*door).Relocate()

@@ -92,7 +92,7 @@ func (w *worker) run() {
 		for _, input := range inputs {
 			input.Enter(w.core)
 		}
-		w.core.SetUnfit(w.fitness.reason.Load() != nil || w.Space().Low() || w.clock.wrong.Load())
+		w.core.SetUnfit(w.ailment() != "")
 		w.core.SetDiskWait(time.Duration(w.fitness.diskWait.Load()))
 		w.core.SetBacklogged(w.backlogged())
 		now := w.clock.steady(time.Now())

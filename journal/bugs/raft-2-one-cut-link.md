@@ -12,9 +12,11 @@ machine that lists the far end, for one hop. Raft, letters, calls and gossip all
 
 An echo is sent only if bytes have come since the last, and an idle link sends a few. Before, a link that swallowed data and still carried echoes counted as up for ever.
 
+A standard peer cannot be redirected, so the machine that it calls relays it to the leader. That goes through the third machine too.
+
 The status and the alert stay with the direct link. Every machine says that the cluster is not settled, since the one in between must not be stopped.
 
-**Tests.** `TestOneCutLinkStopsNoCallAndNoLetter`, one way and both; `TestAMessageGoesRoundALinkThatCarriesOnlyEchoes`.
+**Tests.** `TestOneCutLinkStopsNoCallAndNoLetter`, one way and both; `TestAMessageGoesRoundALinkThatCarriesOnlyEchoes`; `TestAStandardPeerIsRelayedRoundACutLinkAndNoFurther`.
 
 **Cost.** A cut that swallows packets stalls the two for 3 s. The machines' protocol changed.
 

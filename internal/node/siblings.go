@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/peer"
+)
+
+// knockEvery is the time between calls at a machine that no peer seems to reach.
+const knockEvery = time.Second
+
+func (n *Node) siblings() peer.Siblings {
+	if n.cfg.Host.Machines() == 1 {
+		return nil
+	}
+	return door{n}
+}
+
+func (d door) leaderOf(id ln.NodeID) (machine int, ok bool) {
+	return d.cfg.Host.Leader(d.groupID(d.shardOf(id[:])))
+}
+
+func (d door) Detour(id ln.NodeID) string {
+	if leader, ok := d.leaderOf(id); ok {
+		if through, ok := d.cfg.Host.Detour(leader); ok {
+			return d.peerAddr(through)
+		}
+	}
+	return ""
+}
+
+func (d door) Referred(id ln.NodeID) {
+	if leader, ok := d.leaderOf(id); ok {
+		d.cfg.Host.Referred(leader)
+	}
+}
+
+func (d door) Arrived() { d.cfg.Host.Arrived() }
+
+// knock calls at the machines that ask for it. Whether it gets through is for them to see.
+func (d door) knock(ctx context.Context) {
+	for {
+		var knocks sync.WaitGroup
+		for _, machine := range d.cfg.Host.Deserted() {
+			knocks.Go(func() { _ = d.peers.Knock(ctx, d.peerAddr(machine)) })
+		}
+		knocks.Wait()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(knockEvery):
+		}
+	}
+}
