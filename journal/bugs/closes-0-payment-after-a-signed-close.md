@@ -19,6 +19,9 @@ The other ways to move a balance already went by stored state: our own offers, s
 cases fail without the fix. Every test on the rig checks the rule too (`checkSealed`). It is there and not in the simulator, whose liars only bend
 what an honest node sends, and so never get this far.
 
+`forward_after_signed_close.py` has our own program play the cheat, from an old disk. Since review-1 that program finds the close in the mempool and stays offline, so three of the script's four
+forms can no longer set their scene. With 5e3de31 as the payer all three do, and hold.
+
 **Cost.** None found.
 
 **Left.** A payment that an earlier release has already taken over a signed close cannot be undone. Only a force-close that is mined first saves it.
