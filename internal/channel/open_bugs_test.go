@@ -1,0 +1,74 @@
+package channel_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The market rises for real, and the peer's payments cross the opener's fee update.
+func TestOpenBugAPeersOutputsPassTheLimitOnFeesInASpike(t *testing.T) {
+	t.Parallel()
+	const capacity = 1_000_000
+	w, hub, phone := reserved(t, ln.MinFeeRate)
+	ours := w.Open(hub, capacity, 200_000_000, phone)[0]
+	phone.SetFeeRate(ln.MinFeeRate)
+	ours.Out.Hold()
+	moveMarket(w, 50)
+	for range 150 {
+		ours.Far.Hold(ours, 600_000)
+	}
+	w.Run()
+	ours.Out.Release()
+	ours.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+	w.Advance(time.Second)
+	fee := int64(capacity)
+	for _, out := range ours.Far.Commitments()[0].Tx.TxOut {
+		fee -= out.Value
+	}
+	openbugs.Expect(t, "payments-3", fee <= capacity*15/100, "the peer's commitment pays at most 15% of the channel", fee)
+}
+
+func TestOpenBugASpliceThatCannotFitItsPauseIsAccepted(t *testing.T) {
+	t.Parallel()
+	w, alice, _ := standardPair(t)
+	alice.Wire.Delay = 400 * time.Millisecond
+	alice.Request(300_000, op.SpliceNow)
+	w.Advance(10 * time.Minute)
+	splice := alice.Splice()
+	w.Must(splice.Status != op.SpliceQueued, "the request has ended one way or the other", splice)
+	openbugs.Expect(t, "record-9", splice.Status != op.SpliceFailed, "a splice that was accepted is carried out", splice.Reason)
+}
+
+func TestOpenBugAHalfSignedSpliceOutWaitsForItsPeer(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	bob.Out.HoldAt(lnwire.TypeTxSignatures)
+	alice.Request(-300_000, op.SpliceNow)
+	w.Run()
+	w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has signed no input")
+	alice.Wire.Cut()
+	w.Run()
+	w.Mine(300)
+	splice := alice.Splice()
+	openbugs.Expect(t, "splices-1", splice.Status == op.SpliceFailed, "a splice whose peer has vanished ends", splice.Status)
+}
+
+func TestOpenBugAPeerKeepsASignedSpliceOpen(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	bob.Mute = true
+	bob.Out.HoldAt(lnwire.TypeTxSignatures)
+	bob.Request(300_000, op.SpliceNow)
+	w.Run()
+	w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 1, "Alice has signed")
+	alice.Wire.Cut()
+	w.Run()
+	w.Mine(300)
+	openbugs.Expect(t, "known-14", len(alice.View().Candidates) == 0, "a splice that the peer withholds ends without a force-close", alice.View().Alarm)
+}

@@ -1,0 +1,14 @@
+// Package openbugs marks the tests of the README's known issues as expected to fail.
+package openbugs
+
+import "testing"
+
+// Expect takes the verdict of a test that shows an open bug. While the promise is broken it ends the test as skipped,
+// and once it holds it fails the test. Whatever fails before it, in setting the scene, fails as in any test.
+func Expect(t testing.TB, bug string, holds bool, promise string, details ...any) {
+	t.Helper()
+	if holds {
+		t.Fatalf("%s no longer shows: %s %+v. Make this a plain test, and take the bug out of the README's known issues", bug, promise, details)
+	}
+	t.Skipf("expected failure, %s: it is not so that %s %+v", bug, promise, details)
+}

@@ -1,0 +1,35 @@
+package onchain
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/ln"
+)
+
+func TestOpenBugOutputsAddedAfterAPaymentCostMostOfIt(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}
+	p := w.alice.offer(100_000, 18).reveal()
+	for range 400 {
+		w.alice.offer(600, 500)
+	}
+	w.bob.close()
+	w.mineTo(int32(p.expiry))
+	require.Equal(t, p.amount, w.bob.status.Pending)
+	openbugs.Expect(t, "core-4", w.bob.fees() <= p.amount/2, "enforcing a payment costs at most half of it", w.bob.fees())
+}
+
+// Bob is never told of the mempool, as on a server without gettxspendingprevout.
+func TestOpenBugAnUnseenRevokedCommitmentKeepsOursOut(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	p := w.alice.offer(900_000, 18).reveal()
+	require.NoError(t, w.chain.Submit(w.alice.commitment(0, w.fundings[0])))
+	w.bob.close()
+	w.mineTo(int32(p.expiry))
+	openbugs.Expect(t, "core-2", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
+}

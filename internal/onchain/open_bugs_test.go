@@ -1,0 +1,112 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks(t *testing.T) {
+	t.Parallel()
+	w := newWatchfulTown(t)
+	p, expiry := w.claimUnheard(stake)
+	funding, old := w.payee.View().Funding, w.payee.Backup()
+	w.Heal()
+	p.Succeeds()
+	w.Mine(int(expiry - 8 - w.height()))
+	w.payee.RestoreCopy(old)
+	for range 7 {
+		w.Advance(10 * time.Minute)
+		w.Mine(1)
+	}
+	openbugs.Expect(t, "known-4", len(published(w.payee.Node, funding)) == 0, "no revoked commitment is published")
+}
+
+func TestOpenBugAnHTLCIsCollectedAndTakenBack(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	r := w.startRace(w.payer, w.payee)
+	require.NoError(t, w.Chain.Submit(r.timeout))
+	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
+	r.finish(true)
+	r.payment.Succeeds()
+	gain := w.exported(w.payee.Far)[books.Gain]
+	openbugs.Expect(t, "known-2", gain == 0, "the hub keeps nothing of the payee's", gain)
+}
+
+func TestOpenBugASmallPaymentSettledOnAnOldDiskStaysPaid(t *testing.T) {
+	t.Parallel()
+	const dust ln.Sat = 200
+	w := newPhoneTown(t)
+	p, expiry := w.hold(dust)
+	disk := w.payee.Backup()
+	rig.Ask[op.Invoice](w.payee.Node, &op.CancelInvoice{Hash: p.Preimage.Hash()})
+	w.Run()
+	require.NotNil(t, p.Failure())
+	w.payee.Restore(disk)
+	p.Settle()
+	w.Run()
+	w.forceClose(w.payee.Far)
+	w.Mine(int(expiry-w.height()) + 6)
+	status := invoiceOf(w.payee, p).Status
+	openbugs.Expect(t, "ops-2", status != op.InvoicePaid, "an invoice whose payer was refunded is not paid", status)
+}
+
+func TestOpenBugAnInvoicePaidAfterTheCopyIsCancelled(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p, expiry := w.hold(stake)
+	disk := w.payee.Backup()
+	p.Settle()
+	p.Succeeds()
+	w.payee.Restore(disk)
+	w.Heal()
+	w.Mine(int(expiry-w.height()) + 6)
+	status := invoiceOf(w.payee, p).Status
+	openbugs.Expect(t, "operator-4", status != op.InvoiceCancelled, "an invoice that was paid does not read as cancelled", status)
+}
+
+func TestOpenBugEachMemberPaysForTheSettlementUnderItsClose(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	crowd := w.crowd(4, 1_000_000, 200_000)
+	for _, e := range crowd {
+		w.Fund([]*rig.Node{e.Node}, 1_000_000)
+		e.Request(-50_000, op.SpliceAuto)
+	}
+	w.settle()
+	var payments []*rig.Payment
+	for _, e := range crowd {
+		payments = append(payments, e.Far.Hold(e, stake.Msat()))
+	}
+	w.Run()
+	w.hub.Stop()
+	for _, p := range payments {
+		p.Settle()
+	}
+	const spike ln.FeeRate = 10_000
+	w.Chain.SetFeeRate(spike)
+	w.Mine(1)
+	from := w.height()
+	for _, e := range crowd {
+		w.forceClose(e)
+	}
+	w.Mine(2)
+	var paid ln.Sat
+	var weight ln.Weight
+	for height := from + 1; height <= w.height(); height++ {
+		for _, tx := range w.Chain.Block(height).Txs[1:] {
+			r, _ := w.Chain.Lookup(tx.ID)
+			paid, weight = paid+r.Fee, weight+ln.Weight(3*tx.SerializeSizeStripped()+tx.SerializeSize())
+		}
+	}
+	require.NotZero(t, weight)
+	openbugs.Expect(t, "review-7", paid < spike.Fee(weight)*11/10, "together they pay the market once", paid, spike.Fee(weight))
+}
