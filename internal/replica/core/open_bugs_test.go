@@ -26,5 +26,5 @@ func TestOpenBugTwoSlightlyOldDisksAreNotNoticed(t *testing.T) {
 	w.run(10*time.Second, nil)
 	w.machines[2].life.Resume(&core.Call{Group: w.groups[0].id, Request: &read{}, Answer: func(answer any) { answered = answer.(*head) }})
 	w.run(time.Minute, func() bool { return answered != nil })
-	openbugs.Expect(t, "known-6", answered == nil || answered.Length >= confirmed, "a group that has lost a confirmed record does not answer", answered, confirmed)
+	openbugs.Expect(t, "known-6", answered == nil || answered.Length >= confirmed, "a group that has lost a confirmed record does not answer")
 }

@@ -1,0 +1,203 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix and its test. Those that are still open are the README's
+[known issues](../../README.md#known-issues).
+
+| Bug | What happened |
+| --- | --- |
+| [apps-1](apps-1-unneeded-while-the-hub-calls.md) | `WaitUnneeded` returns while the hub's roll call is unread |
+| [apps-2](apps-2-slow-greeting.md) | a woken wallet refuses its payment if its server takes over 1 s to greet |
+| [apps-3](apps-3-withdrawal-of-spent-coins.md) | a blind node answers `Withdraw` with coins that are long gone, and its key repeats that |
+| [apps-4](apps-4-a-channel-accepted-while-blind.md) | a channel that is accepted while the chain server is down is dropped in the catch-up |
+| [apps-6](apps-6-no-wait-after-an-offline-start.md) | after an offline start, calls do not wait for the reading |
+| [apps-7](apps-7-future-restore-height.md) | a future `restore_height` cannot be corrected |
+| [apps-8](apps-8-three-small-ones.md) | empty flags pass for absent, `WaitOpen` returns while blind, and a hung server holds the start |
+| [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
+| [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
+| [clients-2](clients-2-waits-skip-a-closing-channel.md) | `Leave` and `WaitUnneeded` return at once on a closing channel |
+| [clients-3](clients-3-started-twice.md) | a second `phone.Start` by another path is let in |
+| [clients-4](clients-4-unneeded-before-the-hub-has-it.md) | `WaitUnneeded` returns though the hub never got the request |
+| [clients-6](clients-6-pruning-deletes-todays-payment.md) | pruning deletes a payment that succeeded seconds ago |
+| [clients-7](clients-7-retry-key-never-sent.md) | `invoice create` prints a retry key that it never sent |
+| [clients-8](clients-8-from-start-on-a-full-log.md) | `from_start` fails with `not_found` on a busy node |
+| [clients-9](clients-9-deposit-at-the-wrong-address.md) | the export books a deposit to the wrong address |
+| [clients-10](clients-10-invoice-key-ignores-buy-channel.md) | an invoice's key is not bound to `buy_channel` |
+| [clients-11](clients-11-formula-after-a-separator.md) | text from the invoice token runs as a formula |
+| [clients-12](clients-12-exit-1-after-paying.md) | `pay` and `withdraw` exit 1 after paying |
+| [clients-14](clients-14-wait-fails-in-a-catch-up.md) | `WaitPaid` fails on a paid invoice |
+| [clients-16](clients-16-msat.md) | `5Msat` is read as 5 msat |
+| [closes-0](closes-0-payment-after-a-signed-close.md) | a peer spends its balance after we have signed a cooperative close, and then publishes the close |
+| [closes-1](closes-1-small-timeouts-hold-every-coin.md) | small timeouts go out under the market, and hold every coin for 1,008 blocks |
+| [closes-2](closes-2-balance-given-up-in-a-spike.md) | a phone that returns after 1,108 blocks, in a fee spike, gives up its balance for good |
+| [closes-3](closes-3-later-claim-pays-a-mined-batch.md) | a later claim pays the whole fee of a batch that was mined long ago |
+| [closes-4](closes-4-forced-cooperative-close-counts-twice.md) | forcing a cooperative close that is stuck counts the money twice |
+| [closes-5](closes-5-a-close-in-a-spike-burns-the-balance.md) | a cooperative close in a spike gives the opener's balance to the fee |
+| [closes-6](closes-6-lost-splice-never-ends.md) | on an old disk, a channel since spliced and closed never ends, and is counted twice |
+| [closes-7](closes-7-a-lost-htlc-is-not-mentioned.md) | after a seed restore a lost HTLC is not mentioned |
+| [closes-8](closes-8-past-1020-signatures.md) | a phone with no coin loses paid invoices once its commitment needs over 1,020 signatures |
+| [closes-9](closes-9-a-closing-commitment-keeps-its-rate.md) | once a close is asked for, the commitment stops following the market |
+| [closes-10](closes-10-closed-channel-reopens.md) | a `closed` channel becomes `force_closing` again |
+| [connectors-1](connectors-1-core-lightning-never-closes.md) | a restored hub never gets Core Lightning to close |
+| [connectors-2](connectors-2-crossing-payments-with-other-nodes.md) | crossing payments force-close a channel with lnd, and stop one with Core Lightning |
+| [connectors-3](connectors-3-lnds-restart-closes-the-channel.md) | a clean restart of lnd makes the hub force-close |
+| [connectors-4](connectors-4-lnd-reconnects-while-opening.md) | a channel with lnd never opens if the link is renewed meanwhile |
+| [connectors-5](connectors-5-a-payment-into-lnds-reserve.md) | one payment to an lnd near its reserve force-closes the channel |
+| [connectors-6](connectors-6-a-force-close-cuts-other-channels.md) | one force-close with Core Lightning takes its other channels offline |
+| [connectors-7](connectors-7-a-close-over-an-unsettled-fee.md) | `close` never ends on an unused channel that Core Lightning opened |
+| [connectors-8](connectors-8-opening-to-core-lightning-in-a-dear-market.md) | above 20 sat/vB the hub cannot open to Core Lightning |
+| [connectors-9](connectors-9-closing-an-lnd-channel-that-is-opening.md) | `close` never ends on a channel with lnd that is still opening |
+| [connectors-10](connectors-10-an-output-under-core-lightnings-dust-limit.md) | a cooperative close is forced if Core Lightning owns 354 to 545 sat |
+| [connectors-11](connectors-11-a-rate-from-a-past-spike.md) | a rate from a past spike stops a channel with Core Lightning |
+| [connectors-12](connectors-12-limited-user.md) | with btcd's limited user the fallback is never used |
+| [core-1](core-1-one-txid-with-two-balances.md) | a peer takes a whole standard splice-in |
+| [core-2](core-2-parked-commitment.md) | a peer parks a cheap commitment in the mempool, and an HTLC is both collected and taken back |
+| [core-3](core-3-slow-witnesses.md) | a stranger stops a shard with slow witnesses |
+| [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
+| [core-4](core-4-peer-makes-the-close-too-dear.md) | the peer chooses what a close weighs and pays, so that half of an HTLC cannot buy it |
+| [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
+| [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
+| [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
+| [field-1](field-1-yesterdays-fee.md) | a woken phone claims at the rate of the day that it fell asleep |
+| [field-2](field-2-slow-block-never-arrives.md) | a block that takes over 30 s to download is never read |
+| [field-3](field-3-a-dear-commitment-stays.md) | after a spike an idle channel keeps its dear commitment for good |
+| [field-5](field-5-no-fee-estimate.md) | a server with no fee estimate stays in use |
+| [field-6](field-6-dead-connection-after-a-sleep.md) | a woken phone waits 30 s on a dead connection to its chain server |
+| [field-7](field-7-first-payment-held-for-the-clock.md) | a first payment is held for the difference between two leaders' clocks |
+| [field-8](field-8-one-wrong-clock.md) | one machine's wrong clock kills a third of the invoices |
+| [field-9](field-9-fast-clock-blinds.md) | a phone with a fast clock is blind for good |
+| [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
+| [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
+| [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
+| [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
+| [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
+| [known-3](known-3-small-forward-booked-as-a-fee.md) | a forward that the hub pays for itself is booked as a close's fee |
+| [known-4](known-4-an-old-disk-publishes.md) | a phone on an old disk can publish a revoked commitment |
+| [known-5](known-5-no-coin-in-a-rising-market.md) | a phone with no coin loses payments in flight if the market more than doubles, or its peer is older |
+| [known-6](known-6-records-dropped-unsaid.md) | after an override, a machine that needs a whole snapshot drops its records unsaid |
+| [known-7](known-7-sweep-pays-any-spike.md) | a claim with no deadline pays any market rate, up to half of its amount |
+| [known-8](known-8-long-pauses-in-deep-overload.md) | in deep overload a pause has lasted 10 s, and bumps were lost |
+| [known-9](known-9-look-up-never-ends.md) | a settlement waits for a look-up that quick blocks keep from ending |
+| [known-10](known-10-leads-move-under-overload.md) | twenty minutes of overload moved leads 65 times for slowness |
+| [known-12](known-12-shorter-chain-with-more-work.md) | a reorg to a shorter chain with more work is ignored |
+| [known-13](known-13-coins-held-after-a-strangers-spend.md) | the wallet may hold coins for 2,016 blocks after a stranger's input was spent |
+| [known-14, the splice](known-14-a-peer-pins-or-keeps-open-a-splice.md) | a peer can pin a splice, keep it open, or keep its own channel paused |
+| [known-14](known-14-closes-pin-a-shared-funding.md) | closes pin a shared funding |
+| [known-15](known-15-a-forward-with-no-onion.md) | a forward whose onion is missing after a failover is left to expire |
+| [known-16](known-16-checkpoints-fall-behind.md) | nothing slows writers when checkpoints fall behind |
+| [known-18](known-18-signed-after-a-stall.md) | after a stall, a payment is signed to a suspended phone |
+| [known-19](known-19-sleepers-dropped-round-after-round.md) | a settlement drops sleeping members round after round |
+| [known-20](known-20-two-splice-ins-one-coin.md) | two splice-ins in one instant are both accepted against the same coins |
+| [known-21](known-21-one-down-and-a-restart.md) | one machine down and a second that restarts or dies stops the hub |
+| [known-22](known-22-stranger-ties-up-coins.md) | a stranger ties up the coins of a hub that sells channels, for free |
+| [known-23](known-23-double-spent-first-payment.md) | a first payment whose funding is double-spent must be repaid by hand |
+| [known-24](known-24-many-closes-at-once.md) | a hub pays for only as many closes at once as it has coins |
+| [known-25](known-25-a-crowd-lies-about-the-height.md) | a crowd that holds most connected channels blinds a hub by lying about the height |
+| [known-26](known-26-tests-of-replication-fail-on-a-busy-host.md) | three tests of replication fail now and then under the race detector on a busy host |
+| [leads-1](leads-1-abandoned-lists.md) | the invoice token stops the hub with lists that it abandons |
+| [leads-2](leads-2-small-payments-have-no-limit.md) | payments just above dust count toward no limit |
+| [leads-3](leads-3-closes-with-nothing-in-flight-hold-every-coin.md) | force-closes with nothing in flight hold every coin in a dear market |
+| [leads-4](leads-4-no-close-without-the-control-group.md) | a shard that cannot reach the control group publishes no commitment and no penalty |
+| [leads-5](leads-5-held-calls-run-after-their-refusal.md) | a withdrawal, an opening and a splice-out that were held up run after their keys were refused |
+| [leads-6](leads-6-refund-burns-the-coin.md) | a refund in a spike pays up to the whole coin |
+| [leads-7](leads-7-restored-hub-refunds-a-held-forward.md) | a hub restored from a snapshot refunds a forward that its payee still holds |
+| [leads-8](leads-8-dropped-backups.md) | backups past 256 KiB in a block are dropped, and their sender believes them held |
+| [leads-9](leads-9-retryable-after-money-has-moved.md) | `BumpSplice` says `peer_offline`, and `PayInvoice` says `busy`, after money has moved |
+| [leads-10](leads-10-secret-in-the-chain-url.md) | a secret in the chain URL is shown to lesser tokens |
+| [leads-11](leads-11-three-wrong-balances.md) | three wrong balances, of a long-waiting close, a splice on a closing channel, and a disk from before a splice |
+| [leads-12](leads-12-keys-and-guards.md) | `--key ""` pays twice, a failed key pays after a pruning, and capacity is sold without the token |
+| [leads-13](leads-13-muster-skips-a-shard.md) | a failover as a settlement is ordered leaves out a whole shard |
+| [leads-stay-uneven](leads-stay-uneven.md) | the adviser can leave one machine with two leads and another with none |
+| [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
+| [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
+| [operator-3](operator-3-a-copy-from-before-the-first-start.md) | a copy from before the first `run` restores as an empty node, with no warning |
+| [operator-4](operator-4-restored-payer-says-failed.md) | a restored node reports a payment that was paid as `failed` and retryable |
+| [operator-6](operator-6-a-cursor-skips-events.md) | a stored cursor silently skips events after a restore |
+| [operator-8](operator-8-drains-at-once.md) | drains at one moment, or on a stale list, leave fewer than three machines |
+| [operator-9](operator-9-a-restart-forgets-an-open-channel.md) | a restart makes a restored node forget that a peer has yet to close |
+| [operator-10](operator-10-settled-too-soon.md) | `cluster status --wait` says settled before a restarted machine has joined |
+| [operator-11](operator-11-no-backup-for-a-closing-channel.md) | a channel that is force-closing at the upgrade never gets its backup |
+| [operator-12](operator-12-old-token-not-copied.md) | a machine added during a rotation refuses the old token |
+| [ops-2](ops-2-settled-on-an-old-disk-stays-paid.md) | on a restored disk a hold invoice is settled, and stays `paid` while its payer is refunded |
+| [ops-3](ops-3-a-machine-that-no-peer-reaches.md) | a machine whose address for peers is down keeps its leads, and its phones are sent to it for ever |
+| [ops-5](ops-5-sibling-commitment-taken-for-its-own.md) | on a disk that lacks a splice, a channel of c30e0fd takes its sibling's commitment for its own |
+| [ops-8](ops-8-format-4-transactions-are-never-bumped.md) | what c30e0fd sent, and is unmined at the upgrade, can never be bumped |
+| [ops-11](ops-11-new-hub-has-no-reserve.md) | a new hub that is well funded has no reserve, and pages its operator |
+| [payments-2](payments-2-a-phone-forwards.md) | a phone forwards any HTLC, so its hub can rob it |
+| [payments-3](payments-3-a-peer-burns-our-balance-as-fees.md) | nothing bounds a commitment's whole fee |
+| [payments-4](payments-4-held-call-pays-after-a-failure.md) | a call that was held up between machines pays after its key has reported a failure |
+| [payments-5](payments-5-a-drained-opener-keeps-its-rate.md) | a drained opener never raises the commitment's rate |
+| [payments-6](payments-6-arriving-money-is-refused-for-good.md) | money that has just arrived is refused for good |
+| [payments-7](payments-7-a-wait-for-each-channel.md) | a sleeping payee is waited for once for each of its channels |
+| [payments-8](payments-8-a-limit-of-zero.md) | a quoted fee of 0, sent as the limit, is no limit |
+| [payments-9](payments-9-closed-channel-hides-a-refusal.md) | an old, closed channel hides why a payment was refused |
+| [peer-2](peer-2-long-reasons-stop-a-shard.md) | a stranger stops a shard for good with long failure reasons |
+| [peer-3](peer-3-a-stranger-chooses-the-expiry.md) | a stranger has the hub force-close a sleeping customer's channel |
+| [peer-4](peer-4-reconnecting-holds-up-a-machine.md) | one peer holds up a machine for seconds, by reconnecting or by refused openings |
+| [peer-5](peer-5-invented-splice-fills-the-wallet.md) | a peer's splice with an invented coin fills the wallet's balance |
+| [peer-6](peer-6-unfunded-channels-in-the-balance.md) | unfunded channels overflow the balance, and page the operator |
+| [peer-7](peer-7-warnings-fill-the-log.md) | a stranger writes 65 MB a second to the log |
+| [penalty-never-outbids-a-timeout](penalty-never-outbids-a-timeout.md) | A penalty never outbids the cheat's unmined timeout |
+| [power-1](power-1-failed-flush-trusted-from-the-cache.md) | one failed write, a restart and a reboot, and the node never starts again |
+| [power-2](power-2-interrupted-init.md) | an interrupted `init` leaves a directory that can be neither made nor started |
+| [power-3](power-3-manifest-lost-in-a-start.md) | a power cut in a start can lose the store's manifest |
+| [power-4](power-4-parents-not-flushed.md) | `init` does not flush the parents that it makes |
+| [power-5](power-5-zeros-pass-for-a-frame.md) | zeros pass for a frame at one offset, and a torn write is refused as corruption |
+| [power-6](power-6-first-start-of-an-old-directory.md) | an interrupted first start of a directory of c30e0fd is refused for good |
+| [raft-1](raft-1-override-outvotes-the-survivor.md) | an override lets two empty machines outvote the survivor, and the hub comes up with nothing |
+| [raft-2](raft-2-one-cut-link.md) | one cut link between two machines hangs payments, and then loses them |
+| [raft-3](raft-3-copies-flood-a-narrow-link.md) | on links of 100 or 200 Mbit/s a machine that is behind never catches up |
+| [raft-4](raft-4-copies-restart-on-a-slow-disk.md) | on a disk whose flushes take 0.2 s an emptied machine never catches up |
+| [raft-5](raft-5-no-election-on-a-slow-disk.md) | no leader is elected if a needed voter's flush takes 0.8 s |
+| [raft-6](raft-6-a-blocked-log-holds-peers.md) | a machine whose standard error blocks keeps its phones, and serves none |
+| [raft-7](raft-7-a-mute-adviser.md) | a first machine that cannot dial stops all moves |
+| [raft-8](raft-8-two-advisers.md) | after 10 minutes of one cut link, replicas move to and fro |
+| [raft-9](raft-9-add-waits-for-a-hung-disk.md) | `cluster add` and `cluster drain` hang while one machine's disk does |
+| [raft-10](raft-10-a-deaf-machine-is-recalled.md) | a machine that can send but not receive is recalled, and the next restart stops the hub |
+| [raft-11](raft-11-an-unused-override-lingers.md) | an override that came to nothing keeps the second machine from returning |
+| [record-4](record-4-splice-fails-if-the-phone-is-a-block-ahead.md) | a newcomer's splice fails for good if the phone reads a block first |
+| [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
+| [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
+| [record-9](record-9-standard-splice-never-fits-its-pause.md) | a standard splice-in of a few coins is accepted and never fits its pause |
+| [review-1](review-1-payments-over-a-signed-close.md) | a restored node takes payments over a close that it had signed |
+| [review-2](review-2-short-spells-never-enforce-a-claim.md) | a phone that runs only in short spells never enforces a claim |
+| [review-3](review-3-a-cheap-close-loses-its-alarm.md) | a close at 1 sat/vB loses its alarm with the connection |
+| [review-5](review-5-a-cluster-trusts-its-disk-after-an-override.md) | after an override a cluster trusts its disk, and may publish revoked commitments |
+| [review-7](review-7-each-close-pays-the-settlement.md) | each close on an unmined settlement pays all its arrears again |
+| [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
+| [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
+| [simulator-closes-a-store-under-a-copy](simulator-closes-a-store-under-a-copy.md) | the simulator panics in about one seed of 500 |
+| [splices-1](splices-1-vanished-peer-holds-our-coin.md) | a phone that vanishes before it signs holds a whole coin of the hub's for good |
+| [splices-2](splices-2-beaten-candidate-never-dies.md) | a beaten candidate never dies at the hub |
+| [splices-3](splices-3-failover-drops-the-waiting-members.md) | a failover while one sleeper is awaited drops every member that is awake |
+| [splices-4](splices-4-replacement-is-never-published.md) | a replacement is reported and never published |
+| [splices-5](splices-5-refused-child-is-reported-as-made.md) | a child that the mempool refused is reported as made |
+| [splices-6](splices-6-settlement-takes-the-splice-ins-coin.md) | each settlement takes the coin that the hub's own splice-in needs |
+| [splices-7](splices-7-one-request-blocks-the-other.md) | one end's hindered request blocks the other's |
+| [splices-8](splices-8-mined-splice-in-is-kept-twice.md) | a mined splice-in is kept back from the wallet a second time |
+| [splices-9](splices-9-bump-ignores-its-fee-limit.md) | `BumpSplice` ignores `fee_limit_sat` at the end that has no request |
+| [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
+| [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
+| [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |
+| [stress-1](stress-1-strangers-that-do-not-read.md) | 300 strangers that do not read hold a hub at 8 GB |
+| [stress-2](stress-2-a-copy-is-too-old-on-arrival.md) | a machine that needs a large shard never catches up while the hub is busy |
+| [stress-3](stress-3-a-stall-leaves-every-member-out.md) | a stall of 3 s at the hub leaves every member out of a settlement for good |
+| [stress-4](stress-4-long-page-token.md) | a page token of 1 MB takes 3 GB |
+| [stress-5](stress-5-unread-streams.md) | sixteen unread streams hold 1.5 GB |
+| [stress-7](stress-7-long-address.md) | an address of 1 MB is refused only after 6 s |
+| [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
+| [wallet-1](wallet-1-each-branch-pays-for-the-parent.md) | each branch of a stuck transaction's change pays for it again |
+| [wallet-2](wallet-2-server-on-another-network.md) | a chain server that returns on another network is followed |
+| [wallet-3](wallet-3-peers-commitments-hold-every-coin.md) | peers' commitments that wait in the mempool hold every coin |
+| [wallet-4](wallet-4-middling-change-is-never-bumped.md) | change of 125,001 to 250,000 sat counts as none |
+| [wallet-5](wallet-5-bump-ignores-other-change.md) | once one piece of change is spent, no bump uses the others |
+| [wallet-6](wallet-6-one-waiting-opening-stops-all.md) | one opening that must wait stops all openings |
+| [wallet-7](wallet-7-each-sale-takes-a-coin.md) | each sale of capacity takes a whole coin |
+| [wallet-8](wallet-8-two-payers-of-one-first-invoice.md) | two payers of one first invoice leave a paid channel "unpaid" |
+| [wallet-9](wallet-9-capacity-sold-on-an-unpaid-channel.md) | the hub sells capacity on an unpaid channel, carries nothing over it and closes it |
+| [wallet-10](wallet-10-blind-beside-a-fallback.md) | a node stays blind beside a sound fallback |
+| [wallet-11](wallet-11-evicted-chain.md) | a chain of two that the mempool dropped never gets back in |
+| [wallet-12](wallet-12-first-channel-too-small.md) | in a dear market a first channel cannot carry its own payment |
+| [wallet-13](wallet-13-three-round-trips-a-block.md) | a phone that has missed 250 blocks takes 88 s to come online |
+| [wallet-14](wallet-14-bump-replaces-another-withdrawal.md) | `bump` of one withdrawal replaces another, and keys then answer wrongly |
+| [wallet-15](wallet-15-reorg-leaves-too-long-a-chain.md) | a reorg leaves a chain that is too long to bump |
+| [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
