@@ -218,18 +218,19 @@ func (w *midway) punish(victim *clitest.Machine, p *phone, revoked *wire.MsgTx) 
 	}
 }
 
-// mineUntilClosed goes faster while nothing is published.
+// mineUntilClosed goes faster while nothing is published. Its limit is in blocks, since a delay of 2,016 takes a busy host a while to read.
 func (w *midway) mineUntilClosed(p *phone, ends ...*clitest.Machine) {
-	blocks := 1
-	w.Until(p.Dir+" is closed", func() bool {
+	const most = 2 * 2016
+	open := func(m *clitest.Machine) bool {
+		return m.Channel(p.channelID).Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED
+	}
+	for blocks, mined := 1, 0; mined == 0 || slices.ContainsFunc(ends, open); mined += blocks {
+		require.Less(w, mined, most, "%s is not closed", p.Dir)
 		if blocks = min(2*blocks, 128); len(w.Mempool()) > 0 {
 			blocks = 1
 		}
 		w.Mine(blocks, ends...)
-		return !slices.ContainsFunc(ends, func(m *clitest.Machine) bool {
-			return m.Channel(p.channelID).Status != pb.ChannelStatus_CHANNEL_STATUS_CLOSED
-		})
-	})
+	}
 }
 
 func (w *midway) mined(after int32) (txs []*wire.MsgTx) {

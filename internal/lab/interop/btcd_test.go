@@ -361,8 +361,10 @@ func TestBtcdPenaltyInADearMarket(t *testing.T) {
 }
 
 // punish has the phone publish a revoked commitment, and returns what the hub gains. That must be all of the
-// channel but the anchors and the miners' fees, with each of the hub's claims at the market's rate.
+// channel but the anchors and the miners' fees, with each penalty at the market's rate. Its own balance has no deadline,
+// and pays that only up to patientRate.
 func punish(b *btcd, market float64) (gain int64) {
+	const patientRate = 50
 	b.open(1)
 	phone := b.phones[0]
 	id := channelsOf(phone)[0].ChannelId
@@ -399,7 +401,11 @@ func punish(b *btcd, market float64) (gain int64) {
 	left := capacity - 2*int64(bolt3.AnchorAmount) - b.Fee(b.Tx(closed.ClosingTxid))
 	for _, tx := range mined {
 		if kind := spendKind(tx.TxIn[0].Witness); kind == "to_remote" || strings.HasPrefix(kind, "penalty") {
-			require.InEpsilon(b, market, float64(b.Fee(tx))/float64(vsize(tx)), 0.05, kind)
+			want := market
+			if kind == "to_remote" {
+				want = min(market, patientRate)
+			}
+			require.InEpsilon(b, want, float64(b.Fee(tx))/float64(vsize(tx)), 0.05, kind)
 			left -= b.Fee(tx)
 		}
 	}
