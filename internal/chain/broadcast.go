@@ -31,7 +31,8 @@ type outgoing struct {
 }
 
 // Broadcast implements Source. Transactions leave in order, and wait while the server is away. One
-// that is already waiting is not queued twice.
+// that is already waiting is not queued twice. One whose request fails on a server that answers others
+// is set aside and tried again, so that it holds up nothing but its children.
 func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
 	out := &outgoing{raw: EncodeTx(tx), id: tx.TxHash(), wtxid: tx.WitnessHash()}
 	if len(tx.TxIn) > 0 {
@@ -46,7 +47,7 @@ func (c *Client) enqueue(fresh *outgoing, done func(error)) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	out := c.sending[fresh.wtxid]
-	if out == nil && len(c.outbox) < maxOutbox {
+	if out == nil && len(c.sending) < maxOutbox {
 		out = fresh
 		c.sending[out.wtxid], c.outbox = out, append(c.outbox, out)
 		c.posted.Ring()
@@ -66,35 +67,91 @@ func (c *Client) send(ctx context.Context) error {
 	batch := slices.Clone(c.outbox[:min(len(c.outbox), sendsAtOnce)])
 	c.mu.Unlock()
 	if len(batch) == 0 {
+		c.retryAside(ctx)
 		return nil
 	}
 	calls := make([]*call, len(batch))
 	for i, out := range batch {
-		calls[i] = newCall(nil, "sendrawtransaction", out.raw, anyFeeRate)
+		calls[i] = out.call()
 	}
-	if err := c.rpc.batch(ctx, calls...); err != nil {
-		return err
-	}
+	failure := c.rpc.batch(ctx, calls...)
 	for i, out := range batch {
-		err := calls[i].err
-		if HasCode(err, CodeWarmingUp) {
-			return err
+		verdict, err := calls[i].err, failure
+		if failure != nil {
+			// A server that answers other calls is not away. It, or a proxy, minds something in this request.
+			if c.rpc.Call(ctx, nil, "getblockcount") != nil {
+				return failure
+			}
+			verdict, err = c.sendAlone(ctx, out)
 		}
-		if alreadyKnown(err) {
-			err = nil
-		} else if err != nil {
-			err = c.sendWithParent(ctx, out, err)
+		if HasCode(verdict, CodeWarmingUp) {
+			return verdict
 		}
 		c.mu.Lock()
 		c.outbox[0], c.outbox = nil, c.outbox[1:]
-		delete(c.sending, out.wtxid)
 		c.mu.Unlock()
-		for _, done := range out.done {
-			done(err)
+		if err != nil {
+			c.log.Warn("no chain server takes the request for a transaction; trying again", "txid", out.id, "error", err)
+			c.aside = append(c.aside, out)
+		} else {
+			c.conclude(ctx, out, verdict)
 		}
 	}
 	c.posted.Ring()
 	return nil
+}
+
+func (out *outgoing) call() *call { return newCall(nil, "sendrawtransaction", out.raw, anyFeeRate) }
+
+// sendAlone returns the verdict of the first server that gives one, or why the active one gave none.
+func (c *Client) sendAlone(ctx context.Context, out *outgoing) (verdict, err error) {
+	one := out.call()
+	if err = c.rpc.batch(ctx, one); err == nil {
+		return one.err, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience)
+	defer cancel()
+	for _, other := range c.rpc.standby() {
+		if one = out.call(); other.batch(ctx, one) == nil {
+			return one.err, nil
+		}
+	}
+	return nil, err
+}
+
+// retryAside gives one of the transactions that were set aside its turn.
+func (c *Client) retryAside(ctx context.Context) {
+	if len(c.aside) == 0 {
+		return
+	}
+	out := c.aside[0]
+	c.aside[0], c.aside = nil, c.aside[1:]
+	verdict, err := c.sendAlone(ctx, out)
+	if err != nil || HasCode(verdict, CodeWarmingUp) {
+		c.aside = append(c.aside, out)
+	} else if c.conclude(ctx, out, verdict) {
+		c.posted.Ring()
+	}
+}
+
+// conclude reports a verdict to those who wait for it. A child that is refused while its parent is aside joins that instead.
+func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (reported bool) {
+	switch {
+	case verdict == nil || alreadyKnown(verdict):
+		verdict = nil
+	case slices.ContainsFunc(c.aside, func(other *outgoing) bool { return other.id == out.parent }):
+		c.aside = append(c.aside, out)
+		return false
+	default:
+		verdict = c.sendWithParent(ctx, out, verdict)
+	}
+	c.mu.Lock()
+	delete(c.sending, out.wtxid)
+	c.mu.Unlock()
+	for _, done := range out.done {
+		done(verdict)
+	}
+	return true
 }
 
 // alreadyKnown reads the text, because neither server has a code for "in the mempool".

@@ -75,8 +75,9 @@ type Client struct {
 	window   int32
 	refusing bool
 	greeted  bool
-	// Only the broadcasting goroutine uses this.
+	// Only the broadcasting goroutine uses these.
 	cheap cheapTxs
+	aside []*outgoing
 	// peeksFail is since when looks into the mempool have failed. Only their goroutine uses it.
 	peeksFail time.Time
 
