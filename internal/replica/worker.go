@@ -73,12 +73,12 @@ func (w *worker) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var inputs []core.Input
-	var alarm time.Time
+	var alarm alarm
 	for {
 		select {
 		case <-w.inputs.ready:
 		case <-timer.C:
-			alarm = time.Time{}
+			alarm.rang()
 		case <-w.stopping:
 			w.core.Close()
 			for _, input := range w.inputs.close() {
@@ -102,9 +102,8 @@ func (w *worker) run() {
 		case wake.IsZero():
 		case !wake.After(now):
 			w.inputs.ready.Ring()
-		case alarm.IsZero() || wake.Before(alarm):
-			alarm = wake
-			timer.Reset(time.Until(wake))
+		case alarm.advance(now, wake):
+			timer.Reset(time.Until(alarm.at))
 		}
 		w.began.Store(nil)
 		w.resting.Store(w.core.Resting())
