@@ -146,6 +146,9 @@ func (c *Client) meet(ctx context.Context, offline *Offline) error {
 	if err == nil || errors.Is(err, errWrongNetwork) || errors.Is(err, errPassword) || HasCode(err, CodeNoMethod) {
 		return err
 	}
+	if c.fees.method != "" {
+		c.lookout.Unpriced()
+	}
 	if errors.Is(err, context.DeadlineExceeded) && offline.After < hangingFor {
 		c.lookout.Expected(began) // It may be only far away.
 		c.asked.Ring()

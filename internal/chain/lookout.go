@@ -54,6 +54,8 @@ type Lookout struct {
 	// watched is the last such moment at which we were looking. The tip is no older, whatever our clock makes of its date.
 	watched time.Time
 	waking  bool
+	// unpriced counts until the first Report.
+	unpriced bool
 
 	hunger hunger
 	missed int32
@@ -131,6 +133,23 @@ func (l *Lookout) Failed(err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.failure = err
+}
+
+// Unpriced says that the Source's fee rate is a guess until a server answers.
+func (l *Lookout) Unpriced() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unpriced = true
+}
+
+// Priced reports whether a server has been asked for the market's rate, where one has to be.
+func (l *Lookout) Priced() bool {
+	if l == nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.unpriced || l.report != Report{}
 }
 
 // Absent says that no server has ever answered, so that there is nothing to go on with meanwhile.

@@ -29,3 +29,18 @@ func (c *control) checkRead(request any) *op.Error {
 	}
 	return nil
 }
+
+// checkPriced refuses to pay "the market's rate" before any server has been asked what that is.
+func (c *control) checkPriced(request any) *op.Error {
+	var atMarket bool
+	switch r := request.(type) {
+	case *op.Open:
+		atMarket = r.FeeRate == 0
+	case *op.Withdraw:
+		atMarket = r.FeeRate == 0
+	}
+	if atMarket && !c.Chain.Lookout().Priced() && !c.begun(request) {
+		return op.Errorf(op.Unavailable, "the market's fee rate is unknown until a chain server answers; try again then, or give a rate")
+	}
+	return nil
+}

@@ -141,7 +141,7 @@ func (c *control) handle(event any) {
 }
 
 func (c *control) call(call *group.Call) {
-	if err := c.checkRead(call.Request); err != nil {
+	if err := cmp.Or(c.checkRead(call.Request), c.checkPriced(call.Request)); err != nil {
 		call.Reply(err)
 		return
 	}
