@@ -110,3 +110,25 @@ func TestOpenBugEachMemberPaysForTheSettlementUnderItsClose(t *testing.T) {
 	require.NotZero(t, weight)
 	openbugs.Expect(t, "review-7", paid < spike.Fee(weight)*11/10, "together they pay the market once", paid, spike.Fee(weight))
 }
+
+func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	funding, hub, phone := w.payee.View().Funding, w.hub.Backup(), w.payee.Backup()
+	w.hub.Mute, w.payee.Mute = true, true
+	w.payee.Call(&op.Close{Channel: w.payee.Alias})
+	w.Run()
+	signed := published(w.hub, funding)
+	require.NotEmpty(t, signed)
+	w.hub.Restore(hub) // it cheats
+	w.payee.Restore(phone)
+	w.payee.Mute = false
+	w.Heal()
+	p := w.payee.Far.Pay(w.payee, stake.Msat())
+	w.Run()
+	require.NoError(t, w.Chain.Submit(signed[0]))
+	w.Mine(10)
+	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
+	status := invoiceOf(w.payee, p).Status
+	openbugs.Expect(t, "review-1", status != op.InvoicePaid, "an invoice that the mined close lacks is not paid", status)
+}
