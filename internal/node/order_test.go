@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,5 +24,6 @@ func TestAnInvoiceThatNamesNoChannelDoesNotSayYet(t *testing.T) {
 		made, err := n.CreateInvoice(t.Context(), &NewInvoice{Amount: 1000})
 		require.NoError(t, err)
 		require.Contains(t, made.Warning, warning)
+		require.False(t, strings.Contains(made.Warning, "never") && strings.Contains(made.Warning, "yet"), made.Warning)
 	}
 }

@@ -35,19 +35,7 @@ func TestAPhoneWithNoCoinHasRoomForTheSignaturesOfItsClaims(t *testing.T) {
 		w.Fund([]*rig.Node{w.hub}, 20_000_000)
 		return w, w.crowd(1, 16_000_000, 8_000_000)[0]
 	}
-	t.Run("its own payments come first", func(t *testing.T) {
-		t.Parallel()
-		w, phone := open(t)
-		require.Len(t, w.holdMany(phone, 55, amount), 55)
-		require.Len(t, w.holdMany(phone.Far, 40, amount), 16, "it takes 100,000 sat on trust")
-	})
-	t.Run("those to it come first", func(t *testing.T) {
-		t.Parallel()
-		w, phone := open(t)
-		incoming := w.holdMany(phone.Far, 483, amount)
-		require.Len(t, incoming, 483)
-		require.Len(t, w.holdMany(phone, 100, amount), 54)
-
+	keepsAll := func(t *testing.T, w *town, phone *rig.End, incoming []*rig.Payment) {
 		phone.Wire.Cut()
 		for _, p := range incoming {
 			p.Settle()
@@ -55,6 +43,28 @@ func TestAPhoneWithNoCoinHasRoomForTheSignaturesOfItsClaims(t *testing.T) {
 		w.hub.Stop()
 		w.forceClose(phone)
 		w.Mine(3)
-		require.Len(t, w.Chain.Block(w.height() - 1).Txs[1:], 483)
+		require.Len(t, w.Chain.Block(w.height() - 1).Txs[1:], len(incoming))
+		w.Mine(160)
+		for _, p := range incoming {
+			invoice := invoiceOf(phone, p)
+			require.Equal(t, op.InvoicePaid, invoice.Status)
+			require.Zero(t, invoice.Reversed)
+		}
+	}
+	t.Run("its own payments come first", func(t *testing.T) {
+		t.Parallel()
+		w, phone := open(t)
+		require.Len(t, w.holdMany(phone, 55, amount), 55)
+		incoming := w.holdMany(phone.Far, 40, amount)
+		require.Len(t, incoming, 16, "it takes 100,000 sat on trust")
+		keepsAll(t, w, phone, incoming)
+	})
+	t.Run("those to it come first", func(t *testing.T) {
+		t.Parallel()
+		w, phone := open(t)
+		incoming := w.holdMany(phone.Far, 483, amount)
+		require.Len(t, incoming, 483)
+		require.Len(t, w.holdMany(phone, 100, amount), 54)
+		keepsAll(t, w, phone, incoming)
 	})
 }

@@ -210,6 +210,30 @@ func TestABumpThatIsCutShortDoesNotSayThatNothingMoved(t *testing.T) {
 	w.Run()
 	rig.Equal(w, "code", rig.Answer[op.Error](w, call).Code, op.NoAnswer)
 	rig.Equal(w, "a repeat", rig.Ask[op.Error](alice.Node, bump).Code, op.NoAnswer)
+
+	alice.Far.Out.Release()
+	alice.Wire.Connect()
+	w.Advance(time.Second)
+	rig.Equal(w, "candidates once a repeat succeeds", len(rig.Ask[op.Channel](alice.Node, bump).Candidates), 2)
+}
+
+func TestABumpThatSaysOfflineIsNotMadeLater(t *testing.T) {
+	w, alice, _ := rig.Pair(t, rig.Options{})
+	alice.Request(-100_000, op.SpliceNow)
+	w.Advance(time.Second)
+	first := w.Chain.Mempool()
+	alice.Far.Out.HoldAt(lnwire.TypeTxComplete)
+	call := alice.Call(&op.BumpSplice{Channel: alice.Alias, FeeRate: 4 * w.Chain.FeeRate()})
+	w.Run()
+	alice.Wire.Cut()
+	w.Run()
+	rig.Equal(w, "code", rig.Answer[op.Error](w, call).Code, op.PeerOffline)
+
+	alice.Far.Out.Release()
+	alice.Wire.Connect()
+	w.Advance(time.Minute)
+	w.Must(len(first) == 1 && alice.View().Online, "a splice is open, and the peer is back")
+	rig.Equal(w, "the mempool", w.Chain.Mempool(), first)
 }
 
 func TestAnAbandonedOpeningHasALastEvent(t *testing.T) {

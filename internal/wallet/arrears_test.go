@@ -182,7 +182,9 @@ func TestAReorgLeavesRoomForABump(t *testing.T) {
 	r.reorg(1)
 	require.False(t, r.mined(sent[0].TxID))
 	r.mine(bumpAfter + 1)
-	require.True(t, r.mined(sent[len(sent)-1].TxID))
+	for i, s := range sent {
+		require.True(t, r.mined(s.TxID), i)
+	}
 }
 
 func TestALineThatTheMempoolDroppedIsBumpedFromItsRoot(t *testing.T) {

@@ -28,4 +28,9 @@ func TestABumpLeavesWhatAQueuedSpliceKeeps(t *testing.T) {
 	r.mine(bumpAfter + 1)
 	require.Len(t, r.chain.Mempool(), 1)
 	require.Equal(t, op.InsufficientFunds, r.group.Ask(&op.BumpTx{TxID: sent.TxID}).(*op.Error).Code)
+
+	r.chain.SetFeeRate(market)
+	r.mine(3)
+	require.True(t, r.mined(sent.TxID))
+	require.NotEmpty(t, r.reserve("a", Need{Amount: 495_000}), "the splice gets its money")
 }
