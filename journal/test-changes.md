@@ -127,7 +127,7 @@ The whole difference in tests, the simulator, the rig and the audit was read apa
 for a forward of at most 12,000 sat that the hub gave up and its payee claimed late.
 
 The rule on offers now passes over one that a replaced leader sends for a payment that has been tried again. In seed 52360931 that HTLC had the first try's expiry, and the rule dated it from the third.
-Such a leader can store nothing, so it signs nothing. Only its author has read this change.
+Such a leader can store nothing, so it signs nothing. A second reading, under "Four late changes of 5e3de31" below, found that reason too strong.
 
 ### What a second reading of the code found
 
@@ -142,3 +142,51 @@ depends on a secret, and nothing is decrypted before its tag is checked. We foun
 | A balance passed for current two blocks before the end of a catch-up | `TestFiguresAreStaleUpToTheLastBlockOfACatchUp` |
 | So did the empty one of a phone restored offline from a height past the tip | `TestARestoreHeightPastTheTipIsNoticedAfterAnOfflineStart` |
 | A first start read the whole chain if its server took over a second | `TestAFirstStartOnASlowNetworkBeginsAtTheTip` |
+
+## Four late changes of 5e3de31
+
+The model that tested the operator's tools wrote none of these. It read each, and ran it with and without the change.
+
+| Change | Verdict | What would be as strict |
+| --- | --- | --- |
+| f212c0f, the rule on offers | **Looser than its seed needed.** The old rule did misdate that offer. But both checks are now skipped for any retried payment on a replaced leader, which can still send what it signed and committed before. No loss can hide there: signatures must still be on disk first | Date each try, find an offer's try by its expiry, and exempt nothing |
+| 5e3de31, `TestThreadsFollowTheLoad` | **Looser: it repeats until it passes.** The old test failed 16 of 32 runs, probably because `openGates` uses a third thread only when enough effects pass in one turn. That is speed, which nothing promises | One burst for the Steps. For the effects, hold the flush until every group has stepped |
+| 293ee3c, `TestASlowMachineSaysSoAndGivesUpItsLeads` | Right, and stricter on handing over. A machine that is slow from its start is no longer tried | Keep that as a second case |
+| e572f58, `TestAChangeThatIsNotSavedIsNoticed` | As strict. Its input lacked an origin, which every offer of the product's has | |
+
+None of those three replacements has been made.
+
+## Since 5e3de31
+
+This is the reading of a model that wrote none of the changes. It covers every older test, rule and rig that changed up to 634bf67. `check/` and the audit are unchanged. None of the changes hides a fault of the product.
+
+### Scripts that a right fix leaves unable to pass
+
+Each stand-in fails with the line of its fix taken out. The first six scripts were also copied, changed only as the second column says, and run on the real programs: each then holds, and still fails on 5e3de31.
+
+| Bug | Why the script is wrong, and the change to its copy | Its stand-in |
+| --- | --- | --- |
+| leads-6 | It needs a commitment to be mined, and the coin spent, at 175 sat/vB. The copy forces the first, and lets the spike end | `TestARefundWaitsOutASpike`: stricter, keeping 90% for 50% |
+| closes-8 | It waits for the state that is unsafe. The copy settles whatever was accepted | `TestAPhoneWithNoCoinHasRoomForTheSignaturesOfItsClaims` **was weaker**: in the script's order it only counted refusals. Both orders now close, wait 160 blocks, and keep every invoice |
+| wallet-15 | It needs 30 accepted, under which no bump relays. The copy allows `busy` | `TestAReorgLeavesRoomForABump` looked at the last withdrawal, and now at all |
+| leads-9 | It takes `no_answer` for a refusal. The copy does not | `TestABumpThatIsCutShortDoesNotSayThatNothingMoved` **was weaker**: it stopped at the code. A repeat must now succeed, and `TestABumpThatSaysOfflineIsNotMadeLater` is the script's control |
+| field-10 | It wants the invoice paid, though its report asks for "never" or a refusal. The copy accepts "never" | `TestAnInvoiceThatNamesNoChannelDoesNotSayYet`, on scripted groups. The answer is now true, and the invoice is as unpayable as before |
+| apps-10 | It settles once, before the unbumped withdrawal is mined. The copy waits 4 blocks | `TestABumpLeavesWhatAQueuedSpliceKeeps` **was weaker**: it stopped at the refusal. The splice must now get its money |
+| known-6 | It needs two empty disks to go on without the survivor, which is raft-1 | `TestAnOverruledMachineThatNeedsASnapshotStopsOnlyIfItHasMore`, with `TestEmptyDisksDoNotGoOnWithoutTheLastOne` for the script's own scene. As strict, but on no real process |
+| closes-0 | Its cheat is our own program on an old disk, which no longer pays. A cheat that is 5e3de31 still sets the scene | `TestNoPaymentIsTakenOverASignedClose`: both roles, with a restart or none. It pays the victim and not through it, but one refusal comes before both |
+
+### Older tests
+
+| Test | Verdict |
+| --- | --- |
+| `TestAFullChannelCanBeSpliced` | **Had lost** the peer of another implementation, whose channel holds fewer. It now fills both kinds, and is refused both ways |
+| Its amounts, and those of `TestOnlyAQuietPeerIsProbed` | As strict. The old ones were over the new limit on small payments |
+| `TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides`, at 5,000 sat | As strict. At 8,000 only its wait for the channel to give up fails, as closes-2 demands |
+| The three `TestLateCopy…`, by `node/keyed_test.go` | Wider: seven calls, held at each request. They fail without the count of refusals. Another key's failure in between has no case, but a payment's refusals are counted by its hash |
+| `TestKeysendHashDependsOnSeedAndKeyAlone` | It asserted known-1. Its successor keeps one hash for one key over a crash. Nothing asserts any more that the binding rides along on one shard, which is speed |
+| `TestMempoolFindsEachSpenderOnce`; `TestAMachineThatOneOfTheOthersHearsIsNotSidelined`; pruning by a payment's start; a push before its funding is mined; the race of 12 blocks | Each asserted a fault, and is as exact about what replaced it |
+| An unsigned offer's record; the feed's bound; `TestSeedAloneFindsEveryCoin` | Looser by what the fix stores: 38 bytes, 10,000 events, a wider gap. Each still has its bound |
+| `TestAPhoneIsNeededUntilTheHubHasStoredItsRequest`; the expired invoice; the tests against releases | Stricter. Both releases are tried |
+| `TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff` | The same condition, heard at each change where it was polled |
+| Hazard 30's hub keeps a reserve; the log's header; the rigs and their disks | Set-up only. A disk lets a file be rewritten only with the bytes that it has |
+| The simulator | It gained rules and faults, and lost none. Its machines never count another as gone, so what depends on that rests on `replica/core`'s tests |

@@ -84,16 +84,24 @@ func TestThePeersLimitsAreKept(t *testing.T) {
 
 func TestAFullChannelCanBeSpliced(t *testing.T) {
 	t.Parallel()
-	w, alice, bob := rig.Pair(t, rig.Options{Features: rig.Released()})
+	t.Run("with our own kind", func(t *testing.T) { spliceWhenFull(t, rig.Released(), 483) })
+	t.Run("with another implementation", func(t *testing.T) { spliceWhenFull(t, rig.Standard(), int(rig.Capacity/20_000)) })
+}
+
+func spliceWhenFull(t *testing.T, features lnwire.Features, openerAccepts int) {
+	w, alice, bob := rig.Pair(t, rig.Options{Features: features})
 	w.Burst = true
 	w.Chain.SetFeeRate(ln.MinFeeRate) // at which these are worth claiming
 	var held []*rig.Payment
-	for range 483 {
-		held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000))
+	for i := range 483 {
+		if held = append(held, alice.Hold(bob, 600_000)); i < openerAccepts {
+			held = append(held, bob.Hold(alice, 600_000))
+		}
 	}
 	w.Run()
-	rig.Equal(w, "HTLCs", alice.View().HTLCs, 966)
+	rig.Equal(w, "HTLCs", alice.View().HTLCs, 483+openerAccepts)
 	alice.Pay(bob, 600_000).Fails(op.Busy)
+	bob.Pay(alice, 600_000).Fails(op.Busy)
 	spliceNow(w, alice, 100_000)
 	for _, p := range held {
 		p.Settle()
