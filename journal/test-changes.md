@@ -158,11 +158,11 @@ None of those three replacements has been made.
 
 ## Since 5e3de31
 
-This is the reading of a model that wrote none of the changes. It covers every older test, rule and rig that changed up to 634bf67. `check/` and the audit are unchanged. None of the changes hides a fault of the product.
+This is the reading of a model that wrote none of the changes. It covers every older test, rule and rig that changed up to 031fee2. `check/` and the audit are unchanged. None of the changes hides a fault of the product.
 
 ### Scripts that a right fix leaves unable to pass
 
-Each stand-in fails with the line of its fix taken out. The first six scripts were also copied, changed only as the second column says, and run on the real programs: each then holds, and still fails on 5e3de31.
+Each stand-in fails with the line of its fix taken out. The first seven scripts were also copied, changed only as the second column says, and run on the real programs: each then holds, and still fails on 5e3de31.
 
 | Bug | Why the script is wrong, and the change to its copy | Its stand-in |
 | --- | --- | --- |
@@ -172,8 +172,9 @@ Each stand-in fails with the line of its fix taken out. The first six scripts we
 | leads-9 | It takes `no_answer` for a refusal. The copy does not | `TestABumpThatIsCutShortDoesNotSayThatNothingMoved` **was weaker**: it stopped at the code. A repeat must now succeed, and `TestABumpThatSaysOfflineIsNotMadeLater` is the script's control |
 | field-10 | It wants the invoice paid, though its report asks for "never" or a refusal. The copy accepts "never" | `TestAnInvoiceThatNamesNoChannelDoesNotSayYet`, on scripted groups. The answer is now true, and the invoice is as unpayable as before |
 | apps-10 | It settles once, before the unbumped withdrawal is mined. The copy waits 4 blocks | `TestABumpLeavesWhatAQueuedSpliceKeeps` **was weaker**: it stopped at the refusal. The splice must now get its money |
+| leads-4, the penalty | Its cheat is our own program, which no longer publishes. The copy's is 5e3de31 | `TestACloseNeedsNoAnswerFromTheControlGroup`: stricter, as the control group answers nobody. It cuts no link |
 | known-6 | It needs two empty disks to go on without the survivor, which is raft-1 | `TestAnOverruledMachineThatNeedsASnapshotStopsOnlyIfItHasMore`, with `TestEmptyDisksDoNotGoOnWithoutTheLastOne` for the script's own scene. As strict, but on no real process |
-| closes-0 | Its cheat is our own program on an old disk, which no longer pays. A cheat that is 5e3de31 still sets the scene | `TestNoPaymentIsTakenOverASignedClose`: both roles, with a restart or none. It pays the victim and not through it, but one refusal comes before both |
+| closes-0 | Its cheat is our own program on an old disk, which no longer pays. | `TestNoPaymentIsTakenOverASignedClose`: both roles, with a restart or none. It pays the victim and not through it, but one refusal comes before both |
 
 ### Older tests
 
@@ -188,5 +189,7 @@ Each stand-in fails with the line of its fix taken out. The first six scripts we
 | An unsigned offer's record; the feed's bound; `TestSeedAloneFindsEveryCoin` | Looser by what the fix stores: 38 bytes, 10,000 events, a wider gap. Each still has its bound |
 | `TestAPhoneIsNeededUntilTheHubHasStoredItsRequest`; the expired invoice; the tests against releases | Stricter. Both releases are tried |
 | `TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff` | The same condition, heard at each change where it was polled |
+| `mineUntilClosed`, in the tests of stored formats | A limit that was changed after a failure on a loaded host: 4,032 blocks, where it was a minute. That minute measured the host. Each step still has its own, and the money is checked as before |
+| `TestBtcdPenaltyInADearMarket` (read, not run) | As exact. The hub's own balance pays known-7's 50 sat/vB, and each penalty still pays the market's 200 |
 | Hazard 30's hub keeps a reserve; the log's header; the rigs and their disks | Set-up only. A disk lets a file be rewritten only with the bytes that it has |
 | The simulator | It gained rules and faults, and lost none. Its machines never count another as gone, so what depends on that rests on `replica/core`'s tests |
