@@ -35,14 +35,33 @@ type onChain struct {
 	byAlias  map[ln.ShortID]*account
 }
 
-func (x *export) chain() {
-	c := &onChain{export: x, byID: map[chainhash.Hash]*mined{}, byAlias: map[ln.ShortID]*account{}}
-	eachControlRow(x, rowsOf(op.WalletTable), func(_ []byte, tx *op.WalletTx) {
-		if tx.Height <= x.summary.Height {
-			m := &mined{WalletTx: tx, left: (tx.Received - tx.Spent).Msat()}
-			c.txs, c.byID[tx.TxID] = append(c.txs, m), m
+// walletReads is how often the wallet is read before a difference is taken to be its own, and reported.
+const walletReads = 4
+
+// wallet reads the balance and the transactions up to its height. A reorg between the two sets them apart.
+func (x *export) wallet() (txs []*mined) {
+	for range walletReads {
+		wallet := ask[op.WalletBooks](x, group.Control, &op.GetBooks{})
+		x.summary.Height, x.summary.Wallet, txs = wallet.Height, wallet.Held.Msat(), nil
+		var sum ln.Msat
+		eachControlRow(x, rowsOf(op.WalletTable), func(_ []byte, tx *op.WalletTx) {
+			if tx.Height <= wallet.Height {
+				change := (tx.Received - tx.Spent).Msat()
+				txs, sum = append(txs, &mined{WalletTx: tx, left: change}), sum+change
+			}
+		})
+		if sum == x.summary.Wallet {
+			break
 		}
-	})
+	}
+	return txs
+}
+
+func (x *export) chain(txs []*mined) {
+	c := &onChain{export: x, txs: txs, byID: map[chainhash.Hash]*mined{}, byAlias: map[ln.ShortID]*account{}}
+	for _, tx := range txs {
+		c.byID[tx.TxID] = tx
+	}
 	c.withdrawals()
 	c.deposits()
 	for _, shard := range x.shards {
@@ -165,6 +184,7 @@ func (c *onChain) settlements() {
 
 // sweeps finds the transactions of each close: the closing one, the claims that pay its address, and
 // those in which the wallet's coins pay a fee for it. The address alone would not do, since a busy wallet repeats them.
+// A claim that was made in a state which the disk has lost pays some other change address.
 func (c *onChain) sweeps() {
 	claimedBy, closedBy := map[chainhash.Hash]*account{}, map[chainhash.Hash]*account{}
 	for _, a := range c.accounts {
@@ -180,7 +200,7 @@ func (c *onChain) sweeps() {
 	}
 	for _, tx := range c.txs {
 		a := closedBy[tx.TxID]
-		if claimant := claimedBy[tx.Parent]; claimant != nil && bytes.Equal(tx.Script, claimant.Script) {
+		if claimant := claimedBy[tx.Parent]; claimant != nil && (tx.Change || bytes.Equal(tx.Script, claimant.Script)) {
 			a = claimant
 		} else if tx.Spent > 0 {
 			a = cmp.Or(closedBy[tx.Parent], a)
@@ -188,16 +208,26 @@ func (c *onChain) sweeps() {
 		if a == nil || tx.funds {
 			continue
 		}
+		if recovered(a) && tx.left > 0 {
+			a.Balance += tx.left
+			c.enter(Entry{At: tx.At, Kind: Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: Sums{Channels: tx.left, Amount: tx.left}})
+		}
 		sums := Sums{Wallet: tx.left, Channels: -tx.left}
 		a.Balance, tx.left = a.Balance-tx.left, 0
 		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
 	}
 }
 
+// recovered reports whether a channel is known only from its close. No entry has brought its balance, so each sweep must.
+func recovered(a *account) bool { return a.Start.TxID == chainhash.Hash{} }
+
 // finish writes off what a closed channel never brought to the wallet, or else counts its balance.
 func (c *onChain) finish(a *account) {
 	if a.ClosedAt.IsZero() {
 		c.summary.Channels += a.Balance
+		return
+	}
+	if recovered(a) && a.Balance == 0 {
 		return
 	}
 	sums := Sums{Channels: -a.Balance, Amount: max(0, -a.Balance), Fee: max(0, a.Balance)}

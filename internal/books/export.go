@@ -36,8 +36,7 @@ type export struct {
 func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}}
 	// The wallet goes first: a channel knows of a transaction before any block does.
-	wallet := ask[op.WalletBooks](x, group.Control, &op.GetBooks{})
-	x.summary.Height, x.summary.Wallet = wallet.Height, wallet.Held.Msat()
+	txs := x.wallet()
 	answers, err := source.AskShards(&op.GetBooks{})
 	if err != nil {
 		return nil, err
@@ -45,7 +44,7 @@ func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	for _, answer := range answers {
 		x.shards = append(x.shards, answer.(*op.ShardBooks))
 	}
-	x.chain() // It learns the channels' peers.
+	x.chain(txs) // It learns the channels' peers.
 	x.payments()
 	x.pruned()
 	x.forwards()
@@ -114,7 +113,7 @@ func (x *export) payments() {
 	eachShardRow(x, op.PaymentTable, func(_ int, p *op.Payment) {
 		if p.Status == op.PaymentSucceeded {
 			sums := Sums{Channels: -p.Amount - p.Fee, Amount: -p.Amount, Fee: p.Fee}
-			x.enter(Entry{At: p.Created, Kind: Payment, Reference: p.Hash.String(), Sums: sums, Peer: p.Payee, Key: p.Key})
+			x.enter(Entry{At: p.BookedAt(), Kind: Payment, Reference: p.Hash.String(), Sums: sums, Peer: p.Payee, Key: p.Key})
 		}
 	})
 	eachShardRow(x, op.LossTable, func(_ int, l *op.Loss) {

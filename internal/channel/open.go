@@ -318,12 +318,16 @@ func (c *Channel) forget(why *op.Error) {
 func (o *opening) findFunding(b *chain.Block) {
 	c := o.c
 	at := c.Funding.OutPoint
+	readBefore := o.Height == b.Height
 	if o.Height >= b.Height {
 		o.Height = 0
 	}
 	if tx := b.Tx(at.Hash); tx != nil && tx.Index > 0 && int(at.Index) < len(tx.TxOut) {
 		if got, want := tx.TxOut[at.Index], c.Funding.output(); got.Value == want.Value && string(got.PkScript) == string(want.PkScript) {
 			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
+			if !readBefore {
+				o.Start.At = c.env.Now
+			}
 		}
 	}
 	if o.Undated {

@@ -69,7 +69,7 @@ func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
 	} else if p.final() {
 		sw.mark(earlierPaymentKey(row.Hash, row.Key), codec.Marshal(p))
 	}
-	sw.cfg.Feed.Fold(row, row.Created, moved)
+	sw.cfg.Feed.Fold(row, row.BookedAt(), moved)
 	return true
 }
 

@@ -75,6 +75,7 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c.toRemote = bolt3.RemoteScript(payment)
 	if saved != nil {
 		c.state = *codec.Stored[state](saved)
+		c.reopenUndecided()
 		return c
 	}
 	c.state = state{Behind: snapshot.Behind, Bids: map[claimID]bid{}}

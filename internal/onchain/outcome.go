@@ -63,10 +63,10 @@ func (t *turn) reportForfeited(index int, o *output) {
 }
 
 // htlcOutputs returns the output of each of the snapshot's HTLCs, or nil for one that has none.
-func (t *turn) htlcOutputs() []*output {
-	outputs := make([]*output, len(t.snap.HTLCs))
-	for i := range t.state.Outputs {
-		if o := &t.state.Outputs[i]; o.HTLC != noHTLC {
+func (c *Closer) htlcOutputs() []*output {
+	outputs := make([]*output, len(c.snap.HTLCs))
+	for i := range c.state.Outputs {
+		if o := &c.state.Outputs[i]; o.HTLC != noHTLC {
 			outputs[o.HTLC] = o
 		}
 	}
@@ -77,11 +77,8 @@ func (t *turn) htlcOutputs() []*output {
 func (t *turn) reportOffered(index int, o *output) {
 	h, p := &t.snap.HTLCs[index], &t.state.HTLCs[index]
 	outcome := Outcome{ID: h.ID, Origin: h.Origin, Preimage: p.Preimage, Uncertain: p.Preimage == nil && t.state.Behind}
-	// The miners have one that was trimmed, and the peer may have passed it on once it was in our commitment.
-	kind := t.state.Close.Kind
-	trimmed := o == nil && (kind == Ours || kind == Theirs) && slices.Contains(t.snap.Ours.HTLCs, index)
 	switch failed := t.failed(h, o); {
-	case p.Preimage != nil || failed && (!h.Own || !trimmed):
+	case p.Preimage != nil || failed && (!h.Own || !t.trimmed(index, o)):
 		p.Reported = true
 	case p.Undecided || !failed && !t.hopeless(h):
 		return
@@ -91,6 +88,22 @@ func (t *turn) reportOffered(index int, o *output) {
 		p.Reported = true
 	}
 	t.result.Outcomes = append(t.result.Outcomes, outcome)
+}
+
+// trimmed reports whether the miners have an offered HTLC that the peer may have passed on, since it was in our commitment.
+func (c *Closer) trimmed(index int, o *output) bool {
+	kind := c.state.Close.Kind
+	return o == nil && (kind == Ours || kind == Theirs) && slices.Contains(c.snap.Ours.HTLCs, index)
+}
+
+// reopenUndecided lets the peer's word decide a trimmed payment of ours that format 4 stored as having had its last outcome.
+func (c *Closer) reopenUndecided() {
+	for i, o := range c.htlcOutputs() {
+		h, p := &c.snap.HTLCs[i], &c.state.HTLCs[i]
+		if h.Own && !h.Reported && p.Reported && p.Preimage == nil && c.trimmed(i, o) {
+			p.Reported, p.Undecided = false, true
+		}
+	}
 }
 
 // failed reports whether the chain has given its last word on an offered HTLC, and shown no preimage.

@@ -29,6 +29,8 @@ type WalletTx struct {
 	Fee    ln.Sat
 	// Script is that of one of the wallet's outputs, and of its own change if there is any.
 	Script []byte
+	// Change says that Script is a change address, which no payer is given. The rows of format 5 do not say.
+	Change bool `cbor:",omitzero"`
 	// Deposits is what each address from NewAddress got, if Fee is not known. The rows of format 5 have none.
 	Deposits []Paid `cbor:",omitempty"`
 	// To is that of the first other output, if Fee is known.
@@ -77,7 +79,7 @@ type ChannelBooks struct {
 	ClosedAt time.Time
 }
 
-// Start is a channel's first funding, and our share of it.
+// Start is a channel's first funding, and our share of it. At is when its block was read, or else when it was signed.
 type Start struct {
 	_        struct{} `cbor:",toarray"`
 	TxID     chainhash.Hash

@@ -63,6 +63,14 @@ type Payment struct {
 	Ended time.Time `cbor:",omitzero"`
 }
 
+// BookedAt is when a payment that succeeded took effect, as nearly as its record says.
+func (p *Payment) BookedAt() time.Time {
+	if p.Ended.IsZero() {
+		return p.Created
+	}
+	return p.Ended
+}
+
 // AddInvoice goes to the shard of Hash, and answers with the Invoice.
 type AddInvoice struct {
 	Hash ln.Hash

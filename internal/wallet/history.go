@@ -52,7 +52,7 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 		if a := w.scripts[string(out.PkScript)]; a != nil {
 			row.Received += ln.Sat(out.Value)
 			if a.path.Change || row.Script == nil {
-				row.Script = out.PkScript
+				row.Script, row.Change = out.PkScript, a.path.Change
 			}
 			if !a.path.Change && !own {
 				if places[a] == 0 {
