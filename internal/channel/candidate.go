@@ -54,9 +54,13 @@ const overtaken = "an earlier transaction of the splice has confirmed"
 type rivals[K interface{ base() *candidate }] struct {
 	Candidates []K
 	Lock       lock
+	// Owed has the bonds of those that were dropped. The peer keeps their commitments, and the same txid can come again.
+	Owed bonds
 
 	c *Channel
 }
+
+type bonds struct{ Local, Remote ln.Sat }
 
 func (r *rivals[K]) candidateCount() int { return len(r.Candidates) }
 func (r *rivals[K]) locks() lock         { return r.Lock }
@@ -74,7 +78,7 @@ func (r *rivals[K]) find(id chainhash.Hash) (k K) {
 }
 
 func (r *rivals[K]) add(k K) {
-	k.base().Height = r.c.env.Height
+	k.base().Height, k.base().LocalBond, k.base().RemoteBond = r.c.env.Height, r.Owed.Local, r.Owed.Remote
 	r.Candidates = append(r.Candidates, k)
 	r.c.commits.AddCandidate(&k.base().Funding)
 }
@@ -87,6 +91,7 @@ func (r *rivals[K]) drop(match func(K) bool) {
 			return false
 		}
 		id := k.base().OutPoint.Hash
+		r.Owed = bonds{max(r.Owed.Local, k.base().LocalBond), max(r.Owed.Remote, k.base().RemoteBond)}
 		c.commits.Drop(&k.base().Funding)
 		if r.Lock.Got == id {
 			r.Lock.Got = chainhash.Hash{}

@@ -15,8 +15,12 @@ import (
 
 // While a splice is in the mempool, a close must pay what that lacks of the market's rate, or lose its HTLCs. The
 // peer has three ways to make that dear: outputs, padded witnesses, and coins whose parents are unconfirmed. So either
-// the most that a standard splice can lack, or the sum of the HTLCs, is kept within the limit on a close's fees.
-// A settlement is its hub's to bump.
+// the HTLCs together stay within cloggedStake, or a standard splice can lack only what any larger sum could pay. Neither
+// follows the capacity, since the peer chooses that and gains the HTLCs. A settlement is its hub's to bump.
+const (
+	cloggedStake = leastFeeLimit
+	maxLack      = cloggedStake / 2
+)
 
 var errClogs = fmt.Errorf("%w for fewer payments in flight, since the splice could hold up a close", errPassing)
 
@@ -49,10 +53,10 @@ func (c *Channel) spliceWeight(k *standardCandidate) ln.Weight {
 	return ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
 }
 
-// mayBeClogged reports whether the open splice could lack more than limit, whatever the peer has done.
-func (c *Channel) mayBeClogged(limit ln.Sat) bool {
+// mayBeClogged reports whether the open splice could lack more than maxLack, whatever the peer has done.
+func (c *Channel) mayBeClogged() bool {
 	for k := range as[*standardSplice](c).unmined {
-		if k.unvouched() || c.mayLack(k) > limit {
+		if k.unvouched() || c.mayLack(k) > maxLack {
 			return true
 		}
 	}
@@ -82,9 +86,9 @@ func (k *standardCandidate) unvouched() bool {
 // checkClog is asked before we sign anything for k. It returns errWaiting until the chain has answered.
 func (s *standardSplice) checkClog(k *standardCandidate) error {
 	c := s.c
-	switch limit := feeLimit(c.leastCapacity()); {
-	case c.exposure(atStake).staked <= limit.Msat():
-	case c.mayLack(k) > limit || k.unvouched() && k.looked:
+	switch {
+	case c.exposure(atStake).staked <= cloggedStake.Msat():
+	case c.mayLack(k) > maxLack || k.unvouched() && k.looked:
 		return errClogs
 	case k.unvouched():
 		return errWaiting

@@ -73,7 +73,7 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool, r
 	if c := e.c; c.HasOutput(amount) {
 		// A commitment that pays less than the market leaves the rest to its child.
 		cost, arrears, limit := bolt3.Cost(max(rate, e.market), e.outputs), c.arrears(), feeLimit(c.leastCapacity())
-		if arrears > limit || next.staked > limit.Msat() && c.mayBeClogged(limit) {
+		if arrears > limit || next.staked > cloggedStake.Msat() && c.mayBeClogged() {
 			return errCheapSplice
 		}
 		if e.outputs > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {

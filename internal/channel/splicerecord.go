@@ -19,6 +19,7 @@ type spliceRecord struct {
 	LockSent, LockGot chainhash.Hash     `cbor:",omitzero"`
 	Part              *partRecord        `cbor:",omitzero"`
 	Given             givenCommitments   `cbor:",omitzero"`
+	Owed              bonds              `cbor:",omitzero"`
 }
 
 type candidateRecord struct {
@@ -92,7 +93,7 @@ func (r *spliceRecord) splice(c *Channel) spliceState {
 }
 
 func (s *standardSplice) record(r *spliceRecord) {
-	r.LockSent, r.LockGot, r.Given = s.Lock.Sent, s.Lock.Got, s.Given
+	r.LockSent, r.LockGot, r.Given, r.Owed = s.Lock.Sent, s.Lock.Got, s.Given, s.Owed
 	for _, k := range s.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
@@ -103,7 +104,7 @@ func (s *standardSplice) record(r *spliceRecord) {
 
 func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	s := newStandardSplice(c)
-	s.Lock, s.Given = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given
+	s.Lock, s.Given, s.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given, r.Owed
 	for _, stored := range r.Candidates {
 		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
 		k.Vouched, k.Withdrawn = stored.Standard.Vouched, stored.Standard.Withdrawn
@@ -118,7 +119,7 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 }
 
 func (r *spliceRecord) putPart(p *part) {
-	r.LockSent, r.LockGot = p.Lock.Sent, p.Lock.Got
+	r.LockSent, r.LockGot, r.Owed = p.Lock.Sent, p.Lock.Got, p.Owed
 	r.Part = &partRecord{funding: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over}
 	for _, k := range p.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
@@ -129,7 +130,7 @@ func (r *spliceRecord) putPart(p *part) {
 }
 
 func (r *spliceRecord) getPart(p *part) {
-	p.Lock = lock{Sent: r.LockSent, Got: r.LockGot}
+	p.Lock, p.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Owed
 	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.funding, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
 	p.Over = r.Part.Over
 	for _, stored := range r.Candidates {

@@ -9,6 +9,9 @@ import (
 // fees and the price of punishing each HTLC. The cheat's present balance is all that makes up for that. So each side
 // must keep a bond on each funding, by the dearest commitment that it has ever held there. The sum needs no fee
 // estimate, so both ends find the same.
+//
+// HTLCs that a side was offered are left out, or any stranger could freeze its balance with payments that fail. The end that
+// offers those bounds them itself. Only an opener answers for their outputs, since it can raise the rate afterwards.
 const (
 	// maxBurn is how much more than its balance a cheat may burn.
 	maxBurn ln.Sat = 100_000
@@ -21,7 +24,12 @@ const (
 func bondFor(burn ln.Sat) ln.Sat { return (max(0, burn-maxBurn) + bondStep - 1) / bondStep * bondStep }
 
 // burn is what an HTLC adds to that of our commitment or the peer's, besides the fee for its output.
-func (h *HTLC) burn(local bool) ln.Sat { return min(h.Amount.Sat(), punishPrice+h.FeeOn(local)) }
+func (h *HTLC) burn(local bool) ln.Sat {
+	if h.Incoming == local {
+		return 0
+	}
+	return min(h.Amount.Sat(), punishPrice+h.FeeOn(local))
+}
 
 // raiseBonds notes that a commitment of ours, or of the peer's, is signed on some fundings.
 func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
@@ -33,7 +41,7 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 	for _, h := range s.htlcs {
 		if h.within(at) {
 			burn += h.burn(local)
-			if !owner.Trims(h.Amount) {
+			if !owner.Trims(h.Amount) && (h.Incoming != local || s.terms.Opener == local) {
 				outputs++
 			}
 		}
