@@ -79,3 +79,25 @@ func TestALargeChannelLetsACheapSpliceHoldUpNoMore(t *testing.T) {
 	w.Mine(1)
 	alice.Pay(bob, 400_000_000).Succeeds()
 }
+
+func TestASmallRiseInFeesDoesNotGiveUpManyPayments(t *testing.T) {
+	t.Parallel()
+	for payments, closes := range map[int]bool{30: false, 60: true} {
+		w, hub, phone := reserved(t, ln.SatPerVByte(5))
+		theirs := w.Open(phone, 5_000_000, 0, hub)[0]
+		held := holdMany(w, theirs, payments, 2850)
+		rig.Equal(w, "payments", len(held), payments)
+		left := rig.Last[*lnwire.UpdateAddHTLC](theirs.Out).Expiry - uint32(w.Chain.Tip().Height)
+		phone.Stop()
+		theirs.Wire.Cut()
+		for _, p := range held {
+			p.Settle()
+		}
+		w.Chain.SetFeeRate(ln.SatPerVByte(6))
+		for range left - 1 {
+			w.Advance(time.Minute)
+			w.Mine(1)
+		}
+		rig.Equal(w, "whether the hub has closed", theirs.Far.View().Status != op.ChannelOpen, closes)
+	}
+}

@@ -6,7 +6,6 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/onion"
 )
 
@@ -150,10 +149,11 @@ func (c *Channel) overdue(h *commitments.HTLC) bool {
 	switch {
 	case !h.Incoming:
 		return h.Preimage == nil && left <= -timeoutGrace
-	case h.Preimage == nil || c.Local.Trims(h.Amount) || !onchain.WorthClaiming(h.Amount, c.env.FeeRate):
+	case h.Preimage == nil || c.Local.Trims(h.Amount):
 		return false
 	case c.splice.candidateCount() > 0:
 		left -= spliceLead
 	}
-	return left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace
+	due := left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace
+	return due && c.worthClosingFor(h)
 }

@@ -90,6 +90,24 @@ var (
 	errCheapSplice  = errors.New("has a splice open that may pay far less than the market, and hold up a close")
 )
 
+// worthClosingFor judges a settled payment alone, and then with the others. Those were each worth claiming when we took
+// them, and so count toward no limit, but a payer can choose amounts for which the least rise in fees ends that.
+func (c *Channel) worthClosingFor(h *commitments.HTLC) bool {
+	market := c.env.FeeRate
+	if onchain.WorthClaiming(h.Amount, market) {
+		return true
+	} else if !onchain.WorthBatching(h.Amount, market) {
+		return false
+	}
+	var together ln.Msat
+	for _, other := range c.commits.HTLCs() {
+		if other.Incoming && other.Preimage != nil && onchain.WorthBatching(other.Amount, market) {
+			together += other.Amount
+		}
+	}
+	return together > maxSmall.Msat()
+}
+
 // leastCapacity is that of the smallest funding that a commitment could spend.
 func (c *Channel) leastCapacity() ln.Sat {
 	least := c.Funding.Capacity

@@ -57,6 +57,11 @@ func WorthClaiming(amount ln.Msat, market ln.FeeRate) bool {
 	return ClaimFee(market) <= budget(amount.Sat())
 }
 
+// WorthBatching is WorthClaiming for an HTLC that shares its coin and change with many others.
+func WorthBatching(amount ln.Msat, market ln.FeeRate) bool {
+	return market.Fee(htlcWeight) <= budget(amount.Sat())
+}
+
 func rateOf(fee ln.Sat, weight ln.Weight) ln.FeeRate {
 	return ln.FeeRate(int64(fee) * 1000 / int64(weight))
 }
