@@ -282,8 +282,8 @@ func (l *Log) Append(records [][]byte, flushed func()) {
 	w.flushed = append(w.flushed, flushed)
 }
 
-// Flush makes everything that is queued durable, with one write and one sync. A failure is final:
-// the kernel may have dropped the pages, so a second try could succeed and prove nothing.
+// Flush makes everything that is queued durable, with one write and one sync, or two if it gives receipts.
+// A failure is final: the kernel may have dropped the pages, so a second try could succeed and prove nothing.
 func (l *Log) Flush() error {
 	if l.failed != nil {
 		return l.failed
@@ -294,7 +294,11 @@ func (l *Log) Flush() error {
 	l.mu.Unlock()
 
 	if len(b.frame) > 0 {
-		if err := l.write(b.frame); err != nil {
+		err := l.write(b.frame)
+		if err == nil && l.everyFlush {
+			err = l.attest()
+		}
+		if err != nil {
 			return l.fail(err)
 		}
 	}
@@ -324,7 +328,13 @@ func (l *Log) write(frame []byte) (err error) {
 	}
 	l.offset = l.layout.next(l.offset + int64(len(frame)))
 	l.logged.Add(int64(len(frame)))
-	if err != nil || !l.everyFlush {
+	return err
+}
+
+// attest follows what has been flushed with an empty frame, so that later damage to it cannot pass for a torn write.
+// That needs a sync of its own: within one write, the empty frame might reach the disk and the records not.
+func (l *Log) attest() error {
+	if err := l.write(make([]byte, frameHead)); err != nil {
 		return err
 	}
 	return l.writeReceipt()
@@ -358,13 +368,11 @@ func (l *Log) DropBefore(number uint64) error {
 	return nil
 }
 
-// Close drops what is still queued. It ends the segment with an empty frame, so that later damage
-// to the last records cannot pass for a torn write.
+// Close drops what is still queued, and attests the rest.
 func (l *Log) Close() error {
 	var err error
 	if l.failed == nil && l.offset > l.layout.start() {
-		l.everyFlush = true
-		err = l.write(make([]byte, frameHead))
+		err = l.attest()
 	}
 	return errors.Join(err, l.closeSegment())
 }

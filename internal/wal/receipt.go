@@ -26,7 +26,7 @@ func receiptPath(segment string) string { return strings.TrimSuffix(segment, suf
 
 func receiptSum(length []byte, number uint64) uint32 { return checksum(length) ^ uint32(number) }
 
-// GiveReceipts has every flush leave a receipt, at the cost of a write that is not flushed. Without it only
+// GiveReceipts has every flush attest its records and leave a receipt, at the cost of a second sync. Without it only
 // Close does, which is enough for a replica: it takes its log for an old one at every start.
 func (l *Log) GiveReceipts() { l.everyFlush = true }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A segment is a header and then frames, one for each flush, so only its last frame can be torn.
+// A segment is a header and then frames, one for each sync, so only its last frame can be torn.
 //
 //	header: magic, version u32, number u64, length of the previous segment u64, checksum u32
 //	frame:  length u32, checksum of the body u32, checksum of both and of their place u32, body
