@@ -56,7 +56,7 @@ func NewFaulty(t *testing.T, server string) *Faulty {
 	return f
 }
 
-// Set applies to the calls that come from now on.
+// Set applies to the calls that come from now on, and spoils the answers of those under way.
 func (f *Faulty) Set(fault Fault) { f.fault.Store(&fault) }
 
 func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -81,6 +81,7 @@ func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(answer.Code)
 		return
 	}
+	fault = f.fault.Load() // or a call that began before a Set could show blocks that were mined after it
 	for i, reply := range replies {
 		fault.spoil(calls[i].Method, calls[i].Params, reply)
 	}
