@@ -72,3 +72,27 @@ func TestOpenBugAPeerKeepsASignedSpliceOpen(t *testing.T) {
 	w.Mine(300)
 	openbugs.Expect(t, "known-14", len(alice.View().Candidates) == 0, "a splice that the peer withholds ends without a force-close", alice.View().Alarm)
 }
+
+// The hub owns 900,000 sat in a calm market. The phone raises the limit on fees with money that it gets back.
+func TestOpenBugASpliceInLiftsTheLimitOnWhatAPeerCanBurn(t *testing.T) {
+	t.Parallel()
+	w, hub, phone := reserved(t, 500)
+	ours := w.Open(hub, 1_000_000, 100_000_000, phone)[0]
+	w.Fund([]*rig.Node{phone}, 6_200_000)
+	ours.Far.Request(6_000_000, op.SpliceNow)
+	w.Advance(2 * time.Second)
+	w.Mine(3)
+	w.Must(ours.View().Capacity == 7_000_000, "the splice has locked", ours.View())
+	phone.SetFeeRate(ln.SatPerVByte(100))
+	ours.Far.Pay(ours, 1000)
+	w.Advance(2 * time.Second)
+	for range 200 {
+		ours.Far.Hold(ours, 400_000)
+	}
+	w.Advance(2 * time.Second)
+	fee := int64(ours.View().Capacity)
+	for _, out := range ours.Far.Commitments()[0].Tx.TxOut {
+		fee -= out.Value
+	}
+	openbugs.Expect(t, "money-6", fee <= 250_000, "a peer's own estimate burns no more than it could before its splice-in", fee)
+}

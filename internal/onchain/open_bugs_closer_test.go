@@ -33,3 +33,18 @@ func TestOpenBugAnUnseenRevokedCommitmentKeepsOursOut(t *testing.T) {
 	w.mineTo(int32(p.expiry))
 	openbugs.Expect(t, "core-2", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
 }
+
+// The commitment lacks more of the market's rate than the payment is worth, so Bob pays for no child.
+func TestOpenBugAPayerBloatsItsCommitmentAndTakesItsPaymentBack(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}
+	p := w.alice.offer(400_000, 18).reveal()
+	for range 480 {
+		w.alice.offer(600, 500)
+	}
+	w.chain.SetFeeRate(ln.SatPerVByte(50))
+	w.bob.close()
+	w.mineTo(int32(p.expiry))
+	openbugs.Expect(t, "money-3", w.bob.status.Pending >= p.amount, "a payment is claimed before its payer can take it back", w.bob.status.Outpriced)
+}
