@@ -96,3 +96,24 @@ func TestOpenBugASpliceInLiftsTheLimitOnWhatAPeerCanBurn(t *testing.T) {
 	}
 	openbugs.Expect(t, "money-6", fee <= 250_000, "a peer's own estimate burns no more than it could before its splice-in", fee)
 }
+
+func TestOpenBugADoubledMarketGivesUpManySmallPayments(t *testing.T) {
+	t.Parallel()
+	const payments = 100
+	w, hub, phone := reserved(t, ln.SatPerVByte(5))
+	theirs := w.Open(phone, 5_000_000, 0, hub)[0]
+	held := holdMany(w, theirs, payments, 2850)
+	left := rig.Last[*lnwire.UpdateAddHTLC](theirs.Out).Expiry - uint32(w.Chain.Tip().Height)
+	phone.Stop()
+	theirs.Wire.Cut()
+	for _, p := range held {
+		p.Settle()
+	}
+	w.Chain.SetFeeRate(ln.SatPerVByte(10))
+	for range left {
+		w.Advance(time.Minute)
+		w.Mine(1)
+	}
+	enforced := theirs.Far.View().Status != op.ChannelOpen
+	openbugs.Expect(t, "money-5", enforced || len(held)*2850 <= 100_000, "a payer can take back at most 100,000 sat", len(held)*2850)
+}

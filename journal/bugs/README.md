@@ -14,9 +14,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [apps-8](apps-8-three-small-ones.md) | empty flags pass for absent, `WaitOpen` returns while blind, and a hung server holds the start |
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
+| [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
 | [clients-2](clients-2-waits-skip-a-closing-channel.md) | `Leave` and `WaitUnneeded` return at once on a closing channel |
 | [clients-3](clients-3-started-twice.md) | a second `phone.Start` by another path is let in |
 | [clients-4](clients-4-unneeded-before-the-hub-has-it.md) | `WaitUnneeded` returns though the hub never got the request |
+| [clients-5](clients-5-payment-in-no-period.md) | a payment that ends after a period's end is in no dated export |
 | [clients-6](clients-6-pruning-deletes-todays-payment.md) | pruning deletes a payment that succeeded seconds ago |
 | [clients-7](clients-7-retry-key-never-sent.md) | `invoice create` prints a retry key that it never sent |
 | [clients-8](clients-8-from-start-on-a-full-log.md) | `from_start` fails with `not_found` on a busy node |
@@ -57,9 +59,13 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
 | [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
+| [faults-1](faults-1-a-copy-refunds-a-forward-not-yet-locked-in.md) | a restored hub refunds a forward that was not yet locked in when the copy was made |
+| [faults-2](faults-2-a-quick-rollback-refunds-a-parked-forward.md) | a quick rollback refunds a parked forward, though the payee has proved the disk old |
+| [faults-3](faults-3-a-doubted-forward-wakes-nobody.md) | after a plain restart, a doubted forward holds the payer's money and wakes nobody |
 | [field-1](field-1-yesterdays-fee.md) | a woken phone claims at the rate of the day that it fell asleep |
 | [field-2](field-2-slow-block-never-arrives.md) | a block that takes over 30 s to download is never read |
 | [field-3](field-3-a-dear-commitment-stays.md) | after a spike an idle channel keeps its dear commitment for good |
+| [field-4](field-4-timers-stop-after-a-sleep.md) | a new user's timers stop after the device has slept |
 | [field-5](field-5-no-fee-estimate.md) | a server with no fee estimate stays in use |
 | [field-6](field-6-dead-connection-after-a-sleep.md) | a woken phone waits 30 s on a dead connection to its chain server |
 | [field-7](field-7-first-payment-held-for-the-clock.md) | a first payment is held for the difference between two leaders' clocks |
@@ -78,12 +84,14 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-8](known-8-long-pauses-in-deep-overload.md) | in deep overload a pause has lasted 10 s, and bumps were lost |
 | [known-9](known-9-look-up-never-ends.md) | a settlement waits for a look-up that quick blocks keep from ending |
 | [known-10](known-10-leads-move-under-overload.md) | twenty minutes of overload moved leads 65 times for slowness |
+| [known-11](known-11-one-source-takes-all-links.md) | one source can take all the links, and eight all the handshakes |
 | [known-12](known-12-shorter-chain-with-more-work.md) | a reorg to a shorter chain with more work is ignored |
 | [known-13](known-13-coins-held-after-a-strangers-spend.md) | the wallet may hold coins for 2,016 blocks after a stranger's input was spent |
 | [known-14, the splice](known-14-a-peer-pins-or-keeps-open-a-splice.md) | a peer can pin a splice, keep it open, or keep its own channel paused |
 | [known-14](known-14-closes-pin-a-shared-funding.md) | closes pin a shared funding |
 | [known-15](known-15-a-forward-with-no-onion.md) | a forward whose onion is missing after a failover is left to expire |
 | [known-16](known-16-checkpoints-fall-behind.md) | nothing slows writers when checkpoints fall behind |
+| [known-17](known-17-damaged-last-frame.md) | damage to the log's last flushed frame is taken for a torn write |
 | [known-18](known-18-signed-after-a-stall.md) | after a stall, a payment is signed to a suspended phone |
 | [known-19](known-19-sleepers-dropped-round-after-round.md) | a settlement drops sleeping members round after round |
 | [known-20](known-20-two-splice-ins-one-coin.md) | two splice-ins in one instant are both accepted against the same coins |
@@ -93,6 +101,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-24](known-24-many-closes-at-once.md) | a hub pays for only as many closes at once as it has coins |
 | [known-25](known-25-a-crowd-lies-about-the-height.md) | a crowd that holds most connected channels blinds a hub by lying about the height |
 | [known-26](known-26-tests-of-replication-fail-on-a-busy-host.md) | three tests of replication fail now and then under the race detector on a busy host |
+| [lead](lead-one-broadcast-holds-the-rest.md) | one broadcast that fails at the HTTP level holds all later ones |
 | [leads-1](leads-1-abandoned-lists.md) | the invoice token stops the hub with lists that it abandons |
 | [leads-2](leads-2-small-payments-have-no-limit.md) | payments just above dust count toward no limit |
 | [leads-3](leads-3-closes-with-nothing-in-flight-hold-every-coin.md) | force-closes with nothing in flight hold every coin in a dear market |
@@ -105,8 +114,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [leads-10](leads-10-secret-in-the-chain-url.md) | a secret in the chain URL is shown to lesser tokens |
 | [leads-11](leads-11-three-wrong-balances.md) | three wrong balances, of a long-waiting close, a splice on a closing channel, and a disk from before a splice |
 | [leads-12](leads-12-keys-and-guards.md) | `--key ""` pays twice, a failed key pays after a pruning, and capacity is sold without the token |
-| [leads-13](leads-13-muster-skips-a-shard.md) | a failover as a settlement is ordered leaves out a whole shard |
+| [leads-13](leads-13-six-small-leads.md) | three errors in the export, a payment that stays `unknown`, a child that is never bumped, and a muster that skips a shard |
 | [leads-stay-uneven](leads-stay-uneven.md) | the adviser can leave one machine with two leads and another with none |
+| [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
+| [money-6](money-6-a-splice-in-lifts-the-limit-on-fees.md) | a splice-in lifts the limit on what a customer can burn |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
 | [operator-3](operator-3-a-copy-from-before-the-first-start.md) | a copy from before the first `run` restores as an empty node, with no warning |
@@ -175,6 +186,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [splices-7](splices-7-one-request-blocks-the-other.md) | one end's hindered request blocks the other's |
 | [splices-8](splices-8-mined-splice-in-is-kept-twice.md) | a mined splice-in is kept back from the wallet a second time |
 | [splices-9](splices-9-bump-ignores-its-fee-limit.md) | `BumpSplice` ignores `fee_limit_sat` at the end that has no request |
+| [splices-10](splices-10-refund-ignores-the-budget.md) | the spend that ends an abandoned settlement ignores the budget |
 | [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
 | [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
 | [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |

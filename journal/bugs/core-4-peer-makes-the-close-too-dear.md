@@ -6,4 +6,4 @@
 
 **Tests.** `TestACommitmentThatThePeerHasBloatedIsPaidForInTheLastBlocks`, `TestACloseThatCostsMoreThanItsStakeSaysSo`. The first found that a commitment of over 252 outputs was weighed 8 wu short, which kept its package just under the market.
 
-**Left.** A peer that adds the small HTLCs after its payment can still make the hub pay miners most of that payment.
+**Left.** A peer that adds the small HTLCs after its payment can still make the hub pay miners most of that payment. If the close lacks more than the payment, the peer takes it back: see [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md).

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ var scripts = []struct {
 	{"known-5", "a phone with no coin enforces a payment after the market has quadrupled", []string{"closes/known_bugs.py", "K5"}},
 	{"known-21", "a hub goes on when a machine crashes 3 s after another fell silent", []string{"operator/k21_restart_before_sideline.py"}},
 	{"known-22", "a stranger pays for every channel that it has a hub open", []string{"wallet/k22_stranger_ties_up_coins.py"}},
+	{"known-11", "a phone can connect beside one source's idle links", []string{"stress/k11_one_source_fills_the_hub.py"}},
 	{"field-5", "a hub whose only server stops estimating can pay its phones after a rise in fees", []string{"field/stale_estimate_stops_payments.py"}},
 }
 
@@ -33,12 +35,20 @@ const (
 	broken = 1
 )
 
+// failure is the verdict of a script that found its bug. Python also exits with 1 when it cannot load one.
+var failure = regexp.MustCompile(`(?m)^(FAIL|BUG): `)
+
 func TestOpenBugsOfTheRealPrograms(t *testing.T) {
 	if os.Getenv("SPLICED_OPEN_BUGS") == "" {
 		t.Skip("skipped: the scripts take fixed ports, so they run only with SPLICED_OPEN_BUGS=1")
 	}
+	if exec.Command("git", "cat-file", "-e", "5e3de31^{commit}").Run() != nil {
+		t.Skip("skipped: the scripts build their dishonest peers from 5e3de31, which is not in this clone")
+	}
+	source, err := filepath.Abs("../../..")
+	require.NoError(t, err)
 	bugs, bin := sharedtest.Path(t, "bugs"), t.TempDir()+"/"
-	out, err := exec.Command("go", "build", "-C", "../../..", "-buildvcs=false", "-o", bin, "./cmd/spliced", "./cmd/splicelab").CombinedOutput()
+	out, err := exec.Command("go", "build", "-C", source, "-buildvcs=false", "-o", bin, "./cmd/spliced", "./cmd/splicelab").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 
 	for _, s := range scripts {
@@ -47,14 +57,13 @@ func TestOpenBugsOfTheRealPrograms(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 			defer cancel()
 			cmd := exec.CommandContext(ctx, "python3", append([]string{"-B", filepath.Join(bugs, s.command[0])}, s.command[1:]...)...)
-			cmd.Env = append(os.Environ(), "SPLICED_BIN="+bin)
+			cmd.Env = append(os.Environ(), "SPLICED_BIN="+bin, "SPLICED_SRC="+source)
 			// On SIGTERM a script stops the nodes that it has started.
 			cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Minute
 			out, err := cmd.CombinedOutput()
 			out = bytes.TrimSpace(out)
 			status, verdict := cmd.ProcessState.ExitCode(), out[bytes.LastIndexByte(out, '\n')+1:]
-			// Python also exits with 1 when a script cannot be loaded.
-			played := status == holds || status == broken && bytes.Contains(out, []byte("FAIL: "))
+			played := status == holds || status == broken && failure.Match(out)
 			require.True(t, played, "no scene: %v\n%s", err, out)
 			openbugs.Expect(t, s.bug, status == holds, s.promise, string(verdict))
 		})
