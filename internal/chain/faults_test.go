@@ -216,3 +216,17 @@ func TestAServerThatIsSlowToGreetIsWaitedFor(t *testing.T) {
 	require.Empty(t, sight.Blind)
 	require.True(t, sight.Waking)
 }
+
+func TestOneRefusalDoesNotEndALookIntoTheMempool(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	f := chaintest.NewFaulty(t, r.url)
+	f.Set(chaintest.Fault{Refuses: "gettxspendingprevout"})
+	c := dial(t, chain.Config{URL: f.URL})
+	require.NoError(t, r.Submit(chaintest.Spend(r.coins, worth/2)))
+	done, found := callback[[]*wire.MsgTx](1)
+	c.Mempool(r.coins, done)
+	require.Eventually(t, func() bool { return r.calls("gettxspendingprevout") > 0 }, patience, time.Millisecond)
+	f.Set(chaintest.Fault{})
+	require.Len(t, await(t, found), 1)
+}

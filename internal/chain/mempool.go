@@ -2,7 +2,6 @@ package chain
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -44,9 +43,11 @@ func (c *Client) servePeeks(ctx context.Context) error {
 		return err
 	} else if err != nil {
 		c.log.Warn("cannot look into the mempool", "error", err)
+	} else {
+		c.peeksFail = time.Time{}
 	}
 	c.mu.Lock()
-	c.peeks, c.peeksFail = c.peeks[len(peeks):], time.Time{}
+	c.peeks = c.peeks[len(peeks):]
 	c.mu.Unlock()
 	for _, p := range peeks {
 		var txs []*wire.MsgTx
@@ -61,13 +62,13 @@ func (c *Client) servePeeks(ctx context.Context) error {
 	return nil
 }
 
-// cannotSay reports whether asking again would not help: the server has refused the call, or fails it while it answers others.
+// cannotSay reports whether asking again would not help: the server lacks the call, or has long failed it while it answers others.
 func (c *Client) cannotSay(err error) bool {
 	now := time.Now()
 	if sight := c.lookout.Sight(now); c.peeksFail.IsZero() || sight.Blind == Silent || sight.Waking {
 		c.peeksFail = now
 	}
-	return errors.Is(err, errForbidden) || errors.As(err, new(*RPCError)) && !HasCode(err, CodeWarmingUp) || now.Sub(c.peeksFail) > peekPatience
+	return HasCode(err, CodeNoMethod) || now.Sub(c.peeksFail) > peekPatience
 }
 
 func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (map[wire.OutPoint]*wire.MsgTx, error) {

@@ -76,7 +76,10 @@ func (h *Host) Date() time.Time {
 func (h *Host) compareClocks() {
 	var others []reading
 	for _, theirs := range h.recentReports() {
-		others = append(others, reading{theirs.Date, theirs.at})
+		// One that waited in a socket while this process was frozen shows that in its round trip.
+		if theirs.roundTrip > 0 && theirs.roundTrip < clockTolerance/2 {
+			others = append(others, reading{theirs.Date, theirs.at})
+		}
 	}
 	was, now := h.clock.wrong.Load(), time.Now()
 	if h.clock.compare(now, others); !was && h.clock.wrong.Load() {

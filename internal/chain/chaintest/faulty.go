@@ -27,8 +27,8 @@ type Fault struct {
 	// StuckAt, if set, is its tip. With Syncing it admits to the headers past that.
 	StuckAt chain.Cursor
 	Syncing bool
-	// HangsOn and Refuses name a call.
-	HangsOn, Refuses string
+	// HangsOn, Refuses and Lacks name a call.
+	HangsOn, Refuses, Lacks string
 	// Genesis, if set, is its first block.
 	Genesis chainhash.Hash
 	// Work, if set, is that of the block with that hash.
@@ -94,6 +94,8 @@ func (f *Fault) spoil(method string, params []any, reply map[string]any) {
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeWarmingUp, Message: "Loading block index…"}
 	case f.Pruned && method == "getblock":
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "Block not available (pruned data)"}
+	case method == f.Lacks:
+		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeNoMethod, Message: "Method not found"}
 	case method == f.Refuses:
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "not for you"}
 	case method == "getblockhash" && params[0] == 0.0 && f.Genesis != chainhash.Hash{}:
