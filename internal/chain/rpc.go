@@ -16,7 +16,6 @@ import (
 
 var (
 	errPassword  = errors.New("the chain server refused the user name or password")
-	errForbidden = errors.New("the chain server answered with HTTP status 403; does its rpcwhitelist lack a call?")
 	errSilence   = errors.New("the chain server has stopped answering")
 	errTooLong   = errors.New("the chain server's answer is too long")
 )
@@ -174,8 +173,6 @@ func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) e
 	case http.StatusOK:
 	case http.StatusUnauthorized:
 		return errPassword
-	case http.StatusForbidden:
-		return errForbidden
 	default:
 		// A server may refuse a whole batch in the way that it does a single call.
 		var reply struct{ Error *RPCError }
