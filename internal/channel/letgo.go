@@ -15,6 +15,10 @@ import (
 // letGoAfter is the blocks that a peer has to agree that a candidate is dead, or a hub to replace it.
 const letGoAfter = 6
 
+// cancelAfter is the blocks that a peer has to finish signing before a cancel takes our coins back. That costs two
+// transactions, and a peer that returns meanwhile finds the channel paused, so a dropped connection must not be enough.
+const cancelAfter = 36
+
 func (env *Env) longDead(k *candidate) bool {
 	return chain.Depth(env.fate(k).ConflictAt, env.Height) >= chain.FinalDepth+letGoAfter
 }
@@ -87,8 +91,7 @@ func (r *request) release() {
 	c := r.c
 	switch s := c.splice.(type) {
 	case *standardSplice:
-		// A peer that is there gets a block to finish.
-		if k := s.withdrawable(); k != nil && (!c.Online() || c.env.Height > k.Height) {
+		if k := s.withdrawable(); k != nil && c.env.Height >= k.Height+cancelAfter {
 			s.withdraw(k)
 		}
 	case *memberSplice, *hubSplice:

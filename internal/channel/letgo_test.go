@@ -24,6 +24,9 @@ func TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer(t *testing.T) {
 				w.Run()
 				want := op.SpliceFailed
 				if cancel {
+					w.Mine(35)
+					w.Must(isError(alice.Call(&op.CancelSplice{Channel: alice.Alias}).Answer), "a peer that has only dropped out has time to finish")
+					w.Mine(1)
 					want = rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status
 				} else {
 					w.Mine(144)

@@ -10,11 +10,14 @@ A standard splice did the same.
 **Fix** (`channel/letgo.go`). The candidate is still kept for the peer, but the request is freed from it.
 
 - Of either kind, 6 blocks after all its candidates are dead, or in a settlement at once on a cancel. The request is queued again. The part takes no more drafts, since it would sign with coins that it has given back.
-- A standard splice-in whose inputs we have not signed is withdrawn on a cancel, or after 144 blocks. Its coins are spent back to the wallet. The peer may have signed and then cannot abort, so if it returns we sign
+- A standard splice-in whose inputs we have not signed is withdrawn on a cancel after 36 blocks, or by itself after 144. Its coins are spent back to the wallet. The peer may have signed and then cannot abort, so if it returns we sign
   too, once that spend is final. That leaves a splice that can never confirm, which BOLT 2 ends only by a replacement. So we make one, with nothing in it.
 - The alarm for an old splice also covers one that is not fully signed.
 
 **Tests.** `TestADeadCandidateHoldsNothingWhileItsPeerIsAway`, `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`. Channels that an earlier release left so are freed by the same rules.
+
+**Wrong first.** A cancel did so as soon as the peer was offline. The outside check then cancelled during a dropped connection, and saw a pause of over 2 s and two
+transactions that no answer had mentioned.
 
 **Cost.** A withdrawal pays for one small transaction, and for a replacement if the peer returns. A peer that returns within those three blocks finds the channel paused until they are mined.
 
