@@ -39,6 +39,14 @@ func (j *judge) checkInFlight(calls []*record.Call, due map[string]int64) (cost 
 			}
 		}
 		sends, settled := calling(calls, "PayInvoice"), slices.ContainsFunc(calling(calls, "SettleInvoice"), (*record.Call).OK)
+		if len(sends) == 0 {
+			// A hold invoice with no key meets its own hash when it is repeated after a lost answer.
+			lost := slices.ContainsFunc(calls, func(c *record.Call) bool { return c.Result == record.NoAnswer })
+			if !lost || keyOf(calls[0]) != "" || calls[len(calls)-1].Result != "conflict" {
+				j.breach(Refusals, "%s got no invoice: %v", op, calls)
+			}
+			continue
+		}
 		p := &payment{op: op, payer: sends[0].Node, payee: calls[0].Node, amount: calls[0].Request.(*pb.CreateInvoiceRequest).AmountMsat, received: received}
 		for _, c := range calls {
 			j.checkQuote(p, c)
@@ -48,7 +56,7 @@ func (j *judge) checkInFlight(calls []*record.Call, due map[string]int64) (cost 
 			status, invoice = pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED, pb.InvoiceStatus_INVOICE_STATUS_PAID
 		}
 		if sent.GetStatus() != status || received.GetStatus() != invoice || slices.ContainsFunc(sends, (*record.Call).OK) != settled {
-			j.breach(AfterClose, "%s, settled %v, ends as {%v} at its payer and {%v} at its payee, after %v", op, settled, sent, received, sends[max(0, len(sends)-1):])
+			j.breach(AfterClose, "%s, settled %v, ends as {%v} at its payer and {%v} at its payee, after %v", op, settled, sent, received, sends[len(sends)-1])
 			continue
 		}
 		for _, node := range []string{p.payer, p.payee, record.Hub} {

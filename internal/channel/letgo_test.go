@@ -25,7 +25,9 @@ func TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer(t *testing.T) {
 				want := op.SpliceFailed
 				if cancel {
 					w.Mine(35)
-					w.Must(isError(alice.Call(&op.CancelSplice{Channel: alice.Alias}).Answer), "a peer that has only dropped out has time to finish")
+					tooSoon := alice.Call(&op.CancelSplice{Channel: alice.Alias})
+					w.Run()
+					w.Must(isError(tooSoon.Answer), "a peer that has only dropped out has time to finish")
 					w.Mine(1)
 					want = rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status
 				} else {
