@@ -15,9 +15,9 @@ import (
 )
 
 var (
-	errPassword  = errors.New("the chain server refused the user name or password")
-	errSilence   = errors.New("the chain server has stopped answering")
-	errTooLong   = errors.New("the chain server's answer is too long")
+	errPassword = errors.New("the chain server refused the user name or password")
+	errSilence  = errors.New("the chain server has stopped answering")
+	errTooLong  = errors.New("the chain server's answer is too long")
 )
 
 // The error codes of bitcoind, which btcd shares.
