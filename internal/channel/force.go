@@ -149,7 +149,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlc.IsForward(h.Origin),
 		})
 	}
-	s.HTLCs = append(s.HTLCs, c.freezeDoubted()...)
+	s.HTLCs = c.freezeDoubted(s.HTLCs)
 	ours, theirs := c.commits.Unrevoked()
 	s.Ours = frozenCommitment(ours)
 	for _, at := range theirs {

@@ -123,6 +123,7 @@ func Load(env *Env) []*Channel {
 		c.unsure = c.dormant
 		c.forgetSession()
 		c.doubtUnsigned()
+		c.noteInherited()
 		c.lookForOwnClose()
 	}
 	return channels

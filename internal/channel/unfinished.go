@@ -27,8 +27,17 @@ func (c *Channel) HasHTLCs() bool { return c.Stage == active && len(c.commits.HT
 // PaymentsChanged reports whether the channel's payments have changed since the last Save.
 func (c *Channel) PaymentsChanged() bool { return c.commits.Changed() }
 
-// Unfinished is for a channel that HasHTLCs.
+// NeedsPeer reports whether a payment waits for the peer: an HTLC, or an offer that is doubted until it connects.
+func (c *Channel) NeedsPeer() bool {
+	return c.HasHTLCs() || c.Stage == active && len(c.Wariness.Doubted) > 0
+}
+
+// Unfinished is for a channel that NeedsPeer.
 func (c *Channel) Unfinished() Unfinished {
+	if len(c.commits.HTLCs()) == 0 {
+		o := c.Wariness.Doubted[0]
+		return Unfinished{Hash: o.Hash, Amount: o.Amount, Expiry: o.Expiry}
+	}
 	first, least, threatens, settled := c.commits.HTLCs()[0], int64(0), false, true
 	for _, h := range c.commits.HTLCs() {
 		settled = settled && h.Preimage != nil

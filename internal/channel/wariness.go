@@ -35,7 +35,8 @@ func (c *Channel) Restored() bool { return c.dormant && c.Wariness.Epoch != c.en
 
 // Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
 func (c *Channel) Doubt(o htlc.Offer) bool {
-	if !c.unsure || c.Stage != active {
+	closing := c.ClosesUnsure() && htlc.IsForward(o.Origin)
+	if !closing && (!c.unsure || c.Stage != active) {
 		return false
 	}
 	o.Origin, o.Onion = htlc.ToStore(o.Origin, nil)
@@ -43,7 +44,28 @@ func (c *Channel) Doubt(o htlc.Offer) bool {
 		o.Expiry = uint32(c.env.Tip) + longestExpiry
 	}
 	c.Wariness.Doubted = append(c.Wariness.Doubted, &o)
+	if closing {
+		r := c.resolver
+		r.frozen.HTLCs, r.unsavedFrozen = c.freezeDoubted(r.frozen.HTLCs), true
+		r.closer.Extend()
+	}
 	return true
+}
+
+// ClosesUnsure reports whether the channel has gone on chain with a state that is old, or may be.
+func (c *Channel) ClosesUnsure() bool { return c.Stage == onChain && (c.unsure || c.Closing.Behind) }
+
+// Inherited reports whether an incoming HTLC was loaded from a disk that may be old.
+func (c *Channel) Inherited(id uint64) bool { return id < c.inherited }
+
+// noteInherited follows the rewinding of a loaded channel. A peer's numbers are the same before and after it
+// revokes, so they cannot show that a later state did not get that revocation, and forward these HTLCs.
+func (c *Channel) noteInherited() {
+	for _, h := range c.commits.HTLCs() {
+		if c.dormant && h.Incoming {
+			c.inherited = max(c.inherited, h.ID+1)
+		}
+	}
 }
 
 // doubtUnsigned follows the rewinding of a loaded channel, which has taken back its unsigned offers.
@@ -73,11 +95,11 @@ func (c *Channel) expireDoubted() {
 	})
 }
 
-// freezeDoubted hands the doubted offers to a Closer, as HTLCs that are in none of the commitments that we know.
-func (c *Channel) freezeDoubted() (list []onchain.HTLC) {
-	for i, o := range c.Wariness.Doubted {
+// freezeDoubted adds the doubted offers to a Closer's list, as HTLCs that are in none of the commitments that we know.
+func (c *Channel) freezeDoubted(list []onchain.HTLC) []onchain.HTLC {
+	for _, o := range c.Wariness.Doubted {
 		list = append(list, onchain.HTLC{
-			Offered: true, ID: doubtedID + uint64(i), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
+			Offered: true, ID: doubtedID + uint64(len(list)), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
 		})
 	}
 	c.Wariness.Doubted = nil

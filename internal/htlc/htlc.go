@@ -21,6 +21,8 @@ type Offer struct {
 	ExtraFee ln.Msat `cbor:",omitzero"`
 	// Resumed says that an earlier leader left it in the mail.
 	Resumed bool `cbor:",omitzero"`
+	// Doubtful says that a state which we have lost may have made it. It is never made, so it has no onion.
+	Doubtful bool `cbor:",omitzero"`
 	// Origin is handed back with the Outcome: whole, or as ToStore cut it.
 	Origin []byte
 }
@@ -37,6 +39,8 @@ type Incoming struct {
 	Refuse bool
 	// OnTrust says that the peer could yet withhold the channel's funding, so it must not be forwarded.
 	OnTrust bool
+	// Inherited says that it was loaded from a disk that may be old, so a later state may have forwarded it.
+	Inherited bool
 	// ExtraFee is what the peer says that it has kept of the amount in the onion.
 	ExtraFee ln.Msat
 }

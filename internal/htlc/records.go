@@ -9,7 +9,7 @@ import (
 func (o *Offer) Walk(w *codec.Walker) {
 	codec.Number(w, &o.Channel)
 	named, deducted := o.Peer != ln.NodeID{}, o.ExtraFee != 0
-	w.Flags(&named, &deducted, &o.Resumed)
+	w.Flags(&named, &deducted, &o.Resumed, &o.Doubtful)
 	if deducted {
 		codec.Number(w, &o.ExtraFee)
 	}

@@ -51,10 +51,13 @@ func (sw *Switch) peel(htlcs []htlc.Incoming) []peeling {
 // hash of a forwarded HTLC is never looked up among our invoices.
 func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) *onion.Failure {
 	p, err := onion.DecodePayload(layer.Payload)
-	switch {
-	case err != nil:
+	if err != nil {
 		return &onion.Failure{Code: onion.InvalidPayload}
-	case sw.unable() != nil:
+	}
+	// What stands in a forward's way today need not have stopped a state that we have lost.
+	doubtful := in.Inherited && layer.Next != nil && p.Channel != nil && !p.Channel.IsOrder()
+	switch {
+	case sw.unable() != nil && !doubtful:
 		return new(blindFailure)
 	case layer.Next == nil:
 		return sw.arrive(from, in, p)
@@ -64,7 +67,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return &onion.Failure{Code: onion.FeeInsufficient, Amount: uint64(in.Amount)}
 	case int64(in.Expiry)-int64(p.Expiry) < int64(sw.cfg.Policy.ExpiryDelta):
 		return &onion.Failure{Code: onion.IncorrectExpiry, Height: p.Expiry}
-	case sw.blocksLeft(p.Expiry) < minOfferDelta:
+	case sw.blocksLeft(p.Expiry) < minOfferDelta && !doubtful:
 		return &onion.Failure{Code: onion.ExpiryTooSoon}
 	case sw.blocksLeft(in.Expiry) > MaxExpiry:
 		return &onion.Failure{Code: onion.ExpiryTooFar}
@@ -72,6 +75,13 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return &onion.Failure{Code: onion.AmountBelowMinimum}
 	case *p.Channel == 0:
 		return &onion.Failure{Code: onion.UnknownNextPeer}
+	case doubtful:
+		o := onward(from, in, layer, p, nil)
+		o.Doubtful, o.Onion = true, nil
+		if refusal := sw.offer(&o); refusal != nil {
+			return new(failureFor(refusal, p.Amount))
+		}
+		return nil
 	case in.Refuse || in.OnTrust:
 		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
 	}
@@ -107,7 +117,7 @@ func (sw *Switch) offer(o *htlc.Offer) *op.Error {
 	switch {
 	case to == sw.env.Self():
 		return sw.offerHere(o)
-	case sw.congested(to):
+	case sw.congested(to) && !o.Doubtful:
 		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
 	}
 	sw.draft.offer = offer{*o}
@@ -134,11 +144,11 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 	if !sw.cfg.Forwards && htlc.IsForward(o.Origin) {
 		return op.Errorf(op.NotFound, "this node does not forward")
 	}
-	if err := sw.blind(); err != nil {
+	if err := sw.blind(); err != nil && !o.Doubtful {
 		return err
 	}
 	// The letter may have waited out an outage, and an HTLC that is about to expire would close the channel.
-	if sw.blocksLeft(o.Expiry) < minOfferDelta {
+	if sw.blocksLeft(o.Expiry) < minOfferDelta && !o.Doubtful {
 		return op.Errorf(op.Unavailable, "the payment waited too long for its channel")
 	}
 	if _, alias := sw.shardOfAlias(o.Channel); !alias && o.Channel != 0 {

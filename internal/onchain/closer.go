@@ -75,6 +75,7 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c.toRemote = bolt3.RemoteScript(payment)
 	if saved != nil {
 		c.state = *codec.Stored[state](saved)
+		c.Extend()
 		c.reopenUndecided()
 		return c
 	}
@@ -82,13 +83,19 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	for _, f := range snapshot.Fundings {
 		c.state.ConfirmedAt = append(c.state.ConfirmedAt, f.ConfirmedAt)
 	}
-	for _, h := range snapshot.HTLCs {
-		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
-	}
+	c.Extend()
 	if snapshot.Found != nil {
 		c.startFound()
 	}
 	return c
+}
+
+// Extend takes in the HTLCs that have been appended to the snapshot. They must be in none of its commitments.
+func (c *Closer) Extend() {
+	for i := len(c.state.HTLCs); i < len(c.snap.HTLCs); i++ {
+		h := &c.snap.HTLCs[i]
+		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
+	}
 }
 
 // MarkBehind stops us from ever publishing our commitment.

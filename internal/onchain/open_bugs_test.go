@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -134,45 +133,33 @@ func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {
 	openbugs.Expect(t, "review-1", status != op.InvoicePaid, "an invoice that the mined close lacks is not paid", status)
 }
 
-// The copy has the payer's signature, but not its revocation, so it has not passed the HTLC on.
-func TestOpenBugACopyRefundsAForwardThatWasNotYetLockedIn(t *testing.T) {
+func TestOpenBugACopyRefundsAForwardWhosePayerIsBackAfterTheClaim(t *testing.T) {
 	t.Parallel()
-	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
-	w.payer.Out.HoldAt(lnwire.TypeRevokeAndAck)
-	p := w.payer.Hold(w.payee, stake.Msat())
-	w.Run()
-	old := w.hub.Backup()
-	w.payer.Out.Release()
+	w, p, old := copiedBeforeLockIn(t)
+	w.payer.Far.Out.Release()
 	w.Advance(3 * time.Second)
-	require.Equal(t, op.InvoiceHeld, invoiceOf(w.payee, p).Status)
 	w.hub.RestoreCopy(old)
-	w.Heal()
+	w.payee.Wire.Connect()
 	w.Advance(time.Minute)
-	openbugs.Expect(t, "faults-1", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee holds is not refunded")
+	w.Mine(2)
+	p.Settle()
+	w.Mine(6)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w.payee.Wire.Cut()
+	w.payer.Wire.Connect()
+	w.Advance(time.Minute)
+	w.Mine(320)
+	openbugs.Expect(t, "faults-1", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee has claimed is not refunded")
 }
 
-func TestOpenBugAQuickRollbackRefundsAParkedForward(t *testing.T) {
+func TestOpenBugAQuickRollbackRefundsAParkedForwardWhosePayeeStaysAway(t *testing.T) {
 	t.Parallel()
 	w, p, old, release := copiedMidway(t, rig.Options{Alone: true}, "parked")
 	release()
 	w.Advance(3 * time.Second)
 	require.Equal(t, op.InvoiceHeld, invoiceOf(w.payee, p).Status)
 	w.hub.Restore(old)
-	w.Heal()
+	w.payer.Wire.Connect()
 	w.Advance(time.Minute)
 	openbugs.Expect(t, "faults-2", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee holds is not refunded")
-}
-
-func TestOpenBugADoubtedForwardWakesNobody(t *testing.T) {
-	t.Parallel()
-	w, p, _, _ := copiedMidway(t, rig.Options{Alone: true}, "parked")
-	w.hub.Stop()
-	w.Advance(2 * time.Minute)
-	w.hub.Restart()
-	w.payer.Wire.Connect()
-	w.Advance(time.Second)
-	before := len(rig.Events[op.Wake](w.hub))
-	w.Advance(10 * time.Minute)
-	ended, woken := w.status(w.payer, p) != op.PaymentPending, len(rig.Events[op.Wake](w.hub)) > before
-	openbugs.Expect(t, "faults-3", ended || woken, "a forward that waits for its payee raises wakes")
 }

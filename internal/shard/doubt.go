@@ -42,6 +42,15 @@ func (s *shard) doubtParked(choices []*entry, p *parked) bool {
 	return !plain && s.doubt(choices, p.offer)
 }
 
+// doubtLoaded is doubt for a forward that doubtParked let wait, if its channel has closed without confirming the disk.
+func (s *shard) doubtLoaded(e *entry, p *parked) bool {
+	taken := p.loaded && p.offer.Channel == e.Alias && e.ClosesUnsure() && s.doubt([]*entry{e}, p.offer)
+	if taken {
+		s.unpark(p)
+	}
+	return taken
+}
+
 // cleared takes an offer back from a channel that never carried it. A payment of ours may have gone by any of the peer's.
 func (s *shard) cleared(e *entry, o htlc.Offer) {
 	own, others := !htlc.IsForward(o.Origin), e.remote.channels

@@ -40,6 +40,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	switch ev := event.(type) {
 	case *channel.Committed:
 		ev.Refuse = ev.Refuse || !s.admits(e.remote)
+		ev.Inherited = e.Inherited(ev.ID)
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
 		if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
@@ -157,7 +158,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if len(choices) == 0 {
 		return errNoChannel
 	}
-	if o.Resumed && (*shard)(l).doubtsMail(choices) {
+	if o.Doubtful || o.Resumed && (*shard)(l).doubtsMail(choices) {
 		if (*shard)(l).doubt(choices, o) {
 			return nil
 		}

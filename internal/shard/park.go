@@ -35,6 +35,7 @@ type parked struct {
 
 	due    time.Time
 	remote *remote // nil once it is gone
+	loaded bool
 }
 
 func (p *parked) Walk(w *codec.Walker) {
@@ -80,6 +81,7 @@ func (s *shard) loadParked() {
 		if latest := s.holdEnds(); p.until.After(latest) {
 			p.until = latest
 		}
+		p.loaded = true
 		s.addParked(p, r)
 	}
 }
@@ -191,6 +193,11 @@ func (s *shard) releaseParked(channels []*entry) {
 	s.lot.releasing = true
 	defer func() { s.lot.releasing = false }()
 	for _, e := range channels {
+		if len(e.remote.parked) > 0 && e.ClosesUnsure() {
+			for _, p := range slices.Clone(e.remote.parked) {
+				s.doubtLoaded(e, p)
+			}
+		}
 		if len(e.remote.parked) == 0 || !s.awake(e) {
 			continue
 		}
@@ -210,6 +217,9 @@ func (s *shard) expireParked() {
 	}
 	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
 		r := p.remote
+		if slices.ContainsFunc(r.channels, func(e *entry) bool { return s.doubtLoaded(e, p) }) {
+			continue
+		}
 		o := s.unpark(p)
 		if s.forgetLapses(r); len(r.channels) > 1 {
 			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})

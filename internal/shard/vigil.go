@@ -42,7 +42,7 @@ type vigils struct {
 
 // saveWatched saves a channel, and watches it afresh if it has HTLCs and has changed. It returns what Save does.
 func (s *shard) saveWatched(e *entry) (viewChanged bool) {
-	e.vigil.needed = s.Coordinator && e.HasHTLCs()
+	e.vigil.needed = s.Coordinator && e.NeedsPeer()
 	if !e.vigil.needed {
 		return e.Save()
 	}

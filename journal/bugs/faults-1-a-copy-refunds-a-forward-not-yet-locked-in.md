@@ -1,10 +1,18 @@
 # faults-1: a restored hub refunds a forward that was not yet locked in when the copy was made
 
-**Found** by the model that tried to break the fixes of restores and faults. A lone hub was copied before the payer's revocation came, and put back after it had forwarded. The payer was refunded within 3 s,
-the payee claimed on chain, and the hub lost 300,000 sat with no alarm. 5e3de31 has it too.
+**Found** by the model that tested faults, as a hole in the fix of leads-7. The copy was made before the payer's `revoke_and_ack`. Once it was put back, the payer was refunded
+within 3 s, the payee claimed on chain, and the hub lost 300,000 sat.
 
-**Cause.** The fix of [leads-7](leads-7-restored-hub-refunds-a-held-forward.md) doubts only the offers that the copy has. This one has none, so the HTLC is forwarded as new, and refused by the closing channel.
+**Cause.** Only offers that the copy had were doubted. The payer's numbers agreed with the copy, it repeated its revocation, and the HTLC passed for a new one.
 
-**Open.** It was found too late for a fix, and none was tried. The tester's lead: also doubt each incoming HTLC that a loaded channel has not yet given to the switch, even on a channel that is already known to be behind.
+**Fix.** A channel that is loaded from a disk that may be old marks its incoming HTLCs as inherited (`channel/wariness.go`). The forward of one is a *doubtful* offer, which is never made.
+It is not refused for what is true only today (a blind chain server, a near expiry, a backlog), and goes to its channel's doubted offers. A channel that has already
+gone on chain unsure hands it to its Closer. That also serves a forward in the mail, which leads-7 left.
 
-**Test.** `TestOpenBugACopyRefundsAForwardThatWasNotYetLockedIn` is expected to fail. It passes if the copy is made after the revocation.
+**Tests.** `TestARestoredHubRefundsNoForwardThatWasNotYetLockedIn` and `TestAForwardThatWasNotYetLockedInFailsOnACurrentDisk`. Both fail without the fix.
+
+**Cost.** After a plain restart of a hub of one machine, an upgrade or an override, such a forward fails as retryable where it would have gone on, and waits for its payee to connect first (see faults-3).
+A stored offer has one more flag, in a byte that it had.
+
+**Still open.** If the payer stays away until the payee's claim has been mined, the Closer has not kept that preimage, and the forward is refunded at its expiry + 12, or at once if the
+channel has been archived (`TestOpenBugACopyRefundsAForwardWhosePayerIsBackAfterTheClaim`). By reading: the parts of a first payment are not covered. An offer from the mail is still refused while the chain server is blind, or within 3 blocks of its expiry.

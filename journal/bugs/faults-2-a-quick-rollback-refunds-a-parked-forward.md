@@ -1,10 +1,16 @@
 # faults-2: a quick rollback refunds a parked forward, though the payee has proved the disk old
 
-**Found** by the model that tried to break the fixes of restores and faults. A lone hub was rolled back, with its label untouched, within a minute of a hold's end. It refunded the payer, the payee claimed,
-and 300,000 sat were lost. 5e3de31 has it too.
+**Found** by the model that tested faults. A hub of one machine was rolled back with no sign of a restore. The payee connected and the channel was found behind. The hold ended 15 s later,
+the payer was refunded, and the payee claimed 300,000 sat.
 
-**Cause.** `shard/doubt.go` takes such a start for a plain restart, and `expireParked` refunds without asking whether the channel was found behind.
+**Cause.** A quick restart lets a loaded parked forward wait for its time, and nothing looked at its channel again.
 
-**Open.** It was found too late for a fix, and none was tried. The tester's lead: doubt every parked forward that is loaded, once [faults-3](faults-3-a-doubted-forward-wakes-nobody.md) bounds what that costs.
+**Fix** (`shard/doubt.go`). When a channel goes on chain without its peer having confirmed the disk, its loaded parked forwards go to its Closer. The end of a hold checks that too.
 
-**Test.** `TestOpenBugAQuickRollbackRefundsAParkedForward` is expected to fail. It passes if the same copy is put back as new files.
+**Test.** `TestAQuickRollbackRefundsNoParkedForwardOnceTheDiskIsProvedOld`, which fails without the fix.
+
+**Cost.** The payer of such a forward waits for the close.
+
+**Still open.** If the rollback leaves no sign, comes within a minute of the hold's end, and the payee stays away until the hold has ended, the forward is refunded and can be claimed.
+Doubting every loaded parked forward would end that. It was not tried, for lack of time: after each plain restart, a payee that ignores its wakes would hold its payer's money for over a day.
+`TestOpenBugAQuickRollbackRefundsAParkedForwardWhosePayeeStaysAway` shows it.
