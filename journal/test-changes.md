@@ -194,10 +194,11 @@ Each stand-in fails with the line of its fix taken out. The first seven scripts 
 | Hazard 30's hub keeps a reserve; the log's header; the rigs and their disks | Set-up only. A disk lets a file be rewritten only with the bytes that it has |
 | The simulator | It gained rules and faults, and lost none. Its machines never count another as gone, so what depends on that rests on `replica/core`'s tests |
 
-## Three that failed on a busy host, with no second reader yet
+## Four that failed on a busy host, with no second reader yet
 
 | Test | Change | Why |
 | --- | --- | --- |
 | `TestAStormLetsOtherGoroutinesRun` | The turnstile earns no free passes during the test. The limit is the same | They come by the clock, 2,000 a second, so a thread that the host held up for 80 ms failed it |
 | `checkInFlight`, in the outside judge | An operation with no payment is a breach, unless its hold invoice had no key and met its own hash after a lost answer | The driver already skipped those, and the judge panicked. That cause is from reading: the run's record was not kept |
 | `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer` | A cancel must be refused for 35 blocks first | [splices-1](bugs/README.md) |
+| `isWalletsChild`, in the outside judge | A child may have further coins of the wallet, and has the budget of all the spends that it carried into its block | That is docs/coins.md's rule since wallet-1 and wallet-5. The judge knew only children with one input, and failed 2 runs of 3 |

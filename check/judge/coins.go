@@ -35,21 +35,33 @@ func (j *judge) checkTransactions() {
 	}
 }
 
-// isWalletsChild reports whether a transaction is one by which a wallet bumps its withdrawal or opening, within the limit of docs/coins.md.
+// isWalletsChild reports whether a transaction is one by which a wallet bumps its withdrawals or openings, within the limit of docs/coins.md.
 func (j *judge) isWalletsChild(tx *record.Tx) bool {
-	parent := j.chain.txs[txid(tx.Inputs[0])]
-	if j.ownSpends[tx.ID] == "" || len(tx.Inputs) != 1 || !j.bumpable[parent.ID] && j.bought[parent.ID] == 0 && j.ownSpends[parent.ID] == "" {
-		return false
+	return j.ownSpends[tx.ID] != "" && j.chain.fee(tx) <= j.familyBudget(tx, map[string]bool{})
+}
+
+// familyBudget sums over the withdrawals and openings that a child may have paid for. Its first input is their change. Others
+// may be any coins, so their transactions count only if they waited for the same block.
+func (j *judge) familyBudget(child *record.Tx, seen map[string]bool) (budget int64) {
+	isSpend := func(tx *record.Tx) bool { return j.bumpable[tx.ID] || j.bought[tx.ID] > 0 }
+	for i, input := range child.Inputs {
+		parent := j.chain.txs[txid(input)]
+		if parent == nil || seen[parent.ID] || parent.Height != child.Height && (i > 0 || isSpend(child)) {
+			continue
+		}
+		seen[parent.ID] = true
+		if isSpend(parent) {
+			change, total := j.chain.outputs[input].Sat, int64(0)
+			for _, out := range parent.Outputs {
+				total += out.Sat
+			}
+			budget += (total-change)/10 + change/100
+		}
+		if isSpend(parent) || j.ownSpends[parent.ID] != "" { // or an earlier child
+			budget += j.familyBudget(parent, seen)
+		}
 	}
-	for j.ownSpends[parent.ID] != "" && !j.bumpable[parent.ID] && j.bought[parent.ID] == 0 { // an earlier child
-		parent = j.chain.txs[txid(parent.Inputs[0])]
-	}
-	change := j.chain.outputs[tx.Inputs[0]].Sat
-	var total int64
-	for _, out := range parent.Outputs {
-		total += out.Sat
-	}
-	return (j.bumpable[parent.ID] || j.bought[parent.ID] > 0) && j.chain.fee(tx) <= (total-change)/10+change/100
+	return budget
 }
 
 // checkDeposits checks that each payment from the faucet, and nothing else, raised one event once it was final.
