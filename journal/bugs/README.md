@@ -9,6 +9,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [apps-2](apps-2-slow-greeting.md) | a woken wallet refuses its payment if its server takes over 1 s to greet |
 | [apps-3](apps-3-withdrawal-of-spent-coins.md) | a blind node answers `Withdraw` with coins that are long gone, and its key repeats that |
 | [apps-4](apps-4-a-channel-accepted-while-blind.md) | a channel that is accepted while the chain server is down is dropped in the catch-up |
+| [apps-5](apps-5-offline-start-skips-the-look.md) | a restored wallet that starts offline revokes its own waiting close |
 | [apps-6](apps-6-no-wait-after-an-offline-start.md) | after an offline start, calls do not wait for the reading |
 | [apps-7](apps-7-future-restore-height.md) | a future `restore_height` cannot be corrected |
 | [apps-8](apps-8-three-small-ones.md) | empty flags pass for absent, `WaitOpen` returns while blind, and a hung server holds the start |
@@ -62,6 +63,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [faults-1](faults-1-a-copy-refunds-a-forward-not-yet-locked-in.md) | a restored hub refunds a forward that was not yet locked in when the copy was made |
 | [faults-2](faults-2-a-quick-rollback-refunds-a-parked-forward.md) | a quick rollback refunds a parked forward, though the payee has proved the disk old |
 | [faults-3](faults-3-a-doubted-forward-wakes-nobody.md) | after a plain restart, a doubted forward holds the payer's money and wakes nobody |
+| [faults-4](faults-4-thawed-machine-backdates.md) | a machine that thaws makes invoices that have already expired |
+| [faults-5](faults-5-one-error-ends-the-look.md) | one error ends the look into the mempool, and a restored phone forfeits its balance |
 | [field-1](field-1-yesterdays-fee.md) | a woken phone claims at the rate of the day that it fell asleep |
 | [field-2](field-2-slow-block-never-arrives.md) | a block that takes over 30 s to download is never read |
 | [field-3](field-3-a-dear-commitment-stays.md) | after a spike an idle channel keeps its dear commitment for good |
@@ -116,7 +119,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [leads-12](leads-12-keys-and-guards.md) | `--key ""` pays twice, a failed key pays after a pruning, and capacity is sold without the token |
 | [leads-13](leads-13-six-small-leads.md) | three errors in the export, a payment that stays `unknown`, a child that is never bumped, and a muster that skips a shard |
 | [leads-stay-uneven](leads-stay-uneven.md) | the adviser can leave one machine with two leads and another with none |
+| [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
+| [money-2](money-2-abort-ends-a-bond.md) | a replacement that is aborted and made again has no bond |
 | [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
+| [money-4](money-4-cheap-splice-on-a-large-channel.md) | a cheap splice on a large channel still lets a payer take its HTLC back |
+| [money-5](money-5-small-rise-gives-up-payments.md) | a rise from 5 to 6 sat/vB gives up 1,140,000 sat |
 | [money-6](money-6-a-splice-in-lifts-the-limit-on-fees.md) | a splice-in lifts the limit on what a customer can burn |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
