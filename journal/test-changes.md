@@ -194,7 +194,11 @@ Each stand-in fails with the line of its fix taken out. The first seven scripts 
 | Hazard 30's hub keeps a reserve; the log's header; the rigs and their disks | Set-up only. A disk lets a file be rewritten only with the bytes that it has |
 | The simulator | It gained rules and faults, and lost none. Its machines never count another as gone, so what depends on that rests on `replica/core`'s tests |
 
-## Four that failed on a busy host, with no second reader yet
+## Four that failed on a busy host
+
+A model that wrote none of them read these. It found that the first no longer bounded the rate of free passes, and that the last counted a chain's change at each link. Both are
+mended, which it has not read. As before, the judge compares only a child's own fee with the budget, and not its family's. `TestACopyRefundsNoForwardWhoseRevocationWasOnItsWay`
+checks only that the forward is still pending after a minute.
 
 | Test | Change | Why |
 | --- | --- | --- |

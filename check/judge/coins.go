@@ -55,7 +55,10 @@ func (j *judge) familyBudget(child *record.Tx, seen map[string]bool) (budget int
 			for _, out := range parent.Outputs {
 				total += out.Sat
 			}
-			budget += (total-change)/10 + change/100
+			budget += (total - change) / 10
+			if !isSpend(child) { // A later spend has this change in its own.
+				budget += change / 100
+			}
 		}
 		if isSpend(parent) || j.ownSpends[parent.ID] != "" { // or an earlier child
 			budget += j.familyBudget(parent, seen)

@@ -42,6 +42,7 @@ func (j *judge) checkInFlight(calls []*record.Call, due map[string]int64) (cost 
 		if len(sends) == 0 {
 			// A hold invoice with no key meets its own hash when it is repeated after a lost answer.
 			lost := slices.ContainsFunc(calls, func(c *record.Call) bool { return c.Result == record.NoAnswer })
+			j.Seen["payments in flight at a close: no invoice"]++
 			if !lost || keyOf(calls[0]) != "" || calls[len(calls)-1].Result != "conflict" {
 				j.breach(Refusals, "%s got no invoice: %v", op, calls)
 			}

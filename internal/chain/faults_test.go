@@ -226,7 +226,22 @@ func TestOneRefusalDoesNotEndALookIntoTheMempool(t *testing.T) {
 	require.NoError(t, r.Submit(chaintest.Spend(r.coins, worth/2)))
 	done, found := callback[[]*wire.MsgTx](1)
 	c.Mempool(r.coins, done)
-	require.Eventually(t, func() bool { return r.calls("gettxspendingprevout") > 0 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return r.calls("gettxspendingprevout") > 1 }, patience, time.Millisecond)
 	f.Set(chaintest.Fault{})
 	require.Len(t, await(t, found), 1)
+}
+
+func TestALookIntoTheMempoolEndsIfTheServerKeepsRefusingIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	f := chaintest.NewFaulty(t, r.url)
+	f.Set(chaintest.Fault{Refuses: "gettxspendingprevout"})
+	done, found := callback[[]*wire.MsgTx](1)
+	dial(t, chain.Config{URL: f.URL}).Mempool(r.coins, done)
+	select {
+	case txs := <-found:
+		require.Empty(t, txs)
+	case <-time.After(5 * patience): // Each stall of a busy host begins the wait again.
+		require.FailNow(t, "it never ended")
+	}
 }

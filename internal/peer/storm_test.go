@@ -200,6 +200,7 @@ func TestAStormLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const storm = 20 * turnstileWidth
 	gate := newTurnstile()
+	require.LessOrEqual(t, float64(gate.free.Limit()), 2000.0)
 	gate.free.SetLimit(0) // or a thread that the host holds up earns free passes meanwhile
 	var passed atomic.Int32
 	var all sync.WaitGroup

@@ -75,6 +75,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [field-8](field-8-one-wrong-clock.md) | one machine's wrong clock kills a third of the invoices |
 | [field-9](field-9-fast-clock-blinds.md) | a phone with a fast clock is blind for good |
 | [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
+| [harbor-1](harbor-1-busy-in-a-fee-spike.md) | in the main job's fee spike some payments are `busy` for 24 s |
 | [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
