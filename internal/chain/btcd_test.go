@@ -43,6 +43,8 @@ func TestBtcdClient(t *testing.T) {
 	require.Error(t, broadcast(t, c, first), "replaced")
 	made := chaintest.Out(bump, 0)[0]
 	require.Equal(t, []chainhash.Hash{bump.TxHash()}, mempool(t, c, made, coin[0]))
+	limited := dial(t, chain.Config{URL: cfg.URL, User: "limited", Password: "l", Fees: cfg.Fees})
+	require.Equal(t, []chainhash.Hash{bump.TxHash()}, mempool(t, limited, made, coin[0]))
 	require.Equal(t, []chain.Output{mature, {}, {}, {}, {}}, outputs(t, c, coin[0], made,
 		wire.OutPoint{Hash: coin[0].Hash, Index: 9}, wire.OutPoint{Hash: coin[0].Hash, Index: wire.MaxPrevOutIndex}, wire.OutPoint{}))
 

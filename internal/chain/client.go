@@ -78,8 +78,9 @@ type Client struct {
 	// Only the broadcasting goroutine uses these.
 	cheap cheapTxs
 	aside []*outgoing
-	// peeksFail is since when looks into the mempool have failed. Only their goroutine uses it.
+	// peeksFail is since when looks into the mempool have failed. Only their goroutine uses it, and pool.
 	peeksFail time.Time
+	pool      poolInputs
 
 	mu      sync.Mutex
 	tip     Cursor

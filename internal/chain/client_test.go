@@ -203,9 +203,6 @@ func TestMempoolFindsEachSpenderOnce(t *testing.T) {
 		require.Empty(t, mempool(t, s, r.coins[2]))
 	}
 	require.Equal(t, 1, r.calls("getrawtransaction"))
-	lacking := chaintest.NewFaulty(t, r.url)
-	lacking.Set(chaintest.Fault{Lacks: "gettxspendingprevout"})
-	require.Empty(t, mempool(t, dial(t, chain.Config{URL: lacking.URL}), r.coins...), "it does not wait for a server that lacks the call")
 }
 
 func TestNextAcrossReorgs(t *testing.T) {

@@ -221,12 +221,12 @@ func TestOneRefusalDoesNotEndALookIntoTheMempool(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	f := chaintest.NewFaulty(t, r.url)
-	f.Set(chaintest.Fault{Refuses: "gettxspendingprevout"})
+	f.Set(chaintest.Fault{Refuses: "gettxspendingprevout", Lacks: "getrawmempool"})
 	c := dial(t, chain.Config{URL: f.URL})
 	require.NoError(t, r.Submit(chaintest.Spend(r.coins, worth/2)))
 	done, found := callback[[]*wire.MsgTx](1)
 	c.Mempool(r.coins, done)
-	require.Eventually(t, func() bool { return r.calls("gettxspendingprevout") > 1 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return r.calls("gettxspendingprevout") > 2 }, patience, time.Millisecond)
 	f.Set(chaintest.Fault{})
 	require.Len(t, await(t, found), 1)
 }
@@ -235,7 +235,7 @@ func TestALookIntoTheMempoolEndsIfTheServerKeepsRefusingIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	f := chaintest.NewFaulty(t, r.url)
-	f.Set(chaintest.Fault{Refuses: "gettxspendingprevout"})
+	f.Set(chaintest.Fault{Refuses: "gettxspendingprevout", Lacks: "getrawmempool"})
 	done, found := callback[[]*wire.MsgTx](1)
 	dial(t, chain.Config{URL: f.URL}).Mempool(r.coins, done)
 	select {

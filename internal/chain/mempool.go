@@ -26,7 +26,7 @@ func (c *Client) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 	c.peeked.Ring()
 }
 
-// servePeeks answers the oldest calls of Mempool together, in at most two round trips.
+// servePeeks answers the oldest calls of Mempool together.
 func (c *Client) servePeeks(ctx context.Context) error {
 	var outpoints []wire.OutPoint
 	var peeks []peek
@@ -62,7 +62,7 @@ func (c *Client) servePeeks(ctx context.Context) error {
 	return nil
 }
 
-// cannotSay reports whether asking again would not help: the server lacks the call, or has long failed it while it answers others.
+// cannotSay reports whether asking again would not help: the server lacks both ways to look, or has long failed them while it answers others.
 func (c *Client) cannotSay(err error) bool {
 	now := time.Now()
 	if sight := c.lookout.Sight(now); c.peeksFail.IsZero() || sight.Blind == Silent || sight.Waking {
@@ -71,7 +71,50 @@ func (c *Client) cannotSay(err error) bool {
 	return HasCode(err, CodeNoMethod) || now.Sub(c.peeksFail) > peekPatience
 }
 
+// readSpenders turns to the other servers if the active one fails.
 func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (map[wire.OutPoint]*wire.MsgTx, error) {
+	spenders, err := c.readSpendersAt(ctx, c.rpc, outpoints)
+	if err == nil {
+		return spenders, nil
+	}
+	for _, other := range c.rpc.standby() {
+		if spenders, err := c.readSpendersAt(ctx, other, outpoints); err == nil {
+			return spenders, nil
+		}
+	}
+	return nil, err
+}
+
+func (c *Client) readSpendersAt(ctx context.Context, at batcher, outpoints []wire.OutPoint) (map[wire.OutPoint]*wire.MsgTx, error) {
+	ids, err := c.findSpenders(ctx, at, outpoints)
+	if err != nil {
+		return nil, err
+	}
+	spenders := map[wire.OutPoint]*wire.MsgTx{}
+	return spenders, readTxs(ctx, at, ids, func(_ chainhash.Hash, tx *wire.MsgTx) {
+		for _, in := range tx.TxIn {
+			spenders[in.PreviousOutPoint] = tx
+		}
+	})
+}
+
+// findSpenders reads the whole mempool of a server that will not search it.
+func (c *Client) findSpenders(ctx context.Context, at batcher, outpoints []wire.OutPoint) ([]chainhash.Hash, error) {
+	ids, refusal := askSpenders(ctx, at, outpoints)
+	if refusal != nil && !HasCode(refusal, CodeNoMethod) { // A passing fault is no reason for that.
+		ids, refusal = askSpenders(ctx, at, outpoints)
+	}
+	if refusal == nil {
+		return ids, nil
+	}
+	ids, err := c.pool.spenders(ctx, at, outpoints)
+	if HasCode(err, CodeNoMethod) {
+		err = refusal
+	}
+	return ids, err
+}
+
+func askSpenders(ctx context.Context, at batcher, outpoints []wire.OutPoint) (ids []chainhash.Hash, err error) {
 	type prevout struct {
 		TxID     chainhash.Hash  `json:"txid"`
 		Vout     uint32          `json:"vout"`
@@ -81,31 +124,38 @@ func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (m
 	for _, o := range outpoints {
 		asked = append(asked, prevout{TxID: o.Hash, Vout: o.Index})
 	}
-	if err := c.rpc.Call(ctx, &answers, "gettxspendingprevout", asked); err != nil {
+	if err := callAt(ctx, at, &answers, "gettxspendingprevout", asked); err != nil {
 		return nil, err
 	}
-	var calls []*call
-	raw := map[chainhash.Hash]*Hex{}
 	for _, a := range answers {
-		if a.Spending != nil && raw[*a.Spending] == nil {
-			raw[*a.Spending] = new(Hex)
-			calls = append(calls, newCall(raw[*a.Spending], "getrawtransaction", a.Spending, 0))
+		if a.Spending != nil && !slices.Contains(ids, *a.Spending) {
+			ids = append(ids, *a.Spending)
 		}
 	}
-	if len(calls) == 0 {
-		return nil, nil
-	}
-	if err := c.rpc.batch(ctx, calls...); err != nil {
-		return nil, err
-	}
-	spenders := map[wire.OutPoint]*wire.MsgTx{}
-	for _, data := range raw {
-		// One that has left the mempool since the first call has no data.
-		if tx, err := DecodeTx(*data); err == nil {
-			for _, in := range tx.TxIn {
-				spenders[in.PreviousOutPoint] = tx
+	return ids, nil
+}
+
+// txsPerCall keeps an answer within maxReply, if each is of the largest standard size.
+const txsPerCall = 64
+
+// readTxs skips those that have left the mempool.
+func readTxs(ctx context.Context, at batcher, ids []chainhash.Hash, found func(chainhash.Hash, *wire.MsgTx)) error {
+	for ids := range slices.Chunk(ids, txsPerCall) {
+		raw, calls := make([]Hex, len(ids)), make([]*call, len(ids))
+		for i, id := range ids {
+			calls[i] = newCall(&raw[i], "getrawtransaction", id, 0)
+		}
+		if err := at.batch(ctx, calls...); err != nil {
+			return err
+		}
+		for i, c := range calls {
+			if c.err != nil && !HasCode(c.err, CodeNotFound) {
+				return c.err
+			}
+			if tx, err := DecodeTx(raw[i]); err == nil {
+				found(ids[i], tx)
 			}
 		}
 	}
-	return spenders, nil
+	return nil
 }

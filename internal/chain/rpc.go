@@ -88,8 +88,17 @@ func newCall(result any, method string, params ...any) *call {
 
 // Call decodes the answer into result, unless that is nil. A refusal wraps an *RPCError.
 func (r *RPC) Call(ctx context.Context, result any, method string, params ...any) error {
+	return callAt(ctx, r, result, method, params...)
+}
+
+// batcher is one server, or whichever of several is in use.
+type batcher interface {
+	batch(context.Context, ...*call) error
+}
+
+func callAt(ctx context.Context, at batcher, result any, method string, params ...any) error {
 	c := newCall(result, method, params...)
-	if err := r.batch(ctx, c); err != nil {
+	if err := at.batch(ctx, c); err != nil {
 		return err
 	}
 	return c.err

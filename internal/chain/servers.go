@@ -137,11 +137,7 @@ func (s *servers) change(to *server) {
 
 // Call is RPC.Call on the active server.
 func (s *servers) Call(ctx context.Context, result any, method string, params ...any) error {
-	c := newCall(result, method, params...)
-	if err := s.batch(ctx, c); err != nil {
-		return err
-	}
-	return c.err
+	return callAt(ctx, s, result, method, params...)
 }
 
 // elsewhere asks the other servers for what the active one has refused, and returns that refusal if they all do.

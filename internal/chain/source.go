@@ -35,7 +35,7 @@ type Source interface {
 	// that Next has delivered.
 	Outputs(outpoints []wire.OutPoint, done func([]Output))
 	// Mempool finds the unconfirmed transactions that spend any of the outputs. It tries until the server
-	// answers, and finds none if that lacks the call.
+	// answers, and finds none if no server will show its mempool.
 	Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx))
 	// Broadcast reports nil if the transaction is accepted or already known. done may be nil.
 	Broadcast(tx *wire.MsgTx, done func(error))

@@ -23,17 +23,6 @@ func TestOpenBugOutputsAddedAfterAPaymentCostMostOfIt(t *testing.T) {
 	openbugs.Expect(t, "core-4", w.bob.fees() <= p.amount/2, "enforcing a payment costs at most half of it", w.bob.fees())
 }
 
-// Bob is never told of the mempool, as on a server without gettxspendingprevout.
-func TestOpenBugAnUnseenRevokedCommitmentKeepsOursOut(t *testing.T) {
-	w := newWorld(t)
-	w.feeRate = 300
-	p := w.alice.offer(900_000, 18).reveal()
-	require.NoError(t, w.chain.Submit(w.alice.commitment(0, w.fundings[0])))
-	w.bob.close()
-	w.mineTo(int32(p.expiry))
-	openbugs.Expect(t, "core-2", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
-}
-
 // The commitment lacks more of the market's rate than the payment is worth, so Bob pays for no child.
 func TestOpenBugAPayerBloatsItsCommitmentAndTakesItsPaymentBack(t *testing.T) {
 	w := newWorld(t)

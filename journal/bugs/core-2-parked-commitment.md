@@ -9,4 +9,11 @@ Where we have no anchor in it, the child is the penalty: the revocation path of 
 
 **Test.** `TestAParkedCommitmentIsPaidFor`.
 
-**Left.** A server without `gettxspendingprevout` does not show a revoked one, and its txid cannot be rebuilt, since old balances are not stored.
+**On a server without `gettxspendingprevout`** a revoked one was at first not seen, and its txid cannot be rebuilt, since old balances are not stored. btcd has that call, but not for its limited user.
+The client then lists the mempool and keeps each transaction's inputs (`chain/pool.go`). If the server refuses that too, it asks the fallbacks. A failed download of the spender had also passed for an empty mempool.
+
+**Tests.** `TestAMempoolThatCannotBeSearchedIsRead`, `TestAFallbackShowsAMempoolThatTheServerHides`, `TestAFailedDownloadHidesNoSpender`, and the limited user in `TestBtcdClient`.
+
+**Cost.** On such a server the first look after a start downloads the whole mempool, and later ones what is new. A phone looks at each start, and revokes nothing until it has the answer.
+
+**Rejected.** Asking `gettxout` first whether there is a spender: btcd's ignores spends in the mempool.

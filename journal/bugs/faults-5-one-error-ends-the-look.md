@@ -10,6 +10,6 @@
 
 **Tests.** `TestOneRefusalDoesNotEndALookIntoTheMempool`.
 
-**Cost.** With a server that forbids the call, the first look takes 20 s.
+A server that forbids or lacks the call has its whole mempool read instead, and the fallbacks are asked last: see [core-2](core-2-parked-commitment.md).
 
-**Left.** Such a server, or one without the call, gives no protection, and no fallback is asked.
+**Cost.** If no server allows either way, the first look takes 20 s and finds nothing. The manual names the calls that a server must allow.

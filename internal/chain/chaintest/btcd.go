@@ -28,7 +28,8 @@ func StartBtcd(t *testing.T) chain.Config {
 	require.NoError(t, err)
 
 	cmd := exec.CommandContext(t.Context(), program, "--regtest", "--nolisten", "--nodnsseed", "--rejectnonstd",
-		"--notls", "--rpclisten=127.0.0.1:0", "--rpcuser=u", "--rpcpass=p", "--utxocachemaxsize=1", "--txindex",
+		"--notls", "--rpclisten=127.0.0.1:0", "--rpcuser=u", "--rpcpass=p", "--rpclimituser=limited", "--rpclimitpass=l",
+		"--utxocachemaxsize=1", "--txindex",
 		"--datadir="+dir, "--logdir="+dir, "--miningaddr="+miner.String())
 	cmd.Env = []string{"HOME=" + dir}
 	stdout, err := cmd.StdoutPipe()
