@@ -46,12 +46,18 @@ type Relay struct {
 	Peer ln.NodeID
 	// Onward asks the receiver to relay it in turn, since the sender has no link to the leader's machine.
 	Onward bool
+	// Stranded says that the peer follows redirects, and does not seem to get through.
+	Stranded bool
+	// Stranger is for the leader's answers, which say whether the peer lacks a channel.
+	Stranger bool
 	Extension
 }
 
 func (m *Relay) layout(c *Coder) {
 	c.Fixed(m.Peer[:])
 	c.Flag(0, &m.Onward)
+	c.Flag(1, &m.Stranded)
+	c.Flag(3, &m.Stranger)
 }
 
 // WholeShare is what the Share of a Throttle is counted out of.

@@ -40,6 +40,8 @@ func (d door) Referred(id ln.NodeID) {
 
 func (d door) Arrived() { d.cfg.Host.Arrived() }
 
+func (d door) Bypassed() bool { return d.peers.Bypassed() }
+
 // knock calls at the machines that ask for it. Whether it gets through is for them to see.
 func (d door) knock(ctx context.Context) {
 	for {

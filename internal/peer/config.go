@@ -70,6 +70,8 @@ type Limits struct {
 	Admission time.Duration
 	// LeaderWait is how long a connection waits for its shard to have a leader (2 s).
 	LeaderWait time.Duration
+	// Stranded is how long a peer may keep coming back to be sent to one address before it is relayed there (5 s).
+	Stranded time.Duration
 	// Idle is the silence after which the side that dialled pings (20 s). The other side waits half
 	// as long again, so that usually only one does. A link to a hub is pinged after half of it.
 	Idle time.Duration
@@ -103,6 +105,7 @@ func (l Limits) withDefaults() Limits {
 		Admissions:   cmp.Or(l.Admissions, 512),
 		Admission:    cmp.Or(l.Admission, 500*time.Millisecond),
 		LeaderWait:   cmp.Or(l.LeaderWait, 2*time.Second),
+		Stranded:     cmp.Or(l.Stranded, 5*time.Second),
 		Idle:         cmp.Or(l.Idle, 20*time.Second),
 		Probe:        cmp.Or(l.Probe, 3*time.Second),
 		Doubt:        cmp.Or(l.Doubt, 500*time.Millisecond),

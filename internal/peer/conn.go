@@ -27,6 +27,7 @@ type conn struct {
 	socket  net.Conn
 	began   time.Time
 	dialled bool
+	relayed bool   // it comes through another of our machines
 	addr    string // that was dialled
 	// roundTrip is how long the handshake took, if we dialled.
 	roundTrip time.Duration

@@ -33,10 +33,10 @@ func (m *Manager) Serve(listener net.Listener) error {
 	defer m.running.Done()
 	defer context.AfterFunc(m.ctx, func() { listener.Close() })()
 
-	line := make(chan net.Conn, linePerHandshake*m.cfg.Limits.Handshakes)
-	defer close(line)
+	line := newLine(linePerHandshake * m.cfg.Limits.Handshakes)
+	defer line.close()
 	m.running.Go(func() {
-		for socket := range line {
+		for socket := line.next(); socket != nil; socket = line.next() {
 			m.admit(socket)
 		}
 	})
@@ -56,14 +56,18 @@ func (m *Manager) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (m *Manager) lineUp(socket net.Conn, line chan<- net.Conn) {
-	if !m.accept(socket) {
+func (m *Manager) lineUp(socket net.Conn, line *line) {
+	taken, full := m.accept(socket)
+	if full {
 		m.crowded.Do(func() {
 			m.cfg.Log.Warn("refusing peers: too many connections; add a machine, or raise the limit on open files", "limit", m.cfg.Limits.Sockets)
 		})
-		return
 	}
-	line <- socket
+	if taken {
+		if out := line.join(socket); out != nil {
+			m.release(out)
+		}
+	}
 }
 
 func (m *Manager) admit(socket net.Conn) {
@@ -94,11 +98,11 @@ func (m *Manager) admit(socket net.Conn) {
 // visitor is an accepted connection that is not yet a link.
 type visitor struct {
 	*conn
-	peer    ln.NodeID
-	init    *lnwire.Init
-	relayed bool // it comes through another of our machines
-	onward  bool // which asks this one to pass it on
-	greeted bool // our init is sent or owed
+	peer     ln.NodeID
+	init     *lnwire.Init
+	onward   bool // the machine that relays it asks this one to pass it on
+	stranded bool
+	greeted  bool // our init is sent or owed
 }
 
 // identify runs the handshake and reads the peer's init.
@@ -124,8 +128,13 @@ func (m *Manager) identify(v *visitor) (err error) {
 		if !ok || relay.Peer == self {
 			return v.refuse(errors.New("a node cannot connect to itself"))
 		}
-		v.peer, v.relayed, v.onward = relay.Peer, true, relay.Onward
+		v.peer, v.relayed, v.onward, v.stranded = relay.Peer, true, relay.Onward, relay.Stranded
 		m.handshakes.trust(v.socket)
+		if v.stranded && m.linkedStraight(v.peer) {
+			return errNotStranded
+		}
+	} else {
+		m.bypassed.Store(false)
 	}
 	if here, _ := m.cfg.Locate(v.peer); here {
 		m.greet(v)
@@ -158,9 +167,9 @@ func (m *Manager) route(v *visitor) (*session, error) {
 		case v.relayed && !v.onward:
 			// Machines can disagree about the leader, so further hops could go round in circles.
 			err = errElsewhere
-		case v.init.Has(lnwire.Settlements):
+		case v.init.Has(lnwire.Settlements) && !v.relayed:
 			m.siblings().Referred(v.peer)
-			return nil, v.send(&lnwire.Redirect{Addr: addr})
+			return nil, m.redirect(v, addr)
 		default:
 			m.siblings().Referred(v.peer)
 			return nil, m.relay(v, addr)

@@ -3,7 +3,6 @@ package peer
 import (
 	"container/list"
 	"net"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -40,19 +39,6 @@ func newHandshakes(l Limits) *handshakes {
 	return &handshakes{
 		most: l.Handshakes, grace: l.Handshake / 5, freed: bell.New(), held: map[source]int{}, own: map[source]struct{}{},
 	}
-}
-
-// source is an IPv4 address or an IPv6 network. Connections with the zero source are never singled out.
-type source netip.Prefix
-
-func sourceOf(socket net.Conn) source {
-	tcp, ok := socket.RemoteAddr().(*net.TCPAddr)
-	if !ok || tcp.IP.IsLoopback() {
-		return source{}
-	}
-	addr := tcp.AddrPort().Addr().Unmap()
-	prefix, _ := addr.Prefix(min(addr.BitLen(), 64)) // the length is in range
-	return source(prefix)
 }
 
 type handshake struct {
@@ -122,7 +108,7 @@ func (h *handshakes) crowding(now time.Time) (worst *handshake) {
 		if now.Sub(p.began) < h.grace/crowdingGrace {
 			break
 		}
-		if held := h.held[p.source]; held > most && p.source != (source{}) {
+		if held := h.held[p.source]; held > most && !p.source.local() {
 			if _, own := h.own[p.source]; !own {
 				worst, most = p, held
 			}

@@ -42,6 +42,14 @@ func PrefetchSocket(link Link) {
 	}
 }
 
+// Vouch says that a link's peer has a channel on chain with us, or is one that we dial. A full machine then never closes
+// the link to make room.
+func Vouch(link Link) {
+	if s, ok := link.(*session); ok {
+		s.noteStanding(false)
+	}
+}
+
 // Up is a link's first event. If the peer has an older link, the shard closes that one.
 type Up struct {
 	Link Link
@@ -51,7 +59,13 @@ type Up struct {
 }
 
 // Handled lets another new link in. It should wait until the answer to this one has been stored.
-func (u *Up) Handled() { u.ticket.release() }
+// From then on the peer counts as a stranger, but for Vouch.
+func (u *Up) Handled() {
+	u.ticket.release()
+	if s, ok := u.Link.(*session); ok {
+		s.noteStanding(true)
+	}
+}
 
 // Received carries messages in order. Init, ping, pong and unknown messages are not among them.
 type Received struct {

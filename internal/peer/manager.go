@@ -44,6 +44,8 @@ type Manager struct {
 	turnstile  *turnstile
 	admission  *admission
 	crew       *crew
+	redirects  *redirects
+	bypassed   atomic.Bool
 	backlog    backlog
 	unread     atomic.Int64 // the sum of the links'
 	expected   expectations
@@ -56,7 +58,9 @@ type Manager struct {
 	mu       sync.Mutex
 	sockets  map[net.Conn]struct{}
 	dialling int // sockets that are not yet connected
+	guests   guests
 	links    map[ln.NodeID]*session
+	ways     ways // of the links
 	kept     map[ln.NodeID]*keeper
 	// parted is the keeper that was last forgotten. A phone comes back to the same hub, and what it
 	// knew then saves it a redirect.
@@ -79,6 +83,8 @@ func NewManager(cfg Config) *Manager {
 		handshakes: newHandshakes(cfg.Limits),
 		turnstile:  newTurnstile(),
 		admission:  newAdmission(cfg.Limits),
+		redirects:  newRedirects(cfg.Limits),
+		guests:     newGuests(),
 		backlog:    backlog{limit: cfg.Limits.AllOutput, links: map[*session]stuck{}},
 		crowded:    rate.Sometimes{Interval: time.Minute},
 		sockets:    map[net.Conn]struct{}{},
@@ -115,7 +121,13 @@ func (m *Manager) register(s *session) (old *session, err error) {
 	if old != nil && !m.displaces(s, old) {
 		return nil, errDuplicate
 	}
+	if old != nil {
+		m.ways.count(old, -1)
+	}
 	m.links[s.peer] = s
+	if m.ways.count(s, 1); m.ways.straight == 0 && m.ways.stranded >= bypassedBy {
+		m.bypassed.Store(true)
+	}
 	return old, nil
 }
 
@@ -139,6 +151,7 @@ func (m *Manager) unregister(s *session) {
 	defer m.mu.Unlock()
 	if m.links[s.peer] == s {
 		delete(m.links, s.peer)
+		m.ways.count(s, -1)
 	}
 }
 

@@ -10,29 +10,36 @@ import (
 
 var errFull = errors.New("this machine has too many connections")
 
-// Sockets returns how many are open, and from how many on callers are refused.
+// Sockets returns how many are open, but for those of strangers, who give way, and from how many on callers are refused.
 func (m *Manager) Sockets() (open, most int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.sockets), m.cfg.Limits.Sockets
+	return len(m.sockets) - m.guests.strangers, m.cfg.Limits.Sockets
 }
 
-// accept takes charge of a caller's socket, or closes it if the Manager is closed or full.
-func (m *Manager) accept(socket net.Conn) bool {
+// accept takes charge of a caller's socket, or closes it if the Manager is closed, or is full and can make no room.
+func (m *Manager) accept(socket net.Conn) (taken, full bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.sockets)+m.dialling >= m.cfg.Limits.Sockets {
+	full = m.held() >= m.cfg.Limits.Sockets
+	if !m.makeRoom(m.cfg.Limits.Sockets, sourceOf(socket)) {
 		socket.Close()
-		return false
+		return false, full
 	}
-	return m.track(socket)
+	if taken = m.track(socket); taken {
+		m.guests.add(socket)
+	}
+	return taken, full
 }
+
+// held needs mu.
+func (m *Manager) held() int { return len(m.sockets) + m.dialling }
 
 // dialWithin opens a socket and takes charge of it, unless there are most already. It counts from
 // the start, since a call to a dead address holds a descriptor too.
 func (m *Manager) dialWithin(ctx context.Context, addr string, most int) (socket.Conn, error) {
 	m.mu.Lock()
-	if len(m.sockets)+m.dialling >= most {
+	if !m.makeRoom(most, m.guests.census.largest()) { // so only a stranger gives way
 		m.mu.Unlock()
 		return nil, errFull
 	}
@@ -73,6 +80,7 @@ func (m *Manager) release(socket net.Conn) {
 	socket.Close()
 	m.mu.Lock()
 	delete(m.sockets, socket)
+	m.guests.remove(socket)
 	m.mu.Unlock()
 	m.running.Done()
 }

@@ -52,6 +52,11 @@ func (a *arrivals) referrals() (machines []int) {
 
 func (a *arrivals) unreachable() bool { return time.Duration(a.deserted.Load()) >= unreachableAfter }
 
+func (h *Host) bypassed() bool {
+	d := h.gossip.door.Load()
+	return d != nil && (*d).Bypassed()
+}
+
 // watchArrivals excuses a machine that is full, which turns callers away on purpose.
 func (h *Host) watchArrivals() {
 	a := &h.arrivals

@@ -52,6 +52,8 @@ func (h *Host) ailment() string {
 		return "its clock is far from the others'"
 	case h.arrivals.unreachable():
 		return "neither peers nor the other machines reach its address for peers"
+	case h.bypassed():
+		return "peers reach it only through the other machines, and not at its own address"
 	case reason != nil:
 		return *reason
 	}

@@ -44,6 +44,7 @@ func TestAnUnfitMachineLeadsNothingUntilItRecovers(t *testing.T) {
 // relocations is a Door that counts.
 type relocations struct{ atomic.Int32 }
 
+func (*relocations) Bypassed() bool                { return false }
 func (*relocations) Connections() (open, most int) { return 0, 0 }
 func (*relocations) Relist()                       {}
 func (r *relocations) Relocate()                   { r.Add(1) }

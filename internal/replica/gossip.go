@@ -76,6 +76,8 @@ type hearsay struct {
 type Door interface {
 	// Connections returns how many are open, and the most that can be.
 	Connections() (open, most int)
+	// Bypassed reports whether peers come only by way of the other machines.
+	Bypassed() bool
 	// Relist says that Members or Heirs may have changed.
 	Relist()
 	// Relocate says that Leader has changed for groups whose Apps cannot be stopped.

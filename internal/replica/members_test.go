@@ -242,6 +242,7 @@ func TestANumberIsNotGivenAgainWhenEveryListOfMachinesIsLost(t *testing.T) {
 // crowded is a Door with room for 100.
 type crowded struct{ open atomic.Int32 }
 
+func (*crowded) Bypassed() bool                  { return false }
 func (d *crowded) Connections() (open, most int) { return int(d.open.Load()), 100 }
 
 func (*crowded) Relist() {}

@@ -41,9 +41,10 @@ type remote struct {
 	deferredBlob []byte
 	followUp     *followUp
 	// link and conn are nil while it is not connected.
-	link   peer.Link
-	conn   *channel.Conn
-	unread []*peer.Received
+	link    peer.Link
+	conn    *channel.Conn
+	vouched bool // for the link
+	unread  []*peer.Received
 	// readTo counts the messages of the first of those that have been read.
 	readTo int
 	pace   pace
@@ -162,7 +163,10 @@ func (s *shard) up(link peer.Link, dialled string) {
 	r.throttling.reconnected()
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
-	r.disowned = 0
+	r.disowned, r.vouched = 0, false
+	if len(r.addrs) > 0 {
+		s.vouch(r)
+	}
 	if s.search != nil && s.search.leads.open(r.id) > 0 {
 		s.followUp(r)
 	}

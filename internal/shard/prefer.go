@@ -1,5 +1,15 @@
 package shard
 
+import "harborlane.example/spliced/internal/peer"
+
+// vouch keeps a full machine from closing a peer's link to make room. It waits at the gate, since a relay is told.
+func (s *shard) vouch(r *remote) {
+	if link := r.link; link != nil {
+		r.vouched = true
+		s.env.After(func() { peer.Vouch(link) })
+	}
+}
+
 // noteSplicing counts the channels that are mid-splice, and tells the front door when a peer's first enters
 // a splice or its last leaves one. That is a hint, so it does not wait at the gate.
 func (s *shard) noteSplicing(e *entry, splicing bool) {

@@ -336,6 +336,9 @@ func (s *shard) save() {
 			}
 		}
 		s.noteSplicing(e, e.Splicing())
+		if !e.remote.vouched && !e.Unproven() && !e.Closed() {
+			s.vouch(e.remote)
+		}
 		s.flush(e.remote)
 		if e.Gone() {
 			s.remove(e)

@@ -15,4 +15,18 @@
 
 **Considered.** Calling alone would condemn every machine of such a hub. Counting redirects alone would let any stranger move leads, and could never clear a machine that leads nothing.
 
-**Left.** An address that the machines reach and the peers do not.
+## An address that the machines reach and the peers do not
+
+The first fix left this, and it is the usual shape of a firewall's mistake: the machines' calls got through and cleared the suspicion.
+
+**Fix** (`peer/stranded.go`). A peer that comes back a third time to be sent to one address, 5 s or more after the first, is relayed as a standard peer is. That needs nothing of the
+phone, so earlier releases gain too, and it also serves a single phone behind a firewall of its own. A relay takes three sockets, so a large hub cannot serve a machine's whole share that way:
+a machine with 64 such links and no direct one is unfit until a peer reaches it.
+
+**A wrong first version** counted redirects alone. A phone that doubts a slow leader also keeps asking the others, and would have been moved to a relay in the middle of an overload.
+The leader refuses the relay while the peer has a direct link.
+
+**Tests.** `TestAPhoneThatCannotReachItsLeaderIsRelayed`, `TestAPhoneThatOnlyDoubtsItsLinkIsNotRelayed`, `TestOnlyAPeerThatKeepsComingBackIsStranded`, `TestAMachineThatIsReachedOnlyByRelaysIsBypassedUntilAPeerComes`.
+With the relay taken out, all but the third fail. `TestAMachineThatNoPeerReachesGivesUpItsLeads` fails with the first fix out.
+
+**Cost.** Such a phone connects after 5 s, or about 8 s if its packets are dropped, and has one more hop. A machine starts 200 such relays a second at most, and remembers up to 32,768 redirects.
