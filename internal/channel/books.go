@@ -55,9 +55,29 @@ func (r *resolver) keep(h *commitments.HTLC) {
 
 // forfeit enters the loss of an outgoing HTLC that was counted as failed, and that the peer has claimed on chain.
 func (r *resolver) forfeit(h *commitments.HTLC) {
-	loss := r.c.loss(h)
-	loss.Amount = h.Amount
 	r.c.Closing.Forfeited += h.Amount
+	r.enter(h, h.Amount)
+}
+
+// writeOff enters the loss of an incoming HTLC that the close does not bring us. Its payer may have paid all the same.
+func (r *resolver) writeOff(h *commitments.HTLC) {
+	r.c.Closing.WrittenOff = append(r.c.Closing.WrittenOff, h.ID)
+	if h.Preimage != nil {
+		r.enter(h, h.Amount)
+	}
+}
+
+// collect undoes writeOff.
+func (r *resolver) collect(h *commitments.HTLC) {
+	r.c.Closing.WrittenOff = slices.DeleteFunc(r.c.Closing.WrittenOff, func(id uint64) bool { return id == h.ID })
+	if h.Preimage != nil {
+		r.enter(h, -h.Amount)
+	}
+}
+
+func (r *resolver) enter(h *commitments.HTLC, lost ln.Msat) {
+	loss := r.c.loss(h)
+	loss.Amount = lost
 	r.c.raise((*Loss)(loss))
 }
 
@@ -71,9 +91,9 @@ func (r *resolver) regain(h *commitments.HTLC) {
 
 func (r *resolver) rebook(h *commitments.HTLC, lost ln.Msat) {
 	c := r.c
-	loss := c.loss(h)
-	loss.Amount = lost
-	c.raise((*Loss)(loss))
+	if !slices.Contains(c.Closing.WrittenOff, h.ID) {
+		r.enter(h, lost)
+	}
 	if h.Outcome().Invoiced {
 		c.raise(&Reversed{Hash: h.Hash, Amount: lost})
 	}
@@ -99,6 +119,11 @@ func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
 		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours - c.Closing.Forfeited,
 		ClosingTx: cmp.Or(c.Closing.Progress.EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
+	}
+	for _, id := range c.Closing.WrittenOff {
+		if h := c.commits.Find(true, id); h.Preimage != nil {
+			b.Balance -= h.Amount
+		}
 	}
 	if c.resolver != nil {
 		b.Claimed, b.Lost = c.resolver.closer.Claimed(), c.resolver.closer.LostSplices()

@@ -37,6 +37,8 @@ type closing struct {
 	SignedAt int32  `cbor:",omitzero"`
 	// Forfeited adds up the forwards that we failed, and that the peer has claimed on chain.
 	Forfeited ln.Msat `cbor:",omitzero"`
+	// WrittenOff has the incoming HTLCs that are a loss in the books even if they count as paid.
+	WrittenOff []uint64 `cbor:",omitempty"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.

@@ -95,6 +95,12 @@ func (r *resolver) advance() (wake time.Time) {
 		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: r.outcome(o)})
 	}
+	for _, id := range act.WrittenOff {
+		r.writeOff(c.commits.Find(true, id))
+	}
+	for _, id := range act.Collected {
+		r.collect(c.commits.Find(true, id))
+	}
 	for _, id := range act.Lapsed {
 		r.lapse(c.commits.Find(true, id))
 	}

@@ -145,6 +145,9 @@ type Result struct {
 	Kept []uint64
 	// Forfeited names those that were reported as failed, and that the peer has claimed all the same.
 	Forfeited []uint64
+	// WrittenOff names the received HTLCs whose preimages we have and whose money the close does not bring us,
+	// whether or not their payer gets it back. Collected names those of them that we have claimed after all.
+	WrittenOff, Collected []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
 	// Needs are for wallet.Lend, under one owner. Each must get exactly one Grant.

@@ -176,8 +176,11 @@ func TestBothEndsAgreeOnASmallPaymentAfterAClose(t *testing.T) {
 						// A payee that has yet to hear of the close sends its claim again.
 						paid := heard || returnsAfter == 0 && (amount == 500 || closer != w.payee)
 						w.agree(p, paid)
+						// Paid or not, the payee never gets the money.
+						w.Mine(200)
 						sums := w.exported(w.payee)
-						require.Equal(w.t, paid, sums[books.Loss]+sums[books.Gain] == 0)
+						require.Equal(w.t, -amount.Msat(), sums[books.Loss])
+						require.Zero(w.t, sums[books.Gain])
 					})
 				})
 			}

@@ -43,11 +43,11 @@ func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
 	w.payer.Wire.Cut()
 	w.forceClose(w.payer)
 	w.claimLate(p)
-	require.LessOrEqual(t, w.exported(w.payee.Far)[books.Loss], -dust.Msat())
+	before := w.exported(w.payee.Far)
+	require.LessOrEqual(t, before[books.Loss], -dust.Msat())
 	w.reconnect(w.payer)
 	w.agree(p, true)
-	sums := w.exported(w.payee.Far)
-	require.Zero(t, sums[books.Loss]+sums[books.Gain])
+	require.Equal(t, before, w.exported(w.payee.Far), "the miners have it, whatever its payer learns")
 }
 
 // Neither output is worth its claim, and the payer is never told of the preimage.

@@ -19,12 +19,32 @@ func (t *turn) reportReceived(index int, o *output) {
 		}
 		return
 	}
+	t.reportWrittenOff(index, o)
 	switch lapsed := t.lapsed(index, o); {
 	case lapsed && !p.Reported:
 		t.result.Lapsed, p.Reported = append(t.result.Lapsed, h.ID), true
 	case !lapsed && p.Reported:
 		t.result.Regained, p.Reported = append(t.result.Regained, h.ID), false
 	}
+}
+
+// reportWrittenOff decides for a received HTLC whose preimage we have.
+func (t *turn) reportWrittenOff(index int, o *output) {
+	h, s := &t.snap.HTLCs[index], &t.state
+	switch before := s.WrittenOff.has(index); {
+	case !t.final(s.Close.Height):
+	case !before && t.closedWith(index) && (o == nil || o.SpentAt == 0 && t.leftUnspent(h, o)):
+		s.WrittenOff.add(index)
+		t.result.WrittenOff = append(t.result.WrittenOff, h.ID)
+	case before && o != nil && t.final(o.SpentAt) && !o.TimedOut:
+		s.WrittenOff = slices.DeleteFunc(s.WrittenOff, func(i int) bool { return i == index })
+		t.result.Collected = append(t.result.Collected, h.ID)
+	}
+}
+
+// leftUnspent reports whether a received HTLC has long expired, and is worth neither our claim nor the peer's timeout.
+func (t *turn) leftUnspent(h *HTLC, o *output) bool {
+	return t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && !t.pays(t.FeeRate, o, t.path(o))
 }
 
 // claimable reports whether a received HTLC's preimage would still bring us its money.
@@ -52,8 +72,7 @@ func (t *turn) lapsed(index int, o *output) bool {
 	case o == nil: // the miners have it, and the peer fails it now
 		return before || t.Height >= t.Tip
 	}
-	// One that is not worth claiming is not worth taking back either, so the peer fails it unspent.
-	return before || t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && !t.pays(t.FeeRate, o, t.path(o))
+	return before || t.leftUnspent(h, o) // the peer fails it as it lies
 }
 
 // nameUnread takes the spend of an output of a commitment that our state lacks. Only then does its script show

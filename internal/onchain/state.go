@@ -68,6 +68,8 @@ type state struct {
 	Kept   htlcSet             `cbor:",omitempty"`
 	// Forfeited has the offered HTLCs reported as that.
 	Forfeited htlcSet `cbor:",omitempty"`
+	// WrittenOff has the received HTLCs reported as that.
+	WrittenOff htlcSet `cbor:",omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.

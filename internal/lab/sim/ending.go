@@ -72,6 +72,7 @@ func (w *world) end() {
 		}
 	}
 	w.checkPurchases()
+	w.checkLosses()
 	w.countMoney()
 	w.checkExports()
 	w.sleep(0)

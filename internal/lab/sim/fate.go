@@ -6,7 +6,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -147,16 +146,8 @@ func (p *payment) shownBy(in *wire.TxIn) bool {
 
 // writtenOff reports whether the hub has borne a forward that it could not collect: one not worth a claim,
 // on a closed channel, from a payer that cannot be told of the preimage.
-func (p *payment) writtenOff() (lost bool) {
-	if !p.from.forcing || !p.from.node.older || p.order.Amount.Sat() > uneconomic {
-		return false
-	}
-	_, err := books.Export(p.from.hub, func(e *books.Entry) error {
-		lost = lost || e.Kind == books.Loss && e.Reference == p.order.Hash.String()
-		return nil
-	})
-	p.from.must(err)
-	return lost
+func (p *payment) writtenOff() bool {
+	return p.from.forcing && p.from.node.older && p.order.Amount.Sat() <= uneconomic && p.from.hub.bookedLosses()[p.order.Hash.String()] > 0
 }
 
 func (p *payment) owe(n *node, amount ln.Msat, moved bool) {

@@ -2,10 +2,13 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -21,8 +24,10 @@ const (
 type loan struct {
 	node *node
 	coin wire.OutPoint
-	rate ln.FeeRate
-	idle int
+	// claims is the first HTLC output that the batch spends.
+	claims wire.OutPoint
+	rate   ln.FeeRate
+	idle   int
 }
 
 // noteLoans takes a transaction that a node has broadcast for the first time.
@@ -47,7 +52,7 @@ func (l *life) noteLoans(tx *wire.MsgTx) {
 	}
 	weight := int64(3*tx.SerializeSizeStripped() + tx.SerializeSize())
 	for _, coin := range coins {
-		l.loans = append(l.loans, &loan{node: l.node, coin: coin, rate: ln.FeeRate(fee * 1000 / weight)})
+		l.loans = append(l.loans, &loan{node: l.node, coin: coin, claims: tx.TxIn[0].PreviousOutPoint, rate: ln.FeeRate(fee * 1000 / weight)})
 	}
 }
 
@@ -58,10 +63,33 @@ func (w *world) checkLoans(height int32) {
 		return depth > 0 || !l.node.sound()
 	})
 	for _, l := range w.loans {
-		if l.rate >= w.market[height] || l.node.missed(height, height) > 0 {
+		_, beaten := w.spender(l.claims)
+		if l.idle++; beaten == 0 && l.rate >= w.market[height] || l.node.missed(height, height) > 0 {
 			l.idle = 0
-		} else if l.idle++; l.idle > maxIdleLoan {
+		}
+		switch {
+		case l.idle <= maxIdleLoan:
+		case beaten == 0:
 			w.fail("%v has left %v for %d blocks in a claim at %d sat/kw, with the market at %d", l.node, l.coin, l.idle, l.rate, w.market[height])
+		default:
+			l.checkReturned()
 		}
 	}
+}
+
+// checkReturned asks the wallet about the coin of a claim that another transaction has beaten, which leaves no trace outside it.
+func (l *loan) checkReturned() {
+	n := l.node
+	n.call(group.Control, &op.GetWallet{}, func(answer any) {
+		wallet, ok := answer.(*op.Wallet)
+		if !ok || !slices.Contains(n.loans, l) {
+			return
+		}
+		n.loans = slices.DeleteFunc(n.loans, func(other *loan) bool { return other == l })
+		closing, _ := n.chain.Lookup(l.claims.Hash)
+		alias := n.byFunding[closing.Tx.TxIn[0].PreviousOutPoint].endOf(n).alias.String()
+		if slices.ContainsFunc(wallet.Coins, func(c op.Coin) bool { return c.OutPoint == l.coin && strings.Contains(c.ReservedBy, alias) }) {
+			n.fail("%v has kept %v for %d blocks for a claim that is beaten", n, l.coin, l.idle)
+		}
+	})
 }

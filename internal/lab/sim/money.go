@@ -169,14 +169,20 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	if cheat >= 0 {
 		c.count("penalties")
 	}
+	// What an end may leave unclaimed has a limit in sum, to which its anchors add.
+	left := map[*node]ln.Msat{}
 	// A payee that stays away for longer than an HTLC lasts can lose it, whichever commitment holds it.
 	for _, owner := range c.ends {
 		if number, own := owner.numbers[id]; own {
 			for side, offered := range owner.contents[number].sheet(f.balances, c.proposal.FeeRate).open {
 				for _, u := range offered {
 					p, to := c.byHash[u.hash], c.ends[1-side]
-					if p != nil && (p.to == to && p.lostByAbsence() || p.from == to.other() && (p.lostByHub(u) || p.leftByHub(u))) {
+					switch {
+					case p == nil:
+					case p.to == to && p.lostByAbsence(), p.from == to.other() && p.lostByHub(u):
 						due[to.node] -= u.amount
+					case p.from == to.other() && p.leftByHub(u):
+						left[to.node] += u.amount
 					}
 				}
 			}
@@ -184,16 +190,19 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	}
 	for i, out := range tx.TxOut {
 		amount := ln.Sat(out.Value)
-		switch left := c.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent; {
+		switch {
 		case amount <= uneconomic:
-			due[c.ends[0].node] -= amount.Msat()
-			due[c.ends[1].node] -= amount.Msat()
-		case !left:
+			left[c.ends[0].node] += amount.Msat()
+			left[c.ends[1].node] += amount.Msat()
+		case !c.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent:
 		case f == c.first && amount == c.proposal.Push.Sat() && c.fundedLate():
 			due[c.ends[1].node] -= c.proposal.Push
 		case c.sound() || cheat >= 0:
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}
+	}
+	for n, sum := range left {
+		due[n] -= min(sum, (mostUnclaimed + 2*anchor).Msat())
 	}
 }
 

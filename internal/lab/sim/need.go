@@ -91,17 +91,21 @@ const quietFor = 3 * time.Second
 // repeat, which has to be sent whatever has happened since.
 func (k *link) checkOffer(e *end, m *lnwire.UpdateAddHTLC) {
 	p := k.byHash[m.Hash]
-	if p == nil || p.launched < k.conn.since {
+	if p == nil {
 		return
 	}
-	// A leader that has been replaced may still send what it had for an earlier try, and can sign none of it.
-	if p.tries > 1 && k.replaced(e.shard()) {
+	// A leader that has been replaced may still send what it had for an earlier try.
+	ordered := p.launched
+	if k.replaced(e.shard()) {
+		ordered = p.orderedFor(e, int32(m.Expiry))
+	}
+	if ordered < k.conn.since {
 		return
 	}
-	if k.knownBlind(p.launched) {
+	if k.knownBlind(ordered) {
 		k.fail("%v offers an HTLC for %v, and its chain server has been %s since %.3f s", k, p, k.server.ailment, k.server.since.Seconds())
 	}
-	if peer := k.other.node; peer.asleep() && max(peer.pocket.since, k.other.busy, k.upset)+quietFor < p.launched {
+	if peer := k.other.node; peer.asleep() && max(peer.pocket.since, k.other.busy, k.upset)+quietFor < ordered {
 		k.fail("%v offers an HTLC for %v, who has been suspended since %.3f s", k, p, peer.pocket.since.Seconds())
 	}
 }

@@ -35,6 +35,8 @@ type payment struct {
 	height  int32
 	// launched is when the order was given for which the payer last sent an HTLC.
 	launched time.Duration
+	// orders has the time of each try, and the chain's height then.
+	orders []moment
 	// released is when the payee last answered an order to settle it, and releasedAt the chain's height then.
 	released   time.Duration
 	releasedAt int32
@@ -46,6 +48,27 @@ type payment struct {
 	followed bool
 	// purchase is set if its invoice has ordered a channel.
 	purchase *purchase
+}
+
+type moment struct {
+	at     time.Duration
+	height int32
+}
+
+// orderedFor returns when the earliest try was ordered that can have made an HTLC with this expiry on an end.
+// A try has ended before the next is ordered, so it was routed from no higher a block.
+func (p *payment) orderedFor(e *end, expiry int32) time.Duration {
+	const slack = 6 // blocks that a payer adds
+	routedAt := expiry - int32(p.order.FinalDelta) - slack
+	if e == p.from && p.to.channel != p.from.channel {
+		routedAt -= int32(policy.ExpiryDelta)
+	}
+	for i, next := range p.orders[1:] {
+		if routedAt <= next.height {
+			return p.orders[i].at
+		}
+	}
+	return p.launched
 }
 
 func (p *payment) String() string {
@@ -120,6 +143,7 @@ func (p *payment) send() {
 	p.answer = nil
 	p.tries++
 	p.ordered, p.height = payer.now, payer.lowestTip()
+	p.orders = append(p.orders, moment{payer.now, payer.chain.Tip().Height})
 	held := p.holdUpACall()
 	p.call(p.arrive(), func(answer any) {
 		got, ok := answer.(*op.Payment)
