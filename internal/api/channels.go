@@ -43,8 +43,12 @@ func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.Li
 func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
 	// A gift to a peer, or to a miner, would be a withdrawal by another name.
 	gives := r.FeeRateSatPerVbyte != 0 || slices.ContainsFunc(r.Channels, func(c *pb.NewChannel) bool { return c.PushMsat != 0 })
-	if scope := visitOf(ctx).grant.scope; gives && scope != config.Admin {
-		return nil, op.Errorf(Forbidden, "the %s token may not push money or choose a fee rate", scope)
+	open := s.node.Open
+	if scope := visitOf(ctx).grant.scope; scope != config.Admin {
+		if gives {
+			return nil, op.Errorf(Forbidden, "the %s token may not push money or choose a fee rate", scope)
+		}
+		open = s.node.OpenScoped
 	}
 	p := s.parser()
 	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
@@ -54,7 +58,7 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 			Capacity: ln.Sat(c.CapacitySat), Push: ln.Msat(c.PushMsat),
 		})
 	}
-	return ask(ctx, p, s.node.Open, request, func(o *op.Opened) *pb.OpenChannelsResponse {
+	return ask(ctx, p, open, request, func(o *op.Opened) *pb.OpenChannelsResponse {
 		return &pb.OpenChannelsResponse{Txid: o.TxID.String(), FeeSat: int64(o.Fee), Channels: each(o.Channels, (*ln.ShortID).String)}
 	})
 }

@@ -88,7 +88,7 @@ func (f *Feed) Add(body any) {
 	f.waiting = nil
 }
 
-// Call answers Mark, ReadEvents, GetEventSpan and ListRows. It returns false for any other request.
+// Call answers Mark, ReadEvents, GetEventSpan, ListRows and a Prune of the events. It returns false for any other request.
 func (f *Feed) Call(call *group.Call) bool {
 	if f == nil {
 		return false
@@ -100,6 +100,8 @@ func (f *Feed) Call(call *group.Call) bool {
 		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next, Last: f.stampBefore(f.next)})
 	case *op.ReadEvents:
 		f.read(r, call)
+	case *op.Prune:
+		call.Reply(f.Prune(r.Before))
 	case *op.ListRows:
 		if r.Table == op.ForwardTable {
 			f.fileForwards()

@@ -11,6 +11,15 @@ import (
 // PruneBatch bounds what one Step prunes.
 const PruneBatch = 128
 
+// Prune answers an op.Prune of the events.
+func (f *Feed) Prune(before time.Time) *op.Pruning {
+	done := &op.Pruning{Count: f.PruneEvents(before)}
+	if done.Count == PruneBatch {
+		done.Next = []byte{0}
+	}
+	return done
+}
+
 // PruneEvents deletes some of the events from before a time, oldest first, and counts them.
 func (f *Feed) PruneEvents(before time.Time) (count int64) {
 	n := f.oldest()

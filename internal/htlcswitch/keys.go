@@ -1,6 +1,7 @@
 package htlcswitch
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -8,6 +9,16 @@ import (
 )
 
 func bindingKey(key string) []byte { return append([]byte(bindingPrefix), key...) }
+
+func (sw *Switch) bindKey(b *op.BindKey) any {
+	if b.Twin != "" && bytes.HasPrefix(sw.env.Get(bindingKey(b.Twin)), b.Digest[:]) {
+		return &op.Bound{AsTwin: true}
+	}
+	if err := sw.bind(b); err != nil {
+		return err
+	}
+	return sw.bound(b.Key)
+}
 
 func (sw *Switch) bind(b *op.BindKey) *op.Error {
 	stored := sw.env.Get(bindingKey(b.Key))

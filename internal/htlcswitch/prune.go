@@ -16,11 +16,7 @@ func (sw *Switch) prune(r *op.Prune) *op.Pruning {
 		return done
 	}
 	if r.Table == 0 {
-		done.Count = sw.cfg.Feed.PruneEvents(r.Before)
-		if done.Count == feed.PruneBatch {
-			done.Next = []byte{0}
-		}
-		return done
+		return sw.cfg.Feed.Prune(r.Before)
 	}
 	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: r.Before}})
 	for _, row := range page.Rows {
@@ -92,7 +88,11 @@ func (sw *Switch) prunedPayment(hash ln.Hash) *op.Error {
 // pruneInvoice leaves a mark of one that must not be made again: its key is used, or its preimage is out,
 // so that any node on the way could keep a second payment.
 func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
-	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || !row.Paid.Before(before) {
+	ended := row.Paid
+	if row.Status == op.InvoiceExpired || row.Status == op.InvoiceCancelled {
+		ended = row.Expires // The time of a cancellation is not stored.
+	}
+	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || !ended.Before(before) {
 		return false
 	}
 	if row.Received > 0 || row.Key != "" {

@@ -147,11 +147,7 @@ func (sw *Switch) Call(c *group.Call) bool {
 	case *op.GetPayment:
 		c.Reply(sw.getPayment(request.Hash))
 	case *op.BindKey:
-		if err := sw.bind(request); err != nil {
-			c.Reply(err)
-		} else {
-			c.Reply(sw.bound(request.Key))
-		}
+		c.Reply(sw.bindKey(request))
 	case *op.FindKey:
 		c.Reply(sw.bound(request.Key))
 	case *op.AddInvoice:

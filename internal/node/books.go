@@ -2,10 +2,14 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/group"
 )
+
+// readPatience is how long an export waits for each of its reads.
+const readPatience = time.Minute
 
 // ExportBooks passes write each entry of the node's accounts, and then sets them against its balances.
 func (n *Node) ExportBooks(ctx context.Context, write func(*books.Entry) error) (*books.Summary, error) {
@@ -18,11 +22,15 @@ type booksSource struct {
 }
 
 func (s booksSource) Ask(to group.Index, request any) (any, error) {
-	return s.node.ask(s.ctx, to, request)
+	return s.ask(s.ctx, to, request)
+}
+
+func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any, error) {
+	return promptly(ctx, readPatience, func(ctx context.Context) (any, error) { return s.node.ask(ctx, to, request) })
 }
 
 func (s booksSource) AskShards(request any) ([]any, error) {
 	return fanOut(s.ctx, group.Shard(0), group.Shard(s.node.cfg.Shards), func(ctx context.Context, to group.Index) (any, error) {
-		return s.node.ask(ctx, to, request)
+		return s.ask(ctx, to, request)
 	})
 }

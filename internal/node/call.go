@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/refusal"
 	"harborlane.example/spliced/internal/replica"
 )
 
@@ -28,14 +30,38 @@ func (n *Node) send(ctx context.Context, to group.Index, request any) (any, erro
 		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
 		return nil, fmt.Errorf("%s: %w", err.Error(), context.Canceled)
 	}
+	if refused, ok := answer.(*op.Error); ok && refused.IsQueueFull() && movesMoney(request) {
+		return refusal.Unheard(refused), nil
+	}
+	return answer, err
+}
+
+// movesMoney names the requests without a key that can. One that a new leader has no room for may have been carried
+// out by the last.
+func movesMoney(request any) bool {
+	switch request.(type) {
+	case *op.SettleInvoice, *op.CancelInvoice, *op.Close, *op.CancelSplice, *op.BumpSplice, *op.BumpTx, *op.BumpSettlement:
+		return true
+	}
+	return false
+}
+
+// promptly runs do, and fails as unavailable if that takes longer than limit. It is for the reads of a stream, which has no deadline.
+func promptly[A any](ctx context.Context, limit time.Duration, do func(context.Context) (A, error)) (A, error) {
+	bounded, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	answer, err := do(bounded)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = op.Errorf(op.Unavailable, "a part of the node has not answered this machine for %v; try again, at another machine if there is one", limit)
+	}
 	return answer, err
 }
 
 // ask asks one group. A refusal comes back as an error.
 func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error) {
 	answer, err := n.send(ctx, to, request)
-	if refusal, ok := answer.(*op.Error); ok {
-		return nil, refusal
+	if refused, ok := answer.(*op.Error); ok {
+		return nil, refused
 	}
 	return answer, err
 }
@@ -61,12 +87,7 @@ func typed[A any](from group.Index, request, answer any) (*A, error) {
 
 // callShards asks every shard, and fails if any does: a partial listing would look complete.
 func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) {
-	return callGroups[A](ctx, n, group.Shard(0), request)
-}
-
-// callGroups asks every group from first on.
-func callGroups[A any](ctx context.Context, n *Node, first group.Index, request any) ([]*A, error) {
-	return callRange[A](ctx, n, first, group.Shard(n.cfg.Shards), request)
+	return callRange[A](ctx, n, group.Shard(0), group.Shard(n.cfg.Shards), request)
 }
 
 // callRange asks the groups from first, up to but without end.

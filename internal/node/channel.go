@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/refusal"
 )
 
 // Connect keeps a connection to a peer, across restarts too.
@@ -37,11 +39,20 @@ func (n *Node) SetForeground(ctx context.Context, r *op.SetForeground) error {
 
 // Open funds channels to connected peers with one transaction.
 func (n *Node) Open(ctx context.Context, request *op.Open) (*op.Opened, error) {
+	return n.open(ctx, request, false)
+}
+
+// OpenScoped is Open for a caller that must not use up the admin's keys.
+func (n *Node) OpenScoped(ctx context.Context, request *op.Open) (*op.Opened, error) {
+	return n.open(ctx, request, true)
+}
+
+func (n *Node) open(ctx context.Context, request *op.Open, scoped bool) (*op.Opened, error) {
 	r, arrived := *request, n.arrival()
 	if err := cmp.Or(n.checkNewChannels(r.Channels), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
-	if err := n.bind(ctx, &r.Key, &r); err != nil {
+	if err := n.bindOpen(ctx, &r, scoped); err != nil {
 		return nil, err
 	}
 	return callKeyed[op.Opened](ctx, n, arrived, group.Control, &r, nil)
@@ -146,16 +157,19 @@ func (n *Node) ChannelByID(ctx context.Context, id ln.ChannelID) (*op.Channel, e
 	if id == (ln.ChannelID{}) {
 		return nil, noChannel(id.String())
 	}
-	return n.oneChannel(ctx, &op.ListChannels{ID: id}, id)
+	c, err := n.oneChannel(ctx, &op.ListChannels{ID: id}, id)
+	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code.Retryable() {
+		// The call that names the channel may be a repeat of one that has moved money.
+		return nil, refusal.Unheard(failure)
+	}
+	return c, err
 }
 
 func (n *Node) oneChannel(ctx context.Context, r *op.ListChannels, name fmt.Stringer) (*op.Channel, error) {
 	channels, err := n.ListChannels(ctx, r)
-	// The opener chooses the funding output, so a stranger can claim any id. But its channel can never be used.
-	genuine := func(c op.Channel) bool { return c.Opener || c.Status == op.ChannelOpen || c.LocalNumber > 0 }
-	if slices.ContainsFunc(channels, genuine) {
-		channels = slices.DeleteFunc(channels, func(c op.Channel) bool { return !genuine(c) })
-	}
+	// The opener chooses the funding output, so a stranger can claim any id. But its channel can never be used, or funded.
+	channels = preferring(channels, func(c op.Channel) bool { return c.Opener || c.Status == op.ChannelOpen || c.LocalNumber > 0 })
+	channels = preferring(channels, func(c op.Channel) bool { return !c.Unproven })
 	switch {
 	case err != nil:
 		return nil, err
@@ -165,6 +179,14 @@ func (n *Node) oneChannel(ctx context.Context, r *op.ListChannels, name fmt.Stri
 		return nil, &op.Error{Code: op.Conflict, Field: "channel", Message: "several channels have this id; give an alias"}
 	}
 	return &channels[0], nil
+}
+
+// preferring keeps only the better channels, if there are any.
+func preferring(channels []op.Channel, better func(op.Channel) bool) []op.Channel {
+	if !slices.ContainsFunc(channels, better) {
+		return channels
+	}
+	return slices.DeleteFunc(channels, func(c op.Channel) bool { return !better(c) })
 }
 
 // ReadCommitments returns a channel's signed commitments, for audits. Publishing one after the

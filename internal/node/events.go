@@ -33,6 +33,9 @@ const (
 	// A stream that is not read holds the events that it has fetched. So it asks each group for only ownEvents, and
 	// the groups that have more take turns at sharedEvents.
 	ownEvents, sharedEvents = 4, 128
+	// A read that waits for an event looks the same at a machine that is cut off. So a cluster's groups are asked for
+	// a sign of life every probeEvery, and the stream ends if one gives none for probePatience, which outlasts a failover.
+	probeEvery, probePatience = 5 * time.Second, 10 * time.Second
 )
 
 // SubscribeEvents calls deliver, one call at a time, until ctx ends or something fails. The first call
@@ -49,6 +52,9 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 	var turn sync.Mutex
 	shared := semaphore.NewWeighted(sharedEvents)
 	readers, ctx := errgroup.WithContext(ctx)
+	if n.clustered {
+		readers.Go(func() error { return n.watchGroups(ctx) })
+	}
 	for i := range next {
 		readers.Go(func() error {
 			for left := 0; ; {
@@ -74,6 +80,39 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 		})
 	}
 	return readers.Wait()
+}
+
+// watchGroups returns once a group is out of reach.
+func (n *Node) watchGroups(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(probeEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if last := n.groupsHeard.Load(); last != nil && time.Since(*last) < probeEvery {
+			continue // Another stream has asked.
+		}
+		if _, err := n.eventSpans(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) eventSpans(ctx context.Context) ([]*op.EventSpan, error) {
+	spans, err := fanOut(ctx, group.Control, group.Shard(n.cfg.Shards), func(ctx context.Context, to group.Index) (*op.EventSpan, error) {
+		span := func(ctx context.Context) (*op.EventSpan, error) {
+			return call[op.EventSpan](ctx, n, to, &op.GetEventSpan{})
+		}
+		if !n.clustered {
+			return span(ctx)
+		}
+		return promptly(ctx, probePatience, span)
+	})
+	if err == nil {
+		n.groupsHeard.Store(new(time.Now()))
+	}
+	return spans, err
 }
 
 func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvents) (events []Event, left int, err error) {
@@ -106,7 +145,7 @@ func (n *Node) startOf(ctx context.Context, w Watch) ([]place, error) {
 	case len(w.Cursor) > 0:
 		return n.parseCursor(w.Cursor)
 	}
-	spans, err := callGroups[op.EventSpan](ctx, n, group.Control, &op.GetEventSpan{})
+	spans, err := n.eventSpans(ctx)
 	next := make([]place, len(spans))
 	for i, span := range spans {
 		next[i] = place{span.Next, span.Last}

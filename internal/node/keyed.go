@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/sha512"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -32,12 +34,38 @@ func (n *Node) bind(ctx context.Context, key *string, request any) error {
 	return err
 }
 
+// bindOpen is bind for the one keyed call that two tokens share. Each has keys of its own, but the same request
+// under the same key is one call, whichever token repeats it. r.Key becomes the name under which it was first made.
+func (n *Node) bindOpen(ctx context.Context, r *op.Open, scoped bool) error {
+	if r.Key == "" || checkKey(r.Key) != nil {
+		return n.bind(ctx, &r.Key, r)
+	}
+	b := binding(r.Key, r)
+	// That is longer than any key, and begins unlike an invoice's.
+	b.Twin = fmt.Sprintf("\x01%x", sha512.Sum512([]byte(r.Key)))
+	if scoped {
+		b.Key, b.Twin = b.Twin, b.Key
+	}
+	bound, err := n.storeBindingOn(ctx, n.shardOf([]byte(r.Key)), b)
+	if err != nil {
+		return err
+	}
+	if r.Key = b.Key; bound.AsTwin {
+		r.Key = b.Twin
+	}
+	return nil
+}
+
 func binding(key string, request any) *op.BindKey {
 	return &op.BindKey{Key: key, Digest: sha256.Sum256(codec.Pack(request))}
 }
 
 func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, error) {
-	bound, err := call[op.Bound](ctx, n, n.shardOf([]byte(b.Key)), b)
+	return n.storeBindingOn(ctx, n.shardOf([]byte(b.Key)), b)
+}
+
+func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.BindKey) (*op.Bound, error) {
+	bound, err := call[op.Bound](ctx, n, shard, b)
 	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code.Retryable() {
 		return nil, refusal.Unheard(failure)
 	}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -118,6 +119,9 @@ type Node struct {
 	heirs    heirs
 	refusals refusal.Front
 	arrivals arrivals
+	// clustered says that the node has several machines, and groupsHeard when every group last answered a stream.
+	clustered   bool
+	groupsHeard atomic.Pointer[time.Time]
 }
 
 // Start adds the node's groups to the Host and begins to accept peers. It does not wait for the
@@ -142,7 +146,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 
 	splice.Prepare()
-	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: tabbed{cfg.Host}}
+	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: tabbed{cfg.Host}, clustered: cfg.Host.Machines() > 1}
 	if cfg.Coordinator {
 		n.meters = make([]meter.Meter, cfg.Shards)
 	}
@@ -177,7 +181,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	running, stop := context.WithCancel(context.Background())
 	n.stop = stop
-	if cfg.Host.Machines() > 1 {
+	if n.clustered {
 		cfg.Host.Attach(door{n})
 		go n.compareViews(running)
 		go door{n}.knock(running)

@@ -17,12 +17,16 @@ type PruneCounts struct{ Payments, Invoices, Events int64 }
 // PruneHistory deletes finished payments and invoices, and events, from before a time. It works a batch at a
 // time, so that payments go on.
 func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCounts, error) {
-	if before.IsZero() || time.Since(*before) < keptAtLeast {
+	if before.IsZero() || n.date().Sub(*before) < keptAtLeast {
 		return nil, op.BadField("before", "must be at least 30 days ago")
 	}
-	shards, err := fanOut(ctx, group.Shard(0), group.Shard(n.cfg.Shards), func(ctx context.Context, to group.Index) (*PruneCounts, error) {
+	groups, err := fanOut(ctx, group.Control, group.Shard(n.cfg.Shards), func(ctx context.Context, to group.Index) (*PruneCounts, error) {
 		var c PruneCounts
-		for table, count := range map[op.Table]*int64{op.PaymentTable: &c.Payments, op.InvoiceTable: &c.Invoices, 0: &c.Events} {
+		tables := map[op.Table]*int64{0: &c.Events}
+		if to != group.Control {
+			tables[op.PaymentTable], tables[op.InvoiceTable] = &c.Payments, &c.Invoices
+		}
+		for table, count := range tables {
 			for after, more := []byte(nil), true; more; {
 				done, err := call[op.Pruning](ctx, n, to, &op.Prune{Before: *before, Table: table, After: after})
 				if err != nil {
@@ -34,7 +38,7 @@ func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCount
 		return &c, nil
 	})
 	sum := &PruneCounts{}
-	for _, c := range shards {
+	for _, c := range groups {
 		if c != nil {
 			sum.Payments, sum.Invoices, sum.Events = sum.Payments+c.Payments, sum.Invoices+c.Invoices, sum.Events+c.Events
 		}

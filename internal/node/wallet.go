@@ -12,7 +12,25 @@ import (
 
 // NewAddress returns an unused script of the on-chain wallet.
 func (n *Node) NewAddress(ctx context.Context, r *op.NewAddress) (*op.Address, error) {
+	if n.cfg.Birth != 0 {
+		if err := n.checkAddressesRead(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return call[op.Address](ctx, n, group.Control, r)
+}
+
+// checkAddressesRead is for a restored node, which knows only from the chain what its former self gave out.
+func (n *Node) checkAddressesRead(ctx context.Context) error {
+	// A Mark waits for the blocks that are on their way.
+	if _, err := n.ask(ctx, group.Control, &op.Mark{}); err != nil {
+		return err
+	}
+	w, err := n.GetWallet(ctx, &op.GetWallet{})
+	if err == nil && w.Stale != "" {
+		return op.Errorf(op.Unavailable, "a restored wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
+	}
+	return err
 }
 
 // GetWallet returns the node's money on chain.

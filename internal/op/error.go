@@ -57,6 +57,14 @@ func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+const queueFull = "too many requests are waiting"
+
+// QueueFull is the answer to a request that its group did not hear. An earlier leader may have.
+func QueueFull() *Error { return &Error{Code: Busy, Message: queueFull} }
+
+// IsQueueFull reports whether QueueFull made e.
+func (e *Error) IsQueueFull() bool { return e.Code == Busy && e.Message == queueFull }
+
 // BadField makes an Invalid error.
 func BadField(field, format string, args ...any) *Error {
 	return &Error{Code: Invalid, Field: field, Message: fmt.Sprintf(format, args...)}

@@ -83,7 +83,7 @@ type Filter struct {
 	Status, ExternalID string
 }
 
-// Prune asks one shard to delete some of its history from before a time. It answers Pruning.
+// Prune asks one group to delete some of its history from before a time. It answers Pruning.
 type Prune struct {
 	Before time.Time
 	// Table is PaymentTable or InvoiceTable, or zero for the events. After is the last answer's Next.

@@ -52,6 +52,8 @@ type BindKey struct {
 	Former [32]byte `cbor:",omitzero"`
 	// Salt is kept with a key that is new.
 	Salt []byte `cbor:",omitzero"`
+	// Twin, if set, is another token's name for the key. If that stands for the same request, nothing is bound.
+	Twin string `cbor:",omitzero"`
 }
 
 // FindKey answers with the key's Bound, which is empty if there is no such key.
@@ -60,6 +62,8 @@ type FindKey struct{ Key string }
 // Bound has the Salt that a key was first bound with.
 type Bound struct {
 	Salt []byte `cbor:",omitzero"`
+	// AsTwin says that the request has been made under the BindKey's Twin.
+	AsTwin bool `cbor:",omitzero"`
 }
 
 func init() { codec.Register(280, &Keyed{}, &Overtaken{}, &Refused{}, &FindKey{}, &Bound{}) }

@@ -6,8 +6,8 @@
 
 **Cause.** Every channel with the id counted.
 
-**Fix.** One that we opened, that is open or that has had an update wins over those that have not. A stranger's can be none of these.
+**Fix.** One that we opened, that is open or that has had an update wins over those that have not. A stranger's can be none of these. Failing that, one whose funding is mined wins.
 
-**Tests.** `TestAStrangerCannotTakeAChannelsID`.
+**Tests.** `TestAStrangerCannotTakeAChannelsID`, `TestAnUnusedChannelKeepsItsIDOnceItIsFunded`.
 
-**Left.** A channel that a customer opened and never used is ambiguous while it opens or closes. Its alias works.
+**Cost.** Until a block has the funding, nothing tells two claims to one id apart. The answer is then `conflict`, which is true, and the alias works.

@@ -36,13 +36,11 @@ type caller struct {
 	held    map[uint64]struct{}
 }
 
-func errBusy() *op.Error { return op.Errorf(op.Busy, "too many requests are waiting") }
-
 // Enter makes the call.
 func (call *Call) Enter(c *Core) {
 	r := c.group(call.Group)
 	if len(r.calls) >= maxInbox {
-		call.Answer(errBusy())
+		call.Answer(op.QueueFull())
 		return
 	}
 	if r.calls == nil {
@@ -104,7 +102,7 @@ func (r *replica) answered(id uint64, answer any) {
 
 func (g *leadership) serve(request any, respond func(answer any)) {
 	if len(g.inbox) >= maxInbox {
-		respond(errBusy())
+		respond(op.QueueFull())
 		return
 	}
 	g.replica.deliver(&group.Call{Request: request, Reply: func(answer any) {
