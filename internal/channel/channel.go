@@ -126,8 +126,6 @@ type Channel struct {
 	unsure bool
 	// dormant says that, besides, we have revoked nothing since the restart.
 	dormant bool
-	// inherited is above the id of each incoming HTLC that such a disk had.
-	inherited uint64
 	// looking says that the mempool has yet to show whether we had closed the channel.
 	looking bool
 	asking  asking

@@ -16,6 +16,8 @@ type wariness struct {
 	Spell *spell `cbor:",omitzero"`
 	// Doubted are offers that this disk has not signed, and that a later state, if we have lost one, may have.
 	Doubted []*htlc.Offer `cbor:",omitempty"`
+	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
+	Inherited uint64 `cbor:",omitzero"`
 }
 
 const (
@@ -55,15 +57,21 @@ func (c *Channel) Doubt(o htlc.Offer) bool {
 // ClosesUnsure reports whether the channel has gone on chain with a state that is old, or may be.
 func (c *Channel) ClosesUnsure() bool { return c.Stage == onChain && (c.unsure || c.Closing.Behind) }
 
+// MayHaveLostState reports whether the channel may carry, or have closed with, HTLCs that this disk lacks.
+func (c *Channel) MayHaveLostState() bool {
+	kind := c.Closing.Progress.Kind
+	return kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Unspent && c.unsure
+}
+
 // Inherited reports whether an incoming HTLC was loaded from a disk that may be old.
-func (c *Channel) Inherited(id uint64) bool { return id < c.inherited }
+func (c *Channel) Inherited(id uint64) bool { return id < c.Wariness.Inherited }
 
 // noteInherited follows the rewinding of a loaded channel. A peer's numbers are the same before and after it
 // revokes, so they cannot show that a later state did not get that revocation, and forward these HTLCs.
 func (c *Channel) noteInherited() {
 	for _, h := range c.commits.HTLCs() {
-		if c.dormant && h.Incoming {
-			c.inherited = max(c.inherited, h.ID+1)
+		if c.dormant && h.Incoming && !c.commits.Committed(h) {
+			c.Wariness.Inherited = max(c.Wariness.Inherited, h.ID+1)
 		}
 	}
 }
@@ -110,8 +118,10 @@ func (c *Channel) freezeDoubted(list []onchain.HTLC) []onchain.HTLC {
 func (r *resolver) learn(id uint64, preimage ln.Preimage) {
 	if r.c.commits.Find(false, id) == nil {
 		hash := preimage.Hash()
-		if i := slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.ID >= doubtedID && h.Hash == hash }); i >= 0 {
-			id = r.frozen.HTLCs[i].ID
+		for _, h := range r.frozen.HTLCs {
+			if h.ID >= doubtedID && h.Hash == hash {
+				r.closer.Learn(h.ID, preimage)
+			}
 		}
 	}
 	r.closer.Learn(id, preimage)

@@ -55,7 +55,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return &onion.Failure{Code: onion.InvalidPayload}
 	}
 	// What stands in a forward's way today need not have stopped a state that we have lost.
-	doubtful := in.Inherited && layer.Next != nil && p.Channel != nil && !p.Channel.IsOrder()
+	doubtful := in.Inherited && layer.Next != nil && p.Channel != nil
 	switch {
 	case sw.unable() != nil && !doubtful:
 		return new(blindFailure)
@@ -144,6 +144,10 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 	if !sw.cfg.Forwards && htlc.IsForward(o.Origin) {
 		return op.Errorf(op.NotFound, "this node does not forward")
 	}
+	if _, alias := sw.shardOfAlias(o.Channel); !alias && o.Channel != 0 && !o.Channel.IsOrder() {
+		return sw.offerByPlace(*o)
+	}
+	o.Doubtful = o.Doubtful || o.Resumed && sw.channels.MayBeOld(o.Channel, o.Peer)
 	if err := sw.blind(); err != nil && !o.Doubtful {
 		return err
 	}
@@ -151,8 +155,8 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 	if sw.blocksLeft(o.Expiry) < minOfferDelta && !o.Doubtful {
 		return op.Errorf(op.Unavailable, "the payment waited too long for its channel")
 	}
-	if _, alias := sw.shardOfAlias(o.Channel); !alias && o.Channel != 0 {
-		return sw.offerByPlace(*o)
+	if o.Channel.IsOrder() {
+		return sw.channels.HoldForOrder(*o)
 	}
 	refusal := sw.channels.Offer(*o)
 	if refusal == nil && htlc.IsForward(o.Origin) {

@@ -34,9 +34,6 @@ func (sw *Switch) Name(place, alias ln.ShortID) {
 }
 
 func (sw *Switch) offerByPlace(o htlc.Offer) *op.Error {
-	if o.Channel.IsOrder() {
-		return sw.channels.HoldForOrder(o)
-	}
 	n := load[naming](sw.env, nameKey(o.Channel))
 	if n == nil {
 		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)

@@ -89,6 +89,8 @@ func (*testShard) Blind() string { return "" }
 
 func (s *testShard) Height() int32 { return s.node.net.height }
 
+func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool { return false }
+
 func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
 	return op.Errorf(op.NotFound, "there is no such order")
 }

@@ -51,6 +51,9 @@ type Channels interface {
 	Offer(htlc.Offer) *op.Error
 	// HoldForOrder is Offer for an HTLC that names an order of this shard, and no channel.
 	HoldForOrder(htlc.Offer) *op.Error
+	// MayBeOld reports whether a state that we have lost may have dealt with an offer that was left in the mail.
+	// The arguments are as in an Offer.
+	MayBeOld(channel ln.ShortID, peer ln.NodeID) bool
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
 	Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error

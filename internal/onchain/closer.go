@@ -95,6 +95,9 @@ func (c *Closer) Extend() {
 	for i := len(c.state.HTLCs); i < len(c.snap.HTLCs); i++ {
 		h := &c.snap.HTLCs[i]
 		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
+		if at := slices.IndexFunc(c.state.Shown, func(p ln.Preimage) bool { return p.Hash() == h.Hash }); at >= 0 && h.Offered {
+			c.accept(i, c.state.Shown[at])
+		}
 	}
 }
 

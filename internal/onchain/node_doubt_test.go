@@ -125,13 +125,18 @@ func TestARestoredHubOffersNoForwardThatItMayHaveRefunded(t *testing.T) {
 	}
 }
 
-func TestAQuickRestartLetsAParkedPaymentWaitNoLonger(t *testing.T) {
+func TestAParkedForwardEndsAfterAQuickRestartWhenItsPayeeIsBack(t *testing.T) {
 	t.Parallel()
 	w, p, _, _ := copiedMidway(t, rig.Options{Alone: true}, "parked")
 	w.hub.Crash()
 	w.payer.Wire.Connect()
+	before := len(rig.Events[op.Wake](w.hub))
 	w.Advance(20 * time.Second)
+	require.Greater(t, len(rig.Events[op.Wake](w.hub)), before)
+	w.payee.Wire.Connect()
 	p.Fails(op.PeerOffline)
+	w.payer.Agree(0)
+	w.payee.Agree(0)
 }
 
 func TestARestoredPayerCallsNoPaymentFailedThatItMayHaveMade(t *testing.T) {

@@ -88,8 +88,7 @@ func TestACopyRefundsNoForwardWhoseRevocationWasOnItsWay(t *testing.T) {
 	require.Equal(t, op.InvoiceHeld, invoiceOf(w.payee, p).Status)
 	w.hub.RestoreCopy(old)
 	w.Heal()
-	w.Advance(time.Minute)
-	require.Equal(t, op.PaymentPending, w.status(w.payer, p))
+	w.collects(p)
 }
 
 func TestADoubtedForwardWakesItsPayee(t *testing.T) {

@@ -132,34 +132,3 @@ func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {
 	status := invoiceOf(w.payee, p).Status
 	openbugs.Expect(t, "review-1", status != op.InvoicePaid, "an invoice that the mined close lacks is not paid", status)
 }
-
-func TestOpenBugACopyRefundsAForwardWhosePayerIsBackAfterTheClaim(t *testing.T) {
-	t.Parallel()
-	w, p, old := copiedBeforeLockIn(t)
-	w.payer.Far.Out.Release()
-	w.Advance(3 * time.Second)
-	w.hub.RestoreCopy(old)
-	w.payee.Wire.Connect()
-	w.Advance(time.Minute)
-	w.Mine(2)
-	p.Settle()
-	w.Mine(6)
-	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
-	w.payee.Wire.Cut()
-	w.payer.Wire.Connect()
-	w.Advance(time.Minute)
-	w.Mine(320)
-	openbugs.Expect(t, "faults-1", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee has claimed is not refunded")
-}
-
-func TestOpenBugAQuickRollbackRefundsAParkedForwardWhosePayeeStaysAway(t *testing.T) {
-	t.Parallel()
-	w, p, old, release := copiedMidway(t, rig.Options{Alone: true}, "parked")
-	release()
-	w.Advance(3 * time.Second)
-	require.Equal(t, op.InvoiceHeld, invoiceOf(w.payee, p).Status)
-	w.hub.Restore(old)
-	w.payer.Wire.Connect()
-	w.Advance(time.Minute)
-	openbugs.Expect(t, "faults-2", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee holds is not refunded")
-}

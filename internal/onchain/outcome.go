@@ -206,7 +206,7 @@ func (t *turn) awaitsWord() bool {
 			return true
 		}
 	}
-	return false
+	return t.state.mayBeAsked()
 }
 
 // pays reports whether an output is worth a transaction of its own, at some rate.

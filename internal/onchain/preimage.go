@@ -120,6 +120,9 @@ func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, l
 			continue
 		}
 		found = true
+		if c.state.unread() && !slices.Contains(c.state.Shown, ln.Preimage(item)) {
+			c.state.Shown = append(c.state.Shown, ln.Preimage(item))
+		}
 		hash := ln.Preimage(item).Hash()
 		for i, h := range c.snap.HTLCs {
 			if h.Offered && h.Hash == hash && (i == o.HTLC || !certain) {
@@ -128,6 +131,14 @@ func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, l
 		}
 	}
 	return found
+}
+
+// unread reports whether the channel was closed from a state that the snapshot lacks.
+func (s *state) unread() bool { return s.Close.Kind == Unknown || s.Close.Kind == Lost }
+
+// mayBeAsked reports whether such a close has shown a preimage, or still may. Its forward can come to light much later.
+func (s *state) mayBeAsked() bool {
+	return s.unread() && (len(s.Shown) > 0 || slices.ContainsFunc(s.Outputs, func(o output) bool { return o.Role == roleOther && o.SpentAt == 0 }))
 }
 
 // noteTimeouts records the offered HTLCs that this turn's transactions take back. The record is durable

@@ -66,6 +66,8 @@ type state struct {
 	// Kept has the offered HTLCs reported as that.
 	Racing map[int]ln.Preimage `cbor:",omitempty"`
 	Kept   htlcSet             `cbor:",omitempty"`
+	// Shown has the preimages in spends of a commitment that the snapshot lacks, for HTLCs that are added later.
+	Shown []ln.Preimage `cbor:",omitempty"`
 	// Forfeited has the offered HTLCs reported as that.
 	Forfeited htlcSet `cbor:",omitempty"`
 	// WrittenOff has the received HTLCs reported as that.

@@ -158,7 +158,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if len(choices) == 0 {
 		return errNoChannel
 	}
-	if o.Doubtful || o.Resumed && (*shard)(l).doubtsMail(choices) {
+	if o.Doubtful {
 		if (*shard)(l).doubt(choices, o) {
 			return nil
 		}

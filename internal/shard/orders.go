@@ -44,6 +44,8 @@ type order struct {
 	Opening ln.Msat `cbor:",omitzero"`
 	// Opened says that the order has had its one channel, and that no other order has taken that over.
 	Opened bool `cbor:",omitzero"`
+	// Epoch is the shard's when the order was taken.
+	Epoch uint64 `cbor:",omitzero"`
 
 	expires, retryAt time.Time
 	// hindered is since when its payment has waited for another order's.
@@ -72,15 +74,18 @@ type orderBook struct {
 	// debts are looked at in every Step, and repayAt asks for one.
 	debts   []*debt
 	repayAt time.Time
+	doubted []*doubtedPart
 }
 
 func (s *shard) loadOrders() {
 	b := &s.orders
 	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
 	b.debts = group.All[debt](s.env, []byte(debtPrefix))
+	b.doubted = group.All[doubtedPart](s.env, []byte(doubtedPrefix))
 	for _, o := range group.All[order](s.env, []byte{orderPrefix}) {
 		o.expires = o.Quote.Expires()
 		b.add(o)
+		s.doubtParts(o)
 		for i := range o.Parts {
 			// The last leader's clock may have been ahead.
 			o.Parts[i].Until = group.Sooner(o.Parts[i].Until, s.shared.Now.Add(orderHold))
@@ -132,7 +137,7 @@ func (s *shard) takeOrder(buyer ln.NodeID, p *lsps.BuyParams) (*lsps.Bought, *ls
 	if s.Sell == nil || b.perPeer[buyer] >= maxOrdersPerPeer || len(b.all) >= maxOrders {
 		return nil, &lsps.Error{Code: lsps.ClientRejected, Message: "no more orders are taken for now"}
 	}
-	o := &order{Peer: buyer, Quote: p.Quote, expires: p.Quote.Expires()}
+	o := &order{Peer: buyer, Quote: p.Quote, Epoch: s.shared.Epoch, expires: p.Quote.Expires()}
 	o.Quote.Promise = ""
 	if p.Amount != nil {
 		o.Amount = p.Amount.Msat()
@@ -150,6 +155,9 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 	s, b := (*shard)(l), &l.orders
 	o := b.byID[offer.Channel]
 	switch {
+	case offer.Doubtful:
+		s.doubtPart(o, offer)
+		return nil
 	case o == nil || offer.Peer != ln.NodeID{} && offer.Peer != o.Peer || !s.shared.Now.Before(o.Quote.Expires()):
 		return errNoChannel
 	case offer.Amount < 2: // one to keep, and one to pass on

@@ -35,7 +35,6 @@ type parked struct {
 
 	due    time.Time
 	remote *remote // nil once it is gone
-	loaded bool
 }
 
 func (p *parked) Walk(w *codec.Walker) {
@@ -71,7 +70,7 @@ func (s *shard) addParked(p *parked, r *remote) {
 func (s *shard) loadParked() {
 	for _, p := range group.All[parked](s.env, []byte{parkedPrefix}) {
 		r := new(remote) // for one whose channel has closed
-		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); s.doubtParked(choices, p) {
+		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); s.doubt(choices, p.offer) {
 			s.env.Delete(p.key())
 			continue
 		} else if len(choices) > 0 {
@@ -81,7 +80,6 @@ func (s *shard) loadParked() {
 		if latest := s.holdEnds(); p.until.After(latest) {
 			p.until = latest
 		}
-		p.loaded = true
 		s.addParked(p, r)
 	}
 }
@@ -193,11 +191,6 @@ func (s *shard) releaseParked(channels []*entry) {
 	s.lot.releasing = true
 	defer func() { s.lot.releasing = false }()
 	for _, e := range channels {
-		if len(e.remote.parked) > 0 && e.ClosesUnsure() {
-			for _, p := range slices.Clone(e.remote.parked) {
-				s.doubtLoaded(e, p)
-			}
-		}
 		if len(e.remote.parked) == 0 || !s.awake(e) {
 			continue
 		}
@@ -217,9 +210,6 @@ func (s *shard) expireParked() {
 	}
 	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
 		r := p.remote
-		if slices.ContainsFunc(r.channels, func(e *entry) bool { return s.doubtLoaded(e, p) }) {
-			continue
-		}
 		o := s.unpark(p)
 		if s.forgetLapses(r); len(r.channels) > 1 {
 			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})

@@ -176,6 +176,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.touch(e)
 		e.Connect(r.conn)
 	}
+	s.askDoubtedPayee(r)
 }
 
 // linked returns the peer whose current link this is, or nil.

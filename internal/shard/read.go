@@ -150,6 +150,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	case *lnwire.Height:
 		s.noteCustody(r)
 		s.heardHeight(r, m)
+		s.noteGreeted(r, int32(m.Height))
 		return nil
 	case *lnwire.Warning:
 		s.complain(r, "warning from peer", "text", fmt.Sprintf("%.200q", m.Data))

@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A state that we have lost may have passed a first payment on, by a channel that this disk has never heard of.
+// So no channel can take care of its parts, and the shard looks for their preimages in whole blocks.
+
+// doubtedPrefix is followed by the origin of a doubtedPart.
+const doubtedPrefix = "Ru"
+
+// doubtedPart is a part of a first payment from before the restart.
+type doubtedPart struct {
+	// Offer has as its Peer the one who can show that it was never made, or none.
+	Offer htlc.Offer
+}
+
+func (p *doubtedPart) key() []byte { return append([]byte(doubtedPrefix), p.Offer.Origin...) }
+
+func (s *shard) doubtsOrder(o *order) bool { return s.Alone || o.Epoch != s.shared.Epoch }
+
+// doubtParts follows the loading of an order.
+func (s *shard) doubtParts(o *order) {
+	if len(o.Parts) == 0 || !s.doubtsOrder(o) {
+		return
+	}
+	for _, p := range o.Parts {
+		s.doubtPart(o, p.Offer)
+	}
+	o.Parts = nil
+	s.saveOrder(o)
+}
+
+// doubtPart takes a nil order if that has been forgotten.
+func (s *shard) doubtPart(o *order, offer htlc.Offer) {
+	offer.Origin, _ = htlc.ToStore(offer.Origin, nil)
+	offer.Onion, offer.Peer = nil, ln.NodeID{}
+	if o != nil {
+		offer.Peer = o.Peer
+	}
+	p := &doubtedPart{offer}
+	s.orders.doubted = append(s.orders.doubted, p)
+	s.env.Put(p.key(), codec.Marshal(p))
+	s.seekPayee(p)
+}
+
+func (s *shard) seekPayee(p *doubtedPart) {
+	o := &p.Offer
+	if o.Peer == (ln.NodeID{}) {
+		return
+	}
+	if r := s.peers[o.Peer]; r != nil {
+		s.askDoubtedPayee(r)
+	}
+	s.report(&op.Wake{Reason: op.WakeHTLC, Peer: o.Peer, Channel: o.Channel, Hash: o.Hash, Amount: o.Amount, Expiry: o.Expiry})
+}
+
+func (s *shard) isDoubtedPayee(r *remote) bool {
+	return slices.ContainsFunc(s.orders.doubted, func(p *doubtedPart) bool { return p.Offer.Peer == r.id })
+}
+
+// askDoubtedPayee asks such a peer for its height. The answer comes after its word on every channel that it has with us.
+func (s *shard) askDoubtedPayee(r *remote) {
+	if r.conn != nil && r.conn.Init.Has(lnwire.Settlements) && s.isDoubtedPayee(r) {
+		r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
+		s.flush(r)
+	}
+}
+
+// noteGreeted refuses the parts for a peer that has no state with us but what we know. It is silent about a channel
+// whose close is final, so we must have searched the chain as far as it has read.
+func (s *shard) noteGreeted(r *remote, height int32) {
+	if !s.isDoubtedPayee(r) {
+		return
+	}
+	s.noteLostChannels()
+	if s.search == nil || !s.searchIsCurrent() || s.search.due || height > s.shared.Height || slices.ContainsFunc(r.channels, (*entry).MayHaveLostState) {
+		return
+	}
+	s.endDoubtedParts(func(o *htlc.Offer) *htlc.Outcome {
+		if o.Peer != r.id {
+			return nil
+		}
+		return &htlc.Outcome{Local: errInterrupted}
+	})
+}
+
+// noteLostChannels leaves to the chain the parts that may have gone by a channel which this disk lacks.
+func (s *shard) noteLostChannels() {
+	found := slices.ContainsFunc(s.channels, (*entry).Recovers)
+	for _, p := range s.orders.doubted {
+		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.disowned > 0) {
+			p.Offer.Peer = ln.NodeID{}
+			s.env.Put(p.key(), codec.Marshal(p))
+		}
+	}
+}
+
+// reviewDoubtedParts takes a block, and reports whether it may have stored anything.
+func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
+	if len(s.orders.doubted) == 0 {
+		return false
+	}
+	s.noteLostChannels()
+	shown, current := preimagesIn(b), b.Height >= s.shared.Tip
+	s.endDoubtedParts(func(o *htlc.Offer) *htlc.Outcome {
+		switch preimage, ok := shown[o.Hash]; {
+		case ok:
+			return &htlc.Outcome{Preimage: &preimage}
+		case !current || int64(b.Height) < int64(o.Expiry)+onchain.TimeoutWindow:
+			return nil
+		case htlc.IsForward(o.Origin):
+			return &htlc.Outcome{Local: errInterrupted}
+		}
+		return &htlc.Outcome{OnChain: true, Local: errMayBeMade}
+	})
+	for i := 0; current && i < len(s.orders.doubted); i++ {
+		s.seekPayee(s.orders.doubted[i])
+	}
+	return true
+}
+
+// endDoubtedParts ends those for which there is an outcome.
+func (s *shard) endDoubtedParts(outcome func(*htlc.Offer) *htlc.Outcome) {
+	parts := s.orders.doubted
+	s.orders.doubted = nil
+	for _, p := range parts {
+		if o := outcome(&p.Offer); o != nil {
+			s.env.Delete(p.key())
+			s.htlcSwitch.Resolved(p.Offer.Origin, *o)
+		} else {
+			s.orders.doubted = append(s.orders.doubted, p)
+		}
+	}
+}
+
+func preimagesIn(b *chain.Block) map[ln.Hash]ln.Preimage {
+	shown := map[ln.Hash]ln.Preimage{}
+	for _, tx := range b.Txs {
+		for _, in := range tx.TxIn {
+			for _, item := range in.Witness {
+				if len(item) == len(ln.Preimage{}) {
+					shown[ln.Preimage(item).Hash()] = ln.Preimage(item)
+				}
+			}
+		}
+	}
+	return shown
+}

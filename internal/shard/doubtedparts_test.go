@@ -1,0 +1,151 @@
+package shard_test
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/op"
+)
+
+// firstHold is a first payment for a hold invoice, to a phone that is asleep.
+type firstHold struct {
+	*market
+	request  *op.Pay
+	preimage ln.Preimage
+}
+
+func newFirstHold(t *testing.T, alone bool) *firstHold {
+	terms := &lsps.Terms{MinFee: openingFee, FeePPM: 10_000, MaxPayment: 500_000_000, Spare: 200_000, MaxUnpaid: 10}
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 2, Sell: terms, Alone: alone})
+	f := &firstHold{market: &market{World: w, hub: hub, payer: phones[0]}, preimage: sha256.Sum256([]byte("held"))}
+	f.join("newcomer")
+	w.Fund([]*rig.Node{f.phone}, 1_000_000)
+	order := f.order(op.OrderChannel{Amount: firstAmount, FeeLimit: firstAmount}).(*op.ChannelOrder)
+	f.request = &op.Pay{Key: "first", Payee: f.phone.ID, Hash: f.preimage.Hash(), Amount: firstAmount, Secret: [32]byte{1}, FinalDelta: 200, Hints: [][]ln.Hop{{order.Hint}}}
+	rig.Ask[op.Invoice](f.phone, &op.AddInvoice{Hash: f.request.Hash, Secret: f.request.Secret, Amount: firstAmount, OpeningFee: order.Fee})
+	f.wire.Cut()
+	return f
+}
+
+func (f *firstHold) start() {
+	f.payer.Call(f.request)
+	f.Advance(time.Second)
+}
+
+func (f *firstHold) payment() *op.Payment {
+	call := f.payer.ShardOf(f.request.Hash[:]).Call(&op.GetPayment{Hash: f.request.Hash})
+	f.Run()
+	return rig.Answer[op.Payment](f.World, call)
+}
+
+func (f *firstHold) invoiceIs(want op.InvoiceStatus) {
+	f.T.Helper()
+	rig.Equal(f.World, "the invoice", f.phone.ShardOf(f.request.Hash[:]).Ask(&op.GetInvoice{Hash: f.request.Hash}).(*op.Invoice).Status, want)
+}
+
+func (f *firstHold) deliver() {
+	f.wire.Connect()
+	f.Advance(3 * time.Second)
+	f.invoiceIs(op.InvoiceHeld)
+	f.Mine(3)
+}
+
+func (f *firstHold) claim() {
+	f.Mine(2)
+	f.phone.Call(&op.SettleInvoice{Preimage: f.preimage})
+	f.Mine(6)
+	f.invoiceIs(op.InvoicePaid)
+}
+
+func TestARestoredHubRefundsNoFirstPaymentThatItMayHavePassedOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		alone, lockedIn bool
+		restore         func(*rig.Node, rig.Disk)
+	}{
+		"a copy":                    {true, true, (*rig.Node).RestoreCopy},
+		"a snapshot":                {true, true, (*rig.Node).Restore},
+		"an override":               {false, true, (*rig.Node).Override},
+		"a copy before the lock-in": {true, false, (*rig.Node).RestoreCopy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirstHold(t, c.alone)
+			if !c.lockedIn {
+				f.payer.Out.HoldAt(lnwire.TypeRevokeAndAck)
+			}
+			f.start()
+			old := f.hub.Backup()
+			f.payer.Out.Release()
+			f.deliver()
+			c.restore(f.hub, old)
+			f.payer.Wire.Connect()
+			f.Advance(5 * time.Minute)
+			f.hub.Crash()
+			f.Heal()
+			f.Advance(time.Minute)
+			rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentPending)
+			f.claim()
+			rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentSucceeded)
+		})
+	}
+}
+
+func TestARestoredHubRefundsNoFirstPaymentWhoseChannelHasClosedMeanwhile(t *testing.T) {
+	f := newFirstHold(t, true)
+	f.start()
+	old := f.hub.Backup()
+	f.deliver()
+	f.hub.Stop()
+	f.phone.Call(&op.Close{Channel: f.phone.Channels()[0].Alias, Force: true})
+	f.Mine(5)
+	f.hub.Restore(old)
+	f.Heal()
+	f.Advance(time.Minute)
+	rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentPending)
+	f.claim()
+	rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentSucceeded)
+}
+
+func TestARestoredHubPassesOnNoFirstPaymentThatItMayHaveRefunded(t *testing.T) {
+	f := newFirstHold(t, true)
+	f.start()
+	old := f.hub.Backup()
+	f.hub.Restore(old)
+	f.wire.Connect()
+	f.Advance(5 * time.Second)
+	f.invoiceIs(op.InvoiceOpen)
+}
+
+func TestADoubtedFirstPaymentEndsOnACurrentDisk(t *testing.T) {
+	restarted := func(t *testing.T) *firstHold {
+		f := newFirstHold(t, true)
+		f.start()
+		f.hub.Crash()
+		f.payer.Wire.Connect()
+		f.Advance(time.Second)
+		return f
+	}
+	t.Run("as soon as its payee is back, and can be repeated", func(t *testing.T) {
+		f := restarted(t)
+		f.wire.Connect()
+		f.Advance(time.Second)
+		rig.Equal(f.World, "the failure", f.payment().Failure.Code, op.PeerOffline)
+		f.start()
+		f.Advance(2 * time.Second)
+		f.phone.Call(&op.SettleInvoice{Preimage: f.preimage})
+		f.Advance(3 * time.Second)
+		f.paidOnce()
+	})
+	t.Run("and in time if it is not", func(t *testing.T) {
+		f := restarted(t)
+		wakes := len(rig.Events[op.Wake](f.hub))
+		f.Mine(int(rig.Last[*lnwire.UpdateAddHTLC](f.payer.Out).Expiry) - 50 - int(f.Chain.Tip().Height))
+		f.Must(len(rig.Events[op.Wake](f.hub)) > wakes, "the payee is woken")
+		rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentFailed)
+		f.payer.Agree(0)
+	})
+}
