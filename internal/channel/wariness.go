@@ -20,12 +20,8 @@ type wariness struct {
 	Inherited uint64 `cbor:",omitzero"`
 }
 
-const (
-	// doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.
-	doubtedID = 1 << 63
-	// longestExpiry is the most that the switch forwards with.
-	longestExpiry = 2016
-)
+// doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.
+const doubtedID = 1 << 63
 
 // Cleared gives back a doubted offer, now that the peer's numbers show that it was never signed.
 type Cleared htlc.Offer
@@ -42,9 +38,6 @@ func (c *Channel) Doubt(o htlc.Offer) bool {
 		return false
 	}
 	o.Origin, o.Onion = htlc.ToStore(o.Origin, nil)
-	if o.Expiry == 0 && htlc.IsForward(o.Origin) { // format 5 stored none, so it lasts as long as its incoming HTLC may
-		o.Expiry = uint32(c.env.Tip) + longestExpiry
-	}
 	c.Wariness.Doubted = append(c.Wariness.Doubted, &o)
 	if closing {
 		r := c.resolver
@@ -79,7 +72,7 @@ func (c *Channel) noteInherited() {
 // doubtUnsigned follows the rewinding of a loaded channel, which has taken back its unsigned offers.
 func (c *Channel) doubtUnsigned() {
 	c.Drain(func(event Event) {
-		if ended, ok := event.(*Ended); !ok || ended.Unsigned == nil || !c.Doubt(*ended.Unsigned) {
+		if ended, ok := event.(*Ended); !ok || ended.Unsigned == nil || ended.Unsigned.Bare() || !c.Doubt(*ended.Unsigned) {
 			c.raise(event)
 		}
 	})

@@ -27,6 +27,9 @@ type Offer struct {
 	Origin []byte
 }
 
+// Bare reports whether it is an unsigned forward as format 5 stored them, with nothing but its origin.
+func (o *Offer) Bare() bool { return o.Expiry == 0 && o.Origin[0] == OriginForward }
+
 // Incoming is an HTLC that a peer has irrevocably committed to.
 type Incoming struct {
 	Channel ln.ShortID

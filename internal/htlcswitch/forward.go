@@ -76,9 +76,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 	case *p.Channel == 0:
 		return &onion.Failure{Code: onion.UnknownNextPeer}
 	case doubtful:
-		o := onward(from, in, layer, p, nil)
-		o.Doubtful, o.Onion = true, nil
-		if refusal := sw.offer(&o); refusal != nil {
+		if refusal := sw.offerDoubtful(onward(from, in, layer, p, nil)); refusal != nil {
 			return new(failureFor(refusal, p.Amount))
 		}
 		return nil
@@ -123,6 +121,11 @@ func (sw *Switch) offer(o *htlc.Offer) *op.Error {
 	sw.draft.offer = offer{*o}
 	sw.box.Send(to, &sw.draft.offer)
 	return nil
+}
+
+func (sw *Switch) offerDoubtful(o htlc.Offer) *op.Error {
+	o.Doubtful, o.Onion = true, nil
+	return sw.offer(&o)
 }
 
 func (sw *Switch) shardOfOffer(channel ln.ShortID, peer ln.NodeID) group.Index {

@@ -43,12 +43,13 @@ func (*result) betweenSwitches()      {}
 func (*recall) betweenSwitches()      {}
 func (*recalled) betweenSwitches()    {}
 func (*unsealed) betweenSwitches()    {}
+func (*describe) betweenSwitches()    {}
 func (*naming) betweenSwitches()      {}
 func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{})
 }
 
 // Receive handles a letter.
@@ -66,6 +67,8 @@ func (sw *Switch) Receive(letter Letter) {
 	case *recall:
 		sw.errands = append(sw.errands, l)
 	case *unsealed:
+		sw.errands = append(sw.errands, l)
+	case *describe:
 		sw.errands = append(sw.errands, l)
 	case *recalled:
 		sw.channels.Recalled((*htlc.Recalled)(l))

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
 )
 
 // forwardStub is all that is stored of a forward's offer while it is in the mail: the incoming HTLC, whose
@@ -107,10 +108,16 @@ type (
 		Amount  ln.Msat
 		Outcome htlc.Outcome
 	}
+	// describe asks for a forward once more, as a doubtful offer.
+	describe struct {
+		_    struct{} `cbor:",toarray"`
+		HTLC htlcID
+	}
 )
 
 func (l *recall) incoming() htlcID   { return readForward(l.Origin).htlc }
 func (l *unsealed) incoming() htlcID { return l.HTLC }
+func (l *describe) incoming() htlcID { return l.HTLC }
 
 func (l *recall) run(sw *Switch, r *repeeled) {
 	if r.payload != nil {
@@ -122,6 +129,19 @@ func (l *recall) run(sw *Switch, r *repeeled) {
 // An HTLC that is over has no secret, and sends nothing more, but its channel waits for the word.
 func (l *unsealed) run(sw *Switch, r *repeeled) { sw.failForward(r.from, l.Amount, l.Outcome) }
 
+func (l *describe) run(sw *Switch, r *repeeled) {
+	refusal := op.Errorf(op.PeerOffline, "the payment was waiting for its channel when the node stopped")
+	if r.payload != nil {
+		refusal = sw.offerDoubtful(onward(r.from, &r.in, r.layer, r.payload, nil))
+	}
+	if refusal != nil {
+		sw.failForward(r.from, 0, htlc.Outcome{Local: refusal})
+	}
+}
+
+// Describe takes the place of Resolved for an offer that is Bare, whose terms only the incoming onion has.
+func (sw *Switch) Describe(origin []byte) { sw.sendErrand(&describe{HTLC: readForward(origin).htlc}) }
+
 // Recall asks for the onion of a forward that was loaded for one of this shard's channels.
 func (sw *Switch) Recall(channel ln.ShortID, origin []byte) {
 	sw.sendErrand(&recall{Channel: channel, Origin: origin})
@@ -132,7 +152,7 @@ func (sw *Switch) sendErrand(e errand) {
 	sw.deliver(to, e)
 }
 
-// PeelAgain runs the errands that have come in. It must follow Receive, Resolved and Recall in the same Step.
+// PeelAgain runs the errands that have come in. It must follow Receive, Resolved, Recall and Describe in the same Step.
 func (sw *Switch) PeelAgain() {
 	if len(sw.errands) == 0 {
 		return

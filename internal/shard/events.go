@@ -43,7 +43,9 @@ func (s *shard) act(e *entry, event channel.Event) {
 		ev.Inherited = e.Inherited(ev.ID)
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
-		if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
+		if ev.Unsigned != nil && ev.Unsigned.Bare() {
+			s.htlcSwitch.Describe(ev.Origin)
+		} else if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
 			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
 		}
 	case *channel.Cleared:

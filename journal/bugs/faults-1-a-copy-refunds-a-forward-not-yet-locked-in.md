@@ -14,5 +14,9 @@ gone on chain unsure hands it to its Closer. That also serves a forward in the m
 **Cost.** After a plain restart of a hub of one machine, an upgrade or an override, such a forward fails as retryable where it would have gone on, and waits for its payee to connect first (see faults-3).
 A stored offer has one more flag, in a byte that it had.
 
-**Still open.** If the payer stays away until the payee's claim has been mined, the Closer has not kept that preimage, and the forward is refunded at its expiry + 12, or at once if the
-channel has been archived (`TestOpenBugACopyRefundsAForwardWhosePayerIsBackAfterTheClaim`). By reading: the parts of a first payment are not covered. An offer from the mail is still refused while the chain server is blind, or within 3 blocks of its expiry.
+**A second fix.** If the payer stayed away until the payee's claim was mined, the Closer had passed that preimage by. So had it for an offer in the mail, since letters wait until the blocks have been read.
+A Closer of a commitment that its disk lacks keeps every preimage that the spends show, and stays on record for 2,016 blocks if it has one or may yet. An offer from the mail is judged doubtful before the chain
+server or the expiry can refuse it. The mark of an inherited HTLC is stored, so that a failover after an override keeps it. The payee's word goes to every doubted part of its hash, where it went to the first.
+
+**Its tests,** which all fail without it: `TestACopyCollectsAForwardWhosePayerIsBackAfterTheClaim`, `TestACopyCollectsAForwardInItsMailThatWasClaimedWhileItWasDown`,
+`TestACopyRefundsNoForwardInItsMailWhileItIsBlind` and `TestThePayeesWordCollectsEveryDoubtedPartOfItsHash`. [leads-7](leads-7-restored-hub-refunds-a-held-forward.md) has first payments, and what is left.

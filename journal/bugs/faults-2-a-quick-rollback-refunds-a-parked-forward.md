@@ -5,12 +5,13 @@ the payer was refunded, and the payee claimed 300,000 sat.
 
 **Cause.** A quick restart lets a loaded parked forward wait for its time, and nothing looked at its channel again.
 
-**Fix** (`shard/doubt.go`). When a channel goes on chain without its peer having confirmed the disk, its loaded parked forwards go to its Closer. The end of a hold checks that too.
+**Fix** (`shard/park.go`). Every parked payment that is loaded from a disk that may be old is doubted. No time says that a restart was too quick for a rollback.
+That also keeps such a hub from offering a forward that its lost state had refunded.
 
-**Test.** `TestAQuickRollbackRefundsNoParkedForwardOnceTheDiskIsProvedOld`, which fails without the fix.
+**Tests.** `TestAQuickRollbackRefundsNoParkedForwardWhosePayeeStaysAway` and `TestAQuickRollbackOffersNoParkedForwardThatItMayHaveRefunded`, which fail without it, and
+`TestAQuickRollbackRefundsNoParkedForwardOnceTheDiskIsProvedOld`. `TestAQuickRestartLetsAParkedPaymentWaitNoLonger` asserted the refund that is the bug: a quick restart and a quick rollback
+have the same disk and the same silence. `TestAParkedForwardEndsAfterAQuickRestartWhenItsPayeeIsBack` takes its place.
 
-**Cost.** The payer of such a forward waits for the close.
+**Cost.** After any restart of a hub of one machine, a parked forward fails as retryable when its payee connects. A payee that ignores its wakes holds the payer's money until 12 blocks after the expiry.
 
-**Still open.** If the rollback leaves no sign, comes within a minute of the hold's end, and the payee stays away until the hold has ended, the forward is refunded and can be claimed.
-Doubting every loaded parked forward would end that. It was not tried, for lack of time: after each plain restart, a payee that ignores its wakes would hold its payer's money for over a day.
-`TestOpenBugAQuickRollbackRefundsAParkedForwardWhosePayeeStaysAway` shows it.
+**Tried first.** Handing the parked forward to its Closer once the channel was found behind. That left the payee who stays away.

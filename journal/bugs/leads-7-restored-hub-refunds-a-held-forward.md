@@ -8,14 +8,23 @@
 If the peer's numbers agree, it fails as retryable. If the channel closes first, its Closer gets it as an HTLC that is in none of the known commitments, and finds its preimage by its hash.
 If the payee stays away, it is refunded 12 blocks after its expiry.
 
-**Tests.** `TestARestoredHubRefundsNoForwardThatItMayHaveSigned`, `TestARestoredHubOffersNoForwardThatItMayHaveRefunded`, `TestADoubtedForwardEndsOnACurrentDisk`, `TestAQuickRestartLetsAParkedPaymentWaitNoLonger`.
+**Tests.** `TestARestoredHubRefundsNoForwardThatItMayHaveSigned`, `TestARestoredHubOffersNoForwardThatItMayHaveRefunded`, `TestADoubtedForwardEndsOnACurrentDisk`.
 
 **Cost.** The record of an unsigned offer has its amount, hash and expiry, which is 38 bytes more. Two tests held it to the origin alone, and now hold it to that:
 `TestEachStepWritesOnlyWhatIsNew` and `TestOfAnUnsignedOfferOnlyWhomToAnswerIsStored`. After a restart of a hub of one machine, a doubted forward waits for as long as its payee sleeps.
-For parked payments that would make every restart costly, so they are doubted only with a sign of a restore, or when their wait ended over a minute ago.
 
-**Left.** An unsigned forward in a copy of format 5 has no hash, so it is not refunded early, but cannot be collected. The parts of a first payment belong to no channel yet, and are
-refunded when their order's time is up. An offer in the mail is refused if its channel has been found closed before the letter arrives.
+**First payments** (`shard/doubtedparts.go`). Their parts belong to no channel, and the lost state may have opened one. They are kept apart, never passed on, and the shard looks for their preimages in whole blocks.
+They fail as retryable once the payee has answered a question about its height without first naming an unknown channel, and no close of one has been found. A pong would not do: the link sends it, ahead of the shard's greeting.
+A cluster does not search for such closes, so after an override they wait until their expiry + 12. Tests: `TestARestoredHubRefundsNoFirstPaymentThatItMayHavePassedOn` and its neighbours, which fail without the fix.
+
+**Format 5** stored an unsigned forward without its hash. The incoming onion is peeled again for it: `TestACopyOfFormat5CollectsAForwardThatItHadNotSigned`.
+
+**Still open.**
+
+- The payee settles off chain with the state that is then lost, while the payer is away. The preimage is on no disk of the hub's and never reaches the chain, and BOLT 2 has no way to ask for it.
+  The hub cannot collect, whether it refunds or not. `TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad`.
+- A first payment was in the mail or not yet locked in, and its payee's claim is read before the order hears of it. A stand-in for a lost channel keeps no preimages, since the index of strays has none.
+  `TestOpenBugACopyRefundsAFirstPaymentWhosePayerIsBackAfterTheClaim`.
 
 **Wrong guesses.** A forward that its payee's numbers had cleared was at first offered again. The same model showed the mirror image (ops-9): the lost state may have refunded it, and the hub then pays alone.
 The first version passed every existing test and still refunded: a loaded unsigned HTLC had an expiry of zero, so the Closer gave it up at once.

@@ -63,6 +63,9 @@ func (g *Group) Committed(key string) []byte { return g.disk[key] }
 // Disk is a copy of a group's committed records. The zero value is an empty one.
 type Disk struct{ records map[string][]byte }
 
+// Put overwrites one record.
+func (d Disk) Put(key string, value []byte) { d.records[key] = value }
+
 // Graft overwrites the records under a prefix with those that another Disk has.
 func (d Disk) Graft(from Disk, prefix string) {
 	for key, value := range from.records {

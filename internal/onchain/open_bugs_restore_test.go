@@ -1,0 +1,27 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad(t *testing.T) {
+	t.Parallel()
+	w, p, old, release := copiedMidway(t, rig.Options{Alone: true}, "parked")
+	w.payer.Wire.Cut()
+	release()
+	w.Advance(3 * time.Second)
+	p.Settle()
+	w.Advance(time.Minute)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w.hub.RestoreCopy(old)
+	w.Heal()
+	w.Mine(320)
+	openbugs.Expect(t, "leads-7", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee was paid is not refunded")
+}
