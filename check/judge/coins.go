@@ -37,34 +37,52 @@ func (j *judge) checkTransactions() {
 
 // isWalletsChild reports whether a transaction is one by which a wallet bumps its withdrawals or openings, within the limit of docs/coins.md.
 func (j *judge) isWalletsChild(tx *record.Tx) bool {
-	return j.ownSpends[tx.ID] != "" && j.chain.fee(tx) <= j.familyBudget(tx, map[string]bool{})
+	if j.ownSpends[tx.ID] == "" {
+		return false
+	}
+	f := family{seen: map[string]bool{}}
+	j.gather(&f, tx)
+	return f.fees <= f.paidOut/10+f.change/100
 }
 
-// familyBudget sums over the withdrawals and openings that a child may have paid for. Its first input is their change. Others
-// may be any coins, so their transactions count only if they waited for the same block.
-func (j *judge) familyBudget(child *record.Tx, seen map[string]bool) (budget int64) {
+// family is a child, the withdrawals and openings that it may have paid for, and their earlier children.
+type family struct {
+	seen map[string]bool
+	// fees is what the children paid unasked, and change what they took of the others' outputs.
+	fees, paidOut, change int64
+}
+
+// gather adds a member and its ancestors. A child's first input is its family's change. Others may be any coins, so their
+// transactions count only if they waited for the same block.
+func (j *judge) gather(f *family, member *record.Tx) {
 	isSpend := func(tx *record.Tx) bool { return j.bumpable[tx.ID] || j.bought[tx.ID] > 0 }
-	for i, input := range child.Inputs {
+	if isSpend(member) {
+		for _, out := range member.Outputs {
+			f.paidOut += out.Sat
+		}
+	} else if _, ordered := j.paid[member.ID]; !ordered {
+		f.fees += j.chain.fee(member)
+	}
+	for i, input := range member.Inputs {
 		parent := j.chain.txs[txid(input)]
-		if parent == nil || seen[parent.ID] || parent.Height != child.Height && (i > 0 || isSpend(child)) {
+		if parent == nil || parent.Height != member.Height && (i > 0 || isSpend(member)) || !isSpend(parent) && j.ownSpends[parent.ID] == "" {
 			continue
 		}
-		seen[parent.ID] = true
-		if isSpend(parent) {
-			change, total := j.chain.outputs[input].Sat, int64(0)
-			for _, out := range parent.Outputs {
-				total += out.Sat
-			}
-			budget += (total - change) / 10
-			if !isSpend(child) { // A later spend has this change in its own.
-				budget += change / 100
-			}
+		taken := j.chain.outputs[input].Sat
+		switch {
+		case isSpend(parent) && !isSpend(member):
+			f.change += taken
+		case isSpend(member) && !isSpend(parent): // It has this change in its own.
+			f.change -= taken
 		}
-		if isSpend(parent) || j.ownSpends[parent.ID] != "" { // or an earlier child
-			budget += j.familyBudget(parent, seen)
+		if isSpend(parent) {
+			f.paidOut -= taken
+		}
+		if !f.seen[parent.ID] {
+			f.seen[parent.ID] = true
+			j.gather(f, parent)
 		}
 	}
-	return budget
 }
 
 // checkDeposits checks that each payment from the faucet, and nothing else, raised one event once it was final.
