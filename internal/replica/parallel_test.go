@@ -1,10 +1,14 @@
 package replica_test
 
 import (
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/curve"
@@ -27,14 +31,23 @@ func (c *crowding) visit() {
 
 func TestThreadsFollowTheLoad(t *testing.T) {
 	const groups, workers = 8, 3
-	host, err := replica.Open(replica.Config{Dir: t.TempDir(), Workers: workers})
+	// Effects are shared out only if many are released at once, so the flush waits for a whole burst.
+	var flushing sync.Mutex
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+			flushing.Lock()
+			defer flushing.Unlock()
+		}
+		return nil
+	}))
+	host, err := replica.Open(replica.Config{Dir: t.TempDir(), FS: disk, Workers: workers})
 	require.NoError(t, err)
 	defer host.Close()
 
 	var (
 		steps, effects crowding
 		released       [groups]atomic.Int64
-		wrong          atomic.Int64
+		stepped, wrong atomic.Int64
 	)
 	for i := range groups {
 		host.Add(replica.GroupID{Index: group.Index(i)}, func(env group.Env) group.App {
@@ -45,6 +58,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 					batch.Public(curve.Scalar{31: byte(i + 1)}, &point)
 					batch.Wait()
 					steps.visit()
+					stepped.Add(1)
 					env.Put([]byte("point"), point[:])
 					env.After(func() {
 						effects.visit()
@@ -58,26 +72,31 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		})
 	}
 	sent := int64(0)
-	send := func(each int) {
+	submit := func(each int) {
 		for range each {
 			sent++
 			for i := range groups {
 				host.Submit(replica.GroupID{Index: group.Index(i)}, sent)
 			}
 		}
+	}
+	await := func() {
 		for i := range groups {
 			eventually(t, "every effect has run", func() bool { return released[i].Load() == sent })
 		}
 	}
 
-	send(4)
+	submit(4)
+	await()
 	require.EqualValues(t, 1, steps.most.Load())
 	require.EqualValues(t, 1, effects.most.Load())
-	// One burst may end before the scheduler has run all the threads at once.
-	eventually(t, "every thread is at work", func() bool {
-		send(400)
-		return steps.most.Load() >= workers && effects.most.Load() >= workers
-	})
+	func() {
+		flushing.Lock()
+		defer flushing.Unlock()
+		submit(400)
+		eventually(t, "every group has stepped", func() bool { return stepped.Load() == sent*groups })
+	}()
+	await()
 	require.EqualValues(t, workers, steps.most.Load())
 	require.EqualValues(t, workers, effects.most.Load())
 	require.Zero(t, wrong.Load())

@@ -61,5 +61,20 @@ func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
 			}
 			c.check(1, 8)
 		})
+		t.Run(string(part)+" from its start", func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 6, func(cfg *replica.Config) {
+				if cfg.Self == 0 {
+					prepare(cfg)()
+				}
+			})
+			c.allSettled()
+			eventually(t, "the others say why, and have every lead", func() bool {
+				c.fill(1, 0, 8)
+				return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
+			})
+			require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
+			c.check(1, 8)
+		})
 	}
 }
