@@ -107,6 +107,7 @@ func (*Tell) event()          {}
 func (*Broadcast) event()     {}
 func (*Peek) event()          {}
 func (*Lost) event()          {}
+func (*Owes) event()          {}
 func (*Spent) event()         {}
 
 // keptEvents is the room that a channel has for its events.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -29,7 +28,7 @@ func TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks(t *testing.T) {
 	openbugs.Expect(t, "known-4", len(published(w.payee.Node, funding)) == 0, "no revoked commitment is published")
 }
 
-func TestOpenBugAnHTLCIsCollectedAndTakenBack(t *testing.T) {
+func TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
 	r := w.startRace(w.payer, w.payee)
@@ -37,8 +36,8 @@ func TestOpenBugAnHTLCIsCollectedAndTakenBack(t *testing.T) {
 	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
 	r.finish(true)
 	r.payment.Succeeds()
-	gain := w.exported(w.payee.Far)[books.Gain]
-	openbugs.Expect(t, "known-2", gain == 0, "the hub keeps nothing of the payee's", gain)
+	status := invoiceOf(w.payee, r.payment).Status
+	openbugs.Expect(t, "known-2", status == op.InvoicePaid, "payer and payee agree that it was paid", status)
 }
 
 func TestOpenBugASmallPaymentSettledOnAnOldDiskStaysPaid(t *testing.T) {

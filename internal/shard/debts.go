@@ -12,7 +12,8 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// This file pays back what a peer held in a channel whose funding was double-spent, as the balance of a new one.
+// This file pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, or a
+// forward that we collected from its payer and that our timeout then took back.
 
 // debtPrefix is followed by the lost channel's alias, and holds the debt.
 const debtPrefix = "Rd"
@@ -42,11 +43,16 @@ func (s *shard) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 func (s *shard) channelEnded(e *entry) {
 	s.discharge(e.Alias)
 	if owed := e.OwedToPeer(); owed > 0 {
-		d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: owed}
-		s.orders.debts = append(s.orders.debts, d)
-		s.orders.repayAt = s.shared.Now
-		s.saveDebt(d)
+		s.owe(e, owed)
 	}
+}
+
+// owe enters a channel's one debt.
+func (s *shard) owe(e *entry, amount ln.Msat) {
+	d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: amount}
+	s.orders.debts = append(s.orders.debts, d)
+	s.orders.repayAt = s.shared.Now
+	s.saveDebt(d)
 }
 
 // discharge ends the debt that a channel has paid, if any.
@@ -92,7 +98,7 @@ func (s *shard) repaid(m *letters.ChannelOpened) bool {
 	d.Asked, d.Channel, d.retryAt = false, m.Channel, s.shared.Now.Add(repayAfter)
 	s.saveDebt(d)
 	if m.Failure != nil {
-		s.Log.Warn("could not pay back a lost channel's balance; trying again", "channel", d.Lost, "owed_msat", d.Amount, "reason", m.Failure.Message)
+		s.Log.Warn("could not pay a peer back; trying again", "channel", d.Lost, "owed_msat", d.Amount, "reason", m.Failure.Message)
 	}
 	return true
 }

@@ -111,6 +111,8 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
 	case *channel.Lost:
 		s.tell(&letters.Forget{TxIDs: ev.TxIDs})
+	case *channel.Owes:
+		s.owe(e, ev.Amount)
 	case *channel.Spent:
 		s.fundingSpent(e, ev)
 	}

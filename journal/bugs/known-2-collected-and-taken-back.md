@@ -12,4 +12,13 @@ The setting would not do, since an operator who raised it meanwhile would have t
 
 **Cost.** One stored byte a forward. In such a race the payer has 4 blocks to settle before its channel is closed.
 
+**Paid back.** The argument above holds for the output, and not for the money: the hub knows whom it owes. Once the last offered HTLC of the close is decided, the closer reports the sum of the forwards that it kept.
+The shard stores that as a debt, as for [known-23](known-23-double-spent-first-payment.md), and opens a channel with that push when the payee connects. A cheat gains nothing that a dearer claim would not have given it, but for one channel.
+Closes that kept money under an earlier release are left alone, since their operator may have paid. So is one on a disk that is known to be old. `TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce`.
+
+**Left.** The payee's invoice stays `reversed`, since a push names no payment: `TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed`.
+
+**Tried against the argument.** A wallet coin in the timeout would let the hub revoke it, by spending that coin. But every timeout would then need a coin of its own, which is how [closes-1](closes-1-small-timeouts-hold-every-coin.md) lost forwards,
+and a miner that ignores the claim can ignore that spend too.
+
 **Rejected.** Raising the timeout to force a decision: it pays up to half of the HTLC to take money from a payee that has claimed it.
