@@ -51,7 +51,33 @@ func TestACandidateDiesOfABlockThatItsShardHasMissed(t *testing.T) {
 	}
 }
 
+func TestALaggingServerHidesNoSpend(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{})
+	h.request(h.phones...)
+	p := h.phones[0]
+	h.miss(p)
+	h.hub.Lag(1)
+	h.hub.Lookups = func(outputs []chain.Output, done func([]chain.Output)) {
+		for i := range outputs {
+			outputs[i].Unspent = true
+		}
+		done(outputs)
+	}
+	h.hub.Failover(p.Far.Shard())
+	h.Heal()
+	h.hub.Lookups = nil
+	h.hub.See()
+	h.outliveTheLoser(p)
+}
+
 func (h *harbor) missTheWinner(p *rig.End) {
+	h.miss(p)
+	h.hub.Failover(p.Far.Shard())
+	h.outliveTheLoser(p)
+}
+
+// miss has a settlement go on without p, and be mined unseen by p's shard.
+func (h *harbor) miss(p *rig.End) {
 	h.settle(brief)
 	putAway(p)
 	h.bump(2*market, brief)
@@ -65,7 +91,9 @@ func (h *harbor) missTheWinner(p *rig.End) {
 	}
 	shard.Step()
 	shard.Commit()
-	h.hub.Failover(shard)
+}
+
+func (h *harbor) outliveTheLoser(p *rig.End) {
 	h.Heal()
 	h.Mine(6)
 	h.Advance(2 * time.Minute)

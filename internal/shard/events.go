@@ -3,10 +3,8 @@ package shard
 import (
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/letters"
@@ -17,13 +15,6 @@ import (
 
 // reconnectTime is how long a shard's peers may take to find its new leader.
 const reconnectTime = 10 * time.Second
-
-// inputsChecked is the event that answers a channel's CheckInputs.
-type inputsChecked struct {
-	channel ln.ShortID
-	id      chainhash.Hash
-	outputs []chain.Output
-}
 
 // collect acts on what the channels have raised, in the Step that stores its cause.
 func (s *shard) collect(channels []*entry) {
@@ -85,8 +76,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.OpenFailed:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Failure: ev.Err})
 	case *channel.CheckInputs:
-		env, alias := s.env, e.Alias
-		s.Chain.Outputs(ev.Inputs, func(outputs []chain.Output) { env.Post(&inputsChecked{channel: alias, id: ev.TxID, outputs: outputs}) })
+		s.lookUp(e.Alias, ev)
 	case *channel.CameBack:
 		s.env.Fence() // as for a new link
 	case *channel.Placed:

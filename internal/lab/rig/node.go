@@ -334,15 +334,21 @@ type view struct {
 	held    []func()
 	lookout *chain.Lookout
 	server  Server
+	lags    bool
 }
 
 // Blind keeps new blocks, and the answers to look-ups, from the node until See.
 func (n *Node) Blind() { n.view.blindAt = new(n.view.Tip()) }
 
+// Lag is Blind with a server that is some blocks behind, and answers look-ups. Lookups must make those old.
+func (n *Node) Lag(blocks int32) {
+	n.view.blindAt, n.view.lags = new(n.world.Chain.Block(n.view.Tip().Height-blocks).Cursor), true
+}
+
 // See ends Blind.
 func (n *Node) See() {
 	held := n.view.held
-	n.view.blindAt, n.view.held = nil, nil
+	n.view.blindAt, n.view.held, n.view.lags = nil, nil, false
 	for _, deliver := range held {
 		deliver()
 	}
@@ -379,6 +385,10 @@ func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 	answer := done
 	if pass := v.node.Lookups; pass != nil {
 		answer = func(outputs []chain.Output) { pass(outputs, done) }
+	}
+	if v.blindAt != nil && v.lags {
+		v.Source.Outputs(outpoints, answer)
+		return
 	}
 	v.whenSeeing(func() { v.Source.Outputs(outpoints, answer) })
 }
