@@ -183,6 +183,11 @@ func (t *turn) ask() {
 	}
 	for i, s := range t.shortages[:min(len(t.shortages), maxNeeds)] {
 		s.need.Further = i > 0 || slices.ContainsFunc(t.state.Coins, func(h heldCoin) bool { return h.SpentAt == 0 && h.Purse.Use != unused && h.Purse != s.purse })
+		for _, later := range t.shortages[i+1:] {
+			if later.need.Pressing {
+				s.need.Behind++
+			}
+		}
 		t.result.Needs, t.state.AskedAt = append(t.result.Needs, s.need), t.Height
 	}
 	t.state.Asking = len(t.result.Needs)

@@ -19,6 +19,8 @@ const (
 	// A piece pays its claim's fee pieceMargin times, so that the fee can rise.
 	pieceMargin        = 4
 	leastPiece  ln.Sat = 10_000
+	// With too little money for that, a piece for more claims comes first, down to scarceMargin.
+	scarceMargin = 2
 	// sparePieces are for the closes that come while the cut is ripening.
 	sparePieces = 8
 	maxPieces   = 1000
@@ -42,6 +44,8 @@ type want struct {
 	amount  ln.Sat
 	height  int32
 	further bool
+	// claims is how many of the close's claims lack a coin.
+	claims int
 }
 
 // cost is the least coin that meets a need.
@@ -56,7 +60,11 @@ func (w *Wallet) noteWant(n Need) {
 	if len(w.wants.byChannel) == 0 {
 		w.wants.byChannel, w.wants.cutFor = map[ln.ShortID]want{}, w.state.Height
 	}
-	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height, n.Further}
+	claims := 1 + n.Behind
+	if old := w.wants.byChannel[n.Claimant]; old.height == w.state.Height {
+		claims = max(claims, old.claims)
+	}
+	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height, n.Further, claims}
 	if w.wants.cutAt.IsZero() {
 		w.wants.cutAt = w.env.Now().Add(gatherWants)
 	}
@@ -83,7 +91,7 @@ func (w *Wallet) CutForCloses() (wake time.Time) {
 func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
 	further := false
 	for _, one := range w.wants.byChannel {
-		costs, further = append(costs, one.amount), further || one.further
+		costs, further = append(costs, slices.Repeat([]ln.Sat{one.amount}, one.claims)...), further || one.further
 	}
 	var amounts []ln.Sat
 	for _, c := range w.View().Coins {
@@ -119,8 +127,10 @@ func (w *Wallet) cutPieces() {
 	d.weight += countWeight(maxPieces)
 	var taken []*coin
 	left := -d.rate.Fee(d.weight + changeWeight)
-	for _, cost := range costs[:min(len(costs), maxPieces)] {
-		piece := pieceFor(cost)
+	costs = costs[:min(len(costs), maxPieces)]
+	share := Sum(plain(free))/ln.Sat(len(costs)) - d.rate.Fee(changeWeight)
+	for _, cost := range costs {
+		piece := min(pieceFor(cost), max(scarceMargin*cost, share))
 		price := piece + d.rate.Fee(changeWeight) + 1
 		if left < price {
 			// Cutting a coin that makes no more than one piece would only delay its close.

@@ -28,6 +28,8 @@ type Need struct {
 	ForClose bool
 	// Pressing says that a close's deadline is near, and Further that the close has a coin for another claim.
 	Pressing, Further bool `cbor:",omitzero"`
+	// Behind is how many more claims of that close wait for coins.
+	Behind int `cbor:",omitzero"`
 	// Claimant names the channel that SpentUnderClaims is to report, if any.
 	Claimant ln.ShortID `cbor:",omitzero"`
 }
