@@ -3,7 +3,6 @@ package channel
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -100,16 +99,30 @@ func readPast(name, value []byte) (list []onchain.PastHTLC, since uint64) {
 	return r.htlcs, binary.BigEndian.Uint64(name) - r.age
 }
 
-// past lists the finished HTLCs that the peer's commitment with that number may have held.
-func (r *resolver) past(number uint64) iter.Seq[onchain.PastHTLC] {
+// A penalty reads pastSlice bytes of history in each pastGap. A row counts for rowCost more than its own.
+const (
+	pastSlice = 512 << 10
+	rowCost   = 64
+	pastGap   = 10 * time.Millisecond
+)
+
+// past is the Closer's Past: the finished HTLCs that the peer's commitment with that number may have held.
+func (r *resolver) past(number uint64, from []byte, visit func(onchain.PastHTLC) bool) (next []byte) {
 	c := r.c
-	return func(yield func(onchain.PastHTLC) bool) {
-		prefix := aliasKey(historyPrefix, c.Alias)
-		c.env.Store.Scan(prefix, historyKey(c.Alias, number), func(key, value []byte) bool {
-			list, since := readPast(key[len(prefix):], value)
-			return since > number || !slices.ContainsFunc(list, func(h onchain.PastHTLC) bool { return !yield(h) })
-		})
+	prefix, left := aliasKey(historyPrefix, c.Alias), pastSlice
+	if from == nil {
+		from = historyKey(c.Alias, number)
 	}
+	c.env.Store.Scan(prefix, from, func(key, value []byte) bool {
+		if left <= 0 {
+			next = bytes.Clone(key)
+			return false
+		}
+		left -= rowCost + len(value)
+		list, since := readPast(key[len(prefix):], value)
+		return since > number || !slices.ContainsFunc(list, func(h onchain.PastHTLC) bool { return !visit(h) })
+	})
+	return next
 }
 
 // A Pruner deletes at most pruneBatch records in each pruneGap, so that payments do not wait for it.

@@ -82,6 +82,9 @@ func (r *resolver) advance() (wake time.Time) {
 		r.nextPeek = time.Time{}
 		act.Status.NeedsCoins = act.Status.NeedsCoins || c.Closing.Progress.NeedsCoins
 	}
+	if act.Searching {
+		wake = group.Sooner(wake, c.env.Now.Add(pastGap))
+	}
 	if act.State != nil {
 		r.unsavedState = act.State
 	}

@@ -2,7 +2,6 @@ package onchain
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -36,9 +35,10 @@ const (
 type Config struct {
 	Ring  *keys.Ring
 	Curve *curve.Batch
-	// Past lists the HTLCs that may have been in the peer's revoked commitment with that number.
-	// Extra ones do no harm, and those in the snapshot may be left out. It may be nil.
-	Past func(number uint64) iter.Seq[PastHTLC]
+	// Past shows visit some of the HTLCs that may have been in the peer's revoked commitment with that number, until
+	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
+	// and those in the snapshot may be left out. It may be nil.
+	Past func(number uint64, from []byte, visit func(PastHTLC) bool) (next []byte)
 }
 
 // Closer resolves one channel on the chain. Its methods may wait on Config.Curve.
@@ -161,6 +161,8 @@ type Result struct {
 	WouldBack []chainhash.Hash
 	// Look says that a timeout or a child is waiting only because the mempool is Unseen.
 	Look bool
+	// Searching asks for another Act soon, to read more of the Past.
+	Searching bool
 	// Returned are for wallet.TakeBack.
 	Returned []wallet.Returned
 	Status   Status
@@ -192,6 +194,7 @@ func (c *Closer) Act(view View) Result {
 }
 
 func (t *turn) resolve() {
+	t.searchPast()
 	t.report()
 	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {

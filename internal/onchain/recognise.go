@@ -73,7 +73,7 @@ func (r *reading) commitment() Kind {
 			all[i] = i
 		}
 		r.takeLive(all)
-		r.takePast()
+		r.beginSearch()
 		r.takeRest()
 		return Revoked
 	}
@@ -136,22 +136,6 @@ func (r *reading) takeLive(htlcs []int) {
 				r.takeHTLC(index, terms).HTLC = i
 				break
 			}
-		}
-	}
-}
-
-func (r *reading) takePast() {
-	if r.cfg.Past == nil || len(r.rest()) == 0 {
-		return
-	}
-	find := r.htlcFinder()
-	for h := range r.cfg.Past(r.state.Close.Number) {
-		terms := bolt3.HTLC{Offered: !h.Offered, ShortHash: new(h.ShortHash), Expiry: h.Expiry}
-		for _, index := range find(terms) {
-			r.takeHTLC(index, terms)
-		}
-		if len(r.rest()) == 0 {
-			return // the history since may be very long
 		}
 	}
 }

@@ -100,6 +100,8 @@ type closing struct {
 	Number uint64
 	Point  curve.Point
 	Keys   bolt3.Keys
+	// Search lasts while a Revoked one has outputs that the Past may yet explain.
+	Search *search `cbor:",omitempty"`
 }
 
 type progress struct {

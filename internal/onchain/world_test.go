@@ -2,7 +2,6 @@ package onchain
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -129,14 +128,13 @@ func (n *node) watch(s *Snapshot) {
 func (n *node) restart() {
 	cfg := Config{Ring: n.ring, Curve: n.curve}
 	if !n.noHistory {
-		cfg.Past = func(uint64) iter.Seq[PastHTLC] {
-			return func(yield func(PastHTLC) bool) {
-				for _, p := range n.payments {
-					if !yield(PastHTLC{Offered: p.from == n, ShortHash: hashes.RIPEMD160(p.preimage.Hash()), Expiry: p.expiry}) {
-						return
-					}
+		cfg.Past = func(_ uint64, _ []byte, visit func(PastHTLC) bool) []byte {
+			for _, p := range n.payments {
+				if !visit(PastHTLC{Offered: p.from == n, ShortHash: hashes.RIPEMD160(p.preimage.Hash()), Expiry: p.expiry}) {
+					break
 				}
 			}
+			return nil
 		}
 	}
 	n.closer = New(cfg, codec.Stored[Snapshot](n.snapshot), n.saved)
