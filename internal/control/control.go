@@ -78,13 +78,18 @@ func Start(cfg Config) group.Start {
 		cfg.SettleEvery = 0
 	}
 	return func(env group.Env) group.App {
+		hasRun := false
+		env.Scan(nil, nil, func(_, _ []byte) bool {
+			hasRun = true
+			return false
+		})
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.refusals = refusal.Open(env, cfg.Clock)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
-		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0
+		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
 		c.wallet.Resume(c.blocks.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
