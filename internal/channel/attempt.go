@@ -32,6 +32,10 @@ func (p *part) pauseEnded() { p.attempt = nil }
 // obstacle says why no attempt can be made on the draft, or returns "".
 func (p *part) obstacle() string {
 	switch {
+	case p.Over || p.Request != 0 && p.request() == nil: // nothing keeps the part's coins and balance any more
+		return "it has left the settlement"
+	case p.c.Closing.Wanted:
+		return "it is closing"
 	case p.Lock.Sent != (chainhash.Hash{}):
 		return "an earlier transaction has confirmed"
 	case p.find(p.Draft) != nil:
@@ -69,6 +73,9 @@ func (p *part) signAttempt() {
 // listAttempt adds the attempt's candidate to the others, if the drained balances allow it.
 func (p *part) listAttempt() error {
 	c, k := p.c, p.attempt
+	if k.Capacity != c.Funding.Capacity+k.Stake.LocalDelta+k.Stake.RemoteDelta {
+		return errors.New("the balances do not add up to the new funding")
+	}
 	if err := c.commits.CheckStake(k.Stake); err != nil {
 		return err
 	}

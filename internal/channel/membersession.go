@@ -136,9 +136,9 @@ func (e *memberSession) receiveDraft(m *lnwire.Draft) error {
 		return fmt.Errorf("draft: %w", err)
 	}
 	c := e.c
-	if s := as[*memberSplice](c); s != nil && s.Roll == m.Settlement {
+	if s := as[*memberSplice](c); s != nil && s.Roll == m.Settlement && !s.Over {
 		s.keepAlive()
-		if s.Phase == answered && !s.Over && !c.Closing.Wanted {
+		if s.Phase == answered && !c.Closing.Wanted {
 			return s.takeDraft(tx)
 		}
 	}
