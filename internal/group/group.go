@@ -44,7 +44,7 @@ type Store interface {
 type Env interface {
 	Store
 	Self() Index
-	// Overrides grows whenever the operator has the group go on from disks that may lack confirmed records.
+	// Overrides grows whenever the group goes on from disks that may lack confirmed records: at the operator's word, or from copies.
 	// It never falls, and stays the same for one App's life. What an App stored under a lower
 	// count may be older than what the node had told its peers.
 	Overrides() uint32

@@ -49,7 +49,9 @@ type Host struct {
 	gossip   gossip
 	fitness  fitness
 	founding bool
-	added    atomic.Bool // any group
+	// copied is true until a copied directory has joined all its groups. From the start on, only steer uses it.
+	copied bool
+	added  atomic.Bool // any group
 
 	space        atomic.Pointer[Space]
 	shortOfSpace atomic.Bool
@@ -124,6 +126,7 @@ func (h *Host) open() (err error) {
 	if err := h.dir.Verify(); err != nil {
 		return err
 	}
+	h.copied = h.wasCopied()
 	if err := h.dir.Upgrade(); err != nil {
 		return err
 	}
@@ -136,7 +139,7 @@ func (h *Host) open() (err error) {
 	for i := range cfg.cores() {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
-			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Beat: beat,
+			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
@@ -149,6 +152,11 @@ func (h *Host) open() (err error) {
 	}
 	if err := h.openLog(); err != nil || !cfg.clustered() {
 		return err
+	}
+	if !h.copied {
+		if err := h.noteImprint(); err != nil {
+			return err
+		}
 	}
 	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
 	if err := h.loadRoster(); err != nil {

@@ -1,9 +1,41 @@
 package replica
 
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// imprintFile holds the directory's imprint from when a cluster's machine last took part in all its groups.
+const imprintFile = "IMPRINT"
+
 // Imprint is the directory's, on a node of one machine. In a cluster the other replicas tell an old disk.
 func (h *Host) Imprint() uint64 {
 	if h.Machines() > 1 {
 		return 0
 	}
 	return h.dir.Imprint()
+}
+
+// tracksCopies is false of files that are not the operating system's own, which have no imprint.
+func (h *Host) tracksCopies() bool { return h.cfg.clustered() && h.disk.FS == vfs.Default }
+
+// wasCopied reports whether the directory may be a copy of the one that the machine last ran on. It comes before any write.
+func (h *Host) wasCopied() bool {
+	var last uint64
+	err := h.dir.Load(imprintFile, &last)
+	return h.tracksCopies() && !errors.Is(err, fs.ErrNotExist) && last != h.dir.Imprint()
+}
+
+// noteImprint makes the directory count as the machine's own.
+func (h *Host) noteImprint() error {
+	if !h.tracksCopies() {
+		return nil
+	}
+	if err := h.dir.Save(imprintFile, h.dir.Imprint()); err != nil {
+		return fmt.Errorf("writing in %s: %w", h.cfg.Dir, err)
+	}
+	return nil
 }

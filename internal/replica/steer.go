@@ -25,6 +25,10 @@ func (h *Host) steer() {
 	for due := false; h.storeHearsay() == nil; {
 		members, groups := h.Members(), h.Status()
 		h.relist(members, groups)
+		if h.copied && h.gossip.joined.Load() {
+			h.copied = false
+			h.workers[0].Background(h.noteImprint)
+		}
 		if due {
 			h.weigh(members, groups, seen)
 		}

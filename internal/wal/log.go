@@ -49,6 +49,8 @@ type Log struct {
 	receipts   vfs.File
 	receipt    [receiptSize]byte
 	everyFlush bool
+	// receiptsNamed says that the name of the current file of receipts is durable.
+	receiptsNamed bool
 
 	// recycleFrom is the first segment that may become the spare, or zero if none may.
 	recycleFrom uint64
@@ -228,6 +230,7 @@ func (l *Log) beginSegment() error {
 	}
 	err = l.closeSegment()
 	l.file, l.layout, l.receipts, l.offset = f, shape, receipts, shape.start()
+	l.receiptsNamed = false
 	l.current.Store(number)
 	return err
 }
@@ -282,7 +285,7 @@ func (l *Log) Append(records [][]byte, flushed func()) {
 	w.flushed = append(w.flushed, flushed)
 }
 
-// Flush makes everything that is queued durable, with one write and one sync, or two if it gives receipts.
+// Flush makes everything that is queued durable, with one write and one sync, or three if it gives receipts.
 // A failure is final: the kernel may have dropped the pages, so a second try could succeed and prove nothing.
 func (l *Log) Flush() error {
 	if l.failed != nil {

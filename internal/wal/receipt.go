@@ -15,8 +15,8 @@ import (
 //
 //	receipt: length u64, checksum of that and of the segment's number u32
 //
-// A receipt is written after the flush, and needs none of its own. A power cut can lose the last few,
-// which only weakens the check.
+// A receipt is written after the flush that it speaks of. Where every flush gives one, it is flushed in turn before anybody is
+// told. Otherwise a power cut can lose it, which only weakens the check.
 const (
 	receiptSuffix = ".end"
 	receiptSize   = 12
@@ -26,14 +26,21 @@ func receiptPath(segment string) string { return strings.TrimSuffix(segment, suf
 
 func receiptSum(length []byte, number uint64) uint32 { return checksum(length) ^ uint32(number) }
 
-// GiveReceipts has every flush attest its records and leave a receipt, at the cost of a second sync. Without it only
+// GiveReceipts has every flush attest its records and leave a receipt, at the cost of two more syncs. Without it only
 // Close does, which is enough for a replica: it takes its log for an old one at every start.
 func (l *Log) GiveReceipts() { l.everyFlush = true }
 
 func (l *Log) writeReceipt() error {
 	length := le.AppendUint64(l.receipt[:0], uint64(l.offset))
 	_, err := l.receipts.Write(le.AppendUint32(length, receiptSum(length, l.current.Load())))
-	return err
+	if err != nil || !l.everyFlush {
+		return err
+	}
+	if err := l.receipts.SyncData(); err != nil || l.receiptsNamed {
+		return err
+	}
+	l.receiptsNamed = true
+	return SyncDir(l.fs, l.dir)
 }
 
 // receipted returns the length that a segment is known to have reached, or zero.

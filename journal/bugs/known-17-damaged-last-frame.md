@@ -13,6 +13,10 @@ The node refuses to start, as for any other damaged frame. A cluster's machines 
 **Not chosen.** The empty frame in the same write: a real tear can leave it without the records, and the node would then never start. A second copy in the same write: it needs a new kind of segment,
 and a small frame's copy lies in the same sector. Flushing the receipt instead costs the same and would also cover what is left below, but it needs the receipts' file to survive, which is what the case takes away.
 
-**Left.** Damage that takes the empty frame too, such as a lost last sector or a cut, is noticed only by the receipts. So it still passes for a tear if it follows a power cut that lost them. Flushing the receipts as well would close that, for a third sync.
+**The rest.** Damage that takes the empty frame too, such as a lost last sector, was noticed only by the receipts, and a power cut could lose those. They are flushed as well, with their file's name, before anybody
+is told. That makes three syncs a flush. The first pass knew of this way and left it for its cost; nothing spoke against it but that.
 
-**Tests.** `TestNoDamagedByteCostsAConfirmedRecordUnnoticed`, and `operator/k17_damaged_last_frame.py`.
+What can still pass is the loss of both files' ends at once, which is a disk that has gone back: [an old disk](known-4-an-old-disk-publishes.md).
+
+**Tests.** `TestNoDamagedByteCostsAConfirmedRecordUnnoticed`, and `operator/k17_damaged_last_frame.py`. `TestALostEndOfTheLogDoesNotPassForATornWrite` cuts the power and then the log at every byte, and fails without the third sync.
+It replaces the test that was expected to fail, which emptied the receipts by hand to stand for the power cut.

@@ -19,5 +19,20 @@ has one empty disk and one that was cut off.
 
 **Left.** An override that an earlier release made has no fork.
 
-Two disks that both go back a little are not noticed, and cannot be. Let A and B commit a record that has not reached C, and let both go back to just before it. Every disk and every memory is then as it would be
+## Two disks that go back a little
+
+The first pass argued that this cannot be noticed. Let A and B commit a record that has not reached C, and let both go back to just before it. Every disk and every memory is then as it would be
 had both lost power before they flushed it. That must go on without an operator. A record that C has is never lost, since the best log is taken.
+
+**Verdict of a second reading: true of the disks' contents, and false of files that are put back.** A copy has other inodes and times of change, which a lone node already went by. A cluster ignored that,
+so a hub whose three machines were all restored from one night's backup trusted its channels fully, and would publish revoked commitments.
+
+**Narrowed** (`replica/imprint.go`, `doubtful` in `core/restart.go`). A machine stores its files' imprint once it has joined its groups, and says in its reports if it starts with another. If two voters of a group start on copied, old or empty disks,
+the group warns, and begins a new era as after an override. Its channels are then as wary as [review-5](review-5-a-cluster-trusts-its-disk-after-an-override.md) makes them, and a machine that returns with more stops and keeps it.
+
+**Why it does not wait.** Moving the directories, `chown -R` and a backup by hard links all change the imprint, and lose nothing. A hub that stopped for those would let deadlines run for a guess.
+
+**Test.** `TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies`, which fails without the new era.
+
+**Still open.** The records are lost all the same, and a snapshot of a whole volume leaves no sign, for which the argument above stands: `TestOpenBugTwoSlightlyOldDisksAreNotNoticed`. Treating every start of two machines
+as such a sign would make each upgrade and power cut cost what an override does.

@@ -80,6 +80,8 @@ type Config struct {
 	Self, Machines int
 	// Founder says that the disk was formatted on purpose: a group that it lacks is new, not lost.
 	Founder bool
+	// Copied says that the disk is a copy of the one that the machine last ran on, and so may be older.
+	Copied bool
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 	// Beat, if set, is a time on which the ticks fall. Cores that share one wake together, and their

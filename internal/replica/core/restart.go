@@ -30,6 +30,8 @@ type report struct {
 	Last position
 	// Blank says that the disk was found empty, so that its ignorance proves nothing.
 	Blank bool
+	// Copied is as in Config.
+	Copied bool
 	// Floor is an entry that every member is known to have flushed. One that lacks it, and has not
 	// Joined since it started, has an old disk.
 	Floor  uint64
@@ -52,6 +54,16 @@ type polling struct {
 	ticks   int
 }
 
+func (p *polling) floor() (floor uint64) {
+	for _, r := range p.reports {
+		floor = max(floor, r.Floor)
+	}
+	return floor
+}
+
+// bad reports whether the sender's disk is known to be empty or old.
+func (r *report) bad(floor uint64) bool { return r.Blank || !r.Joined && r.Last.Index < floor }
+
 func (s *raftGroup) poll() {
 	s.leave()
 	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64(), reports: map[int]*report{}}
@@ -69,7 +81,7 @@ func (s *raftGroup) ask() {
 func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
-		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
+		Copied: s.core.Copied, Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true,
 	}
 }
@@ -98,10 +110,7 @@ func (s *raftGroup) obstacle() string {
 	if !s.membership.votes(s.core.Self) {
 		return s.newcomersObstacle()
 	}
-	var floor uint64
-	for _, r := range p.reports {
-		floor = max(floor, r.Floor)
-	}
+	floor := p.floor()
 	var silent, bad []int
 	dispensable := s.dispensable()
 	for _, machine := range s.membership.Members() {
@@ -110,7 +119,7 @@ func (s *raftGroup) obstacle() string {
 		}
 		if r := p.reports[machine]; r == nil {
 			silent = append(silent, machine)
-		} else if s.membership.votes(machine) && (r.Blank || !r.Joined && r.Last.Index < floor) {
+		} else if s.membership.votes(machine) && r.bad(floor) {
 			bad = append(bad, machine)
 		}
 	}
@@ -121,6 +130,18 @@ func (s *raftGroup) obstacle() string {
 		return fmt.Sprintf("machines %v started with old or empty disks, so records may have been lost", bad)
 	}
 	return ""
+}
+
+// doubtful lists the voters whose disks may lack their last records. Where nothing proves that, the group cannot wait: the disks
+// may only have been moved. If they are a majority it goes on as after an override, so that its App doubts what it has.
+func (s *raftGroup) doubtful() (machines []int) {
+	floor := s.polling.floor()
+	for _, machine := range s.membership.Members() {
+		if r := s.polling.reports[machine]; r != nil && s.membership.votes(machine) && (r.bad(floor) || r.Copied && !r.Joined) {
+			machines = append(machines, machine)
+		}
+	}
+	return machines
 }
 
 func (s *raftGroup) newcomersObstacle() string {
@@ -167,6 +188,10 @@ func (s *raftGroup) decide() {
 	if s.obstacle() != "" {
 		term += overrideLeap
 		s.waive()
+	} else if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) {
+		s.core.Log.Warn("several machines have started on copied or empty disks; if the copies are old, confirmed records are lost",
+			"group", s.id, "machines", doubtful)
+		term += overrideLeap
 	}
 	if source != s.core.Self {
 		s.copyFrom(source, best)

@@ -1,0 +1,58 @@
+//go:build unix
+
+package replica_test
+
+import (
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/group"
+)
+
+func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0, nil)
+	var overrides atomic.Uint32
+	serve := func() uint32 {
+		for _, h := range c.hosts {
+			h.Add(shard(0), func(env group.Env) group.App {
+				overrides.Store(env.Overrides())
+				return startDictionary(env)
+			})
+		}
+		c.groups = 1
+		c.fill(0, 0, 1)
+		c.allSettled()
+		c.groups = 0
+		return overrides.Load()
+	}
+	restartCopying := func(machines ...int) uint32 {
+		for m := range c.hosts {
+			c.stop(m)
+		}
+		for _, m := range machines {
+			copied := t.TempDir()
+			require.NoError(t, os.CopyFS(copied, os.DirFS(c.configs[m].Dir)))
+			c.configs[m].Dir = copied
+		}
+		for m := range c.hosts {
+			c.start(m)
+		}
+		era := serve()
+		for _, m := range machines {
+			eventually(t, "the copy counts as the machine's own", func() bool { return c.hosts[m].OwnsItsDirectory() })
+		}
+		return era
+	}
+	require.Zero(t, serve())
+	require.Zero(t, restartCopying())
+	require.Zero(t, restartCopying(0), "the others have every record")
+	require.Zero(t, restartCopying(1), "the first has caught up since")
+	two := restartCopying(0, 2)
+	require.Positive(t, two)
+	require.Equal(t, two, restartCopying())
+	require.Greater(t, restartCopying(0, 1, 2), two)
+}
