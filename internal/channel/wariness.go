@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -45,6 +46,13 @@ func (c *Channel) Doubt(o htlc.Offer) bool {
 		r.closer.Extend()
 	}
 	return true
+}
+
+// Carries reports whether the channel has an offer with that origin, and has yet to say how it ended.
+func (c *Channel) Carries(origin []byte) bool {
+	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {
+		return !h.Incoming && h.Preimage == nil && htlc.SameOrigin(h.Origin, origin)
+	})
 }
 
 // ClosesUnsure reports whether the channel has gone on chain with a state that is old, or may be.

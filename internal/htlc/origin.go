@@ -1,6 +1,7 @@
 package htlc
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"harborlane.example/spliced/internal/ln"
@@ -41,6 +42,13 @@ func ToStore(origin, onion []byte) (storedOrigin, storedOnion []byte) {
 		return origin[:origin[1]], nil
 	}
 	return origin, onion
+}
+
+// SameOrigin compares two origins, of which either may have come from the store.
+func SameOrigin(a, b []byte) bool {
+	a, _ = ToStore(a, nil)
+	b, _ = ToStore(b, nil)
+	return bytes.Equal(a, b)
 }
 
 // Recalled is the onion of a forward, peeled again for a leader that found the forward without it.

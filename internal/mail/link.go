@@ -38,6 +38,10 @@ type packet struct {
 	// Expected acknowledges every letter below it. Missing asks for the rest again.
 	Expected uint64
 	Missing  bool
+	// Oldest says that the sender has no letter before First.
+	Oldest bool
+	// Eras is zero unless one of the two groups has had an override.
+	Eras eras
 	// room saves an allocation in most packets.
 	room [2][]byte
 }
@@ -46,7 +50,11 @@ func (p *packet) Walk(w *codec.Walker) {
 	codec.Number(w, &p.First)
 	p.Letters.Walk(w)
 	codec.Number(w, &p.Expected)
-	w.Flags(&p.Poll, &p.Missing)
+	overridden := p.Eras.Mine != 0 || p.Eras.Yours != 0
+	w.Flags(&p.Poll, &p.Missing, &p.Oldest, &overridden)
+	if overridden {
+		p.Eras.Walk(w)
+	}
 }
 
 func init() { codec.Register(300, &packet{}) }
@@ -55,6 +63,7 @@ func init() { codec.Register(300, &packet{}) }
 type link struct {
 	peer   group.Index
 	stored counters
+	past   past
 	// leisure is zero on a link with the control group, whose letters have deadlines.
 	leisure   time.Duration
 	waryUntil time.Time
@@ -112,11 +121,16 @@ func (l *link) endOfBundle(i int) uint64 {
 
 // receive returns the letters of p that are new.
 func (l *link) receive(p *packet, now time.Time) [][]byte {
-	if p.Expected > l.bundled {
-		// It answers letters that a later leader sent, so its own would make no sense to this one.
+	if !l.realign(p) {
 		return nil
 	}
-	l.acknowledge(p, now)
+	if p.Eras.Yours == l.past.era() {
+		if p.Expected > l.bundled {
+			// It answers letters that a later leader sent, so its own would make no sense to this one.
+			return nil
+		}
+		l.acknowledge(p, now)
+	}
 	if p.First > l.expected {
 		l.missing = l.missing || p.Poll || !l.inGap
 		l.inGap = true
@@ -137,6 +151,9 @@ func (l *link) receive(p *packet, now time.Time) [][]byte {
 
 func (l *link) acknowledge(p *packet, now time.Time) {
 	if p.Expected < l.acked {
+		if p.Missing && p.Eras.Mine != 0 { // it may wait for letters that it has lost, and must hear of our oldest
+			l.sent, l.flying = 0, 0
+		}
 		return // an old packet
 	}
 	if n := int(p.Expected - l.acked); n > 0 {
@@ -182,7 +199,7 @@ func (l *link) next(now time.Time) *packet {
 	if l.sent == first && !poll && !l.missing && !due(l.ackAt, now) {
 		return nil
 	}
-	p := &packet{First: l.acked + uint64(first), Poll: poll, Expected: l.expected, Missing: l.missing}
+	p := &packet{First: l.acked + uint64(first), Poll: poll, Expected: l.expected, Missing: l.missing, Oldest: first == 0, Eras: l.past.eras()}
 	p.Letters = append(p.room[:0], l.queue[first:l.sent]...)
 	l.missing, l.ackAt, l.ackBytes, l.ackLetters = false, time.Time{}, 0, 0
 	return p

@@ -25,7 +25,7 @@ const pruneDelay = 2 * time.Second
 // keptBytes is the most room that a Box keeps for encoding the next bundle.
 const keptBytes = 64 << 10
 
-const keyPrefix, counterKind, letterKind = 'm', 'c', 'l'
+const keyPrefix, counterKind, pastKind, letterKind = 'm', 'c', 'e', 'l'
 
 // key is good until the next is made.
 func (b *Box) key(kind byte, peer group.Index) []byte {
@@ -57,6 +57,8 @@ func (b *bundle) Walk(w *codec.Walker) {
 // Box is one group's end of all its links.
 type Box struct {
 	env group.Env
+	// era is the group's count of overrides, once its links have been loaded.
+	era uint32
 	// links is by group, and nil for one that there has been no mail with.
 	links []*link
 	// busy lists the links that have something to do, now or later.
@@ -86,6 +88,10 @@ func Open(env group.Env) *Box {
 	// Counters sort before letters.
 	env.Scan([]byte{keyPrefix}, nil, func(key, value []byte) bool {
 		l := b.touch(group.Index(binary.BigEndian.Uint16(key[2:])))
+		if key[1] == pastKind {
+			l.past.stored = *codec.Stored[overrides](value)
+			return true
+		}
 		if key[1] == letterKind {
 			l.queue = append(l.queue, *codec.Stored[bundle](value)...)
 			l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
@@ -97,6 +103,10 @@ func Open(env group.Env) *Box {
 		l.missing = true
 		return true
 	})
+	b.era = env.Overrides()
+	for _, e := range b.busy {
+		e.link.past.begin(b.era, e.link.end())
+	}
 	return b
 }
 
@@ -107,6 +117,7 @@ func (b *Box) touch(peer group.Index) *link {
 	l := b.links[peer]
 	if l == nil {
 		l = newLink(b.env.Self(), peer, b.env.Now())
+		l.past.begin(b.era, 0)
 		b.links[peer] = l
 	}
 	prefetch.Value(l)
@@ -231,7 +242,7 @@ func (b *Box) Flush() (wake time.Time) {
 
 func (b *Box) run(e *errand, now time.Time) {
 	l := e.link
-	if b.wrote || due(l.pruneAt, now) {
+	if b.wrote || l.past.unsaved || due(l.pruneAt, now) {
 		b.save(l)
 	}
 	if p := l.next(now); p != nil {
@@ -249,6 +260,10 @@ func (b *Box) retire(i int) {
 }
 
 func (b *Box) save(l *link) {
+	if l.past.unsaved {
+		l.past.unsaved = false
+		b.env.Put(b.key(pastKind, l.peer), codec.Marshal(&l.past.stored))
+	}
 	if len(l.unsaved) > 0 {
 		value := b.record.Flatten(&l.unsaved)
 		b.env.Create(b.letterKey(l.peer, l.bundled), value)

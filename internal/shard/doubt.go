@@ -30,6 +30,11 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) bool {
 	return false
 }
 
+// carries reports whether a forward is under way here already: an override has taken back only its payer's shard.
+func carries(e *entry, o htlc.Offer) bool {
+	return e.Carries(o.Origin) || slices.ContainsFunc(e.remote.parked, func(p *parked) bool { return htlc.SameOrigin(p.offer.Origin, o.Origin) })
+}
+
 // MayBeOld implements htlcswitch.Channels.
 func (l *links) MayBeOld(channel ln.ShortID, peer ln.NodeID) bool {
 	if o := l.orders.byID[channel]; o != nil {

@@ -153,7 +153,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		return errNoChannel
 	}
 	if o.Doubtful {
-		if (*shard)(l).doubt(choices, o) {
+		if carries(choices[0], o) || (*shard)(l).doubt(choices, o) {
 			return nil
 		}
 		return errInterrupted

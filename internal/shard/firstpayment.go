@@ -248,6 +248,9 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 		return
 	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
+	if o == nil { // an override has lost it, and the channel is closed as unpaid
+		return
+	}
 	fee, all := o.Opening, func(*orderPart) bool { return true }
 	delete(s.orders.opening, o.Peer)
 	o.Opening, o.Opened, o.retryAt = 0, m.Failure == nil, s.shared.Now.Add(reopenAfter)

@@ -1,6 +1,10 @@
 package rig
 
-import "harborlane.example/spliced/internal/group/grouptest"
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/group/grouptest"
+)
 
 // Disk is a copy of all that a node has stored.
 type Disk []grouptest.Disk
@@ -41,6 +45,14 @@ func (n *Node) RestoreSeed(birth int32) {
 func (n *Node) RestoreCopy(d Disk) {
 	n.shard.Imprint++
 	n.Restore(d)
+}
+
+// OverrideOne is Override for one group, while the others keep what they have.
+func (n *Node) OverrideOne(g *grouptest.Group, d Disk) {
+	now, i := n.Backup(), slices.Index(n.Groups, g)
+	now[i] = d[i]
+	g.Overrides++
+	n.Restore(now)
 }
 
 // Override is Restore for a cluster whose operator has had it go on from those records.

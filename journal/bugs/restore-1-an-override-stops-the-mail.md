@@ -1,0 +1,19 @@
+# restore-1: after an override that lost records, a shard never exchanges another letter
+
+**Found** by the model that fixed restores, in trying faults-1 on a cluster. It was shown in the deterministic rigs, and not on separate processes.
+
+**How it showed.** One shard went back by a single payment while the others kept theirs. No payment between it and them ever ended again.
+
+**Cause.** An override is for one group, and mail assumed that no group goes back. The one that had waited for letters which their sender had deleted, and used numbers that their receiver had seen.
+Each end then dropped all that the other sent.
+
+**Fix** (`mail/override.go`). A link stores where its numbering stood at each override, and tells the other end, which moves its expected number back to there. An acknowledgement counts only if it names the present
+count of overrides. A group that has had one skips to the oldest letter that the sender still has. No letter arrives twice at a state that has it, and those that were lost stay lost.
+
+With the mail going again, the payer's shard can ask about a forward that the payee's shard still carries. That is left to end by itself, where it would have been refunded (`shard/doubt.go`).
+
+**Tests,** which fail without it: `TestMailGoesOnAfterOverridesThatTakeSomeGroupsBack`, `TestAHubForwardsAgainAfterAnOverrideHasTakenOneShardBack` and `TestAnOverrideRefundsNoForwardThatWasNotYetLockedIn`.
+
+**Cost.** After an override, two more numbers in each packet on that group's links, and one small record for each link.
+
+**Considered.** Numbering each override's letters from a higher base. The letters from before must then drain first, and a second override needs a queue of such gaps.
