@@ -145,8 +145,13 @@ func (c *Channel) PeerErred(m *lnwire.Error) {
 	}
 }
 
-// Connect gives an offline channel a connection, and sends channel_reestablish unless a dispute has yet to cool.
+// Connect gives an offline channel a connection, and sends channel_reestablish unless a dispute has yet to cool
+// or the channel awaits its look.
 func (c *Channel) Connect(conn *Conn) {
+	if c.awaitsLook() {
+		c.dispute = &dispute{conn: conn}
+		return
+	}
 	if d := c.dispute; d != nil {
 		d.conn, d.hello = nil, nil
 		if c.Stage < onChain && !conn.Init.Has(lnwire.Resets) && c.env.Now.Before(d.retryAt(conn)) {
@@ -160,7 +165,7 @@ func (c *Channel) Connect(conn *Conn) {
 // advanceDispute re-establishes a channel that has sat out its time, and forgets faults that are over.
 func (c *Channel) advanceDispute() (wake time.Time) {
 	d := c.dispute
-	if d == nil {
+	if d == nil || d.conn != nil && c.awaitsLook() {
 		return wake
 	}
 	for d.conn != nil && d.conn.HangUp == "" {

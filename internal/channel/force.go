@@ -61,6 +61,12 @@ func (c *Channel) lookForOwnClose() {
 	c.raise(&Peek{Outputs: fundings})
 }
 
+// awaitsLook reports whether the channel stays offline until the mempool has been seen, which a blind node may not do
+// for long. It could not revoke, so a payment that the peer signed would hang. One with HTLCs needs its peer for preimages.
+func (c *Channel) awaitsLook() bool {
+	return c.looking && c.env.Hearing.Blind && c.Stage == active && len(c.commits.HTLCs()) == 0
+}
+
 // stopIfClosing takes the transactions in the mempool that spend a funding.
 func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 	c.looking = false

@@ -12,7 +12,8 @@ count of overrides. A group that has had one skips to the oldest letter that the
 
 With the mail going again, the payer's shard can ask about a forward that the payee's shard still carries. That is left to end by itself, where it would have been refunded (`shard/doubt.go`).
 
-**Tests,** which fail without it: `TestMailGoesOnAfterOverridesThatTakeSomeGroupsBack`, `TestAHubForwardsAgainAfterAnOverrideHasTakenOneShardBack` and `TestAnOverrideRefundsNoForwardThatWasNotYetLockedIn`.
+**Tests,** which fail without it: `TestMailGoesOnAfterOverridesThatTakeSomeGroupsBack` and `TestAHubForwardsAgainAfterAnOverrideHasTakenOneShardBack`.
+`TestAnOverrideRefundsNoForwardThatWasNotYetLockedIn` fails with the mail mended alone. With every group taken back together, faults-1 did not show.
 
 **Cost.** After an override, two more numbers in each packet on that group's links, and one small record for each link.
 
