@@ -98,6 +98,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 		Height: c.tip.Height, Stamp: c.dates.stamp, Pace: c.dates.pace,
 		Headers: max(info.Headers, info.Blocks), Initial: info.InitialBlockDownload,
 	})
+	c.peeked.Ring()
 	return nil
 }
 

@@ -35,7 +35,8 @@ func (c *Client) servePeeks(ctx context.Context) error {
 		outpoints, peeks = append(outpoints, c.peeks[len(peeks)].outpoints...), c.peeks[:len(peeks)+1]
 	}
 	c.mu.Unlock()
-	if len(peeks) == 0 {
+	// A server that is syncing has nothing in its mempool, and one that has only just been reached may be syncing.
+	if sight := c.lookout.Sight(time.Now()); len(peeks) == 0 || sight.Waking || sight.Blind == Silent || sight.Blind == Syncing {
 		return nil
 	}
 	spenders, err := c.readSpenders(ctx, outpoints)
@@ -78,6 +79,9 @@ func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (m
 		return spenders, nil
 	}
 	for _, other := range c.rpc.standby() {
+		if c.rpc.trails(other) {
+			continue
+		}
 		if spenders, err := c.readSpendersAt(ctx, other, outpoints); err == nil {
 			return spenders, nil
 		}

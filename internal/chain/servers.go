@@ -161,6 +161,13 @@ func (s *servers) standby() (answering []*server) {
 	return answering
 }
 
+// trails reports whether a server is too far behind the active one to know what it does.
+func (s *servers) trails(one *server) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.active.beats(one)
+}
+
 // inspect asks one server where it is, and returns its height.
 func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Hash) (int32, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)

@@ -13,3 +13,6 @@
 A server that forbids or lacks the call has its whole mempool read instead, and the fallbacks are asked last: see [core-2](core-2-parked-commitment.md).
 
 **Cost.** If no server allows either way, the first look takes 20 s and finds nothing. The manual names the calls that a server must allow.
+
+**A server that is syncing** has an empty mempool, and its answer ended the look too. The same model suspected it. The look waits until the server has said where it is and is not syncing, and a fallback that trails is not asked.
+`TestALookIntoTheMempoolWaitsForAServerThatIsSyncing` fails without that. A node that starts on such a server revokes nothing until it has synced.
