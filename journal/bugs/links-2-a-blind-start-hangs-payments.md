@@ -7,6 +7,7 @@
 **Fix** (`channel/force.go`). While the node is blind and the look is open, a channel with no HTLC sits out the connection, as after a dispute. The hub holds the payment and then fails it as `peer_offline`, or passes it on if the server comes back in time.
 
 **Test.** `TestAPhoneThatStartsBlindIsSignedNoPayment`, which fails without the fix. The finder's script waits for the channel to be online, which was the bug. Without that wait it passes, and so does its control.
+The copy in `TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel` was given an HTLC, so that the phone still asks its peer. Its assertions are unchanged.
 
 **Cost.** Such a channel shows as offline, and its payer waits for the hub's whole hold.
 

@@ -168,8 +168,11 @@ func TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel(t *test
 	hub, phone := w.Node("hub", rig.Options{}), w.Node("phone", rig.Options{Alone: true, Watchful: true})
 	w.Fund([]*rig.Node{hub, phone}, rig.Coin)
 	end := w.Open(phone, rig.Capacity, rig.Half.Msat(), hub)[0]
+	p := end.Hold(end.Far, 1_000_000) // with no HTLC, a blind phone would not ask
+	w.Run()
 	old := phone.Backup()
-	end.Pay(end.Far, 1_000_000).Succeeds()
+	p.Settle()
+	p.Succeeds()
 	end.Wire.Cut()
 	phone.Lose(rig.Dead)
 	rig.Ask[op.Channel](hub, &op.Close{Channel: end.Far.Alias, Force: true})
