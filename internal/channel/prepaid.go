@@ -89,9 +89,16 @@ func (c *Channel) largestOnTrust() ln.Msat {
 }
 
 // pricedOut reports whether our commitment has to pay its own way and is behind the market, and its opener cannot raise it so far.
-func (c *Channel) pricedOut() bool {
+func (c *Channel) pricedOut() bool { return c.needsPrepaid() && c.leftBehind() }
+
+// PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for the commitment's rate.
+func (c *Channel) PeerMayRefuse(amount ln.Msat) bool {
+	return c.Prepays && amount > c.largestOnTrust() && c.leftBehind()
+}
+
+func (c *Channel) leftBehind() bool {
 	market := c.env.market()
-	if !c.needsPrepaid() || c.commits.HeldRate() >= market {
+	if c.commits.HeldRate() >= market {
 		return false
 	}
 	balance := c.commits.Folded().Theirs

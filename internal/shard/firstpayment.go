@@ -177,7 +177,7 @@ func (s *shard) channelsFor(r *remote, o *order, f *firstPayment) (paid, unpaid 
 			if f.openingFee >= z.Owed+z.Paid && !s.outwaited(o, e) && (z.Order == o.ID || !o.Opened && e.Funding.Capacity >= s.capacityFor(f.amount.Sat())) {
 				unpaid = e
 			}
-		case e.SoonSpendable() >= f.amount:
+		case e.SoonSpendable() >= f.amount && !e.PeerMayRefuse(f.amount):
 			paid = e
 		}
 	}
