@@ -12,4 +12,4 @@ payments would stop all sales, which is cheaper than today's attack.
 
 **Cost.** A first payment that is overpaid by more than the spare room is refused.
 
-**Tests.** `TestOverpayingBuysNoLargerChannel`. The tester's script still fails.
+**Tests.** `TestOverpayingBuysNoLargerChannel`. What is left is `TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut`.

@@ -1,0 +1,23 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut(t *testing.T) {
+	m := newMarket(t)
+	for range 30 {
+		m.join(m.Key())
+		refused := m.invoice(firstAmount)
+		refused.Hash[0]++
+		rig.Equal(m.World, "status", m.pay(m.payer.Node, refused, 91*time.Second).Status, op.PaymentFailed)
+	}
+	m.join("honest")
+	p := m.pay(m.payer.Node, m.invoice(firstAmount), 91*time.Second)
+	openbugs.Expect(m.T, "known-22", p.Status == op.PaymentSucceeded, "a new user is paid beside a stranger who never pays", len(m.sold()))
+}
