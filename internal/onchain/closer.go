@@ -175,8 +175,8 @@ type turn struct {
 	result    Result
 	shortages []shortage
 	// inUse has the purses whose transactions can pay the market.
-	inUse     []purse
-	outpriced bool
+	inUse             []purse
+	outpriced, heldUp bool
 }
 
 // Act decides what to do about everything that the Closer has been told.

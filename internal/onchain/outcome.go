@@ -161,6 +161,8 @@ type Status struct {
 	NeedsCoins bool
 	// Outpriced says that a deadline is near, and that getting the commitment mined would cost too much of what is at stake.
 	Outpriced bool `cbor:",omitzero"`
+	// HeldUp says that blocks pass over every commitment, with a deadline near or long after a splice should have been mined.
+	HeldUp bool `cbor:",omitzero"`
 
 	// Final says that the close is chain.FinalDepth deep. Candidates that do not lead to Funding are
 	// then dead, and their wallet inputs are free.
@@ -173,7 +175,7 @@ type Status struct {
 
 func (t *turn) status() Status {
 	s, closed := &t.state, &t.state.Close
-	status := Status{Kind: closed.Kind, TxID: closed.TxID, Height: closed.Height, NeedsCoins: len(t.shortages) > 0, Outpriced: t.outpriced, Final: t.final(closed.Height)}
+	status := Status{Kind: closed.Kind, TxID: closed.TxID, Height: closed.Height, NeedsCoins: len(t.shortages) > 0, Outpriced: t.outpriced, HeldUp: t.heldUp, Final: t.final(closed.Height)}
 	if f := t.snap.Found; f != nil {
 		status.Funding = f.Funding
 	} else if closed.Height != 0 {

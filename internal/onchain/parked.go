@@ -40,22 +40,20 @@ func (t *turn) bumpParked(funding int) {
 	}
 	d := *t.draft(funding, &s.Ours)
 	d.describe(tx, s.Fundings[funding].Capacity)
-	if paying(tx, d.anchor) >= 0 {
+	if !t.punishParked(&d, secret) {
 		t.bump(funding, &d)
-	} else {
-		t.punishParked(&d, secret)
 	}
 }
 
-// punishParked is for a revoked commitment in which we have nothing, and so no anchor. The penalty on the peer's
-// balance needs no confirmation, so it can be the child.
-func (t *turn) punishParked(d *draft, revealed curve.Scalar) {
+// punishParked makes the penalty on the peer's balance the child, since that needs no confirmation, no anchor and no
+// coin. It reports whether that balance can pay the market.
+func (t *turn) punishParked(d *draft, revealed curve.Scalar) (enough bool) {
 	s, point := t.snap, curve.Public(revealed)
 	keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)
 	script := keys.DelayedScript(s.Them.Delay)
 	index := paying(d.tx, script)
 	if index < 0 {
-		return
+		return false
 	}
 	o := &output{OutPoint: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Amount: ln.Sat(d.tx.TxOut[index].Value)}
 	p := &path{
@@ -63,6 +61,11 @@ func (t *turn) punishParked(d *draft, revealed curve.Scalar) {
 		witness: [][]byte{{1}, script}, sequence: replaceable,
 	}
 	q := t.stake(quote{id: claimID{Output: o.OutPoint}, weight: p.weightAlone(s.Sweep), parentWeight: d.weight, parentFee: d.fee})
-	q.limit = budget(o.Amount)
-	t.spendAlone(spend{o, p}, q)
+	q.limit = o.Amount - bolt3.DustLimit(s.Sweep) // it is the cheat's money, and saves all the rest
+	q.due = min(q.due, budget(o.Amount))
+	enough = t.marketFee(q, q.weight) <= q.limit
+	if enough || paying(d.tx, d.anchor) < 0 {
+		t.spendAlone(spend{o, p}, q)
+	}
+	return enough
 }

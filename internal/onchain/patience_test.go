@@ -213,3 +213,16 @@ func TestACommitmentStaysOffAFundingThatIsNotMined(t *testing.T) {
 		})
 	}
 }
+
+func TestAParkedRevokedCommitmentIsPunishedWithNoCoin(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate, w.bob.free = 300, nil
+	w.alice.offer(900_000, 18).reveal()
+	parked := w.alice.commitment(0, w.fundings[0])
+	require.NoError(t, w.chain.Submit(parked))
+	w.bob.close()
+	w.bob.closer.Overhear(parked)
+	w.bob.act()
+	w.mine(1)
+	require.Equal(t, Revoked, w.bob.status.Kind)
+}

@@ -1,6 +1,7 @@
 package onchain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -29,12 +30,15 @@ func (t *turn) publish() {
 		if t.firstOffer(claimID{Output: f.OutPoint}) {
 			t.broadcast(ours.tx)
 		}
+		t.state.PublishedAt = cmp.Or(t.state.PublishedAt, t.Height)
 		if t.snap.Sweep == nil {
 			continue
 		}
 		t.bump(i, ours)
 		// If a commitment of the peer's got to the mempool first, ours cannot replace it.
-		if t.stake(quote{}).limit > 0 {
+		stake := t.stake(quote{})
+		t.heldUp = t.heldUp || stake.pressing && t.passedOver(heldUpAfter) || t.state.ConfirmedAt[i] == 0 && i > 0 && t.passedOver(fundingPatience)
+		if stake.limit > 0 {
 			t.look()
 			for n := range t.snap.Theirs {
 				t.bump(i, t.draft(i, &t.snap.Theirs[n]))
@@ -43,6 +47,11 @@ func (t *turn) publish() {
 		}
 	}
 }
+
+// heldUpAfter is how many blocks may pass over a close that HTLCs wait for, before the operator hears of it.
+const heldUpAfter = 4
+
+func (t *turn) passedOver(blocks int32) bool { return t.Height >= t.state.PublishedAt+blocks }
 
 // fundingPatience is how long a commitment that no HTLC waits for stays off a funding that is not mined.
 const fundingPatience = 144
@@ -117,8 +126,7 @@ func (t *turn) bump(funding int, d *draft) {
 		parentFee:    d.fee,
 	})
 	if q.limit == 0 {
-		q.limit = t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight)
-		if t.leftToOthers(funding, q) {
+		if !t.limitPatiently(&q, funding, d.balance) || t.leftToOthers(funding, q) {
 			return
 		}
 	} else {
@@ -137,13 +145,30 @@ func (t *turn) bump(funding int, d *draft) {
 	}
 }
 
-// leftToOthers reports whether a commitment that no HTLC waits for gets no child. A splice under it, or another close
-// that keeps it out of the mempool, can wait for whoever published that.
-func (t *turn) leftToOthers(funding int, q quote) bool {
-	if t.state.ConfirmedAt[funding] == 0 {
+// A commitment that no HTLC waits for gives others spliceGrace blocks to bump a splice under it. Its limit then allows
+// for smallSplice of that, so that it pays for a standard one and leaves a large settlement to the hub.
+const (
+	spliceGrace           = 6
+	smallSplice ln.Weight = 4000
+)
+
+// limitPatiently prices the child of such a commitment, and reports whether it should go out.
+func (t *turn) limitPatiently(q *quote, funding int, balance ln.Sat) bool {
+	f, weight := &t.snap.Fundings[funding], q.weightWith(1)+q.parentWeight
+	if t.state.ConfirmedAt[funding] != 0 {
+		q.limit = t.patientFee(q.id.Output, balance, weight)
 		return true
 	}
-	if t.FeeRate <= q.parentRate() || !t.affordable(q) {
+	if !t.passedOver(spliceGrace) || t.FeeRate.Fee(f.Weight) <= f.Fee {
+		return false
+	}
+	q.limit = t.patientFee(q.id.Output, balance, weight+min(f.Weight, smallSplice))
+	return t.addArrears(q, funding)
+}
+
+// leftToOthers reports whether another close keeps such a commitment out of the mempool. That can wait for whoever published it.
+func (t *turn) leftToOthers(funding int, q quote) bool {
+	if t.FeeRate <= q.parentRate() && q.arrears == 0 || !t.affordable(q) {
 		return false
 	}
 	t.look()
@@ -163,7 +188,7 @@ func (t *turn) addArrears(q *quote, funding int) bool {
 	}
 	q.arrears = lacks
 	// Children of different commitments do not add up, so one close pays for a settlement while the others can wait.
-	if !t.SharesFunding || slices.Contains(t.state.Backs, f.OutPoint.Hash) || q.deadline+commitmentLead-t.Height <= lastBlocks {
+	if !t.SharesFunding || slices.Contains(t.state.Backs, f.OutPoint.Hash) || q.deadline != 0 && q.deadline+commitmentLead-t.Height <= lastBlocks {
 		return true
 	}
 	if t.firstOffer(claimID{Output: wire.OutPoint{Hash: f.OutPoint.Hash, Index: wire.MaxPrevOutIndex}}) {

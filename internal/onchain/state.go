@@ -53,6 +53,8 @@ type state struct {
 	Asking    int   // Needs without a Grant
 	RefusedAt int32 // when the wallet last had no coins for us
 	AskedAt   int32 `cbor:",omitzero"`
+	// PublishedAt is when we first published our commitment.
+	PublishedAt int32 `cbor:",omitzero"`
 	// Backs has the unconfirmed splices that this close has been chosen to pay for.
 	Backs []chainhash.Hash `cbor:",omitempty"`
 	// Resting has the height until which a purse whose loan came to nothing takes no other, unless it is pressing.
@@ -68,7 +70,7 @@ type state struct {
 	Kept   htlcSet             `cbor:",omitempty"`
 	// Shown has the preimages in spends of a commitment that the snapshot lacks, for HTLCs that are added later.
 	Shown []ln.Preimage `cbor:",omitempty"`
-	// Owed is what has yet to be reported as that.
+	// Owed is what has yet to be reported as Result.Owed.
 	Owed ln.Msat `cbor:",omitzero"`
 	// Forfeited has the offered HTLCs reported as that.
 	Forfeited htlcSet `cbor:",omitempty"`

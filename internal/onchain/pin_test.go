@@ -1,0 +1,75 @@
+package onchain
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// pin has Alice publish her cheap commitment with all the descendants that the mempool allows, and Bob close.
+func pin(t *testing.T) (*world, *payment) {
+	w := newWorld(t)
+	w.feeRate = 300
+	coins, err := w.chain.Fund(wire.NewTxOut(100_000, chaintest.Anyone))
+	require.NoError(t, err)
+	w.mine(1)
+	p := w.alice.offer(900_000, 18).reveal()
+	w.alice.hold, w.alice.offline = true, true
+	w.alice.start(w.alice.latest())
+	alice := &turn{Closer: w.alice.closer}
+	d := alice.draft(0, &alice.snap.Ours)
+	require.NoError(t, w.chain.Submit(d.tx))
+
+	left := int64(100_000)
+	tx := chaintest.Spend(coins, left)
+	tx.AddTxIn(&wire.TxIn{PreviousOutPoint: wire.OutPoint{Hash: d.id, Index: uint32(paying(d.tx, d.anchor))}})
+	tx.TxIn[1].Witness = alice.anchorWitness(d, bolt3.NewHasher(tx), 1)
+	for range 24 {
+		require.NoError(t, w.chain.Submit(tx))
+		left -= 120
+		tx = chaintest.Spend(chaintest.Out(tx, 0), left)
+	}
+	w.bob.censor = func(tx *wire.MsgTx) bool { return w.chain.Submit(tx) != nil }
+	w.bob.close()
+	return w, p
+}
+
+func TestACloseThatIsHeldUpHasAnAlarm(t *testing.T) {
+	w, _ := pin(t)
+	w.mine(heldUpAfter - 1)
+	require.False(t, w.bob.status.HeldUp)
+	w.mine(1)
+	require.True(t, w.bob.status.HeldUp)
+}
+
+func TestOpenBugAPinnedCommitmentOutlastsAnHTLC(t *testing.T) {
+	w, p := pin(t)
+	w.mineTo(int32(p.expiry))
+	openbugs.Expect(t, "spike-3", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
+}
+
+// Alice had only her reserve in the revoked commitment, and Bob has no coin.
+func TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC(t *testing.T) {
+	const reserve ln.Sat = 2000
+	w := newWorld(t)
+	w.feeRate, w.bob.free = 300, nil
+	w.chain.SetFeeRate(ln.SatPerVByte(20))
+	w.states[0].of = [2]ln.Sat{reserve, aliceStart + bobStart - reserve}
+	w.advance().of = [2]ln.Sat{aliceStart, bobStart}
+	p := w.alice.offer(900_000, 18).reveal()
+	parked := w.alice.commitment(0, w.fundings[0])
+	require.NoError(t, w.chain.Submit(parked))
+	w.bob.close()
+	for w.height() < int32(p.expiry) {
+		w.bob.closer.Overhear(parked)
+		w.bob.act()
+		w.mine(1)
+	}
+	openbugs.Expect(t, "spike-2", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
+}

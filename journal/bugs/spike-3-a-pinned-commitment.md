@@ -1,0 +1,13 @@
+# spike-3: a payer pins its own commitment with 24 descendants, and takes back a forward
+
+**Found by** the model that looked for theft. The hub lost 900,890 sat with no alarm, on the lab's chain.
+
+**Cause.** That mempool takes 25 transactions of a family, and has no carve-out. The hub's child was the 26th.
+
+**No fix under those rules.** To get the commitment mined we must add to its family, which is full. To evict a descendant we must spend one of its inputs, which are all the peer's. To evict the commitment, ours must pay more than the whole
+family, which the peer can make 100,000 sat at the least rate, and its fee was fixed when it was signed. Keeping every commitment at the market's rate does not help: the peer may park any revoked one, from a cheaper day.
+Anchor channels rest on the carve-out for just this reason, and version 3 commitments are a new type of channel. With a carve-out the hub's child has the one ancestor that it allows. That was not run, since the lab's chain keeps the stricter rule.
+
+**Narrowed.** The channel has an alarm when 4 blocks have passed over a close whose deadline is near, which leaves time to take the child to a miner.
+
+**Tests.** `TestACloseThatIsHeldUpHasAnAlarm`, and `TestOpenBugAPinnedCommitmentOutlastsAnHTLC`.
