@@ -3,6 +3,7 @@ package channel
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -112,6 +113,34 @@ func (s *standardSplice) lookUpCoins() {
 		k.askedAt = c.env.Height
 		c.lookUp(k.OutPoint.Hash, coins)
 	}
+}
+
+// awaitsLookUp reports whether we have signed nothing for the unfinished candidate, so that both ends may still drop it.
+func (s *standardSplice) awaitsLookUp() bool {
+	k := s.unfinished()
+	return k != nil && k.Phase == inputsUnsigned && !k.Sent
+}
+
+var errSlowLookUp = fmt.Errorf("%w for the chain server to show the splice's coins", errPassing)
+
+// abortLead lets our tx_abort reach the peer before its pause runs out, so that it learns why.
+const abortLead = 500 * time.Millisecond
+
+func (s *standardSplice) expireLookUp() (wake time.Time) {
+	if !s.awaitsLookUp() {
+		return wake
+	}
+	if at := s.c.pause.Deadline().Add(-abortLead); s.c.env.Now.Before(at) {
+		return at
+	}
+	s.giveUpLookUp()
+	return wake
+}
+
+// giveUpLookUp keeps a slow chain server from holding the channel paused. Its client remembers the answer for the next try.
+func (s *standardSplice) giveUpLookUp() {
+	s.abortUnsigned(s.unfinished(), errSlowLookUp.Error())
+	s.c.session.negotiator.refused(errSlowLookUp.Error())
 }
 
 func (k *standardCandidate) coinsChecked(outputs []chain.Output) {

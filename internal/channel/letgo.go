@@ -3,10 +3,13 @@ package channel
 import (
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // A candidate is kept until the peer agrees to drop it. Our request, its coins and its balance are not: this
@@ -44,16 +47,52 @@ func (p *part) letGo(dead func(*candidate) bool) {
 func (s *standardSplice) letGo() {
 	c := s.c
 	for _, k := range s.Candidates {
+		// The wallet misses a spend of the peer's coin from before it was given the transaction.
+		if k.Phase == inputsComplete && !k.disowned && c.env.conflicted(&k.candidate) {
+			k.disowned = true
+			c.raise(&Lost{TxIDs: []chainhash.Hash{k.OutPoint.Hash}})
+		}
 		if k.Request != 0 && c.env.longDead(&k.candidate) {
 			k.Request = 0
 			c.Request.requeue(cannotConfirm)
 		}
 	}
+	s.recall()
 	if k := s.withdrawable(); k != nil && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks {
 		s.withdraw(k)
 		c.Request.finish(op.SpliceFailed, "the peer never finished signing it")
 	}
 	s.clearWithdrawn()
+}
+
+// recall spends our coins back from a splice that we have signed, once the peer has long kept it from being mined: by
+// withholding its signatures, or with a coin that is not in the chain. The request stays with it until one of the two is final.
+func (s *standardSplice) recall() {
+	c, r := s.c, s.c.Request
+	if !r.carriedBy(func(is standing) bool { return is.signed }) || len(c.Purse.Coins) == 0 {
+		return
+	}
+	var held []*standardCandidate
+	for k := range s.unmined {
+		if k.Request != r.ID {
+			continue
+		}
+		if k.Withdrawn || k.Height == 0 || c.env.Height < k.Height+stuckBlocks || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
+			return
+		}
+		held = append(held, k)
+	}
+	for _, k := range held {
+		k.Withdrawn = true
+	}
+	if len(held) > 0 {
+		s.spendBack(c.Purse.Coins)
+	}
+}
+
+func (s *standardSplice) spendBack(coins []wallet.Coin) {
+	s.c.Purse = purse{Script: s.c.Purse.Script}
+	s.c.raise(&ReleaseCoins{Signed: coins})
 }
 
 // withdrawable returns the candidate that we have yet to sign our coins for, if no other carries our request.
@@ -69,15 +108,14 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 // withdraw spends the candidate's coins back to the wallet. To drop it is no way out: the peer may have signed its
 // inputs, and then cannot. So we sign too if it returns, once the transaction can never confirm.
 func (s *standardSplice) withdraw(k *standardCandidate) {
-	c := s.c
-	k.Withdrawn, k.Request, c.Purse = true, 0, purse{Script: c.Purse.Script}
-	c.raise(&ReleaseCoins{Signed: k.Coins})
+	k.Withdrawn, k.Request = true, 0
+	s.spendBack(k.Coins)
 }
 
 // clearWithdrawn replaces a withdrawn candidate that has been signed after all, since nothing else ends it in BOLT 2.
 func (s *standardSplice) clearWithdrawn() {
 	c, k := s.c, s.last()
-	if k == nil || !k.Withdrawn || k.Phase != inputsComplete || s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
+	if k == nil || !k.Withdrawn || k.Phase != inputsComplete || !c.env.conflicted(&k.candidate) || s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
 		return
 	}
 	k.clearedAt = c.env.Height

@@ -357,6 +357,10 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 func (g *negotiator) reestablish(m *lnwire.ChannelReestablish) {
 	c := g.c
 	s := as[*standardSplice](c)
+	if s.awaitsLookUp() {
+		s.giveUpLookUp()
+		return
+	}
 	if s.unfinished() != nil {
 		// No update may come between the two sides' signatures. The peer, though, may have finished.
 		c.pause.GoQuiet(c.env.clock())

@@ -189,6 +189,7 @@ func (c *Channel) advanceSplice() (wake time.Time) {
 		wake = s.advanceAttempt()
 	case *standardSplice:
 		s.signFirst()
+		wake = group.Sooner(wake, s.expireLookUp())
 	case noSplice:
 	}
 	return group.Sooner(wake, c.session.negotiator.advance())

@@ -47,6 +47,8 @@ type standardCandidate struct {
 	// Withdrawn says that we are spending Coins elsewhere, and sign only once that is final. It was last replaced at clearedAt.
 	Withdrawn bool
 	clearedAt int32
+	// disowned says that the wallet has been told that it is dead.
+	disowned bool
 
 	Phase standardPhase
 	Tx    splice.Result

@@ -16,8 +16,8 @@ func (c *Channel) stuck() string {
 	// A settlement's candidates end by death, which BOLT 2 does not have.
 	alive, old := c.part() != nil, false
 	for k, is := range c.candidates {
-		if c.env.fate(k).ConfirmedAt != 0 {
-			return ""
+		if at := c.env.fate(k).ConfirmedAt; at != 0 {
+			return c.unlocked(at)
 		}
 		alive = alive || !c.env.conflicted(k)
 		old = old || is.binding && !is.dead && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks
@@ -29,4 +29,12 @@ func (c *Channel) stuck() string {
 		return fmt.Sprintf("an open splice has not been mined in %d blocks; have it bumped, or force-close", stuckBlocks)
 	}
 	return ""
+}
+
+// unlocked is stuck for a splice that was mined at that height. A member's may wait for as long as it sleeps.
+func (c *Channel) unlocked(at int32) string {
+	if c.part() != nil || !c.Online() || c.env.Height < at+stuckBlocks {
+		return ""
+	}
+	return fmt.Sprintf("the peer has not locked a splice that is %d blocks deep; only a force-close ends it", stuckBlocks)
 }

@@ -1,6 +1,11 @@
-# known-13: the wallet may hold coins for 2,016 blocks after a stranger's input was spent
+# known-13: the wallet holds coins for 2,016 blocks after a stranger's input was spent
 
-**Known** from the journal, and never reproduced. The model that tested splices found no case by reading.
+**Known** from the journal. Two readings found no case, and the rig then showed one.
 
-**Not reproduced, and nothing changed.** It needs a transaction that reaches the wallet after the block that spent another's input. Read again, each kind has another end. A standard splice spends the channel's funding, so a replacement or a
-close conflicts with it where the wallet can see, and until then the channel holds the same coins anyway. A settlement's next round or its refund spends the hub's first coin. No test was written.
+**How it showed.** A peer let us sign a standard splice, had its own coin spent in a block, and only then sent its signatures. The channel saw that the splice was dead and freed our request. The wallet still held our coin.
+
+**Cause.** The wallet learns of a conflict only from blocks after it is given the transaction. The readings were wrong because the channel used to hold the coin too, which [splices-1](splices-1-vanished-peer-holds-our-coin.md) ended.
+
+**Fix.** The channel names a dead candidate to the wallet. A peer's coin that was spent before even the channel watched is never seen in the chain, so our coins are [recalled](known-14-a-peer-pins-or-keeps-open-a-splice.md) after 144 blocks.
+
+**Tests.** `TestTheWalletHoldsNoCoinForASpliceThatLostBeforeItWasSigned`, `TestACoinIsRecalledFromASpliceWhosePeersCoinIsGone`.
