@@ -57,7 +57,7 @@ func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
 	}
 	sw.env.Delete(key)
 	sw.env.Delete(earlierPaymentKey(row.Hash, row.Key))
-	sw.cfg.Refusals.Prune(row.Hash)
+	sw.notePruned() // another key's failure may be set aside under this hash, with no latest payment to show it
 	var moved op.Pruned
 	if row.Status == op.PaymentSucceeded {
 		moved.Paid, moved.Fees = row.Amount, row.Fee
@@ -71,6 +71,10 @@ func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
 
 func (sw *Switch) mark(key, value []byte) {
 	sw.env.Put(key, value)
+	sw.notePruned()
+}
+
+func (sw *Switch) notePruned() {
 	if !sw.hasPruned {
 		sw.hasPruned = true
 		sw.env.Put([]byte(prunedPrefix), []byte{0})

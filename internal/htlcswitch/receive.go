@@ -147,7 +147,7 @@ func (sw *Switch) receive(p *part) {
 // keysendInvoice makes up the invoice for a part that brings its own preimage and is the whole
 // payment. It is stored only once it is paid.
 func (sw *Switch) keysendInvoice(p *part) *invoice {
-	if p.Keysend == nil || p.Keysend.Hash() != p.Hash || p.Stated < p.Total {
+	if p.Keysend == nil || p.Keysend.Hash() != p.Hash || p.Stated < p.Total || sw.prunedInvoice(p.Hash) != nil {
 		return nil
 	}
 	return &invoice{

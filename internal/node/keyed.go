@@ -7,6 +7,7 @@ import (
 	"crypto/sha512"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,7 +104,15 @@ const (
 type arrivals struct {
 	mu sync.Mutex
 	// ran is zero on a lone machine.
-	ran, froze, thawed time.Time
+	ran time.Time
+	// running adds up the time between freezes, and freezes are those whose requests may be unread, oldest first.
+	running time.Duration
+	freezes []freeze
+}
+
+type freeze struct {
+	began  time.Time
+	readBy time.Duration
 }
 
 func (a *arrivals) watch(ctx context.Context) {
@@ -129,14 +138,15 @@ func (a *arrivals) earliest(now time.Time) time.Time {
 	if a.ran.IsZero() {
 		return now
 	}
-	if refusal.Between(a.ran, now) > stall {
-		if a.ran.Sub(a.thawed) >= backlog {
-			a.froze = a.ran
-		}
-		a.thawed = now
+	switch gap, last := refusal.Between(a.ran, now), len(a.freezes)-1; {
+	case gap <= stall:
+		a.running += max(gap, 0)
+	case last < 0 || a.freezes[last].readBy < a.running+backlog:
+		a.freezes = append(a.freezes, freeze{a.ran, a.running + backlog})
 	}
-	if a.ran = now; now.Sub(a.thawed) < backlog {
-		return a.froze
+	a.ran, a.freezes = now, slices.DeleteFunc(a.freezes, func(f freeze) bool { return f.readBy <= a.running })
+	if len(a.freezes) > 0 {
+		return a.freezes[0].began
 	}
 	return now
 }

@@ -4,6 +4,7 @@
 package refusal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -12,8 +13,22 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// prefix, and then a name, holds a count.
+// prefix, and then a name, holds a count. It leaps to the time of each refusal, in seconds, so that it tells
+// its age, and so that one which was forgotten never comes back.
 const prefix = "Rf"
+
+const (
+	keepFor = 30 * 24 * time.Hour
+	// One refusal in sweepEvery has sweepSize counts looked at, so old ones go faster than new ones come.
+	sweepEvery, sweepSize = 32, 128
+)
+
+func stamp(t time.Time) uint64 { return uint64(max(t.Unix(), 0)) }
+
+func readCount(value []byte) uint64 {
+	n, _ := binary.Uvarint(value)
+	return n
+}
 
 // nameOf names what a request's refusals are counted under. For a payment that is the hash, since its key may be left out.
 func nameOf(request any) string {
@@ -43,6 +58,9 @@ type Ledger struct {
 	last  recent[*entry]
 	// forgotten left no earlier than any refusal that last lacks.
 	forgotten *entry
+	added     int
+	// cursor is the key from which the next sweep goes on.
+	cursor []byte
 }
 
 // entry is a refusal of this leadership's. Only effects touch left.
@@ -74,13 +92,14 @@ func (l *Ledger) leaving(err *op.Error) *entry {
 	return e
 }
 
-func (l *Ledger) count(name string) uint64 {
-	n, _ := binary.Uvarint(l.env.Get([]byte(prefix + name)))
-	return n
-}
+func (l *Ledger) count(name string) uint64 { return readCount(l.env.Get([]byte(prefix + name))) }
 
 func (l *Ledger) add(name string, err *op.Error) uint64 {
-	n, e := l.count(name)+1, l.leaving(err)
+	if l.added%sweepEvery == 0 {
+		l.sweep()
+	}
+	l.added++
+	n, e := max(l.count(name)+1, stamp(l.env.Now())), l.leaving(err)
 	l.env.Put([]byte(prefix+name), binary.AppendUvarint(nil, n))
 	if dropped, ok := l.last.put(name, e); ok {
 		l.forgotten = dropped
@@ -145,12 +164,23 @@ func (l *Ledger) Failed(hash ln.Hash, err *op.Error) {
 	}
 }
 
-// Prune forgets the refusals of a payment that is long over, unless one is recent. l may be nil.
-func (l *Ledger) Prune(hash ln.Hash) {
-	if l == nil {
-		return
-	}
-	if _, recent := l.last.get(paymentName(hash)); !recent {
-		l.env.Delete([]byte(prefix + paymentName(hash)))
+// sweep looks at the next few counts, and forgets those that are older than any call can be.
+func (l *Ledger) sweep() {
+	var old [][]byte
+	from, left, before := l.cursor, sweepSize, stamp(l.env.Now().Add(-keepFor))
+	l.cursor = nil
+	l.env.Scan([]byte(prefix), from, func(key, value []byte) bool {
+		if left--; left < 0 {
+			l.cursor = bytes.Clone(key)
+			return false
+		}
+		// This leader's own are recent, whatever its clock has done since.
+		if _, recent := l.last.get(string(key[len(prefix):])); !recent && readCount(value) < before {
+			old = append(old, bytes.Clone(key))
+		}
+		return true
+	})
+	for _, key := range old {
+		l.env.Delete(key)
 	}
 }

@@ -16,8 +16,13 @@ and a failure that only an event or `GetPayment` reports. A call that a machine 
 makes that needless: the doubt is then one trip between machines, and it is resolved toward doing nothing. Holding a refusal back until
 every machine is sure to be past it would only move the gap. Answering `no_answer` in doubt is true, but turns a plain repeat into an alarm.
 
-**Left.** A request that is still in the network when the refusal leaves the group cannot be told from a retry. Nor is a freeze of under 250 ms noticed.
-A refusal at the API's door reaches no group, so it binds nothing. The manual says so.
+**Two more, found by reading by the model that tested faults.** The counts were never deleted, unless their payment was pruned. A count leaps to the time of its refusal, so it tells its age and never repeats, and
+each group forgets those of over 30 days as new ones come (`TestOldRefusalsAreForgotten`). And while freezes came less than 1 s apart, every call was dated from the first, so that machine refused every retry.
+A freeze stops counting once the process has run for 1 s in all (`TestCallsAreNotDatedFromAFreezeLongPastWhileOthersFollow`). Both tests fail without their fixes.
+
+**Still open.** A freeze of under 250 ms is not noticed: `TestOpenBugACallThatWaitedOutAShortFreezePassesForALaterOne`. To the caller it is a request that was still in the network, which no node can tell from a retry.
+Dating every call 250 ms back would refuse every prompt retry, and count each of those refusals anew. A lower limit takes a busy machine for a frozen one. The kernel's time of arrival would do, but does not reach a handler through TLS and HTTP/2.
+A refusal at the API's door reaches no group, and speaks of that one call.
 
 **Cost.** One small record for each refused key. A retry at another machine takes one more round trip. A retry of a key that was refused earlier, which waits through
 a failover, may be `unavailable` once. A machine of a cluster looks at its clock 20 times a second.

@@ -1,6 +1,6 @@
-# restore-1: after an override that lost records, a shard never exchanges another letter
+# ledger-3: after an override that lost records, a shard never exchanges another letter
 
-**Found** by the model that fixed restores, in trying faults-1 on a cluster. It was shown in the deterministic rigs, and not on separate processes.
+**Found** by the model that tested the ledger, after the manual's repair of two lost disks: the hub paid 8 of 10 new forwards alone. The model that fixed restores met it at the same time, in trying faults-1 on a cluster.
 
 **How it showed.** One shard went back by a single payment while the others kept theirs. No payment between it and them ever ended again.
 
