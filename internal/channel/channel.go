@@ -55,10 +55,10 @@ type slowState struct {
 	Prepays bool `cbor:",omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
 	FeeFloor ln.FeeRate `cbor:",omitzero"`
-	// FeeAsked is the highest estimate of ours that a fee update may yet answer, on any connection.
-	FeeAsked ln.FeeRate `cbor:",omitzero"`
-	// FeeGranted is a rate that we have set on the peer's word, for as long as our own estimate calls for less.
-	FeeGranted ln.FeeRate `cbor:",omitzero"`
+	// Allowed is the most outputs that the peer may have on offer by an allowance of ours, on any connection.
+	Allowed uint16 `cbor:",omitzero"`
+	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
+	SplicedIn ln.Sat `cbor:",omitzero"`
 
 	Funding *funding
 	Retired []*retired `cbor:",omitzero"`
@@ -92,12 +92,13 @@ type session struct {
 	// owed is the number of the last commitment that we signed before this connection.
 	owed uint64
 	// repeating says that the peer's updates may be ones that it signed before this connection.
-	repeating bool
-	synced    bool
-	batch     *batch
-	traffic   traffic
-	rounds    rounds
-	estimates estimates
+	repeating  bool
+	synced     bool
+	batch      *batch
+	traffic    traffic
+	rounds     rounds
+	estimates  estimates
+	allowances allowances
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
 	// told says that our latest channel_update has been sent.
@@ -258,6 +259,10 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.FeeEstimate:
 		c.receiveEstimate(m.Estimate)
 		return nil
+	case *lnwire.Allowance:
+		return c.receiveAllowance(m)
+	case *lnwire.AllowanceAck:
+		return c.receiveAllowanceAck()
 	case *lnwire.Hurry:
 		c.session.traffic.got = leave{}
 		return nil
@@ -267,7 +272,6 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 		return c.receiveCommitmentSigned(m)
 	case *lnwire.RevokeAndAck:
 		c.endRound()
-		c.FeeAsked = c.session.estimates.sinceSigning
 		return c.commits.Revoke(m.Secret, m.NextPoint)
 	case *lnwire.SpliceLocked:
 		c.splice.receiveLock(m.TxID)

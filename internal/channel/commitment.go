@@ -41,7 +41,6 @@ func (h *host) Removed(list []*commitments.HTLC) {
 // signNext signs all waiting updates in one commitment. It needs CanSign.
 func (c *Channel) signNext() {
 	c.session.rounds.began = c.env.Now
-	c.session.estimates.sinceSigning = c.session.estimates.ours
 	c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
 }
 
@@ -110,6 +109,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 	c.dormant, c.session.repeating = false, false
 	c.sendRevocation()
 	c.raiseFeeFloor()
+	c.shrinkAllowed()
 	return nil
 }
 

@@ -21,7 +21,18 @@ const (
 	leastFeeLimit ln.Sat = 100_000
 )
 
-func feeLimit(capacity ln.Sat) ln.Sat { return max(leastFeeLimit, capacity*selfPaidPercent/100) }
+// feeLimit goes by the smallest funding that a commitment could spend. An opener pays the fee alone, and so leaves
+// out what its peer has spliced in, and would get back.
+func (c *Channel) feeLimit() ln.Sat {
+	capacity := c.Funding.Capacity
+	for k := range c.candidates {
+		capacity = min(capacity, k.Capacity)
+	}
+	if c.Opener {
+		capacity = min(capacity, c.Opening.Start.Capacity+max(0, c.SplicedIn))
+	}
+	return max(leastFeeLimit, capacity*selfPaidPercent/100)
+}
 
 // exposure adds up what some HTLCs would lose us in a close.
 type exposure struct {
@@ -31,20 +42,19 @@ type exposure struct {
 	small ln.Msat
 	// prepaid is what the others' prepaid transactions pay beyond the price of a claim.
 	prepaid ln.Sat
-	outputs int
+	outputs outputs
+	// allowed is how many outputs the peer could have before we can object.
+	allowed int
 	// staked is the sum of them all.
 	staked ln.Msat
 }
 
 // exposure counts the output of every HTLC, and the amount of those that match.
 func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
-	e := exposure{c: c, market: c.env.market()}
+	e := exposure{c: c, market: c.env.market(), outputs: c.outputs(), allowed: int(c.Allowed)}
 	for _, h := range c.commits.HTLCs() {
-		if c.HasOutput(h.Amount) {
-			e.outputs++
-		}
 		if match(h) {
-			e.add(h.Amount, h.Fees, h.Incoming)
+			e.add(h.Amount, h.Fees, !h.Sound && c.isSmall(h.Amount, h.Fees, h.Incoming))
 		}
 	}
 	return e
@@ -53,9 +63,18 @@ func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
 // atStake leaves out the incoming HTLCs that we have failed.
 func atStake(h *commitments.HTLC) bool { return !h.Incoming || h.Outcome() == nil || h.Preimage != nil }
 
-func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) {
+// isSmall reports whether nobody would claim an HTLC at the market's rate.
+func (c *Channel) isSmall(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) bool {
+	return c.IsDust(amount) || !onchain.WorthClaiming(amount, c.env.market()) || incoming && c.underpaid(fees)
+}
+
+// noteWorth keeps an HTLC that we are taking from counting as small after a rise in fees. Refusing others would not save
+// it, and one that is held would shut every small payment out.
+func (c *Channel) noteWorth(h *commitments.HTLC) { h.Sound = !c.isSmall(h.Amount, h.Fees, h.Incoming) }
+
+func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, small bool) {
 	e.staked += amount
-	if e.c.IsDust(amount) || !onchain.WorthClaiming(amount, e.market) || incoming && e.c.underpaid(fees) {
+	if small {
 		e.small += amount
 	} else {
 		e.prepaid += max(0, ln.Sat(max(fees.Success, fees.Timeout))-onchain.ClaimFee(e.market))
@@ -64,19 +83,22 @@ func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) {
 
 // admit adds an HTLC whose output is counted already, or says which limit it would pass. However dear the
 // market, a channel has room for one payment.
-func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool, rate ln.FeeRate) error {
-	next := *e
-	next.add(amount, fees, incoming)
+func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) error {
+	c, next := e.c, *e
+	next.add(amount, fees, c.isSmall(amount, fees, incoming))
 	if next.small > e.small && next.small > max(maxSmall, 2*onchain.ClaimFee(e.market)).Msat() {
 		return errTooManySmall
 	}
-	if c := e.c; c.HasOutput(amount) {
+	if next.staked > maxHeldUp.Msat() && c.holdsUpClose(outputs{e.outputs.ours, max(e.outputs.theirs, e.allowed)}, c.lowestRate()) {
+		return errTooManyFees
+	}
+	if c.HasOutput(amount) {
 		// A commitment that pays less than the market leaves the rest to its child.
-		cost, arrears, limit := bolt3.Cost(max(rate, e.market), e.outputs), c.arrears(), feeLimit(c.leastCapacity())
+		cost, arrears, limit := bolt3.Cost(max(c.commits.HighestRate(), e.market), e.outputs.all()), c.arrears(), c.feeLimit()
 		if arrears > limit || next.staked > cloggedStake.Msat() && c.mayBeClogged() {
 			return errCheapSplice
 		}
-		if e.outputs > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {
+		if e.outputs.all() > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {
 			return errTooManyFees
 		}
 	}
@@ -108,22 +130,16 @@ func (c *Channel) worthClosingFor(h *commitments.HTLC) bool {
 	return together > maxSmall.Msat()
 }
 
-// leastCapacity is that of the smallest funding that a commitment could spend.
-func (c *Channel) leastCapacity() ln.Sat {
-	least := c.Funding.Capacity
-	for k := range c.candidates {
-		least = min(least, k.Capacity)
-	}
-	return least
-}
-
 // checkExposure says why we cannot offer an HTLC now.
 func (c *Channel) checkExposure(add *commitments.Add) *op.Error {
 	e := c.exposure(atStake)
 	if c.HasOutput(add.Amount) {
-		e.outputs++
+		if e.outputs.ours++; e.outputs.ours > c.allowanceGot() {
+			return op.Errorf(op.Busy, "channel %v has as many payments in flight as its peer allows", c.Alias)
+		}
 	}
-	if err := e.admit(add.Amount, add.Fees, false, max(c.commits.HighestRate(), c.askedRate())); err != nil {
+	e.allowed = min(e.allowed, int(c.dueAllowance())) // we sign only when the peer has answered a cut
+	if err := e.admit(add.Amount, add.Fees, false); err != nil {
 		return op.Errorf(op.Busy, "channel %v %v", c.Alias, err)
 	}
 	return nil
@@ -140,9 +156,10 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 			refuse = true
 			c.askBacking()
 		}
-		refuse = refuse || e.admit(h.Amount, h.Fees, true, c.commits.HighestRate()) != nil
+		refuse = refuse || e.admit(h.Amount, h.Fees, true) != nil
 		if !refuse {
 			spare -= h.Amount
+			c.noteWorth(h)
 		}
 		c.raise(c.env.slabs.committed.New(Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
@@ -154,27 +171,8 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 // dearestRate is the highest at which the fees of a close keep to their limit.
 func (c *Channel) dearestRate() ln.FeeRate {
 	e := c.exposure(atStake)
-	if e.outputs <= 1 {
+	if e.outputs.all() <= 1 {
 		return maxSelfPaidRate
 	}
-	return bolt3.RateFor(feeLimit(c.leastCapacity())-e.prepaid, e.outputs)
-}
-
-// checkAskedFee refuses the peer's newest HTLC if it takes the commitment's fee past the limit, at a rate that we pay
-// only because the peer asked for it. The peer knows of that rate before we do, so it can always keep within this.
-func (c *Channel) checkAskedFee() error {
-	rate := min(c.commits.HighestRate(), max(c.FeeGranted, aheadOf(c.peerEstimate(), c.leastCapacity())))
-	if !c.Opener || rate <= c.ownRate() {
-		return nil
-	}
-	capacity := c.Funding.Capacity
-	for k := range c.candidates {
-		if k.OutPoint.Hash == c.splice.locks().Sent { // the peer may have locked it
-			capacity = max(capacity, k.Capacity)
-		}
-	}
-	if outputs := c.commits.OutputsKnownToPeer(); outputs > 1 && bolt3.Cost(rate, outputs) > feeLimit(capacity) {
-		return errors.New("too many HTLCs for the commitment fee rate that you have asked for")
-	}
-	return nil
+	return bolt3.RateFor(c.feeLimit()-e.prepaid, e.outputs.all())
 }

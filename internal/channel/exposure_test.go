@@ -103,10 +103,14 @@ func TestAPeerCannotHaveItsOwnEstimateBurnOurBalance(t *testing.T) {
 		if honest {
 			phone.SetFeeRate(ln.SatPerVByte(100))
 		} else {
+			rig.Edit(ours.Out, func(m *lnwire.Allowance) { m.Outputs = 483 })
 			ours.Far.Out.Inject(&lnwire.FeeEstimate{On: ours.On, Estimate: ln.SatPerVByte(100)})
 		}
 		// The rise crosses the payments.
 		ours.Out.Hold()
+		if !honest { // it answers the cut of its allowance, and does not keep to it
+			ours.Out.HoldAt(lnwire.TypeUpdateFee)
+		}
 		ours.Far.Pay(ours, 1000)
 		w.Advance(2 * time.Second)
 		if !honest {

@@ -26,9 +26,6 @@ const (
 // estimates are the market's rate as each end has told it on this connection. Only an end with no reserve does.
 type estimates struct {
 	ours, theirs ln.FeeRate
-	// sinceSigning is the highest of ours since our last signature. The revocation for that shows that the peer has
-	// answered all earlier ones.
-	sinceSigning ln.FeeRate
 	// idleFrom is the first time for a fee update that needs a commitment of its own.
 	idleFrom time.Time
 }
@@ -70,19 +67,6 @@ func aheadOf(estimate ln.FeeRate, capacity ln.Sat) ln.FeeRate {
 	return min(3*estimate/2, rateWithin(capacity, marginPercent))
 }
 
-// askedRate is the highest that the opener may be about to set on our word.
-func (c *Channel) askedRate() ln.FeeRate {
-	if c.Opener {
-		return 0
-	}
-	return aheadOf(c.FeeAsked, c.Funding.Capacity)
-}
-
-// ownRate is the highest that our own estimate calls for.
-func (c *Channel) ownRate() ln.FeeRate {
-	return c.env.selfPaidRate(c.Funding.Capacity, 3*c.env.market()/2)
-}
-
 // believed is the market's rate, or as much of a peer's higher estimate as could be honest.
 func (e *Env) believed(peer ln.FeeRate) ln.FeeRate { return max(e.market(), min(peer, 3*e.market()/2)) }
 
@@ -107,13 +91,7 @@ func (c *Channel) selfPaid() bool { return c.session.estimates.ours+c.session.es
 func (c *Channel) tellEstimate() ln.FeeRate {
 	s := c.session
 	if c.needsPrepaid() {
-		e := &s.estimates
-		e.ours = c.env.market()
-		if !s.live && !c.Opener && c.commits.AwaitsRevocation() {
-			// The opener may answer before it has seen the HTLCs that we are about to repeat. The rest is told after them.
-			e.ours = min(e.ours, max(2*c.dearestRate()/3, ln.MinFeeRate))
-		}
-		c.FeeAsked, e.sinceSigning = max(c.FeeAsked, e.ours), max(e.sinceSigning, e.ours)
+		s.estimates.ours = c.env.market()
 	}
 	c.FeeFloor = min(c.FeeFloor, s.estimates.ours)
 	return s.estimates.ours
@@ -157,7 +135,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	now := c.commits.Rate()
 	if !c.selfPaid() {
 		rate = c.env.commitRate()
-		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 {
+		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 || rate < now && !c.mayLowerTo(rate) {
 			return now, false
 		}
 		return rate, rate > 2*now || now > maxCommitRate
@@ -170,10 +148,15 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 			return rate, behind || 3*rate > 4*now // The peer refuses payments while we are behind.
 		}
 	// An HTLC's receiver judges it by the rate of the first commitment that has it, so the rate may not fall from then on.
-	case now/2 >= max(aim, c.session.estimates.theirs) && !c.commits.HasSignedOffer():
+	case now/2 >= max(aim, c.session.estimates.theirs) && !c.commits.HasSignedOffer() && c.mayLowerTo(now/2):
 		return now / 2, true
 	}
 	return now, false
+}
+
+// mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.
+func (c *Channel) mayLowerTo(rate ln.FeeRate) bool {
+	return !c.holdsUpClose(c.withAllowed(c.outputs()), rate) || !c.muchAtStake()
 }
 
 // affordable is the rate to rise to. That is aim if the opener can then still send. Otherwise it is as much of least as
@@ -217,18 +200,12 @@ func (c *Channel) updateFee() (until time.Time) {
 		return until
 	}
 	now := c.commits.Rate()
-	if c.FeeGranted != 0 && now <= c.ownRate() {
-		c.FeeGranted = 0
-	}
 	rate, stale := c.nextRate()
 	switch idle := c.commits.OwnSigned(); {
 	case rate == now || idle && !stale:
 		return until
 	case idle && c.selfPaid() && c.env.Now.Before(c.session.estimates.idleFrom):
 		return c.session.estimates.idleFrom
-	}
-	if rate > max(now, c.ownRate()) {
-		c.FeeGranted = rate
 	}
 	c.commits.SetRate(rate)
 	c.send(&lnwire.UpdateFee{On: c.on(), FeeRate: rate})

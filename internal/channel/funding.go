@@ -69,6 +69,7 @@ func (c *Channel) adopt(k *candidate) {
 
 	c.raise((*Resized)(c.resized(k)))
 	moved := k.Stake
+	c.SplicedIn += moved.LocalDelta
 	c.Retired = append(c.Retired, &retired{funding: *c.Funding, Height: c.env.Height})
 	for _, old := range c.Retired {
 		old.Stake.LocalDelta -= moved.LocalDelta

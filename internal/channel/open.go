@@ -50,6 +50,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
 	c.beginSession(conn)
 	c.session.live = true
+	c.openAllowance()
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.PaymentKey = env.PaymentKeys.draw(env)
 	c.Funding = &c.firstFunding

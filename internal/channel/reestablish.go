@@ -23,7 +23,6 @@ func (c *Channel) beginSession(conn *Conn) {
 	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
 	in := &c.inline
 	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
-	in.session.estimates.sinceSigning = c.FeeAsked
 	in.hub, in.member, c.session = hubSession{c: c}, memberSession{c: c}, &in.session
 	if c.isHub() {
 		c.session.role = &in.hub
@@ -50,6 +49,7 @@ func (c *Channel) greet(conn *Conn) {
 	c.beginSession(conn)
 	m := c.numbers()
 	m.Estimate = c.tellEstimate()
+	m.Allowance = c.greetAllowance()
 	if c.Splices && c.Opening.ReadySent {
 		c.session.announced = cmp.Or(c.splice.locks().Sent, c.Funding.OutPoint.Hash)
 		m.FundingLocked = &lnwire.FundingRef{TxID: c.session.announced}
@@ -149,6 +149,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	s.live, s.repeating, c.unsaved.view = true, true, true
 	c.receiveEstimate(m.Estimate)
+	s.allowances.got = m.Allowance
 	s.estimates.idleFrom = c.env.Now.Add(greetingWait)
 	if c.dispute != nil {
 		c.dispute.at = c.env.Now

@@ -51,7 +51,9 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return err
 	}
 	c.session.traffic.note(c.env.Now)
-	c.sendAdd(c.commits.Offer(add, o.Origin))
+	h := c.commits.Offer(add, o.Origin)
+	c.noteWorth(h)
+	c.sendAdd(h)
 	return nil
 }
 
@@ -105,6 +107,11 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 func (c *Channel) sendUpdates() (until time.Time) {
 	if !c.pause.Paused() {
 		c.commits.LogRemovals(c.sendRemoval)
+	}
+	if c.updateAllowance() {
+		return until
+	}
+	if !c.pause.Paused() {
 		until = c.updateFee()
 	}
 	c.endStay()
@@ -144,7 +151,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err
 	}
-	return c.checkAskedFee()
+	return c.checkOutputs()
 }
 
 func (c *Channel) receiveRemoval(id uint64, o Outcome) error {

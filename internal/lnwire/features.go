@@ -30,6 +30,8 @@ const (
 	Resets Feature = 312
 	// Lingering lets the receiver of a preimage, too, wait for the next payment before it signs.
 	Lingering Feature = 314
+	// Allowances lets each end limit the outputs that the other adds to a commitment, as the market moves.
+	Allowances Feature = 316
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
@@ -43,7 +45,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

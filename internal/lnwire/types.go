@@ -72,6 +72,8 @@ const (
 	TypeHeight                  Type = 41073
 	TypeFeeEstimate             Type = 41053
 	TypeHurry                   Type = 41101
+	TypeAllowance               Type = 41111
+	TypeAllowanceAck            Type = 41113
 )
 
 var kinds = map[Type]struct {
@@ -143,6 +145,8 @@ var kinds = map[Type]struct {
 	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
 	TypeFeeEstimate:             {"fee_estimate", func() Message { return new(FeeEstimate) }},
 	TypeHurry:                   {"hurry", func() Message { return new(Hurry) }},
+	TypeAllowance:               {"allowance", func() Message { return new(Allowance) }},
+	TypeAllowanceAck:            {"allowance_ack", func() Message { return new(AllowanceAck) }},
 }
 
 // String returns the name that the specification uses.

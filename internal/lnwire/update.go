@@ -214,6 +214,8 @@ type ChannelReestablish struct {
 	Estimate       ln.FeeRate      // as in ChannelReady
 	// Awaiting says that the sender has signed a commitment, and has no revocation for it yet.
 	Awaiting bool
+	// Allowance is as in that message, and needs no answer. Zero is for no limit.
+	Allowance uint16
 	Extension
 }
 
@@ -237,4 +239,10 @@ func (m *ChannelReestablish) layout(c *Coder) {
 	}
 	nonZero(c, estimateRecord, &m.Estimate)
 	c.Flag(awaitingRecord, &m.Awaiting)
+	if c.Record(allowanceRecord, m.Allowance != 0) {
+		c.U16(&m.Allowance)
+		if m.Allowance == 0 {
+			c.Fail(errNotCanonical)
+		}
+	}
 }

@@ -71,12 +71,6 @@ func (s *State) view(at cut) View {
 	return v
 }
 
-// OutputsKnownToPeer counts those in our next commitment that the peer knew of when it sent its last update.
-func (s *State) OutputsKnownToPeer() int {
-	v := s.view(s.nextHeld())
-	return v.localOutputs - v.crossed
-}
-
 // Room is what is left for one more HTLC, on the tightest funding. It counts every HTLC that is listed
 // against the side that offered it, and credits none, so it holds for every commitment that can come next.
 type Room struct {

@@ -44,11 +44,7 @@ func (s *State) outrunsBuffer(r *Room) bool { return s.reserveIsStrict() && r.cr
 // worstShortfall is what an opening peer could lack, on one funding, if we offer one more HTLC while
 // it spends all that it may.
 func (s *State) worstShortfall(stake *Stake, r *Room) ln.Sat {
-	rate := s.rate
-	for _, fee := range s.fees {
-		rate = min(rate, fee.rate)
-	}
-	return max(bolt3.Shortfall(stake.RemoteReserve+bolt3.Cost(rate, 0), r.crossed+1), bolt3.Shortfall(r.theirs.Sat()+stake.RemoteDelta, r.outputs+1))
+	return max(bolt3.Shortfall(stake.RemoteReserve+bolt3.Cost(s.LowestRate(), 0), r.crossed+1), bolt3.Shortfall(r.theirs.Sat()+stake.RemoteDelta, r.outputs+1))
 }
 
 // mayHaveCrossed reports whether the peer may have sent its latest updates before it saw this HTLC of ours.

@@ -24,7 +24,7 @@ type Add struct {
 }
 
 // HTLC is a payment from its addition until its removal is irrevocable. The caller may change only
-// Preimage and ClaimedAt, and give back a lost Onion. The fields that a pass over all HTLCs reads come first.
+// Preimage, ClaimedAt and Sound, and give back a lost Onion. The fields that a pass over all HTLCs reads come first.
 type HTLC struct {
 	// addSeq counts in the log of the side that offered it, and removeSeq in the other's.
 	addSeq, removeSeq uint64
@@ -33,9 +33,11 @@ type HTLC struct {
 	Preimage *ln.Preimage
 	// ClaimedAt is for the height at which the caller resolved it. It is not stored.
 	ClaimedAt int32
-	Incoming  bool
-	removal   removal
-	saved     savedHTLC
+	// Sound is for the caller to note that it was worth claiming when it was taken. It is not stored.
+	Sound    bool
+	Incoming bool
+	removal  removal
+	saved    savedHTLC
 	Add
 	shortHash [20]byte
 	outcome   htlc.Outcome

@@ -107,6 +107,15 @@ func (s *State) NewestRate() ln.FeeRate { return s.rateAt(s.next) }
 // HighestRate is the highest that a commitment which is unrevoked, or could come next, may have.
 func (s *State) HighestRate() ln.FeeRate { return s.orPending(s.rate) }
 
+// LowestRate is the lowest that such a commitment may have.
+func (s *State) LowestRate() ln.FeeRate {
+	rate := s.rate
+	for _, fee := range s.fees {
+		rate = min(rate, fee.rate)
+	}
+	return rate
+}
+
 func (s *State) orPending(rate ln.FeeRate) ln.FeeRate {
 	for _, fee := range s.fees {
 		rate = max(rate, fee.rate)
@@ -121,6 +130,9 @@ func (s *State) RateMoving() bool { return len(s.fees) > 0 }
 func (s *State) HasSignedOffer() bool {
 	return slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return !h.Incoming && h.addedBy(s.latest.cut) })
 }
+
+// HasUnsignedOffer reports whether an HTLC of ours waits for our signature.
+func (s *State) HasUnsignedOffer() bool { return s.nextIDs.own != s.signedIDs.own }
 
 // MayClaim reports whether our commitment holds an incoming HTLC that the next one will hold too.
 func (s *State) MayClaim() bool {

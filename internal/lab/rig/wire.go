@@ -72,9 +72,17 @@ type link struct {
 	probed bool
 }
 
-func (l *link) Peer() ln.NodeID    { return l.lane.to.ID }
-func (l *link) Init() *lnwire.Init { return l.lane.to.init() }
-func (l *link) Close()             { l.closed = true }
+func (l *link) Peer() ln.NodeID { return l.lane.to.ID }
+func (l *link) Close()          { l.closed = true }
+
+// Init hides allowances from a node that plays one which has none, or it would give some and wait for the answer.
+func (l *link) Init() *lnwire.Init {
+	init := l.lane.to.init()
+	if !l.lane.from.Features.Has(lnwire.Allowances) {
+		init.Features = init.Features.Without(lnwire.Allowances)
+	}
+	return init
+}
 
 func (l *link) Silence() time.Duration {
 	if x := l.lane.wire; x.Quiet {

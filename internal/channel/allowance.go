@@ -1,0 +1,190 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Each output that the peer adds makes a close dearer, even if we fail its payment. Once we have revoked the commitment
+// before it, that cannot be undone. So an HTLC that would take a close past its limits is refused, which leaves us the small
+// commitment to close with. A spliced peer never comes to that: it is told how many outputs it may add, as by a
+// max_accepted_htlcs that follows the market, and we neither sign nor raise the rate until it has taken note of a cut.
+const (
+	// A close that lacks more of the market's rate than its HTLCs are worth is not made, and the peer can take them. So
+	// one of those two sums stays within maxHeldUp, whatever the capacity. Each side's outputs may lack half of it.
+	maxHeldUp ln.Sat = 200_000
+	// fewOutputs are never refused, since a peer that takes no allowance cannot know how dear we think the market.
+	fewOutputs = 8
+)
+
+// allowances are those of one connection, in outputs. Zero is for no limit.
+type allowances struct {
+	given, got uint16
+	// asking says that the peer has yet to answer the one given, and firm that no HTLC from before that can still come.
+	asking, firm bool
+}
+
+// outputs counts the HTLCs that have one, by who offered them.
+type outputs struct{ ours, theirs int }
+
+func (o outputs) all() int { return o.ours + o.theirs }
+
+func (c *Channel) outputs() (o outputs) {
+	for _, h := range c.commits.HTLCs() {
+		switch {
+		case !c.HasOutput(h.Amount):
+		case h.Incoming:
+			o.theirs++
+		default:
+			o.ours++
+		}
+	}
+	return o
+}
+
+// lowestRate is the least that a commitment could pay without our leave.
+func (c *Channel) lowestRate() ln.FeeRate {
+	if c.Opener {
+		return c.commits.LowestRate()
+	}
+	return min(c.commits.LowestRate(), max(c.FeeFloor/2, ln.MinFeeRate))
+}
+
+// lackRoom is how many outputs one side may have in a commitment that pays a rate.
+func (c *Channel) lackRoom(rate ln.FeeRate) int {
+	each := max(0, c.env.market()-rate).Fee(bolt3.FundingOutputWeight)
+	return max(1, int(maxHeldUp/2/max(1, each)))
+}
+
+// feeRoom is how many outputs keep to the limit on fees at a rate.
+func (c *Channel) feeRoom(rate ln.FeeRate) int {
+	return max(1, int((c.feeLimit()-bolt3.Cost(rate, 0))/rate.Fee(bolt3.FundingOutputWeight)))
+}
+
+// holdsUpClose reports whether a commitment that pays a rate would lack more than both sides' outputs may.
+func (c *Channel) holdsUpClose(o outputs, rate ln.FeeRate) bool {
+	room := c.lackRoom(rate)
+	return o.all() > room+max(room, fewOutputs)
+}
+
+// withAllowed adds the outputs that the peer could yet add, and we could not refuse.
+func (c *Channel) withAllowed(o outputs) outputs {
+	o.theirs = max(o.theirs, int(c.Allowed))
+	return o
+}
+
+// muchAtStake reports whether we have let in more than a close that comes too late may lose.
+func (c *Channel) muchAtStake() bool {
+	taken := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || c.commits.Committed(h)) }
+	return c.exposure(taken).staked > maxHeldUp.Msat()
+}
+
+// checkOutputs judges the peer's newest HTLC.
+func (c *Channel) checkOutputs() error {
+	if len(c.commits.HTLCs()) <= max(int(c.Allowed), fewOutputs) {
+		return nil
+	}
+	switch o := c.outputs(); {
+	case o.theirs <= max(int(c.Allowed), fewOutputs):
+	case c.Opener && o.theirs > c.feeRoom(c.commits.HighestRate()):
+		return errors.New("too many HTLCs for the commitment's fee rate")
+	case c.holdsUpClose(o, c.lowestRate()) && c.muchAtStake():
+		return errors.New("too many HTLCs for a close at the market's fee rate")
+	}
+	return nil
+}
+
+func (c *Channel) takesAllowance() bool { return c.session.conn.Init.Has(lnwire.Allowances) }
+
+// dueAllowance is the most that the peer should have, at the rate that the commitment is heading for.
+func (c *Channel) dueAllowance() uint16 {
+	rate := max(c.commits.HighestRate(), c.env.market())
+	// Until the peer has spoken, it may turn out to have no reserve. An estimate that we would believe needs no cut.
+	if c.Opener && (c.selfPaid() || c.Prepays && !c.session.live) {
+		rate = max(rate, c.env.selfPaidRate(c.Funding.Capacity, max(c.peerEstimate(), c.env.believed(maxSelfPaidRate))))
+	}
+	return uint16(min(c.feeRoom(rate), c.lackRoom(c.lowestRate()), maxHTLCs))
+}
+
+// nextAllowance leaves an eighth for small moves of the market, and rises only by much.
+func (c *Channel) nextAllowance(given uint16) uint16 {
+	switch due := c.dueAllowance(); {
+	case due == maxHTLCs:
+		return due
+	case due < given || due >= 2*given:
+		return due - due/8
+	}
+	return given
+}
+
+// greetAllowance returns the one for channel_reestablish. It needs no answer unless it is a cut.
+func (c *Channel) greetAllowance() uint16 {
+	if !c.takesAllowance() {
+		c.Allowed = 0
+		return 0
+	}
+	a := &c.session.allowances
+	a.given = c.nextAllowance(c.Allowed)
+	c.Allowed = max(c.Allowed, a.given)
+	a.firm = c.Allowed == a.given
+	return a.given % maxHTLCs
+}
+
+// openAllowance is for a new channel, whose peer knows of no limit.
+func (c *Channel) openAllowance() {
+	if c.takesAllowance() {
+		c.Allowed, c.session.allowances = maxHTLCs, allowances{given: maxHTLCs, firm: true}
+	}
+}
+
+// updateAllowance follows the market, and reports whether a cut has yet to be answered.
+func (c *Channel) updateAllowance() (waits bool) {
+	a := &c.session.allowances
+	if !c.takesAllowance() {
+		return false
+	}
+	if next := c.nextAllowance(a.given); !a.asking && (next != a.given || !a.firm) {
+		a.given, a.asking, a.firm = next, true, a.firm && next > a.given
+		c.Allowed = max(c.Allowed, next)
+		c.send(&lnwire.Allowance{On: c.on(), Outputs: next})
+	}
+	return a.asking && (!a.firm || c.dueAllowance() < a.given)
+}
+
+func (c *Channel) receiveAllowance(m *lnwire.Allowance) error {
+	if m.Outputs == 0 {
+		return errors.New("an allowance of no outputs")
+	}
+	c.session.allowances.got = m.Outputs
+	c.send(&lnwire.AllowanceAck{On: c.on()})
+	return nil
+}
+
+func (c *Channel) receiveAllowanceAck() error {
+	a := &c.session.allowances
+	if !a.asking {
+		return errors.New("allowance_ack without an allowance")
+	}
+	a.asking, a.firm = false, true
+	c.shrinkAllowed()
+	// The peer's HTLCs have crossed ours. Only a new session takes back those that we have not signed.
+	if c.commits.HasUnsignedOffer() && c.holdsUpClose(c.outputs(), c.lowestRate()) && c.muchAtStake() {
+		c.restart("too many payments have crossed a rise in fees")
+	}
+	return nil
+}
+
+// shrinkAllowed keeps room for the HTLCs that are listed, since the peer may have to repeat them on a new connection.
+func (c *Channel) shrinkAllowed() {
+	if a := &c.session.allowances; a.firm && c.Allowed > a.given {
+		c.Allowed = max(a.given, min(c.Allowed, uint16(c.outputs().theirs)))
+	}
+}
+
+// allowanceGot is how many outputs we may have on offer.
+func (c *Channel) allowanceGot() int { return int(cmp.Or(c.session.allowances.got, maxHTLCs)) }
