@@ -268,7 +268,8 @@ func (s *hubSplice) callRoll() {
 
 func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
 	s.keepAlive()
-	if s.Phase != called {
+	// The end of the member's last part can cross a call and pass for its refusal, so that we have called again.
+	if s.Phase != called || m.Call != nil && *m.Call != s.Planned.LocalKey {
 		return
 	}
 	if err := s.takeAnswer(m); err != nil {

@@ -84,6 +84,7 @@ func (s *memberSplice) answerRoll() {
 	s.Phase = answered
 	s.fixCapacity()
 	m := &lnwire.RollAnswer{On: c.on(), Settlement: s.Roll, Delta: s.Own.Delta, FundingKey: s.Planned.LocalKey, Outputs: s.Own.Outputs}
+	m.Call = new(s.Planned.RemoteKey)
 	for _, coin := range s.Own.Coins {
 		proof := c.sign(c.env.Ring.Wallet(coin.Path.Change, coin.Path.Index), splice.ProofHash(c.ID, s.Roll, coin.OutPoint))
 		m.Inputs = append(m.Inputs, lnwire.ProvenInput{OutPoint: coin.OutPoint, Amount: coin.Amount, Key: coin.Key, Proof: proof})

@@ -198,6 +198,8 @@ type RollAnswer struct {
 	FundingKey curve.Point
 	Inputs     []ProvenInput
 	Outputs    []wire.TxOut
+	// Call is the FundingKey of the RollCall that it answers. Earlier releases leave it out.
+	Call *curve.Point
 	Extension
 }
 
@@ -208,6 +210,9 @@ func (m *RollAnswer) layout(c *Coder) {
 	c.Fixed(m.FundingKey[:])
 	List(c, &m.Inputs, provenInputSize, codeProvenInput)
 	List(c, &m.Outputs, leastOutputSize, codeOutput)
+	if Optional(c, extensionRecord, &m.Call) {
+		c.Fixed(m.Call[:])
+	}
 }
 
 // RollEnd says that the channel is not, or no longer, in a settlement.
