@@ -3,7 +3,6 @@ package books
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
@@ -44,7 +43,7 @@ func (x *export) wallet() (txs []*mined) {
 		wallet := ask[op.WalletBooks](x, group.Control, &op.GetBooks{})
 		x.summary.Height, x.summary.Wallet, txs = wallet.Height, wallet.Held.Msat(), nil
 		var sum ln.Msat
-		eachControlRow(x, rowsOf(op.WalletTable), func(_ []byte, tx *op.WalletTx) {
+		eachControlRow(x, rowsOf(op.WalletTable, pageRows), func(_ []byte, tx *op.WalletTx) {
 			if tx.Height <= wallet.Height {
 				change := (tx.Received - tx.Spent).Msat()
 				txs, sum = append(txs, &mined{WalletTx: tx, left: change}), sum+change
@@ -63,10 +62,9 @@ func (x *export) chain(txs []*mined) {
 		c.byID[tx.TxID] = tx
 	}
 	c.withdrawals()
-	c.deposits()
 	for _, shard := range x.shards {
-		for _, b := range shard.Channels {
-			c.open(&b)
+		for i := range shard.Channels {
+			c.open(&shard.Channels[i])
 		}
 	}
 	eachShardRow(x, op.ClosedTable, func(_ int, b *op.ChannelBooks) { c.open(b) })
@@ -74,6 +72,7 @@ func (x *export) chain(txs []*mined) {
 	for _, a := range c.accounts {
 		c.pending(a)
 	}
+	c.deposits()
 	c.settlements()
 	c.sweeps()
 	for _, a := range c.accounts {
@@ -111,11 +110,18 @@ func (c *onChain) withdrawals() {
 func (c *onChain) deposits() {
 	for _, tx := range c.txs {
 		for _, paid := range tx.Deposits {
-			amount := paid.Amount.Msat()
-			tx.left -= amount
-			c.enter(Entry{At: tx.At, Kind: Deposit, Reference: tx.TxID.String(), Script: paid.Script, Sums: Sums{Wallet: amount, Amount: amount}})
+			if paid.Amount > 0 {
+				e := tx.deposit(paid)
+				tx.left -= e.Wallet
+				c.enter(e)
+			}
 		}
 	}
+}
+
+func (tx *mined) deposit(paid op.Paid) Entry {
+	amount := paid.Amount.Msat()
+	return Entry{At: tx.At, Kind: Deposit, Reference: tx.TxID.String(), Script: paid.Script, Sums: Sums{Wallet: amount, Amount: amount}}
 }
 
 // fund enters a channel's part in a transaction.
@@ -135,6 +141,9 @@ func (c *onChain) open(b *op.ChannelBooks) {
 	c.accounts, c.byAlias[b.Channel], c.peers[b.Channel] = append(c.accounts, a), a, b.Peer
 	if !b.Funded && c.byID[b.Start.TxID] == nil {
 		a.Balance -= b.Start.Share // what is left has moved on trust
+		if !recovered(a) {
+			a.Taken = a.Balance // and is lost if it closes so
+		}
 		return
 	}
 	sums := Sums{Channels: b.Start.Share}
@@ -143,28 +152,6 @@ func (c *onChain) open(b *op.ChannelBooks) {
 	}
 	sums.Amount = sums.Wallet + sums.Channels
 	c.fund(b.Start.TxID, Entry{At: b.Start.At, Kind: Open, Channel: b.Channel, Sums: sums})
-}
-
-func (c *onChain) splice(r *op.Resized) {
-	sums := Sums{Wallet: -(r.LocalDelta + r.Fee + r.Sent).Msat(), Channels: r.LocalDelta.Msat(), Amount: -r.Sent.Msat(), Fee: r.Fee.Msat()}
-	c.fund(r.TxID, Entry{At: r.At, Kind: Splice, Channel: r.Channel, Sums: sums, PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script})
-}
-
-// locked enters a splice, unless it locked after its channel was read.
-func (c *onChain) locked(r *op.Resized) {
-	if a := c.byAlias[r.Channel]; a != nil && !slices.ContainsFunc(a.Candidates, func(k op.Resized) bool { return k.TxID == r.TxID }) {
-		c.splice(r)
-	}
-}
-
-// pending enters a splice before its lock if the wallet has paid for it, or been paid, already.
-func (c *onChain) pending(a *account) {
-	for _, k := range a.Candidates {
-		if c.byID[k.TxID] != nil {
-			a.Balance += k.LocalDelta.Msat()
-			c.splice(&k)
-		}
-	}
 }
 
 func (c *onChain) settlements() {
@@ -230,8 +217,16 @@ func (c *onChain) finish(a *account) {
 	if recovered(a) && a.Balance == 0 {
 		return
 	}
-	sums := Sums{Channels: -a.Balance, Amount: max(0, -a.Balance), Fee: max(0, a.Balance)}
-	c.enter(Entry{At: a.ClosedAt, Kind: Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
+	e := Entry{At: a.ClosedAt, Channel: a.Channel, Reference: a.ClosingTx.String()}
+	if lost := min(a.Balance, a.Taken); lost > 0 {
+		a.Balance, e.Kind, e.Sums = a.Balance-lost, Loss, Sums{Channels: -lost, Amount: -lost}
+		c.enter(e)
+	}
+	e.Kind, e.Sums = Close, Sums{Channels: -a.Balance, Fee: a.Balance}
+	if a.Balance < 0 || a.Unrecorded {
+		e.Amount, e.Fee = -a.Balance, 0
+	}
+	c.enter(e)
 }
 
 // remainder enters what a transaction did besides its work for channels.

@@ -76,8 +76,8 @@ type Entry struct {
 type Summary struct {
 	Height  int32
 	Entries Sums
-	// Wallet is the worth of its mined coins. Channels is our share of those that are not closed, less
-	// what they have already paid to the wallet.
+	// Wallet is the worth of its mined coins, as if no splice were mined before its lock. Channels is our share of those
+	// that are not closed, less what they have already paid to the wallet.
 	Wallet, Channels ln.Msat
 }
 

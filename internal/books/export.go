@@ -19,8 +19,12 @@ type Source interface {
 	AskShards(request any) ([]any, error)
 }
 
-// pageRows bounds the work of one read, and so the wait of the payments behind it.
-const pageRows = 500
+const (
+	// pageRows bounds the work of one read, and so the wait of the payments behind it.
+	pageRows = 500
+	// heldRows bounds the first pages of all shards together, which are held for as long as the export is not read.
+	heldRows = 8 * pageRows
+)
 
 // export is one run of Export. After its first error it reads and writes no more.
 type export struct {
@@ -74,8 +78,8 @@ func ask[A any](x *export, to group.Index, request any) *A {
 // pager makes the request for the page after a key.
 type pager func(after []byte) any
 
-func rowsOf(table op.Table) pager {
-	return func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: pageRows, Brief: true} }
+func rowsOf(table op.Table, limit int) pager {
+	return func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: limit, Brief: true} }
 }
 
 // eachControlRow reads one of the control group's lists.
@@ -88,9 +92,9 @@ func eachShardRow[T any](x *export, table op.Table, visit func(shard int, row *T
 	if x.err != nil {
 		return
 	}
-	request := rowsOf(table)
+	request := rowsOf(table, pageRows)
 	var firsts []any
-	firsts, x.err = x.source.AskShards(request(nil))
+	firsts, x.err = x.source.AskShards(rowsOf(table, min(pageRows, 1+heldRows/len(x.shards)))(nil))
 	for i := 0; i < len(firsts) && x.err == nil; i++ {
 		readOn(x, group.Shard(i), firsts[i].(*op.Rows), request, func(_ []byte, row *T) { visit(i, row) })
 	}

@@ -79,7 +79,8 @@ func TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds(t *testing.T) {
 	h.Mine(2016)
 	require.Equal(t, op.ChannelClosed, end.View().Status)
 	require.Equal(t, op.OutcomeUnknown, fromPhone.Failure().Code)
-	require.Equal(t, firstAmount-openingFee, h.export(phone).by[books.Close].Fee)
+	require.Equal(t, openingFee-firstAmount, h.export(phone).by[books.Loss].Amount)
+	require.Zero(t, h.export(phone).by[books.Close], "no miner got any of it")
 	require.Zero(t, h.export(phone).Channels)
 }
 

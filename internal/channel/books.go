@@ -103,7 +103,7 @@ func (r *resolver) rebook(h *commitments.HTLC, lost ln.Msat) {
 func (c *Channel) resized(k *candidate) *op.Resized {
 	change := &op.Resized{
 		Channel: c.Alias, Peer: c.Peer, TxID: k.OutPoint.Hash, Capacity: k.Capacity,
-		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: c.env.Now,
+		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: c.env.Now, BookedAtLock: true,
 	}
 	if r := c.Request; r != nil && r.ID == k.Request {
 		change.Sent, change.Key, change.Script = -r.Sale.price(), r.Key, r.Script
@@ -119,6 +119,7 @@ func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
 		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours - c.Closing.Forfeited,
 		ClosingTx: cmp.Or(c.Closing.Progress.EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
+		Taken: c.Closing.taken(), Unrecorded: c.Closing.unrecorded(),
 	}
 	for _, id := range c.Closing.WrittenOff {
 		if h := c.commits.Find(true, id); h.Preimage != nil {

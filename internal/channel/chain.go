@@ -50,6 +50,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	}
 	if c.Stage == onChain {
 		c.resolver.closer.Connect(b)
+		c.noteShortfalls(b)
 		return true
 	}
 	c.forgetRetired(b.Height)

@@ -39,6 +39,8 @@ type closing struct {
 	Forfeited ln.Msat `cbor:",omitzero"`
 	// WrittenOff has the incoming HTLCs that are a loss in the books even if they count as paid.
 	WrittenOff []uint64 `cbor:",omitempty"`
+	// Shortfalls are in the order of their blocks.
+	Shortfalls []shortfall `cbor:",omitempty"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.

@@ -93,7 +93,8 @@ func TestAnOldDiskFollowsLostSplicesToTheirClose(t *testing.T) {
 	require.Zero(t, w.doubts(w.payee.Node))
 	sums := w.exported(w.payee)
 	require.Equal(t, (3 * rig.Coin).Msat(), sums[books.Deposit])
-	require.Zero(t, sums[books.Unknown]+sums[books.Close])
+	require.Zero(t, sums[books.Unknown])
+	require.Equal(t, ln.Msat(-2_441_000), sums[books.Close], "the fees of the lost splices, which this disk cannot tell from payments")
 }
 
 func TestALostSpliceDoesNotTakeASiblingsCloseForItsOwn(t *testing.T) {

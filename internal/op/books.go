@@ -35,6 +35,8 @@ type WalletTx struct {
 	Deposits []Paid `cbor:",omitempty"`
 	// To is that of the first other output, if Fee is known.
 	To []byte `cbor:",omitempty"`
+	// Relay is for a listing of one that is not mined.
+	Relay Relay `cbor:",omitzero"`
 }
 
 // Paid is an amount that went to a script.
@@ -77,6 +79,9 @@ type ChannelBooks struct {
 	Lost     []chainhash.Hash `cbor:",omitempty"`
 	Script   []byte
 	ClosedAt time.Time
+	// Taken is what the close gave the peer that was ours to claim. Unrecorded says that it closed in a state that the disk has lost.
+	Taken      ln.Msat `cbor:",omitzero"`
+	Unrecorded bool    `cbor:",omitzero"`
 }
 
 // Start is a channel's first funding, and our share of it. At is when its block was read, or else when it was signed.
@@ -112,4 +117,6 @@ type Resized struct {
 	// Key and Script are those of our request.
 	Key    string `cbor:",omitempty"`
 	Script []byte `cbor:",omitempty"`
+	// BookedAtLock is false in formats 4 and 5, whose exports dated a splice by its block if it touched the wallet.
+	BookedAtLock bool `cbor:",omitzero"`
 }

@@ -60,6 +60,15 @@ type Withdrawn struct {
 	Amount ln.Sat `cbor:",omitzero"`
 }
 
+// GetRelay asks what the chain server has said of one of the wallet's own transactions.
+type GetRelay struct{ TxID chainhash.Hash }
+
+// Relay answers GetRelay. It is empty for a transaction that the server or a block has taken, or that the wallet no longer sends.
+type Relay struct {
+	Unanswered bool
+	Refusal    string
+}
+
 // BumpTx brings an unconfirmed withdrawal or funding transaction up to a fee rate. Repeating it does nothing more.
 type BumpTx struct {
 	TxID chainhash.Hash
@@ -104,5 +113,5 @@ type Deposit struct {
 
 func init() {
 	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{}, &BumpTx{}, &Bumped{},
-		&ListWalletTxs{}, &Deposit{})
+		&ListWalletTxs{}, &Deposit{}, &GetRelay{}, &Relay{})
 }

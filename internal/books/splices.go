@@ -1,0 +1,61 @@
+package books
+
+import (
+	"bytes"
+	"slices"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+// locked enters a splice, unless it locked after its channel was read.
+func (c *onChain) locked(r *op.Resized) {
+	if a := c.byAlias[r.Channel]; a != nil && !slices.ContainsFunc(a.Candidates, func(k op.Resized) bool { return k.TxID == r.TxID }) {
+		c.enterSplice(r)
+	}
+}
+
+// pending takes what a mined splice has done to the wallet out of its balance, since none of it counts before the lock.
+func (c *onChain) pending(a *account) {
+	for _, k := range a.Candidates {
+		switch {
+		case c.byID[k.TxID] == nil:
+		case a.ClosedAt.IsZero():
+			for _, e := range c.splice(&k) {
+				c.summary.Wallet -= e.Wallet
+			}
+		default: // The channel has closed in a state that it lost, and the lock will never come.
+			a.Balance, k.BookedAtLock = a.Balance+k.LocalDelta.Msat(), false
+			c.enterSplice(&k)
+		}
+	}
+}
+
+func (c *onChain) enterSplice(r *op.Resized) {
+	for _, e := range c.splice(r) {
+		c.enter(e)
+	}
+}
+
+// splice returns a splice's entry, and the deposit of what it sent to an address of our own. They explain that much of its transaction.
+func (c *onChain) splice(r *op.Resized) []Entry {
+	entries := []Entry{{
+		At: r.At, Kind: Splice, Channel: r.Channel, Reference: r.TxID.String(), PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script,
+		Sums: Sums{Wallet: -(r.LocalDelta + r.Fee + r.Sent).Msat(), Channels: r.LocalDelta.Msat(), Amount: -r.Sent.Msat(), Fee: r.Fee.Msat()},
+	}}
+	tx := c.byID[r.TxID]
+	if tx == nil {
+		return entries
+	}
+	if i := slices.IndexFunc(tx.Deposits, func(p op.Paid) bool { return bytes.Equal(p.Script, r.Script) && p.Amount >= r.Sent }); i >= 0 && r.BookedAtLock {
+		tx.Deposits[i].Amount -= r.Sent
+		entries = append(entries, tx.deposit(op.Paid{Script: r.Script, Amount: r.Sent}))
+		entries[1].At = r.At
+	}
+	if !r.BookedAtLock {
+		entries[0].At = tx.At
+	}
+	for _, e := range entries {
+		tx.left, tx.funds = tx.left-e.Wallet, true
+	}
+	return entries
+}

@@ -1,0 +1,73 @@
+package channel
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// shortfall is what a block of a close gave the peer of our money, which is no fee.
+type shortfall struct {
+	Height int32
+	Amount ln.Msat
+	// Unrecorded marks a cooperative close from a state that this disk has lost. What it should have paid is unknown.
+	Unrecorded bool `cbor:",omitzero"`
+}
+
+// noteShortfalls follows the Closer's Connect.
+func (c *Channel) noteShortfalls(b *chain.Block) {
+	cl, closer := &c.Closing, c.resolver.closer
+	cl.Shortfalls = slices.DeleteFunc(cl.Shortfalls, func(s shortfall) bool { return s.Height >= b.Height })
+	s := shortfall{Height: b.Height, Amount: closer.TakenIn(b).Msat()}
+	if tx := b.Tx(closer.ClosedBy()); tx != nil && closer.ClosedMutually() {
+		if s.Unrecorded = cl.RemoteScript == nil || cl.Behind || c.HasHTLCs(); !s.Unrecorded {
+			s.Amount = c.withheldBy(tx)
+		}
+	}
+	if s.Amount > 0 || s.Unrecorded {
+		cl.Shortfalls = append(cl.Shortfalls, s)
+	}
+}
+
+// withheldBy returns how much less than our balance a cooperative close pays us, apart from its fee.
+func (c *Channel) withheldBy(tx *chain.Tx) ln.Msat {
+	short, fee := c.commits.Paid().Ours, c.Funding.Capacity
+	for _, out := range tx.TxOut {
+		fee -= ln.Sat(out.Value)
+		if bytes.Equal(out.PkScript, c.Closing.LocalScript) {
+			short -= ln.Sat(out.Value).Msat()
+		}
+	}
+	switch {
+	case short <= (fee + 1).Msat():
+		return 0
+	case c.Opener:
+		return short - fee.Msat()
+	}
+	return short
+}
+
+// taken adds up the shortfalls.
+func (cl *closing) taken() (sum ln.Msat) {
+	for _, s := range cl.Shortfalls {
+		sum += s.Amount
+	}
+	return sum
+}
+
+// unrecorded reports whether the channel closed in a state that this disk has lost.
+func (cl *closing) unrecorded() bool {
+	return cl.Progress.Kind == onchain.Unknown || cl.Progress.Kind == onchain.Lost ||
+		slices.ContainsFunc(cl.Shortfalls, func(s shortfall) bool { return s.Unrecorded })
+}
+
+func (cl *closing) takenAlarm() string {
+	if taken := cl.taken(); taken > 0 {
+		return fmt.Sprintf("the close has given the peer %d sat that were ours to claim", taken.Sat())
+	}
+	return ""
+}

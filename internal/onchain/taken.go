@@ -1,0 +1,29 @@
+package onchain
+
+import (
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// ClosedMutually reports whether a block has a cooperative close.
+func (c *Closer) ClosedMutually() bool { return c.state.Close.Kind == Mutual }
+
+// TakenIn adds up the delayed outputs that were ours to claim, and that the peer has spent in a block that Connect has
+// been given: ours by a penalty, or its own on a revoked commitment before we could punish it.
+func (c *Closer) TakenIn(b *chain.Block) (taken ln.Sat) {
+	for i := range c.state.Outputs {
+		o := &c.state.Outputs[i]
+		if o.SpentAt != b.Height || o.Role != roleOurDelayed && o.Role != roleTheirDelayed {
+			continue
+		}
+		for _, in := range b.Spender(o.OutPoint).TxIn {
+			if in.PreviousOutPoint != o.OutPoint || len(in.Witness) != 3 {
+				continue
+			}
+			if penalty := len(in.Witness[1]) > 0; penalty == (o.Role == roleOurDelayed) {
+				taken += o.Amount
+			}
+		}
+	}
+	return taken
+}
