@@ -61,7 +61,7 @@ groups:
         expr: max by (job) (spliced_splices_waiting) > 600
         for: 2h
         labels: { severity: warn }
-        annotations: { summary: "More splices wait than two settlements hold" }
+        annotations: { summary: "Over 600 splices have waited for two hours" }
       - alert: SplicedForwardsFail
         expr: sum by (job) (rate(spliced_forward_failures_total{cause!~"rejected|peer_offline"}[5m])) > 0.1 + 0.05 * sum by (job) (rate(spliced_forwards_total[5m]))
         for: 10m

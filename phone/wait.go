@@ -63,8 +63,8 @@ func (p *Phone) WaitPaid(ctx context.Context, paymentHash string) (*pb.Invoice, 
 	})
 }
 
-// WaitLocked waits until a splice counts: it has 3 confirmations, and both ends have said so. It fails
-// if the splice fails or is cancelled. Of the splice it reads only Channel and IdempotencyKey.
+// WaitLocked waits until a splice counts: it has 3 confirmations, and both ends have said so or the channel has
+// closed on it. It fails if the splice fails or is cancelled. Of the splice it reads only Channel and IdempotencyKey.
 func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, error) {
 	return await(ctx, p, func() (*pb.Splice, error) {
 		s, err := p.findSplice(ctx, splice.GetChannel(), splice.GetIdempotencyKey())

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -14,6 +15,12 @@ func (s *service) ExportBooks(ctx context.Context, r *pb.ExportBooksRequest, str
 	span := p.span("from", r.From, "until", r.Until)
 	if p.err != nil {
 		return p.err
+	}
+	// It holds every channel's accounts until it has been read.
+	waiting, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	if visitOf(ctx).awaitTurn(waiting, "ExportBooks") != nil {
+		return op.Errorf(op.Busy, "a token may have %d exports in progress", maxTurns)
 	}
 	var opening, closing books.Sums
 	batch := &pb.ExportBooksResponse{}

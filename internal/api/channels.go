@@ -59,7 +59,9 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 		})
 	}
 	return ask(ctx, p, open, request, func(o *op.Opened) *pb.OpenChannelsResponse {
-		return &pb.OpenChannelsResponse{Txid: o.TxID.String(), FeeSat: int64(o.Fee), Channels: each(o.Channels, (*ln.ShortID).String)}
+		return &pb.OpenChannelsResponse{
+			Txid: o.TxID.String(), FeeSat: int64(o.Fee), Channels: each(o.Channels, (*ln.ShortID).String), Warning: s.warning(ctx, o.TxID),
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -43,7 +44,7 @@ func (s *service) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.With
 		All: r.All,
 	}
 	return ask(ctx, p, s.node.Withdraw, request, func(w *op.Withdrawn) *pb.WithdrawResponse {
-		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee), AmountSat: int64(w.Amount)}
+		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee), AmountSat: int64(w.Amount), Warning: s.warning(ctx, w.TxID)}
 	})
 }
 
@@ -51,7 +52,7 @@ func (s *service) ListTransactions(ctx context.Context, r *pb.ListTransactionsRe
 	txs, next, err := onePage(ctx, s.parser(), r, s.node.Transactions, func(tx *op.WalletTx) *pb.Transaction {
 		return &pb.Transaction{
 			Txid: txid(tx.TxID), BlockHeight: tx.Height, ConfirmedAt: timestamp(tx.At),
-			SpentSat: int64(tx.Spent), ReceivedSat: int64(tx.Received), FeeSat: int64(tx.Fee),
+			SpentSat: int64(tx.Spent), ReceivedSat: int64(tx.Received), FeeSat: int64(tx.Fee), Warning: relayView(tx.Relay),
 		}
 	})
 	return &pb.ListTransactionsResponse{Transactions: txs, NextPageToken: next}, err
@@ -65,4 +66,26 @@ func (s *service) BumpTransaction(ctx context.Context, r *pb.BumpTransactionRequ
 	return ask(ctx, p, s.node.BumpTx, request, func(b *op.Bumped) *pb.BumpTransactionResponse {
 		return &pb.BumpTransactionResponse{Txid: txid(b.TxID), FeeSat: int64(b.Fee)}
 	})
+}
+
+// warning does not wait for a chain server that is known to be out of reach.
+func (s *service) warning(ctx context.Context, id chainhash.Hash) string {
+	if s.node.Sight().Blind != "" {
+		return ""
+	}
+	return refusalView(s.node.Refusal(ctx, id))
+}
+
+func relayView(r op.Relay) string {
+	if r.Unanswered {
+		return "no chain server has taken it yet"
+	}
+	return refusalView(r.Refusal)
+}
+
+func refusalView(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	return "the chain server has refused it, so it is sent again after each block and may need a bump: " + text(reason)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -77,6 +78,7 @@ func (a *app) openCommand() *cobra.Command {
 			for _, alias := range r.Channels {
 				p.field("Channel", alias)
 			}
+			p.field("Warning", r.Warning)
 		})
 }
 
@@ -86,7 +88,7 @@ func allChannels(ctx context.Context, node api.Client, peer string) (*pb.ListCha
 }
 
 func (a *app) channelsCommand() *cobra.Command {
-	c := command("channels", "List channels, and their candidates")
+	c := command("channels", "List channels, with their candidates and alarms")
 	peer := c.Flags().String("peer", "", "only those with this `node-id`")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.ListChannelsResponse, error) {
@@ -99,6 +101,8 @@ func (a *app) channelsCommand() *cobra.Command {
 					msat(c.SpendableMsat), msat(c.ReceivableMsat), change(c.PendingSat)}
 			})
 			showCandidates(p, r.Channels...)
+			alarmed := slices.DeleteFunc(slices.Clone(r.Channels), func(c *pb.Channel) bool { return c.Alarm == "" })
+			table(p, alarmed, "", []any{"CHANNEL", "ALARM"}, func(c *pb.Channel) []any { return []any{c.Alias, c.Alarm} })
 		})
 }
 

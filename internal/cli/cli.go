@@ -64,7 +64,8 @@ func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 func unpadded(args []string) []string {
 	args = slices.Clone(args)
 	for i, arg := range args {
-		if !strings.HasPrefix(arg, "--description=") && (i == 0 || args[i-1] != "--description") {
+		attached := strings.HasPrefix(arg, "--description=") || strings.HasPrefix(arg, "-m")
+		if !attached && (i == 0 || args[i-1] != "--description" && args[i-1] != "-m") {
 			args[i] = strings.TrimSpace(arg)
 		}
 	}

@@ -15,6 +15,9 @@ func (a *app) eventsCommand() *cobra.Command {
 	c.Flags().StringVar(&request.Cursor, "cursor", "", "resume from a cursor that this command printed")
 	c.Flags().BoolVar(&request.FromStart, "from-start", false, "begin with the oldest event that is kept")
 	c.RunE = func(c *cobra.Command, _ []string) error {
+		if err := checkText(c, nil); err != nil {
+			return err
+		}
 		cursor, err := a.follow(c.Context(), request)
 		if cursor != "" && !a.json {
 			fmt.Fprintln(a.stderr, "To resume, add --cursor="+cursor)

@@ -1,14 +1,19 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -18,45 +23,104 @@ func (a *app) exportCommand() *cobra.Command {
 	request := &pb.ExportBooksRequest{}
 	addSpanFlags(c, &request.From, &request.Until)
 	c.RunE = func(c *cobra.Command, _ []string) error {
-		books, err := a.readBooks(c.Context(), request)
+		ctx := c.Context()
+		// An export takes as long as the history is, and the node bounds each of its reads.
+		if c.Flags().Changed("timeout") {
+			if err := a.checkTimeout(); err != nil {
+				return err
+			}
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, a.timeout)
+			defer cancel()
+		}
+		books, err := a.readBooks(ctx, request)
 		if err != nil {
 			return err
 		}
 		if a.json {
-			return writeJSON(a.stdout, books)
+			return books.writeJSON(a.stdout)
 		}
-		if err := a.writeCSV(books.Entries); err != nil {
+		if err := books.writeCSV(a.stdout); err != nil {
 			return err
 		}
 		p := newPage(a.stderr)
 		if request.From != nil || request.Until != nil {
-			showSpan(p, books.Reconciliation)
+			showSpan(p, books.reconciliation)
 		}
-		showReconciliation(p, books.Reconciliation)
+		showReconciliation(p, books.reconciliation)
 		return p.flush()
 	}
 	return c
 }
 
-// readBooks returns the whole stream as one message, oldest entry first.
-func (a *app) readBooks(ctx context.Context, request *pb.ExportBooksRequest) (*pb.ExportBooksResponse, error) {
+// ledger is a whole export, oldest entry first. It may have millions, so they stay encoded until they are printed.
+type ledger struct {
+	rows           []ledgerRow
+	reconciliation *pb.Reconciliation
+}
+
+type ledgerRow struct {
+	at    time.Time
+	entry []byte
+}
+
+func (a *app) readBooks(ctx context.Context, request *pb.ExportBooksRequest) (*ledger, error) {
 	client, err := a.client()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
-	defer cancel()
 	stream, err := client.ExportBooks(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	books := &pb.ExportBooksResponse{}
+	books := &ledger{}
 	for stream.Receive() {
-		books.Entries, books.Reconciliation = append(books.Entries, stream.Msg().Entries...), stream.Msg().Reconciliation
+		for _, e := range stream.Msg().Entries {
+			entry, err := proto.Marshal(e)
+			if err != nil {
+				return nil, err
+			}
+			books.rows = append(books.rows, ledgerRow{e.At.AsTime(), entry})
+		}
+		books.reconciliation = stream.Msg().Reconciliation
 	}
-	slices.SortStableFunc(books.Entries, func(a, b *pb.Entry) int { return a.At.AsTime().Compare(b.At.AsTime()) })
+	slices.SortStableFunc(books.rows, func(a, b ledgerRow) int { return a.at.Compare(b.at) })
 	return books, stream.Err()
+}
+
+func (l *ledger) each(visit func(*pb.Entry) error) error {
+	for _, row := range l.rows {
+		e := &pb.Entry{}
+		if err := proto.Unmarshal(row.entry, e); err != nil {
+			return err
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeJSON prints one ExportBooksResponse, an entry at a time.
+func (l *ledger) writeJSON(w io.Writer) error {
+	var frame strings.Builder
+	if err := writeJSON(&frame, &pb.ExportBooksResponse{Reconciliation: l.reconciliation}); err != nil {
+		return err
+	}
+	head, tail, _ := strings.Cut(frame.String(), "[]") // where the entries go
+	out, opening, closing := bufio.NewWriter(w), "\n    ", ""
+	out.WriteString(head + "[")
+	err := l.each(func(e *pb.Entry) error {
+		text, err := formatJSON(e, "    ")
+		if err == nil {
+			_, err = out.WriteString(opening + text)
+		}
+		opening, closing = ",\n    ", "\n  "
+		return err
+	})
+	out.WriteString(closing + "]" + tail)
+	return cmp.Or(err, out.Flush())
 }
 
 // asText puts an apostrophe where a spreadsheet may begin a cell in a user's text, unless a letter or digit is there, or it could
@@ -74,12 +138,13 @@ func asText(s string) string {
 	return out.String()
 }
 
-func (a *app) writeCSV(entries []*pb.Entry) error {
-	rows := [][]string{{
+func (l *ledger) writeCSV(w io.Writer) error {
+	out := csv.NewWriter(w)
+	_ = out.Write([]string{ // Error has its failure too.
 		"time", "kind", "channel", "reference", "wallet_msat", "channels_msat", "amount_msat", "fee_msat",
 		"peer_change_sat", "forwards", "forwarded_msat", "node_id", "address", "idempotency_key", "external_id",
-	}}
-	for _, e := range entries {
+	})
+	err := l.each(func(e *pb.Entry) error {
 		var row []string
 		for _, value := range []any{
 			e.At, e.Kind, e.Channel, e.Reference, e.WalletMsat, e.ChannelsMsat, e.AmountMsat, e.FeeMsat,
@@ -87,9 +152,10 @@ func (a *app) writeCSV(entries []*pb.Entry) error {
 		} {
 			row = append(row, cell(value))
 		}
-		rows = append(rows, row)
-	}
-	return csv.NewWriter(a.stdout).WriteAll(rows)
+		return out.Write(row)
+	})
+	out.Flush()
+	return cmp.Or(err, out.Error())
 }
 
 func showSpan(p *page, r *pb.Reconciliation) {

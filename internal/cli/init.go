@@ -180,6 +180,9 @@ func (p *plan) base() (*config.Config, error) {
 		if err != nil {
 			return nil, op.BadField("--chain-password-file", "%v", err)
 		}
+		if password == "" || strings.ContainsAny(password, "\r\n") {
+			return nil, op.BadField("--chain-password-file", "%s must hold the password, on one line", p.passwordFile)
+		}
 		c.Chain.Password = password
 	}
 	return c, nil

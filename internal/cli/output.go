@@ -20,18 +20,26 @@ import (
 	"harborlane.example/spliced/internal/api"
 )
 
-// writeJSON reindents, because protojson varies its spacing on purpose, and escapes what JSON
-// allows raw but a terminal would obey.
 func writeJSON(w io.Writer, message proto.Message) error {
+	text, err := formatJSON(message, "")
+	if err == nil {
+		_, err = io.WriteString(w, text+"\n")
+	}
+	return err
+}
+
+// formatJSON reindents, because protojson varies its spacing on purpose, and escapes what JSON
+// allows raw but a terminal would obey. Each line after the first begins with the margin.
+func formatJSON(message proto.Message, margin string) (string, error) {
 	compact, err := api.JSON.Marshal(message)
 	if err != nil {
-		return err
+		return "", err
 	}
 	var indented, safe bytes.Buffer
-	if err := json.Indent(&indented, compact, "", "  "); err != nil {
-		return err
+	if err := json.Indent(&indented, compact, margin, "  "); err != nil {
+		return "", err
 	}
-	for _, r := range indented.String() + "\n" {
+	for _, r := range indented.String() {
 		if r == '\n' || unicode.IsGraphic(r) {
 			safe.WriteRune(r)
 			continue
@@ -40,8 +48,7 @@ func writeJSON(w io.Writer, message proto.Message) error {
 			fmt.Fprintf(&safe, `\u%04x`, unit)
 		}
 	}
-	_, err = safe.WriteTo(w)
-	return err
+	return safe.String(), nil
 }
 
 // printable escapes what a terminal would obey, or what would break a table, in a peer's text.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -27,10 +28,7 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 	call func(ctx context.Context, node api.Client, args []string) (A, error), show func(*page, A),
 ) *cobra.Command {
 	c.RunE = func(c *cobra.Command, args []string) error {
-		if a.timeout <= 0 {
-			return op.BadField("--timeout", "must be more than zero")
-		}
-		if err := checkText(c, args); err != nil {
+		if err := cmp.Or(a.checkTimeout(), checkText(c, args)); err != nil {
 			return err
 		}
 		client, err := a.client()
@@ -62,6 +60,13 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 		return err
 	}
 	return c
+}
+
+func (a *app) checkTimeout() error {
+	if a.timeout <= 0 {
+		return op.BadField("--timeout", "must be more than zero")
+	}
+	return nil
 }
 
 // wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.

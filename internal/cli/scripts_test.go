@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,9 +42,9 @@ type fullDisk struct{}
 
 func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
-// onLateNode runs commands whose output goes to a full disk.
-func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan string) {
-	node, dir := lateNode{keys: make(chan string, 16)}, t.TempDir()
+// serveNode returns the flags that reach a stand-in for a node.
+func serveNode(t *testing.T, node splicedv1connect.NodeServiceHandler) []string {
+	dir := t.TempDir()
 	_, handler := splicedv1connect.NewNodeServiceHandler(node)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
@@ -51,9 +52,16 @@ func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan
 	server.Start()
 	t.Cleanup(server.Close)
 	require.Zero(t, Main(t.Context(), []string{"init", "--dir", dir}, io.Discard, io.Discard))
+	return []string{"--dir", dir, "--url", server.URL}
+}
+
+// onLateNode runs commands whose output goes to a full disk.
+func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan string) {
+	node := lateNode{keys: make(chan string, 16)}
+	flags := serveNode(t, node)
 	return func(args ...string) (int, string) {
 		var stderr bytes.Buffer
-		status := Main(t.Context(), append([]string{"--dir", dir, "--url", server.URL}, args...), fullDisk{}, &stderr)
+		status := Main(t.Context(), slices.Concat(flags, args), fullDisk{}, &stderr)
 		return status, stderr.String()
 	}, node.keys
 }

@@ -67,6 +67,7 @@ func (a *app) withdrawCommand() *cobra.Command {
 			p.field("Transaction", r.Txid)
 			p.field("Amount", sat(r.AmountSat))
 			p.field("Fee", sat(r.FeeSat))
+			p.field("Warning", r.Warning)
 		})
 }
 
@@ -77,12 +78,12 @@ func (a *app) transactionsCommand() *cobra.Command {
 			return allPages(ctx, node.ListTransactions, request, &request.PageToken)
 		},
 		func(p *page, r *pb.ListTransactionsResponse) {
-			table(p, r.Transactions, "No transactions.", []any{"BLOCK", "TRANSACTION", "AMOUNT", "FEE"}, func(tx *pb.Transaction) []any {
+			table(p, r.Transactions, "No transactions.", []any{"BLOCK", "TRANSACTION", "AMOUNT", "FEE", ""}, func(tx *pb.Transaction) []any {
 				var block any = tx.BlockHeight
 				if tx.BlockHeight == 0 {
 					block = "unconfirmed"
 				}
-				return []any{block, tx.Txid, change(tx.ReceivedSat - tx.SpentSat), sat(tx.FeeSat)}
+				return []any{block, tx.Txid, change(tx.ReceivedSat - tx.SpentSat), sat(tx.FeeSat), tx.Warning}
 			})
 		})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,6 +28,7 @@ const (
 	dataDir      = "data"
 
 	minTokenBytes = 16
+	maxWordBytes  = 64 << 10
 )
 
 // Secrets are what all the machines of a node share.
@@ -179,9 +181,17 @@ func checkPrivate(path string) error {
 
 // ReadWord reads a file that holds one value, without what an editor puts around it.
 func ReadWord(path string) (string, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return "", err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxWordBytes+1))
+	if err != nil {
+		return "", err
+	}
+	if len(data) > maxWordBytes {
+		return "", fmt.Errorf("%s must hold one value, and is larger than %d bytes", path, maxWordBytes)
 	}
 	data, err = plainText(data)
 	return string(bytes.TrimSpace(data)), err

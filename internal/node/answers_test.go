@@ -147,3 +147,25 @@ func TestPruningGoesByWhenThingsEnded(t *testing.T) {
 		require.Equal(s.t, span.Next, span.Oldest)
 	})
 }
+
+func TestAWithdrawalThatNoServerHasTakenSaysSo(t *testing.T) {
+	onStage(t, func(s *stage) {
+		m, ctx := s.machine(), s.t.Context()
+		s.Fund([]*rig.Node{s.hub}, rig.Coin, rig.Coin, rig.Coin)
+		withdraw := func(rate float64) (refusal string, listed op.Relay) {
+			w := rig.Ask[op.Withdrawn](s.hub, &op.Withdraw{Key: s.Key(), Script: bolt3.KeyOutput(other.NodeID()), Amount: 5000, FeeRate: ln.SatPerVByte(rate)})
+			list, err := m.Transactions(ctx, Page{Size: 100})
+			require.NoError(s.t, err)
+			return m.Refusal(ctx, w.TxID), list.Items[len(list.Items)-1].Relay
+		}
+		disk := s.hub.Backup()
+		refusal, listed := withdraw(50)
+		require.Empty(s.t, refusal)
+		require.Zero(s.t, listed)
+
+		s.hub.Restore(disk) // The same coin then pays too little to replace the first.
+		refusal, listed = withdraw(2)
+		require.NotEmpty(s.t, refusal)
+		require.Equal(s.t, refusal, listed.Refusal)
+	})
+}

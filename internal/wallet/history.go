@@ -87,6 +87,7 @@ func (w *Wallet) transactions(r *op.ListWalletTxs) *op.Rows {
 			page.More = true
 			break
 		}
+		row.Relay = *w.relayOf(p.id)
 		page.Rows = append(page.Rows, op.Row{Key: key, Value: codec.Marshal(row)})
 	}
 	return page

@@ -37,6 +37,8 @@ type published struct {
 	// unsigned is the weight that one which is being built will have, and owner who builds it.
 	unsigned ln.Weight
 	owner    string
+	// heard is the chain server's last answer to this leader.
+	heard *relayed
 }
 
 func (w *Wallet) loadPublished() {

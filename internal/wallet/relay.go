@@ -37,7 +37,7 @@ func (w *Wallet) Hear(event any) {
 	if !ok {
 		return
 	}
-	if e.err == nil {
+	if e.p.heard = e; e.err == nil {
 		w.tellBumps(e.p, nil)
 		w.taken(e.p)
 		return
@@ -46,6 +46,17 @@ func (w *Wallet) Hear(event any) {
 	if w.find(e.p.id) != nil && e.p.unmined() {
 		w.refused[e.p.id] = true
 	}
+}
+
+func (w *Wallet) relayOf(id chainhash.Hash) *op.Relay {
+	switch p := w.find(id); {
+	case p == nil || p.Own == nil || p.Fate.ConfirmedAt != 0:
+	case p.heard == nil:
+		return &op.Relay{Unanswered: true}
+	case p.heard.err != nil && w.refused[id]:
+		return &op.Relay{Refusal: p.heard.err.Error()}
+	}
+	return &op.Relay{}
 }
 
 // taken clears a transaction, and the parents that got in with it.

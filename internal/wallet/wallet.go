@@ -278,6 +278,8 @@ func (w *Wallet) Call(call *group.Call) bool {
 		call.Reply(w.transactions(request))
 	case *op.ListWithdrawals:
 		call.Reply(w.withdrawals(request))
+	case *op.GetRelay:
+		call.Reply(w.relayOf(request.TxID))
 	case *op.BumpTx:
 		w.bump(request, call)
 	default:

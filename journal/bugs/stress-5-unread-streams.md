@@ -12,4 +12,5 @@
 
 **Cost.** A backlog takes more reads, each of which is a record.
 
-**Left.** An export that is not read holds a page of 500 rows for each shard.
+**Exports.** One that was not read held 500 rows for each shard, and every channel's accounts. All shards' first pages now come to about 4,000 rows, and a token's exports
+run four at a time: `TestAnExportThatIsNotReadHoldsFewRows`, `TestExportsTakeTurns`.

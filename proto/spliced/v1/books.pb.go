@@ -42,9 +42,9 @@ const (
 	EntryKind_ENTRY_KIND_RECEIPT EntryKind = 10
 	// The fees earned in the hour that begins at `at`.
 	EntryKind_ENTRY_KIND_FORWARDING EntryKind = 11
-	// A forward that was given back, and whose next hop was paid after all.
+	// Money of ours that a close did not bring, or a forward that was given back and whose next hop was paid after all.
 	EntryKind_ENTRY_KIND_LOSS EntryKind = 12
-	// A payment that the peer gave back, although it had shown the preimage.
+	// A payment that came back although the peer had shown the preimage, or a loss that turned out to be paid.
 	EntryKind_ENTRY_KIND_GAIN EntryKind = 13
 	// Coins that were spent in a state that the node has lost.
 	EntryKind_ENTRY_KIND_UNKNOWN EntryKind = 14
@@ -403,7 +403,7 @@ func (x *Entry) GetExternalId() string {
 type Reconciliation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	BlockHeight int32                  `protobuf:"varint,1,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
-	// The worth of the wallet's mined coins.
+	// The worth of the wallet's mined coins, as if no splice were mined before its lock.
 	WalletMsat int64 `protobuf:"varint,2,opt,name=wallet_msat,json=walletMsat,proto3" json:"wallet_msat,omitempty"`
 	// Our share of the channels that are not closed, less what they have paid to the wallet.
 	ChannelsMsat int64 `protobuf:"varint,3,opt,name=channels_msat,json=channelsMsat,proto3" json:"channels_msat,omitempty"`

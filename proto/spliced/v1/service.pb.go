@@ -892,10 +892,12 @@ func (x *WithdrawRequest) GetAll() bool {
 }
 
 type WithdrawResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txid          string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
-	FeeSat        int64                  `protobuf:"varint,2,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
-	AmountSat     int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Txid      string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
+	FeeSat    int64                  `protobuf:"varint,2,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	AmountSat int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	// Set if the chain server has refused the transaction within 2 s. The node goes on sending it, and ListTransactions says how that goes.
+	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +951,13 @@ func (x *WithdrawResponse) GetAmountSat() int64 {
 		return x.AmountSat
 	}
 	return 0
+}
+
+func (x *WithdrawResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type ListTransactionsRequest struct {
@@ -1287,7 +1296,9 @@ type OpenChannelsResponse struct {
 	Txid   string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
 	FeeSat int64                  `protobuf:"varint,2,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
 	// The aliases, in the order of the request.
-	Channels      []string `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
+	Channels []string `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
+	// As in WithdrawResponse.
+	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1352,13 @@ func (x *OpenChannelsResponse) GetChannels() []string {
 		return x.Channels
 	}
 	return nil
+}
+
+func (x *OpenChannelsResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type ListChannelsRequest struct {
@@ -4897,12 +4915,13 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x04 \x01(\x01R\x12feeRateSatPerVbyte\x12\x10\n" +
-	"\x03all\x18\x05 \x01(\bR\x03all\"^\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\"x\n" +
 	"\x10WithdrawResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1d\n" +
 	"\n" +
-	"amount_sat\x18\x03 \x01(\x03R\tamountSat\"U\n" +
+	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12\x18\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning\"U\n" +
 	"\x17ListTransactionsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -4924,11 +4943,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"NewChannel\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
 	"\fcapacity_sat\x18\x02 \x01(\x03R\vcapacitySat\x12\x1b\n" +
-	"\tpush_msat\x18\x03 \x01(\x03R\bpushMsat\"_\n" +
+	"\tpush_msat\x18\x03 \x01(\x03R\bpushMsat\"y\n" +
 	"\x14OpenChannelsResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1a\n" +
-	"\bchannels\x18\x03 \x03(\tR\bchannels\"j\n" +
+	"\bchannels\x18\x03 \x03(\tR\bchannels\x12\x18\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning\"j\n" +
 	"\x13ListChannelsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +

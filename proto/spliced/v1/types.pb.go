@@ -89,7 +89,7 @@ const (
 	InvoiceStatus_INVOICE_STATUS_PAID        InvoiceStatus = 3
 	InvoiceStatus_INVOICE_STATUS_CANCELLED   InvoiceStatus = 4
 	InvoiceStatus_INVOICE_STATUS_EXPIRED     InvoiceStatus = 5
-	// It was paid, and our peer has since taken back reversed_msat on chain.
+	// It was paid, and reversed_msat has since been taken back on chain, or lost in a close. It may become paid again.
 	InvoiceStatus_INVOICE_STATUS_REVERSED InvoiceStatus = 6
 )
 
@@ -251,7 +251,7 @@ func (SpliceMode) EnumDescriptor() ([]byte, []int) {
 	return file_spliced_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
-// A request whose negotiation aborts or whose candidates die is queued again.
+// A request whose negotiation aborts or whose candidates die is queued again, unless its attempts have run out or it has been hindered for 144 blocks.
 type SpliceStatus int32
 
 const (
@@ -259,9 +259,10 @@ const (
 	SpliceStatus_SPLICE_STATUS_QUEUED      SpliceStatus = 1
 	SpliceStatus_SPLICE_STATUS_NEGOTIATING SpliceStatus = 2
 	SpliceStatus_SPLICE_STATUS_PENDING     SpliceStatus = 3
-	SpliceStatus_SPLICE_STATUS_LOCKED      SpliceStatus = 4
-	SpliceStatus_SPLICE_STATUS_CANCELLED   SpliceStatus = 5
-	SpliceStatus_SPLICE_STATUS_FAILED      SpliceStatus = 6
+	// It has 3 confirmations, and both ends have said so or a close that spends it has 3 too.
+	SpliceStatus_SPLICE_STATUS_LOCKED    SpliceStatus = 4
+	SpliceStatus_SPLICE_STATUS_CANCELLED SpliceStatus = 5
+	SpliceStatus_SPLICE_STATUS_FAILED    SpliceStatus = 6
 )
 
 // Enum value maps for SpliceStatus.
@@ -810,7 +811,9 @@ type Transaction struct {
 	SpentSat    int64 `protobuf:"varint,4,opt,name=spent_sat,json=spentSat,proto3" json:"spent_sat,omitempty"`
 	ReceivedSat int64 `protobuf:"varint,5,opt,name=received_sat,json=receivedSat,proto3" json:"received_sat,omitempty"`
 	// Zero unless all its inputs are the wallet's.
-	FeeSat        int64 `protobuf:"varint,6,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	FeeSat int64 `protobuf:"varint,6,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
+	// Set on an unconfirmed one that the wallet built, until a chain server has taken it.
+	Warning       string `protobuf:"bytes,7,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +888,13 @@ func (x *Transaction) GetFeeSat() int64 {
 		return x.FeeSat
 	}
 	return 0
+}
+
+func (x *Transaction) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // Deposit says that a payment to an address from NewAddress has three confirmations.
@@ -2895,14 +2905,15 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"amount_sat\x18\x02 \x01(\x03R\tamountSat\x12$\n" +
 	"\rconfirmations\x18\x03 \x01(\x05R\rconfirmations\x12\x1f\n" +
 	"\vreserved_by\x18\x04 \x01(\tR\n" +
-	"reservedBy\"\xdc\x01\n" +
+	"reservedBy\"\xf6\x01\n" +
 	"\vTransaction\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12!\n" +
 	"\fblock_height\x18\x02 \x01(\x05R\vblockHeight\x12=\n" +
 	"\fconfirmed_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vconfirmedAt\x12\x1b\n" +
 	"\tspent_sat\x18\x04 \x01(\x03R\bspentSat\x12!\n" +
 	"\freceived_sat\x18\x05 \x01(\x03R\vreceivedSat\x12\x17\n" +
-	"\afee_sat\x18\x06 \x01(\x03R\x06feeSat\"\x81\x01\n" +
+	"\afee_sat\x18\x06 \x01(\x03R\x06feeSat\x12\x18\n" +
+	"\awarning\x18\a \x01(\tR\awarning\"\x81\x01\n" +
 	"\aDeposit\x12\x1a\n" +
 	"\boutpoint\x18\x01 \x01(\tR\boutpoint\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +

@@ -171,7 +171,7 @@ type NodeServiceClient interface {
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
 	// ExportBooks streams every movement of the node's money, in no order, and then sets their sums
-	// against its balances.
+	// against its balances. The command `spliced export` sorts them.
 	ExportBooks(context.Context, *v1.ExportBooksRequest) (*connect.ServerStreamForClient[v1.ExportBooksResponse], error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
@@ -1012,7 +1012,7 @@ type NodeServiceHandler interface {
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
 	// ExportBooks streams every movement of the node's money, in no order, and then sets their sums
-	// against its balances.
+	// against its balances. The command `spliced export` sorts them.
 	ExportBooks(context.Context, *v1.ExportBooksRequest, *connect.ServerStream[v1.ExportBooksResponse]) error
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
