@@ -110,7 +110,7 @@ func (l *ledger) writeJSON(w io.Writer) error {
 	}
 	head, tail, _ := strings.Cut(frame.String(), "[]") // where the entries go
 	out, opening, closing := bufio.NewWriter(w), "\n    ", ""
-	out.WriteString(head + "[")
+	_, _ = out.WriteString(head + "[") // Flush has its failure too.
 	err := l.each(func(e *pb.Entry) error {
 		text, err := formatJSON(e, "    ")
 		if err == nil {
@@ -119,7 +119,7 @@ func (l *ledger) writeJSON(w io.Writer) error {
 		opening, closing = ",\n    ", "\n  "
 		return err
 	})
-	out.WriteString(closing + "]" + tail)
+	_, _ = out.WriteString(closing + "]" + tail)
 	return cmp.Or(err, out.Flush())
 }
 
