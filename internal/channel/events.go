@@ -54,6 +54,7 @@ type (
 		Tx      *wire.MsgTx
 		Funding wire.OutPoint
 		Shared  *wallet.Shared
+		Close   *wallet.Close
 	}
 	// Accepted says that the peer agreed to our proposal, and gives the output to fund.
 	Accepted struct{ Output wire.TxOut }

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // mutualClose is the negotiation of a cooperative close on one connection. Each starts it afresh.
@@ -242,5 +243,9 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 		c.raise(&Lost{TxIDs: []chainhash.Hash{last}})
 	}
 	c.Closing.TxID, c.Closing.Fee = tx.TxHash(), m.Fee
-	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint})
+	paid := c.Funding.Capacity // which counts what is too small for an output
+	for _, out := range tx.TxOut {
+		paid -= ln.Sat(out.Value)
+	}
+	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener}})
 }

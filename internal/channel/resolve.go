@@ -321,8 +321,8 @@ func (c *Channel) alarm() string {
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Closing.Progress.Outpriced:
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
-	case c.Closing.Progress.HeldUp:
-		return "the close is not being mined: it may be pinned in the mempool, or wait for a cheap splice. Any HTLC in it is at risk"
+	case c.Closing.Progress.HeldUp || c.forcedInVain():
+		return "the close is not being mined: it may be pinned in the mempool, or wait for a cheap transaction. Any HTLC in it is at risk"
 	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
 		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
 	case c.Stage == active && c.unsure && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):

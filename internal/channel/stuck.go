@@ -2,6 +2,8 @@ package channel
 
 import (
 	"fmt"
+
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // stuckBlocks is how long a signed splice may stay out of the chain before the operator hears of it.
@@ -37,4 +39,10 @@ func (c *Channel) unlocked(at int32) string {
 		return ""
 	}
 	return fmt.Sprintf("the peer has not locked a splice that is %d blocks deep; only a force-close ends it", stuckBlocks)
+}
+
+// forcedInVain reports whether a commitment has failed to replace a cooperative close that is long overdue.
+func (c *Channel) forcedInVain() bool {
+	cl := &c.Closing
+	return cl.Forced && cl.AskUntil == 0 && cl.SignedAt != 0 && cl.Progress.Kind == onchain.Unspent && c.env.Height >= cl.SignedAt+stuckBlocks
 }

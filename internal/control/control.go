@@ -187,7 +187,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
 	case *letters.Publish:
-		c.wallet.PublishShared(m.Tx, m.Funding, m.Shared)
+		c.wallet.PublishShared(m.Tx, m.Funding, m.Shared, m.Close)
 	case *letters.Forget:
 		for _, id := range m.TxIDs {
 			c.wallet.Forget(id)

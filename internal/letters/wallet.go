@@ -76,8 +76,9 @@ type (
 	Publish struct {
 		Tx      *wire.MsgTx
 		Funding wire.OutPoint
-		// Shared is set for a splice.
+		// Shared is set for a splice, and Close for a cooperative close.
 		Shared *wallet.Shared `cbor:",omitempty"`
+		Close  *wallet.Close  `cbor:",omitempty"`
 	}
 	// Forget names transactions that can never confirm.
 	Forget struct{ TxIDs []chainhash.Hash }

@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,5 +37,50 @@ func TestACloseThatLongWaitsForASpliceHasAnAlarm(t *testing.T) {
 	require.Empty(t, w.payee.View().Alarm)
 	require.Zero(t, lent(w.payee.Node), "it waits out the spike")
 	w.Mine(1)
+	require.Contains(t, w.payee.View().Alarm, "not being mined")
+}
+
+// closeSlowly has the market leave a cooperative close behind.
+func (w *town) closeSlowly(market ln.FeeRate) {
+	w.Chain.SetFeeRate(ln.SatPerVByte(20))
+	w.Mine(1)
+	w.payee.Call(&op.Close{Channel: w.payee.Alias})
+	w.Advance(time.Minute)
+	require.NotZero(w.t, w.payee.View().ClosingTx)
+	w.Chain.SetFeeRate(market)
+}
+
+func TestACooperativeCloseThatTheMarketLeavesBehindGetsOneChild(t *testing.T) {
+	t.Parallel()
+	for name, hubGone := range map[string]bool{"from the opener": false, "or from the other end": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			w.closeSlowly(ln.SatPerVByte(30))
+			if hubGone {
+				w.hub.Stop()
+			}
+			w.Mine(143)
+			require.Len(t, w.Chain.Mempool(), 1)
+			w.payee.Crash()
+			w.Mine(map[bool]int{false: 2, true: 8}[hubGone])
+			require.Len(t, w.Chain.Block(w.height()).Txs[1:], 2)
+			require.Equal(t, w.opening[w.payee.Node] > w.shown(w.payee), hubGone)
+			w.Heal()
+			w.balance(gains{})
+			w.exported(w.payee)
+			w.exported(w.payee.Far)
+		})
+	}
+}
+
+func TestForcingACloseThatStaysUnminedKeepsItsAlarm(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	w.closeSlowly(ln.SatPerVByte(2000))
+	w.Mine(144)
+	w.forceClose(w.payee)
+	w.Mine(1)
+	require.Len(t, w.Chain.Mempool(), 1, "no child pays for a spike")
 	require.Contains(t, w.payee.View().Alarm, "not being mined")
 }

@@ -68,7 +68,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Earmark:
 		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
 	case *channel.Publish:
-		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding, Shared: ev.Shared})
+		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding, Shared: ev.Shared, Close: ev.Close})
 	case *channel.Accepted:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Output: &ev.Output})
 	case *channel.FundingSigned:

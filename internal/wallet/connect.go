@@ -38,7 +38,8 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	}
 	refunded := w.followRefunds()
 	bumped := b.Height >= w.present() && w.chase()
-	changed = undone || received || spent || ripened || decided || refunded || bumped
+	lifted := b.Height >= w.present() && w.liftCloses()
+	changed = lifted || undone || received || spent || ripened || decided || refunded || bumped
 	if changed {
 		w.prune()
 		w.saveState()

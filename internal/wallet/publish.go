@@ -29,6 +29,7 @@ type published struct {
 	// Signed lists the inputs that need our signature and are not the wallet's coins.
 	Signed []wire.OutPoint
 	Shared *Shared `cbor:",omitempty"`
+	Close  *Close  `cbor:",omitempty"`
 	// Own is set if the wallet built it from its coins alone.
 	Own *own `cbor:",omitempty"`
 
@@ -98,6 +99,9 @@ func (w *Wallet) publish(p *published, tx *wire.MsgTx) {
 	}
 	if old := w.find(p.id); old != nil {
 		p.Fate = old.Fate
+		if old.Close != nil { // each connection signs it again
+			p.Since, p.Close = old.Since, old.Close
+		}
 		w.drop(p.id)
 	}
 	w.building = slices.DeleteFunc(w.building, func(built *published) bool { return built.id == p.id })

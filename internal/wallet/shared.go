@@ -13,9 +13,9 @@ type Shared struct {
 	Ours []int
 }
 
-// PublishShared is Publish for the spend of a channel's funding. shared is nil if the peer has added nothing.
-func (w *Wallet) PublishShared(tx *wire.MsgTx, funding wire.OutPoint, shared *Shared) {
-	w.publish(&published{Signed: []wire.OutPoint{funding}, Shared: shared}, tx)
+// PublishShared is Publish for the spend of a channel's funding. shared is set for a splice, and closes for a cooperative close.
+func (w *Wallet) PublishShared(tx *wire.MsgTx, funding wire.OutPoint, shared *Shared, closes *Close) {
+	w.publish(&published{Signed: []wire.OutPoint{funding}, Shared: shared, Close: closes}, tx)
 }
 
 // trusted returns the transaction's outputs, with those that may be a peer's emptied.

@@ -1,0 +1,65 @@
+package wallet
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A cooperative close cannot be replaced without the peer, nor by a commitment that pays less. So one that the market
+// has left behind gets a child from our own output.
+const (
+	liftAfter = patientBumpAfter
+	// openerLead keeps both ends from paying at once.
+	openerLead = 6
+)
+
+// Close describes a cooperative close.
+type Close struct {
+	Fee    ln.Sat
+	Opener bool `cbor:",omitzero"`
+	// ChildFee is that of our last child.
+	ChildFee ln.Sat `cbor:",omitzero"`
+}
+
+func (w *Wallet) liftCloses() (lifted bool) {
+	for _, p := range w.live() {
+		if p.Close != nil && w.lift(p) {
+			lifted = true
+		}
+	}
+	return lifted
+}
+
+func (w *Wallet) lift(p *published) bool {
+	waited := w.state.Height - p.Since - liftAfter
+	if !p.Close.Opener {
+		waited -= openerLead
+	}
+	w.lookAhead()
+	n := slices.IndexFunc(p.tx.TxOut, func(out *wire.TxOut) bool { return w.scripts[string(out.PkScript)] != nil })
+	if waited < 0 || n < 0 {
+		return false
+	}
+	coin, rate := w.OwnCoin(wire.OutPoint{Hash: p.id, Index: uint32(n)}, p.tx.TxOut[n]), w.source.FeeRate()
+	own := bolt3.TxBaseWeight + bolt3.KeyInputWeight + changeWeight
+	fee := rate.Fee(p.weight()+own) - p.Close.Fee
+	if rate.Fee(p.weight()) <= p.Close.Fee || fee < p.Close.ChildFee+ln.MinFeeRate.Fee(own) ||
+		fee > min(PatientFee(coin.Amount, p.weight()+own, waited), coin.Amount-changeDust) {
+		return false
+	}
+	child := &wire.MsgTx{
+		Version: 2,
+		TxIn:    []*wire.TxIn{{PreviousOutPoint: coin.OutPoint, Sequence: wire.MaxTxInSequenceNum - 2}},
+		TxOut:   []*wire.TxOut{wire.NewTxOut(int64(coin.Amount-fee), w.NewScript(true))},
+	}
+	w.SignBuilt(child, []Coin{coin})
+	w.Publish(child, coin.OutPoint)
+	p.Close.ChildFee = fee
+	w.savePublished(p)
+	w.Log.Info("bumped a cooperative close", "txid", p.id, "by", child.TxHash(), "fee_sat", fee)
+	return true
+}
