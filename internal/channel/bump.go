@@ -47,6 +47,9 @@ func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Err
 // defaultLimit is that of a request which moves as much as the open splice does.
 func (s *standardSplice) defaultLimit() ln.Sat {
 	moved := s.last().Stake
+	if s.last().unvouched() {
+		moved.RemoteDelta = 0 // its coins may not exist
+	}
 	return DefaultFeeLimit(max(moved.LocalDelta, -moved.LocalDelta, moved.RemoteDelta, -moved.RemoteDelta, splice.MinOutput))
 }
 

@@ -83,7 +83,7 @@ func (s *standardSplice) recall() {
 		held = append(held, k)
 	}
 	for _, k := range held {
-		k.Withdrawn = true
+		k.Withdrawn, k.FeeLimit = true, r.FeeLimit
 	}
 	if len(held) > 0 {
 		s.spendBack(c.Purse.Coins)
@@ -108,7 +108,7 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 // withdraw spends the candidate's coins back to the wallet. To drop it is no way out: the peer may have signed its
 // inputs, and then cannot. So we sign too if it returns, once the transaction can never confirm.
 func (s *standardSplice) withdraw(k *standardCandidate) {
-	k.Withdrawn, k.Request = true, 0
+	k.Withdrawn, k.Request, k.FeeLimit = true, 0, s.c.Request.FeeLimit
 	s.spendBack(k.Coins)
 }
 
@@ -118,10 +118,13 @@ func (s *standardSplice) clearWithdrawn() {
 	if k == nil || !k.Withdrawn || k.Phase != inputsComplete || !c.env.conflicted(&k.candidate) || s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
 		return
 	}
+	if k.Tx.Fee > k.FeeLimit { // the peer may have chosen that, and never pays it
+		return
+	}
 	k.clearedAt = c.env.Height
 	// It has none of our coins, and must still pay as much in all.
 	sameFee := ln.FeeRate(k.Tx.Fee*1000/ln.Sat(initiatorWeight)) + 1
-	s.bump = &bump{rate: max(c.env.FeeRate, splice.ReplacingFeeRate(k.Tx.FeeRate), sameFee), limit: s.defaultLimit()}
+	s.bump = &bump{rate: max(c.env.FeeRate, splice.ReplacingFeeRate(k.Tx.FeeRate), sameFee), limit: k.FeeLimit}
 }
 
 // release frees a request that is to be cancelled from its candidates, as far as it can.

@@ -153,3 +153,29 @@ func TestASpliceThatThePeerNeverLocksHasAnAlarm(t *testing.T) {
 	w.Mine(1)
 	w.Must(alice.View().Alarm != "", "there is an alarm")
 }
+
+func TestAPeerCannotNameTheFeeOfEndingADeadSplice(t *testing.T) {
+	t.Parallel()
+	const limit = 2000
+	w, alice, bob := standardPair(t)
+	w.Fund([]*rig.Node{bob.Node}, 20_000_000)
+	for range 30 {
+		w.Fund([]*rig.Node{bob.Node}, 100_000)
+	}
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: 300_000, Mode: op.SpliceJoin, FeeLimit: limit})
+	bob.Mute = true
+	bob.Out.HoldAt(lnwire.TypeTxSignatures)
+	bob.Request(bob.Wallet().Spendable-50_000, op.SpliceNow)
+	w.Run()
+	w.Must(bob.Splice().Fee > 5*limit && alice.Splice().Status == op.SplicePending, "Bob's part pays much", bob.Splice())
+	alice.Wire.Cut()
+	w.Mine(155)
+	rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias})
+	alice.Crash()
+	for range 4 {
+		w.Heal()
+		w.Advance(time.Minute)
+		w.Mine(1)
+	}
+	w.Must(len(rig.Sent[*lnwire.TxInitRBF](alice.Out)) == 0 && alice.View().Alarm != "", "Alice leaves it to her operator", alice.View())
+}

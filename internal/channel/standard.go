@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -45,8 +46,10 @@ type standardCandidate struct {
 	askedAt int32
 	looked  bool
 	// Withdrawn says that we are spending Coins elsewhere, and sign only once that is final. It was last replaced at clearedAt.
+	// FeeLimit is then that of its request.
 	Withdrawn bool
 	clearedAt int32
+	FeeLimit  ln.Sat
 	// disowned says that the wallet has been told that it is dead.
 	disowned bool
 
