@@ -181,6 +181,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			refusal, refuser = err, e
 		}
 	}
+	if refusal.Code == op.Rejected && o.ExtraFee != 0 { // Its invoice names an order, which may yet get another channel.
+		return op.Errorf(op.Unavailable, "%s", refusal.Message)
+	}
 	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
 		(*shard)(l).shortfall(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
 	}

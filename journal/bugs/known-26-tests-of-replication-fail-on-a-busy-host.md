@@ -1,4 +1,4 @@
-# known-26: three tests of replication fail now and then under the race detector on a busy host
+# known-26: four tests fail now and then under the race detector on a busy host
 
 **Found by** the project's own runs, which kept no logs of the failures.
 
@@ -18,3 +18,10 @@ secret. A machine of another test that came to listen there was taken for it.
 **Shown by** 24 of 24 runs of all three, under the load that failed before.
 
 **Wrong guess.** That slow writes let the absent machine be sidelined, and that the test did not allow for it. That happens, and does no harm.
+
+## The fourth test
+
+`TestASuspendedPayerKeepsItsChannel` failed once: its hub's API refused a connection, with nothing in the hub's log. **That is not reproduced,** in 62 runs under the race detector, 42 of them at a load of 70 to 190 on 32 cores.
+
+A panic, a fatal error and a clean stop all write to the log, so the likeliest end is a signal from outside, such as the kernel's for want of memory. Two guesses were wrong: these tests' processes have no
+signal on their parent's death, and their ports stay reserved. A test that fails now prints how each machine's process ended.

@@ -102,11 +102,13 @@ func (m *Machine) Kill() {
 }
 
 func (m *Machine) cleanUp() {
+	var ended *os.ProcessState
 	if m.process != nil {
 		_ = m.process.Wait() // The end of the test's context has killed it.
+		ended = m.process.ProcessState
 	}
 	if m.Failed() {
-		m.Logf("%s:\n%s", m.logPath(), m.Logged())
+		m.Logf("%s (%v):\n%s", m.logPath(), ended, m.Logged())
 	}
 }
 

@@ -208,8 +208,13 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 
 // lostByHub reports whether the hub paid for a forward, and was away for all the time in which to collect it.
 func (p *payment) lostByHub(u update) bool {
+	if p.followed || p.from.channel == p.to.channel || p.to.proposal == nil {
+		return false
+	}
 	in, _ := p.from.fateOf(u.hash)
-	return !p.followed && p.received && p.from.channel != p.to.channel && in == returned &&
+	out, _ := p.to.other().fateOf(u.hash)
+	// A payee that has lost its disk no longer knows that it was paid.
+	return (p.received || out == delivered) && in == returned &&
 		p.from.hub.missed(u.expiry-claimAhead, u.expiry) >= claimAhead
 }
 
