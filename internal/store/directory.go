@@ -74,7 +74,10 @@ func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
 	}
 	d := &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock, files: files, path: path}
-	if err := d.prepare(files, path, label); err != nil {
+	if err = d.prepare(files, path, label); err == nil {
+		err = renewImprint(files.PathJoin(path, labelName), d.Log)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
 	d.Unused = d.use.New
@@ -146,7 +149,7 @@ func Labelled(files vfs.FS, path string) (bool, error) {
 	return err == nil, err
 }
 
-// Imprint is that of the label, which only a first start or an upgrade changes.
+// Imprint is that of the label, which only a first start, an upgrade or a log that was put back changes.
 func (d *Directory) Imprint() uint64 { return Imprint(d.files.PathJoin(d.path, labelName)) }
 
 // HoldsRecords reports whether a directory has a log or a state, whatever its label.

@@ -4,3 +4,5 @@ package store
 
 // Imprint is unknown on this system.
 func Imprint(string) uint64 { return 0 }
+
+func renewImprint(_, _ string) error { return nil }

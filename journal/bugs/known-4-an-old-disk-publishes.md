@@ -8,6 +8,9 @@
 claims of under an eighth of the balance, the node waits until 6 blocks are left. With the sign, a burst of blocks no longer ends the wait of a force-close before 60 s have passed.
 [review-5](review-5-a-cluster-trusts-its-disk-after-an-override.md) weighs this against enforcing.
 
+A tool that skips unchanged files, such as rsync, leaves the label alone, whether it replaces the others or writes over them. But it gives the log its old date, where the node's own writes leave the
+times of change and of modification the same. A start that finds them apart touches the label: `TestTheImprintTellsALogThatWasPutBackBesideItsLabel`, which fails without that. A tool that skips by checksum and keeps no dates still leaves no sign, like a snapshot.
+
 **Tests.** `TestAnOldDiskGivesItsPeerUntilTheLastCall`, `TestABurstOfBlocksDoesNotUseUpTheWaitOfACopy`, `TestTheImprintTellsACopyFromARestart`.
 
 **Cost.** Those claims have 6 blocks to be mined, and not 16. An upgrade rewrites the label, so it counts as a sign until the channel's next payment.
@@ -16,6 +19,8 @@ claims of under an eighth of the balance, the node waits until 6 blocks are left
 
 - The peer is out of reach during the claim's last 6 blocks, or for 2 of its last 18 after a snapshot with a large claim. A node that was only moved has the same files and the same silence, and must publish.
 - A dishonest peer echoes the old numbers. Its word is the only witness, and it holds the secret of every revoked commitment. Refusing to believe it gains nothing: it can stay silent until we publish.
-- A tool that skips unchanged files leaves the label alone, and so no sign.
 
-A counter outside the disk, such as in a phone's key store, would settle all three. That is a new interface for apps.
+A counter outside the disk, such as in a phone's key store, would settle both. That is a new interface for apps.
+
+**A second reading** tried to refute that, and found no way. Never publishing with a sign would rob every phone that was moved, upgraded or had its files relabelled. The peer's backup has no commitment number,
+and comes only from the peer, which is absent or lying here. The chain shows nothing of a revocation. `TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks` shows the first case.

@@ -15,3 +15,14 @@ for their own parent. A commitment at another rate needs the signature of the pe
 
 **Narrowed** by others' fixes and [closes-8](closes-8-past-1020-signatures.md): the rate follows the market while a channel is closing or its opener is drained, and prepaid claims go out even when the market is past them, so that a dip takes them while the phone is off.
 A coin deposited in the last 18 blocks still saves the payment, and the alarm asks for one.
+
+**A second reading,** by a model that had not written this, tried to refute it. It holds for the commitments that exist, and not for every design:
+
+| Idea | Verdict |
+| --- | --- |
+| Spend both anchors | The peer's is anybody's only 16 blocks after the commitment is mined |
+| Publish the peer's commitment, or a cooperative close | The phone has no signature of the peer's for either |
+| Borrow from another channel | That takes a close of its own and its delay, or a splice with the silent hub |
+| Size the phone's anchor by its HTLCs, from its own balance | **It would work:** the anchor is then a coin. But it is a new form of commitment that both ends must agree on. A cheat keeps that output of a revoked commitment, anybody takes it after 16 blocks if the phone is off, and a first payment has no balance to draw on. Not built |
+
+So it stays open. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.

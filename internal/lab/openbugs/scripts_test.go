@@ -22,7 +22,6 @@ var scripts = []struct {
 	bug, promise string
 	command      []string
 }{
-	{"known-5", "a phone with no coin enforces a payment after the market has quadrupled", []string{"closes/known_bugs.py", "K5"}},
 	{"known-21", "a hub goes on when a machine crashes 3 s after another fell silent", []string{"operator/k21_restart_before_sideline.py"}},
 	{"field-5", "a hub whose only server stops estimating can pay its phones after a rise in fees", []string{"field/stale_estimate_stops_payments.py"}},
 }
