@@ -49,7 +49,7 @@ func (p *Phone) WaitOpen(ctx context.Context, channel string) (*pb.Channel, erro
 	})
 }
 
-// WaitPaid waits until an invoice is paid. It fails if the invoice expires, is cancelled or is taken back.
+// WaitPaid waits until an invoice is paid. It fails if the invoice expires, is cancelled, is taken back or becomes unknown.
 func (p *Phone) WaitPaid(ctx context.Context, paymentHash string) (*pb.Invoice, error) {
 	return await(ctx, p, func() (*pb.Invoice, error) {
 		answer, err := p.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: paymentHash})

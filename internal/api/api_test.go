@@ -226,7 +226,7 @@ func TestEveryStatusHasItsEnumValue(t *testing.T) {
 	for _, s := range []op.ChannelStatus{op.ChannelOpening, op.ChannelOpen, op.ChannelClosing, op.ChannelForceClosing, op.ChannelClosed} {
 		require.EqualValues(t, s, StatusName(status[pb.ChannelStatus](s)))
 	}
-	for _, s := range []op.InvoiceStatus{op.InvoiceOpen, op.InvoiceHeld, op.InvoicePaid, op.InvoiceCancelled, op.InvoiceExpired, op.InvoiceReversed} {
+	for _, s := range []op.InvoiceStatus{op.InvoiceOpen, op.InvoiceHeld, op.InvoicePaid, op.InvoiceCancelled, op.InvoiceExpired, op.InvoiceReversed, op.InvoiceUnknown} {
 		require.EqualValues(t, s, StatusName(status[pb.InvoiceStatus](s)))
 	}
 	for _, s := range []op.PaymentStatus{op.PaymentPending, op.PaymentSucceeded, op.PaymentFailed, op.PaymentUnknown} {

@@ -131,7 +131,7 @@ func (x *export) payments() {
 		x.enter(Entry{At: f.At, Kind: OpeningFee, Channel: f.Channel, Reference: f.Hash.String(), Sums: Sums{Channels: f.Amount, Amount: f.Amount}})
 	})
 	eachShardRow(x, op.InvoiceTable, func(_ int, inv *op.Invoice) {
-		if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed { // what went back is a Loss
+		if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed || inv.Status == op.InvoiceUnknown && inv.Received > 0 { // what went back is a Loss
 			sums := Sums{Channels: inv.Received, Amount: inv.Received}
 			x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID})
 		}

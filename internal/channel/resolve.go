@@ -74,6 +74,7 @@ func (r *resolver) advance() (wake time.Time) {
 	if r.frozen.Sweep == nil {
 		wake = r.findSweep()
 	}
+	r.disownAnswers()
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.isHub(),

@@ -19,6 +19,8 @@ type wariness struct {
 	Doubted []*htlc.Offer `cbor:",omitempty"`
 	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
 	Inherited uint64 `cbor:",omitzero"`
+	// Unanswered has the incoming HTLCs that it had not answered. A later state may have, and otherwise than we do.
+	Unanswered []uint64 `cbor:",omitempty"`
 }
 
 // doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.
@@ -27,7 +29,11 @@ const doubtedID = 1 << 63
 // Cleared gives back a doubted offer, now that the peer's numbers show that it was never signed.
 type Cleared htlc.Offer
 
+// Untold names an incoming HTLC that a state which we have lost may have answered.
+type Untold htlc.Unclaimable
+
 func (*Cleared) event() {}
+func (*Untold) event()  {}
 
 // Restored reports whether there is a sign that the channel's records are old, and none since that they are not.
 func (c *Channel) Restored() bool { return c.dormant && c.Wariness.Epoch != c.env.Epoch }
@@ -71,10 +77,28 @@ func (c *Channel) Inherited(id uint64) bool { return id < c.Wariness.Inherited }
 // revokes, so they cannot show that a later state did not get that revocation, and forward these HTLCs.
 func (c *Channel) noteInherited() {
 	for _, h := range c.commits.HTLCs() {
-		if c.dormant && h.Incoming && !c.commits.Committed(h) {
-			c.Wariness.Inherited = max(c.Wariness.Inherited, h.ID+1)
+		switch w := &c.Wariness; {
+		case !c.dormant || !h.Incoming:
+		case !c.commits.Committed(h):
+			w.Inherited = max(w.Inherited, h.ID+1)
+		case h.Outcome() == nil && c.Stage == active && !slices.Contains(w.Unanswered, h.ID):
+			w.Unanswered = append(w.Unanswered, h.ID)
 		}
 	}
+}
+
+// disownAnswers says, once the disk is proved old, whose fate it cannot know.
+func (r *resolver) disownAnswers() {
+	c := r.c
+	if !r.closer.Behind() {
+		return
+	}
+	for _, id := range c.Wariness.Unanswered {
+		if h := c.commits.Find(true, id); h != nil {
+			c.raise(&Untold{Channel: c.Alias, ID: id, Hash: h.Hash})
+		}
+	}
+	c.Wariness.Unanswered = nil
 }
 
 // doubtUnsigned follows the rewinding of a loaded channel, which has taken back its unsigned offers.
@@ -90,7 +114,7 @@ func (c *Channel) clearDoubted() {
 	for _, o := range c.Wariness.Doubted {
 		c.raise((*Cleared)(o))
 	}
-	c.Wariness.Doubted = nil
+	c.Wariness.Doubted, c.Wariness.Unanswered = nil, nil
 }
 
 // expireDoubted gives up the forwards of a peer that has stayed away, when a close would. A payment of ours can wait.

@@ -143,7 +143,7 @@ func (sw *Switch) settle(inv *invoice, preimage ln.Preimage) *op.Error {
 
 func (sw *Switch) cancel(inv *invoice) *op.Error {
 	switch inv.Status {
-	case op.InvoicePaid, op.InvoiceReversed:
+	case op.InvoicePaid, op.InvoiceReversed, op.InvoiceUnknown:
 		return op.Errorf(op.Conflict, "the invoice is already %s", inv.Status)
 	case op.InvoiceOpen, op.InvoiceHeld:
 		sw.withdraw(inv, op.InvoiceCancelled)

@@ -30,9 +30,10 @@ type (
 	void struct{}
 	// recalled answers a recall.
 	recalled htlc.Recalled
-	// reversal and unclaimable go to the shard of an invoice.
+	// reversal, unclaimable and untold go to the shard of an invoice.
 	reversal    htlc.Reversal
 	unclaimable htlc.Unclaimable
+	untold      htlc.Unclaimable
 )
 
 func (*offer) betweenSwitches()       {}
@@ -44,12 +45,13 @@ func (*recall) betweenSwitches()      {}
 func (*recalled) betweenSwitches()    {}
 func (*unsealed) betweenSwitches()    {}
 func (*describe) betweenSwitches()    {}
+func (*untold) betweenSwitches()      {}
 func (*naming) betweenSwitches()      {}
 func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{})
 }
 
 // Receive handles a letter.
@@ -76,6 +78,8 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.Reverse((*htlc.Reversal)(l))
 	case *unclaimable:
 		sw.Withdraw((*htlc.Unclaimable)(l))
+	case *untold:
+		sw.Disown((*htlc.Unclaimable)(l))
 	case *result:
 		sw.attemptEnded(l.Attempt, l.Outcome)
 	}

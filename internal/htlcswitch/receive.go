@@ -223,9 +223,29 @@ func (sw *Switch) Withdraw(h *htlc.Unclaimable) {
 		sw.box.Send(to, (*unclaimable)(h))
 		return
 	}
-	id := htlcID{Channel: h.Channel, ID: h.ID}
-	if s := sw.sets[h.Hash]; s != nil && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.From.HTLC == id }) {
-		sw.abandon(s)
+	if sw.holds(h) {
+		sw.abandon(sw.sets[h.Hash])
+	}
+}
+
+func (sw *Switch) holds(h *htlc.Unclaimable) bool {
+	s, id := sw.sets[h.Hash], htlcID{Channel: h.Channel, ID: h.ID}
+	return s != nil && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.From.HTLC == id })
+}
+
+// Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its
+// invoice since, the lost state may have done the opposite.
+func (sw *Switch) Disown(h *htlc.Unclaimable) {
+	if to := sw.shardOf(h.Hash[:]); to != sw.env.Self() {
+		sw.box.Send(to, (*untold)(h))
+		return
+	}
+	switch inv := sw.invoice(h.Hash); {
+	case inv == nil:
+	case sw.holds(h):
+		sw.withdraw(inv, op.InvoiceUnknown)
+	case inv.Status == op.InvoicePaid || inv.Status == op.InvoiceCancelled:
+		sw.setStatus(inv, op.InvoiceUnknown)
 	}
 }
 

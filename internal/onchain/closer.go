@@ -101,6 +101,9 @@ func (c *Closer) Extend() {
 	}
 }
 
+// Behind reports whether our state is known to be old.
+func (c *Closer) Behind() bool { return c.state.Behind }
+
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
 

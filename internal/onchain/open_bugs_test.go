@@ -40,38 +40,6 @@ func TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed(t *testing.T) {
 	openbugs.Expect(t, "known-2", status == op.InvoicePaid, "payer and payee agree that it was paid", status)
 }
 
-func TestOpenBugASmallPaymentSettledOnAnOldDiskStaysPaid(t *testing.T) {
-	t.Parallel()
-	const dust ln.Sat = 200
-	w := newPhoneTown(t)
-	p, expiry := w.hold(dust)
-	disk := w.payee.Backup()
-	rig.Ask[op.Invoice](w.payee.Node, &op.CancelInvoice{Hash: p.Preimage.Hash()})
-	w.Run()
-	require.NotNil(t, p.Failure())
-	w.payee.Restore(disk)
-	p.Settle()
-	w.Run()
-	w.forceClose(w.payee.Far)
-	w.Mine(int(expiry-w.height()) + 6)
-	status := invoiceOf(w.payee, p).Status
-	openbugs.Expect(t, "ops-2", status != op.InvoicePaid, "an invoice whose payer was refunded is not paid", status)
-}
-
-func TestOpenBugAnInvoicePaidAfterTheCopyIsCancelled(t *testing.T) {
-	t.Parallel()
-	w := newPhoneTown(t)
-	p, expiry := w.hold(stake)
-	disk := w.payee.Backup()
-	p.Settle()
-	p.Succeeds()
-	w.payee.Restore(disk)
-	w.Heal()
-	w.Mine(int(expiry-w.height()) + 6)
-	status := invoiceOf(w.payee, p).Status
-	openbugs.Expect(t, "operator-4", status != op.InvoiceCancelled, "an invoice that was paid does not read as cancelled", status)
-}
-
 func TestOpenBugEachMemberPaysForTheSettlementUnderItsClose(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)

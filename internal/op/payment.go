@@ -116,6 +116,8 @@ const (
 	InvoiceExpired   InvoiceStatus = "expired"
 	// InvoiceReversed is one that was paid, and of which the chain has given some back to our peer.
 	InvoiceReversed InvoiceStatus = "reversed"
+	// InvoiceUnknown is one whose payment a state that we have lost may have claimed, or given back.
+	InvoiceUnknown InvoiceStatus = "unknown"
 )
 
 // Invoice is one of ours, or the record of a keysend payment to us.

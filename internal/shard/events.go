@@ -45,6 +45,8 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
 	case *channel.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
+	case *channel.Untold:
+		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *channel.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))

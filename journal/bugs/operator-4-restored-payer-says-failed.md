@@ -9,4 +9,7 @@ It then fails. If the disk is proved old it becomes `unknown`.
 
 **Cost.** A phone that is killed between an offer and its signature shows the payment as pending until it reaches its hub.
 
-**Left.** A disk cannot know what it did after the copy. A payment that had failed on it, and was retried later, still reads `failed`. A hold invoice that was held on it, and settled later, ends `cancelled`: invoices have no unknown status.
+A hold invoice that was held on the disk, and settled later, ended `cancelled`. It becomes `unknown`: see [ops-2](ops-2-settled-on-an-old-disk-stays-paid.md).
+
+**Still open.** A disk cannot know what was begun after the copy. A payment that had failed on it, and was retried later, still reads `failed`: `TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailed`.
+An open invoice that was paid later reads as unpaid. Neither the peer nor the chain keeps a finished HTLC. The only true answer would be `unknown` for every failed payment and open invoice of the node's life, which says no more than the restore does.

@@ -8,5 +8,11 @@
 
 **Test.** `TestAPaymentSettledOnAnOldDiskIsReversedWhenItsPayerTakesItBack`, with and without a lost splice.
 
-**Left.** An HTLC that the lost state had cancelled, or that has no output, leaves no trace on the chain. The suggestion was to reverse every preimage applied while the disk was unproven,
-but the lost state may have settled the same invoice, and the money would then be there.
+**A second fix.** An HTLC that the lost state had cancelled, or that has no output, leaves no trace on the chain. No status that invoices had was true of it, so they have `unknown`, as payments do.
+A channel stores which incoming HTLCs it was loaded without an answer for, until its peer confirms the disk. If the disk is proved old instead, their invoices become `unknown`, whether they are still held or have been settled or cancelled since.
+
+**Its tests.** `TestAnInvoiceThatALostStateMayHaveAnsweredIsUnknown` and `TestAnInvoiceIsUnknownOnceACloseProvesTheDiskOld`, which fail without it, and `TestAnInvoiceThatIsSettledAfterAPlainRestartIsPaid`.
+
+**Cost.** One more value of `InvoiceStatus`, which only a restored node gives. One write at the start for each channel with an unanswered HTLC. The export keeps the receipt of an invoice that was settled before it became unknown, and the `close` row has any difference.
+
+**Not taken.** Reversing every preimage that was applied while the disk was unproven: the lost state may have settled the same invoice. Refusing `SettleInvoice` until the peer is back: after a plain restart the node must be able to claim from a silent one.

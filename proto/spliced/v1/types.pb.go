@@ -91,6 +91,8 @@ const (
 	InvoiceStatus_INVOICE_STATUS_EXPIRED     InvoiceStatus = 5
 	// It was paid, and reversed_msat has since been taken back on chain, or lost in a close. It may become paid again.
 	InvoiceStatus_INVOICE_STATUS_REVERSED InvoiceStatus = 6
+	// The node runs on an old disk, and the state that it lost may have claimed the payment or given it back.
+	InvoiceStatus_INVOICE_STATUS_UNKNOWN InvoiceStatus = 7
 )
 
 // Enum value maps for InvoiceStatus.
@@ -103,6 +105,7 @@ var (
 		4: "INVOICE_STATUS_CANCELLED",
 		5: "INVOICE_STATUS_EXPIRED",
 		6: "INVOICE_STATUS_REVERSED",
+		7: "INVOICE_STATUS_UNKNOWN",
 	}
 	InvoiceStatus_value = map[string]int32{
 		"INVOICE_STATUS_UNSPECIFIED": 0,
@@ -112,6 +115,7 @@ var (
 		"INVOICE_STATUS_CANCELLED":   4,
 		"INVOICE_STATUS_EXPIRED":     5,
 		"INVOICE_STATUS_REVERSED":    6,
+		"INVOICE_STATUS_UNKNOWN":     7,
 	}
 )
 
@@ -3125,7 +3129,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x13CHANNEL_STATUS_OPEN\x10\x02\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_CLOSING\x10\x03\x12 \n" +
 	"\x1cCHANNEL_STATUS_FORCE_CLOSING\x10\x04\x12\x19\n" +
-	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\xd1\x01\n" +
+	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\xed\x01\n" +
 	"\rInvoiceStatus\x12\x1e\n" +
 	"\x1aINVOICE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13INVOICE_STATUS_OPEN\x10\x01\x12\x17\n" +
@@ -3133,7 +3137,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x13INVOICE_STATUS_PAID\x10\x03\x12\x1c\n" +
 	"\x18INVOICE_STATUS_CANCELLED\x10\x04\x12\x1a\n" +
 	"\x16INVOICE_STATUS_EXPIRED\x10\x05\x12\x1b\n" +
-	"\x17INVOICE_STATUS_REVERSED\x10\x06*\xa0\x01\n" +
+	"\x17INVOICE_STATUS_REVERSED\x10\x06\x12\x1a\n" +
+	"\x16INVOICE_STATUS_UNKNOWN\x10\a*\xa0\x01\n" +
 	"\rPaymentStatus\x12\x1e\n" +
 	"\x1aPAYMENT_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PAYMENT_STATUS_PENDING\x10\x01\x12\x1c\n" +
