@@ -8,7 +8,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// Heard reports whether a peer has sent this machine anything since a time, and its shard has been given that. If not,
+// Heard reports whether a peer has answered a ping that was sent since a time, and its shard has been given all before that. If not,
 // it pings the peer. After a sleep nothing else tells a dead link from a quiet one.
 func (n *Node) Heard(ctx context.Context, id ln.NodeID, since time.Time) (bool, error) {
 	if !n.peers.Heard(id, since) {

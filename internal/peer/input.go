@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -28,6 +29,8 @@ type input struct {
 	// answers says that it is the first since a Probe.
 	answers bool
 	revokes bool
+	// echo is the size of the last pong that had any.
+	echo int
 }
 
 // Wake implements socket.Waiter.
@@ -49,6 +52,9 @@ func (s *session) read() {
 			in.done()
 		} else {
 			in.recycle()
+		}
+		if in.echo > 0 {
+			s.takeEcho(in.echo)
 		}
 		switch {
 		case err != nil || !open:
@@ -190,7 +196,9 @@ func (s *session) take(in *input, data []byte) error {
 	case *lnwire.RevokeAndAck:
 		in.revokes = true
 		in.add(message, len(data)+messageOverhead)
-	case *lnwire.Pong, *lnwire.Unknown, *lnwire.Relay:
+	case *lnwire.Pong:
+		in.echo = cmp.Or(len(m.Ignored), in.echo)
+	case *lnwire.Unknown, *lnwire.Relay:
 	default:
 		in.add(message, len(data)+messageOverhead)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -29,6 +28,7 @@ type liveness struct {
 	probed  bool      // the shard wants to know of the next input
 	thawed  bool      // nothing has come since this process was suspended
 	wary    *wariness // nil unless we dialled a hub
+	echo    echo
 }
 
 func (l *liveness) hear(now time.Time) {
@@ -47,24 +47,6 @@ func (s *session) Silence() time.Duration {
 		return 0
 	}
 	return time.Since(s.life.heard)
-}
-
-// Heard reports whether a peer's link has had input since a time. If not, it is probed.
-func (m *Manager) Heard(peer ln.NodeID, since time.Time) bool {
-	s := m.linkTo(peer)
-	if s == nil {
-		return false
-	}
-	s.mu.Lock()
-	watched, heard := s.life.timer != nil, s.life.heard.After(since)
-	if watched && s.reason == nil && s.life.overslept(time.Now()) {
-		s.life.timer.Reset(0) // Its own clock has stood still.
-	}
-	s.mu.Unlock()
-	if watched && !heard {
-		s.Probe()
-	}
-	return heard
 }
 
 func (s *session) Probe() {

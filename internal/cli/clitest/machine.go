@@ -85,7 +85,14 @@ func Start(machines ...*Machine) {
 func (m *Machine) PID() int { return m.process.Process.Pid }
 
 // Freeze suspends the process, with its sockets open.
-func (m *Machine) Freeze() { require.NoError(m, m.process.Process.Signal(syscall.SIGSTOP)) }
+func (m *Machine) Freeze() {
+	require.NoError(m, m.process.Process.Signal(syscall.SIGSTOP))
+	// Its threads run on until one of them has taken the signal.
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(m.PID(), &status, syscall.WUNTRACED, nil)
+	require.NoError(m, err)
+	require.True(m, status.Stopped())
+}
 
 // Stop requires a clean exit, which a data race would also spoil.
 func (m *Machine) Stop(signal syscall.Signal) {
