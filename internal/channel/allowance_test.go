@@ -238,3 +238,39 @@ func TestAHeldPaymentShutsNoSmallOneOutAfterARiseInFees(t *testing.T) {
 	ours.Far.Pay(ours, 1000).Succeeds()
 	rig.Equal(w, "small payments", len(holdMany(w, ours, 12, 10_000)), 10)
 }
+
+// The cheat bloats a commitment while the market is calm, revokes it, and parks it when it has paid in a spike.
+func TestARevokedCommitmentThatIsBloatedCannotHoldUpAClose(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	hub := cheat.Far
+	hub.Pay(cheat, hub.View().Spendable).Succeeds()
+	// Little is the cheat's in it, so that the penalty cannot be the child.
+	holding := append(holdMany(w, cheat, 1, cheat.View().Spendable.Sat()-400_000), holdMany(w, cheat, 400, 600)...)
+	bloated := cheat.Commitments()[0].Tx
+	w.Must(len(bloated.TxOut) > 400, "it is bloated", len(bloated.TxOut))
+	for _, p := range holding {
+		p.Cancel()
+	}
+	moveMarket(w, 50)
+	rig.Equal(w, "payments that would leave it nothing to forfeit", len(holdMany(w, cheat, 1, cheat.View().Spendable.Sat()-100_000)), 0)
+	paid := holdMany(w, cheat, 1, 300_000)[0]
+	left := blocksLeft(w, cheat)
+	cheat.Stop()
+	cheat.Wire.Cut()
+	w.Must(w.Chain.Submit(bloated) == nil, "it is parked")
+	paid.Settle()
+	pass(w, left-1)
+	record, _ := w.Chain.Lookup(bloated.TxHash())
+	w.Must(record.Height != 0, "it is mined before the payment expires", hub.View())
+}
+
+// The payer takes the market to be lower, and would by itself send far more than the payee can take.
+func TestABurstIsNotFailedWhole(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := small(t, lowFees, ln.MinFeeRate, 600_000, 0)
+	w.Burst = true
+	bob.SetFeeRate(ln.SatPerVByte(50))
+	alice.Pay(bob, 1000).Succeeds()
+	w.Must(len(holdMany(w, alice, 100, 600)) > 20, "those that fit are taken", alice.View())
+}

@@ -80,6 +80,9 @@ func (p *part) listAttempt() error {
 		return err
 	}
 	if !slices.Contains(p.Candidates, k) {
+		if err := as[*memberSplice](c).admitDraft(); err != nil {
+			return err
+		}
 		k.made = c.env.Now
 		p.add(k)
 	}

@@ -101,3 +101,70 @@ func TestASmallRiseInFeesDoesNotGiveUpManyPayments(t *testing.T) {
 		rig.Equal(w, "whether the hub has closed", theirs.Far.View().Status != op.ChannelOpen, closes)
 	}
 }
+
+func TestAStrangersForwardsTieUpLittleOfWhatAHubCanSend(t *testing.T) {
+	t.Parallel()
+	w, hub, phone := reserved(t, market)
+	stranger := w.Node("stranger", rig.Options{})
+	ours, strangers := w.Open(hub, 1_000_000, 0, phone)[0], w.Open(hub, 5_000_000, 4_000_000_000, stranger)[0].Far
+	w.Advance(2 * time.Second)
+	had := ours.View().Spendable
+	var all []*rig.Payment
+	for range 200 {
+		all = append(all, strangers.Hold(ours.Far, 2_900_000))
+	}
+	w.Run()
+	w.Must(ours.View().HTLCs > 40, "many are in one commitment", ours.View())
+	for _, p := range all {
+		p.Cancel()
+	}
+	w.Advance(2 * time.Second)
+	w.Must(ours.View().HTLCs == 0 && ours.View().Spendable >= had-20_000_000, "at most a fiftieth is tied up", had, ours.View())
+}
+
+// Core Lightning keeps 1% of the funding that is locked.
+func TestAPendingSpliceInRaisesNoReserveOfAnotherImplementation(t *testing.T) {
+	t.Parallel()
+	w, alice, _ := small(t, likeCLN, market, 4_000_000, 300_000)
+	spliceNow(w, alice, -3_000_000)
+	w.Mine(3)
+	w.Advance(rest)
+	had := alice.View().Receivable
+	spliceNow(w, alice, 2_000_000)
+	rig.Equal(w, "what the peer may send", alice.View().Receivable, had)
+}
+
+func TestABondOutlastsTheAbortOfASettlementsAttempt(t *testing.T) {
+	t.Parallel()
+	w, hub, phone := reserved(t, 500)
+	theirs := w.Open(phone, 10_000_000, 0, hub)[0]
+	whole := theirs.Far.View().Receivable
+	theirs.Request(100_000, op.SpliceAuto)
+	w.Run()
+	phone.SetFeeRate(ln.SatPerVByte(250))
+	w.Mine(1)
+	w.Advance(2 * time.Second)
+	held := holdMany(w, theirs, 50, 400)
+
+	// The phone has the hub's signature on a dear commitment, and aborts.
+	theirs.Out.HoldAt(lnwire.TypeAttemptSigned)
+	theirs.Far.Out.HoldAt(lnwire.TypeAttemptSigned)
+	hub.Call(&op.Settle{Key: w.Key()})
+	for tries := 0; len(rig.Sent[*lnwire.AttemptSigned](theirs.Far.Out)) == 0 && tries < 100; tries++ {
+		w.Advance(100 * time.Millisecond)
+	}
+	for _, l := range []*rig.Lane{theirs.Out, theirs.Far.Out} {
+		l.Take()
+		l.Release()
+		l.Inject(&lnwire.AttemptAbort{On: theirs.On, Attempt: 1, Reason: "the pause ran out of time"})
+	}
+	for _, p := range held {
+		p.Cancel()
+	}
+	phone.SetFeeRate(0)
+	w.Advance(5 * time.Second)
+	last := rig.Last[*lnwire.AttemptSigned](theirs.Far.Out)
+	w.Must(last.Attempt == 2 && len(last.HTLCSignatures) == 0, "the repeat has a cheap commitment", last)
+	confirm(w, theirs.Far.View().Candidates[0].Funding.Hash)
+	w.Must(len(theirs.Far.View().Candidates) == 0 && theirs.Far.View().Receivable < whole-500_000_000, "the bond is on it", theirs.Far.View())
+}

@@ -60,7 +60,10 @@ type rivals[K interface{ base() *candidate }] struct {
 	c *Channel
 }
 
-type bonds struct{ Local, Remote ln.Sat }
+type bonds struct {
+	Local, Remote ln.Sat
+	Peak          int `cbor:",omitzero"`
+}
 
 func (r *rivals[K]) candidateCount() int { return len(r.Candidates) }
 func (r *rivals[K]) locks() lock         { return r.Lock }
@@ -79,6 +82,7 @@ func (r *rivals[K]) find(id chainhash.Hash) (k K) {
 
 func (r *rivals[K]) add(k K) {
 	k.base().Height, k.base().LocalBond, k.base().RemoteBond = r.c.env.Height, r.Owed.Local, r.Owed.Remote
+	k.base().RemotePeak = r.Owed.Peak
 	r.Candidates = append(r.Candidates, k)
 	r.c.commits.AddCandidate(&k.base().Funding)
 }
@@ -91,7 +95,7 @@ func (r *rivals[K]) drop(match func(K) bool) {
 			return false
 		}
 		id := k.base().OutPoint.Hash
-		r.Owed = bonds{max(r.Owed.Local, k.base().LocalBond), max(r.Owed.Remote, k.base().RemoteBond)}
+		r.Owed = bonds{max(r.Owed.Local, k.base().LocalBond), max(r.Owed.Remote, k.base().RemoteBond), max(r.Owed.Peak, k.base().RemotePeak)}
 		c.commits.Drop(&k.base().Funding)
 		if r.Lock.Got == id {
 			r.Lock.Got = chainhash.Hash{}

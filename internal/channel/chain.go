@@ -156,5 +156,5 @@ func (c *Channel) overdue(h *commitments.HTLC) bool {
 		left -= spliceLead
 	}
 	due := left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace
-	return due && c.worthClosingFor(h)
+	return due && c.worthClosingFor(h) || c.slipping(h)
 }

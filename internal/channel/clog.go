@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -17,11 +18,16 @@ import (
 // While a splice is in the mempool, a close must pay what that lacks of the market's rate, or lose its HTLCs. The
 // peer has three ways to make that dear: outputs, padded witnesses, and coins whose parents are unconfirmed. So either
 // the HTLCs together stay within cloggedStake, or a standard splice can lack only what any larger sum could pay. Neither
-// follows the capacity, since the peer chooses that and gains the HTLCs. A settlement is its hub's to bump.
-const (
-	cloggedStake = leastFeeLimit
-	maxLack      = cloggedStake / 2
-)
+// follows the capacity, since the peer chooses that and gains the HTLCs. For a settlement, see lagging.go.
+const cloggedStake = leastFeeLimit
+
+// maxLack is that sum. With no coin, only what our commitment pays over the market can lift the splice.
+func (c *Channel) maxLack() ln.Sat {
+	if c.needsPrepaid() {
+		return min(cloggedStake/2, max(0, c.commits.LowestRate()-c.env.market()).Fee(bolt3.CommitmentWeight))
+	}
+	return cloggedStake / 2
+}
 
 var errClogs = fmt.Errorf("%w for fewer payments in flight, since the splice could hold up a close", errPassing)
 
@@ -42,22 +48,22 @@ func (c *Channel) arrears() (most ln.Sat) {
 	market := c.env.market()
 	for k := range as[*standardSplice](c).unmined {
 		if k.Tx.FeeRate < market {
-			most = max(most, market.Fee(c.spliceWeight(k))-k.Tx.Fee)
+			most = max(most, market.Fee(c.spliceWeight(k.OutPoint.Hash))-k.Tx.Fee)
 		}
 	}
 	return most
 }
 
 // spliceWeight is about what a splice weighs once it is signed.
-func (c *Channel) spliceWeight(k *standardCandidate) ln.Weight {
-	tx := c.env.Txs.Tx(k.OutPoint.Hash)
+func (c *Channel) spliceWeight(id chainhash.Hash) ln.Weight {
+	tx := c.env.Txs.Tx(id)
 	return ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
 }
 
 // mayBeClogged reports whether the open splice could lack more than maxLack, whatever the peer has done.
 func (c *Channel) mayBeClogged() bool {
 	for k := range as[*standardSplice](c).unmined {
-		if k.unvouched() || c.mayLack(k) > maxLack {
+		if k.unvouched() || c.mayLack(k) > c.maxLack() {
 			return true
 		}
 	}
@@ -66,7 +72,7 @@ func (c *Channel) mayBeClogged() bool {
 
 // mayLack allows for the peer's publishing the splice with other witnesses, as large as its fee lets it relay.
 func (c *Channel) mayLack(k *standardCandidate) ln.Sat {
-	weight := c.spliceWeight(k)
+	weight := c.spliceWeight(k.OutPoint.Hash)
 	if slices.ContainsFunc(k.Tx.Inputs, func(in splice.Input) bool {
 		return isPeerCoin(in) && !txscript.IsPayToWitnessPubKeyHash(in.Spends.PkScript)
 	}) {
@@ -89,7 +95,7 @@ func (s *standardSplice) checkClog(k *standardCandidate) error {
 	c := s.c
 	switch {
 	case c.exposure(atStake).staked <= cloggedStake.Msat():
-	case c.mayLack(k) > maxLack || k.unvouched() && k.looked:
+	case c.mayLack(k) > c.maxLack() || k.unvouched() && k.looked:
 		return errClogs
 	case k.unvouched():
 		return errWaiting

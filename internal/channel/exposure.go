@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -16,7 +17,7 @@ import (
 // the other fails what does not. For revoked commitments, see commitments.Funding's bonds.
 const (
 	// maxSmall bounds the payments that are not worth claiming.
-	maxSmall ln.Sat = 100_000
+	maxSmall = onchain.MaxSmall
 	// The fees of a close may come to selfPaidPercent of the capacity, or to leastFeeLimit if that is more.
 	leastFeeLimit ln.Sat = 100_000
 )
@@ -47,11 +48,14 @@ type exposure struct {
 	allowed int
 	// staked is the sum of them all.
 	staked ln.Msat
+	// spare is what the peer may yet pay while much is at stake. See commitments.State.ParkingSpare.
+	spare ln.Msat
 }
 
 // exposure counts the output of every HTLC, and the amount of those that match.
 func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
 	e := exposure{c: c, market: c.env.market(), outputs: c.outputs(), allowed: int(c.Allowed)}
+	e.spare = c.commits.ParkingSpare(match, e.market, maxHeldUp)
 	for _, h := range c.commits.HTLCs() {
 		if match(h) {
 			e.add(h.Amount, h.Fees, !h.Sound && c.isSmall(h.Amount, h.Fees, h.Incoming))
@@ -89,13 +93,21 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) e
 	if next.small > e.small && next.small > max(maxSmall, 2*onchain.ClaimFee(e.market)).Msat() {
 		return errTooManySmall
 	}
-	if next.staked > maxHeldUp.Msat() && c.holdsUpClose(outputs{e.outputs.ours, max(e.outputs.theirs, e.allowed)}, c.lowestRate()) {
+	if incoming {
+		next.spare -= amount
+	}
+	switch {
+	case next.staked <= maxHeldUp.Msat():
+	case c.holdsUpClose(outputs{e.outputs.ours, max(e.outputs.theirs, e.allowed)}, c.lowestRate()):
 		return errTooManyFees
+	case next.spare < 0:
+		return errMayPark
 	}
 	if c.HasOutput(amount) {
 		// A commitment that pays less than the market leaves the rest to its child.
 		cost, arrears, limit := bolt3.Cost(max(c.commits.HighestRate(), e.market), e.outputs.all()), c.arrears(), c.feeLimit()
-		if arrears > limit || next.staked > cloggedStake.Msat() && c.mayBeClogged() {
+		hasDeadline := incoming || !c.env.unreserved() // a phone does not forward
+		if arrears > limit || next.staked > cloggedStake.Msat() && (c.mayBeClogged() || hasDeadline && as[*memberSplice](c).lags()) {
 			return errCheapSplice
 		}
 		if e.outputs.all() > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {
@@ -109,25 +121,19 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) e
 var (
 	errTooManySmall = errors.New("has too many small payments in flight")
 	errTooManyFees  = errors.New("has as many payments in flight as a close could pay the fees for")
+	errMayPark      = errors.New("has had so many payments in flight that its peer could hold up a close in this market")
 	errCheapSplice  = errors.New("has a splice open that may pay far less than the market, and hold up a close")
 )
 
-// worthClosingFor judges a settled payment alone, and then with the others. Those were each worth claiming when we took
-// them, and so count toward no limit, but a payer can choose amounts for which the least rise in fees ends that.
-func (c *Channel) worthClosingFor(h *commitments.HTLC) bool {
-	market := c.env.FeeRate
-	if onchain.WorthClaiming(h.Amount, market) {
-		return true
-	} else if !onchain.WorthBatching(h.Amount, market) {
-		return false
+// forwardedBondShare is the part of a channel that forwards may tie up in a bond. Any stranger can cause those, for nothing.
+const forwardedBondShare = 50
+
+// checkBond says why we cannot offer a forward now.
+func (c *Channel) checkBond(o *htlc.Offer, r *commitments.Room) *op.Error {
+	if r.NextBond > c.Funding.Capacity/forwardedBondShare && r.Offered > 0 && c.HasOutput(o.Amount) && htlc.IsForward(o.Origin) {
+		return op.Errorf(op.Busy, "channel %v has too many payments in flight for its size", c.Alias)
 	}
-	var together ln.Msat
-	for _, other := range c.commits.HTLCs() {
-		if other.Incoming && other.Preimage != nil && onchain.WorthBatching(other.Amount, market) {
-			together += other.Amount
-		}
-	}
-	return together > maxSmall.Msat()
+	return nil
 }
 
 // checkExposure says why we cannot offer an HTLC now.

@@ -21,9 +21,12 @@ import (
 type memberSplice struct {
 	part
 	Phase memberPhase
+	Pace  pace
 
 	// accepted says that our own chain has vouched for the Draft's inputs, on this connection.
 	accepted bool
+	// draftRate is what that draft pays.
+	draftRate ln.FeeRate
 	// inRound says that the hub is about to ask more of us.
 	inRound bool
 }
@@ -138,7 +141,9 @@ func (s *memberSplice) inputsChecked(id chainhash.Hash, outputs []chain.Output) 
 	ack := &lnwire.DraftAck{On: c.on(), TxID: id}
 	bad := slices.IndexFunc(outputs, func(o chain.Output) bool { return !o.Unspent || !txscript.IsWitnessProgram(o.Script) })
 	s.accepted = bad < 0
-	if !s.accepted {
+	if s.accepted {
+		s.priceDraft(outputs)
+	} else {
 		ack.Refusal = fmt.Sprintf("input %d is spent, unconfirmed or not native segwit", bad)
 	}
 	c.send(ack)

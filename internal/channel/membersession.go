@@ -113,6 +113,7 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	}
 	s := newMemberSplice(c)
 	s.join(m.Settlement, m.FeeRate)
+	s.Pace = pace{Market: c.env.market(), Since: c.env.Height}
 	s.Request, s.Planned.RemoteKey, s.Planned.Stake.RemoteDelta = m.Request, m.FundingKey, m.HubDelta
 	s.setInRound(true)
 	c.splice = s

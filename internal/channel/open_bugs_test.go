@@ -6,7 +6,6 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -48,25 +47,4 @@ func TestOpenBugAPeerKeepsASignedSpliceOpen(t *testing.T) {
 	w.Run()
 	w.Mine(300)
 	openbugs.Expect(t, "known-14", len(alice.View().Candidates) == 0, "a splice that the peer withholds ends without a force-close", alice.View().Alarm)
-}
-
-func TestOpenBugADoubledMarketGivesUpManySmallPayments(t *testing.T) {
-	t.Parallel()
-	const payments = 100
-	w, hub, phone := reserved(t, ln.SatPerVByte(5))
-	theirs := w.Open(phone, 5_000_000, 0, hub)[0]
-	held := holdMany(w, theirs, payments, 2850)
-	left := rig.Last[*lnwire.UpdateAddHTLC](theirs.Out).Expiry - uint32(w.Chain.Tip().Height)
-	phone.Stop()
-	theirs.Wire.Cut()
-	for _, p := range held {
-		p.Settle()
-	}
-	w.Chain.SetFeeRate(ln.SatPerVByte(10))
-	for range left {
-		w.Advance(time.Minute)
-		w.Mine(1)
-	}
-	enforced := theirs.Far.View().Status != op.ChannelOpen
-	openbugs.Expect(t, "money-5", enforced || len(held)*2850 <= 100_000, "a payer can take back at most 100,000 sat", len(held)*2850)
 }

@@ -54,6 +54,7 @@ type partRecord struct {
 	Dropped              bool      `cbor:",omitzero"`
 	Over                 bool      `cbor:",omitzero"`
 	DraftedAt            int32     `cbor:",omitzero"`
+	Pace                 pace      `cbor:",omitzero"`
 }
 
 // slowRecord is what is read from under slowKind. Only format 4 has the splice there.
@@ -154,12 +155,13 @@ func (r *spliceRecord) getPart(p *part) {
 func (s *memberSplice) record(r *spliceRecord) {
 	r.putPart(&s.part)
 	r.Part.Member, r.Part.Planned, r.Part.Agreed = s.Own, s.Phase == answered, s.Phase == answered
+	r.Part.Pace = s.Pace
 }
 
 func (r *spliceRecord) member(c *Channel) *memberSplice {
 	s := newMemberSplice(c)
 	r.getPart(&s.part)
-	s.Own = r.Part.Member
+	s.Own, s.Pace = r.Part.Member, r.Part.Pace
 	if r.Part.Agreed {
 		s.Phase = answered
 	}

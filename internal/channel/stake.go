@@ -31,12 +31,12 @@ func (c *Channel) peerMovesReserves() bool {
 }
 
 // standardStake sets the reserves of a standard splice. Some nodes move them to 1% of the new capacity
-// and some keep the old ones, so we keep the higher and hold the peer to the lower.
+// and some keep the old ones, at least until the lock. So we keep the higher, and hold the peer to the lowest that it has had.
 func (c *Channel) standardStake(local, remote ln.Sat) stake {
 	percent := max((c.Funding.Capacity+local+remote)/100, c.Local.DustLimit, c.Remote.DustLimit)
 	s := stake{LocalDelta: local, RemoteDelta: remote, LocalReserve: c.Local.Reserve, RemoteReserve: c.Remote.Reserve}
 	if c.peerMovesReserves() {
-		s.LocalReserve, s.RemoteReserve = max(percent, s.LocalReserve), min(percent, s.RemoteReserve)
+		s.LocalReserve, s.RemoteReserve = max(percent, s.LocalReserve), min(percent, s.RemoteReserve, c.Funding.Stake.RemoteReserve)
 	}
 	return s
 }

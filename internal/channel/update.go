@@ -46,7 +46,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	}
 	room := c.room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
-	if err := c.canOffer(&add, &room); err != nil {
+	if err := cmp.Or(c.canOffer(&add, &room), c.checkBond(&o, &room)); err != nil {
 		c.session.traffic.pressed = c.session.traffic.pressed || err.Code == op.Busy
 		return err
 	}

@@ -37,7 +37,7 @@ func (t *turn) claim() {
 		case t.Height < p.from(o):
 		case t.Height >= t.abandonAt(o, p): // the close may be forgotten before a claim is mined
 		case p.presigned:
-			if t.worth(o.Amount, p.weight()) || o.Terms.Fee > 0 {
+			if t.worthSpending(spend{o, p}) || o.Terms.Fee > 0 {
 				presigned = append(presigned, spend{o, p})
 			} else {
 				priced = append(priced, t.purseFor(spend{o, p}))
@@ -68,7 +68,7 @@ func (t *turn) claim() {
 			t.result.Look = true
 			continue
 		}
-		worthy := slices.DeleteFunc(slices.Clone(batches[p]), func(s spend) bool { return !t.worth(s.Amount, s.weight()) })
+		worthy := slices.DeleteFunc(slices.Clone(batches[p]), func(s spend) bool { return !t.worthSpending(s) })
 		if len(worthy) > 0 {
 			t.claimHTLCs(p, worthy)
 		}
@@ -89,7 +89,7 @@ func (t *turn) mustLook(s spend) bool {
 // peer cannot hold up one claim by contesting another. patient is its limit if it has no deadline.
 func (t *turn) sweep(s spend, patient ln.Sat) {
 	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
-	q.add(s.Amount, s.deadline, t.Height)
+	t.addSpend(&q, s)
 	switch {
 	case s.deadline != noDeadline:
 		q.due = max(q.due, s.contest)
@@ -178,7 +178,7 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 		tx.AddTxIn(alone.TxIn[0])
 		tx.AddTxOut(alone.TxOut[0])
 		q.weight, q.prepaid = q.weight+s.weight(), q.prepaid+min(s.Terms.Fee, t.fairPrepaid())
-		q.add(s.Amount, s.deadline, t.Height)
+		t.addSpend(&q, s)
 	}
 	if _, started := t.state.Bids[q.id]; !started && p.Use == forSuccesses {
 		// What leaves the shared batch at its expiry carries on from the rate that it had there.

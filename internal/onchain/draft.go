@@ -28,6 +28,8 @@ type draft struct {
 	fee        ln.Sat
 	weight     ln.Weight
 	balance    ln.Sat // ours, after any fee that we pay
+	// forfeit is the peer's present balance, which a revoked one gives us.
+	forfeit ln.Sat
 }
 
 func (c *Closer) draft(funding int, of *Commitment) *draft {

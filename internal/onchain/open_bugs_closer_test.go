@@ -23,8 +23,8 @@ func TestOpenBugOutputsAddedAfterAPaymentCostMostOfIt(t *testing.T) {
 	openbugs.Expect(t, "core-4", w.bob.fees() <= p.amount/2, "enforcing a payment costs at most half of it", w.bob.fees())
 }
 
-// The commitment lacks more of the market's rate than the payment is worth, so Bob pays for no child.
-func TestOpenBugAPayerBloatsItsCommitmentAndTakesItsPaymentBack(t *testing.T) {
+// The market jumps after the outputs are in. The commitment lacks more of the market's rate than the payment is worth, so Bob pays for no child.
+func TestOpenBugAJumpInFeesPricesOutTheCloseOfABloatedCommitment(t *testing.T) {
 	w := newWorld(t)
 	w.feeRate = 300
 	w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}

@@ -40,6 +40,7 @@ func (t *turn) bumpParked(funding int) {
 	}
 	d := *t.draft(funding, &s.Ours)
 	d.describe(tx, s.Fundings[funding].Capacity)
+	d.forfeit = (s.Ours.ToThem + s.Fundings[funding].TheirDelta).Sat()
 	if !t.punishParked(&d, secret) {
 		t.bump(funding, &d)
 	}
@@ -61,7 +62,8 @@ func (t *turn) punishParked(d *draft, revealed curve.Scalar) (enough bool) {
 		witness: [][]byte{{1}, script}, sequence: replaceable,
 	}
 	q := t.stake(quote{id: claimID{Output: o.OutPoint}, weight: p.weightAlone(s.Sweep), parentWeight: d.weight, parentFee: d.fee})
-	q.limit = o.Amount - bolt3.DustLimit(s.Sweep) // it is the cheat's money, and saves all the rest
+	// Of that output, the cheat has since paid us all but its forfeit. So more would cost us more than the HTLCs save.
+	q.limit = min(o.Amount-bolt3.DustLimit(s.Sweep), d.forfeit+2*q.limit)
 	q.due = min(q.due, budget(o.Amount))
 	enough = t.marketFee(q, q.weight) <= q.limit
 	if enough || paying(d.tx, d.anchor) < 0 {

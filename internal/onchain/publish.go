@@ -71,7 +71,7 @@ func (t *turn) awaitsFunding() bool {
 func (t *turn) atStake(yield func(*HTLC) bool) {
 	for i := range t.snap.HTLCs {
 		h := &t.snap.HTLCs[i]
-		if h.Offered == (t.state.HTLCs[i].Preimage == nil) && !t.isDust(h) && t.worth(h.Amount.Sat(), htlcWeight) && !yield(h) {
+		if t.undecided(i) && (t.worth(h.Amount.Sat(), htlcWeight) || t.piledUp(i)) && !yield(h) {
 			return
 		}
 	}
@@ -134,7 +134,7 @@ func (t *turn) bump(funding int, d *draft) {
 		if t.state.ConfirmedAt[funding] == 0 && !t.addArrears(&q, funding) {
 			return
 		}
-		q.limit += budget(d.balance)
+		q.limit += budget(d.balance) + d.forfeit
 		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parentRate() && !t.affordable(q)
 	}
 

@@ -83,6 +83,8 @@ type Room struct {
 	// Offered and InFlight are the number and the sum of our HTLCs.
 	Offered  int
 	InFlight ln.Msat
+	// NextBond is about what one more HTLC of ours could raise either side's bond to, or zero if it would raise none.
+	NextBond ln.Sat
 
 	ours, theirs ln.Msat
 	// outputs counts those of both sides, and crossed those of ours that mayHaveCrossed.

@@ -19,6 +19,8 @@ const (
 	punishPrice ln.Sat = 1500
 	// bondStep keeps a bond from being stored anew at each small rise.
 	bondStep ln.Sat = 1000
+	// peakStep does the same for a RemotePeak.
+	peakStep = 8
 )
 
 func bondFor(burn ln.Sat) ln.Sat { return (max(0, burn-maxBurn) + bondStep - 1) / bondStep * bondStep }
@@ -37,13 +39,16 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 	if local {
 		owner = &s.terms.Local
 	}
-	outputs, burn := 0, ln.Sat(0)
+	all, outputs, burn := 0, 0, ln.Sat(0)
 	for _, h := range s.htlcs {
-		if h.within(at) {
-			burn += h.burn(local)
-			if !owner.Trims(h.Amount) && (h.Incoming != local || s.terms.Opener == local) {
-				outputs++
-			}
+		if !h.within(at) {
+			continue
+		}
+		if burn += h.burn(local); owner.Trims(h.Amount) {
+			continue
+		}
+		if all++; h.Incoming != local || s.terms.Opener == local {
+			outputs++
 		}
 	}
 	bond := bondFor(burn + bolt3.Cost(s.rateAt(at), outputs))
@@ -51,19 +56,37 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 		if local {
 			f.LocalBond = max(f.LocalBond, bond)
 		} else {
-			f.RemoteBond = max(f.RemoteBond, bond)
+			f.RemoteBond, f.RemotePeak = max(f.RemoteBond, bond), max(f.RemotePeak, all/peakStep*peakStep)
 		}
 	}
 }
 
-// PeerSpare is how much more the peer may pay us and still keep its bonds, if it pays the HTLCs that match.
-func (s *State) PeerSpare(match func(*HTLC) bool) ln.Msat {
-	theirs, spare := s.Folded().Theirs, ln.MaxMoney.Msat()
+// peerKeeps is the peer's balance if it pays the HTLCs that match.
+func (s *State) peerKeeps(match func(*HTLC) bool) ln.Msat {
+	theirs := s.Folded().Theirs
 	for _, h := range s.htlcs {
 		if h.Incoming && match(h) {
 			theirs -= h.Amount
 		}
 	}
+	return theirs
+}
+
+// ParkingSpare is how much more the peer may pay us, besides the HTLCs that match, and still forfeit all but a sum of what
+// its largest commitment could lack of the market's rate. It can park that in the mempool, revoked or not, and we must then pay for it.
+func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, but ln.Sat) ln.Msat {
+	spare := ln.MaxMoney.Msat()
+	for f := range s.fundings {
+		if lack := (market - ln.MinFeeRate).Fee(ln.Weight(f.RemotePeak) * bolt3.FundingOutputWeight); lack > but {
+			spare = min(spare, s.peerKeeps(match)+(f.Stake.RemoteDelta-lack+but).Msat())
+		}
+	}
+	return spare
+}
+
+// PeerSpare is how much more the peer may pay us and still keep its bonds, if it pays the HTLCs that match.
+func (s *State) PeerSpare(match func(*HTLC) bool) ln.Msat {
+	theirs, spare := s.peerKeeps(match), ln.MaxMoney.Msat()
 	for f := range s.fundings {
 		if f.RemoteBond > 0 {
 			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.RemoteBond).Msat())
@@ -80,6 +103,12 @@ func (s *State) keepBonds(r *Room, f *Funding, rate ln.FeeRate) {
 	// The commitment that holds the next HTLC may be the dearest yet.
 	timeout := min(max(bolt3.MaxTimeoutFee(0), (3*rate).Fee(bolt3.TimeoutWeight)), bolt3.MaxTimeoutFee(r.ours))
 	next := bondFor(r.burn + punishPrice + timeout + bolt3.Cost(rate, r.outputs+1))
+	if s.terms.SharesFee && next > f.LocalBond {
+		r.NextBond = next
+	}
+	if peers := bondFor(bolt3.Cost(rate, r.outputs+1)); !s.terms.Opener && peers > f.RemoteBond {
+		r.NextBond = max(r.NextBond, peers)
+	}
 	if bond := max(f.LocalBond, next); bond > 0 && s.terms.SharesFee {
 		r.Send = min(r.Send, r.ours+(f.Stake.LocalDelta-bond).Msat())
 	}

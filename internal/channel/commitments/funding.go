@@ -29,6 +29,8 @@ type Funding struct {
 	Sent, Got bool `cbor:",omitzero"`
 	// LocalBond and RemoteBond are what each side must keep because of its earlier commitments. The State sets them too.
 	LocalBond, RemoteBond ln.Sat `cbor:",omitzero"`
+	// RemotePeak is about the most HTLC outputs that a commitment of the peer's has had.
+	RemotePeak int `cbor:",omitzero"`
 
 	waived bool
 	secret curve.Scalar

@@ -1,0 +1,72 @@
+package channel
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A settlement can hold up a member's close as a standard splice can. But any rise in fees leaves a large one far behind,
+// and a member cannot see the child with which its hub makes that up. So it lags only at under half of the market's rate, and
+// for trustBlocks a member goes by the market of the roll call.
+const trustBlocks = 36
+
+// pace is what a member knows of how soon its settlement can be mined.
+type pace struct {
+	// Market and Since are those of the roll call.
+	Market ln.FeeRate
+	Since  int32
+	// Lowest is the least that a candidate pays. The hub may publish any of them.
+	Lowest ln.FeeRate
+}
+
+var errLags = errors.New("it pays under half of the market's rate, and could hold up a close with the payments in flight")
+
+// priceDraft goes by what the inputs hold, and not by the hub's word.
+func (s *memberSplice) priceDraft(inputs []chain.Output) {
+	var fee ln.Sat
+	for _, in := range inputs {
+		fee += in.Amount
+	}
+	for _, out := range s.c.env.Txs.Tx(s.Draft).TxOut {
+		fee -= ln.Sat(out.Value)
+	}
+	s.draftRate = max(1, ln.FeeRate(1000*int64(fee)/int64(s.c.spliceWeight(s.Draft))))
+}
+
+func (s *memberSplice) lagsAt(id chainhash.Hash, rate ln.FeeRate) bool {
+	c := s.c
+	market := c.env.market()
+	owed := market
+	if c.env.Height < s.Pace.Since+trustBlocks {
+		owed = min(owed, s.Pace.Market)
+	}
+	return 2*rate < owed && (market-rate).Fee(c.spliceWeight(id)) > c.maxLack()
+}
+
+// lags reports whether a close could have to wait for a candidate that lags. It takes a nil part.
+func (s *memberSplice) lags() bool {
+	if s == nil || slices.ContainsFunc(s.Candidates, func(k *settlementCandidate) bool { return s.c.env.fate(&k.candidate).ConfirmedAt != 0 }) {
+		return false
+	}
+	return slices.ContainsFunc(s.Candidates, func(k *settlementCandidate) bool {
+		return s.lagsAt(k.OutPoint.Hash, cmp.Or(s.Pace.Lowest, s.Rate)) && !s.c.env.conflicted(&k.candidate)
+	})
+}
+
+// admitDraft is asked before the draft becomes a candidate. It takes a nil part.
+func (s *memberSplice) admitDraft() error {
+	if s == nil || len(s.Candidates) > 0 && s.draftRate >= cmp.Or(s.Pace.Lowest, s.Rate) {
+		return nil
+	}
+	if s.lagsAt(s.Draft, s.draftRate) && s.c.exposure(atStake).staked > cloggedStake.Msat() {
+		return errLags
+	}
+	s.Pace.Lowest = s.draftRate
+	return nil
+}

@@ -1,0 +1,48 @@
+package channel_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// No claim could then pay for itself.
+func TestOpenBugAMarketThatTriplesAtOnceGivesUpAPileOfPayments(t *testing.T) {
+	t.Parallel()
+	w, hub, left := unsignedPile(t)
+	w.Chain.SetFeeRate(ln.SatPerVByte(15))
+	pass(w, 7)
+	w.Must(strings.Contains(hub.View().Alarm, "take them back"), "there is an alarm", hub.View())
+	pass(w, left-8)
+	openbugs.Expect(t, "money-5", (pile-claimed(w, hub))*2850 <= 100_000, "a payer can take back at most 100,000 sat", claimed(w, hub))
+}
+
+// It sends just what a cheat would.
+func TestOpenBugAnHonestPeerThatTakesNoAllowanceIsRefusedInASpike(t *testing.T) {
+	t.Parallel()
+	w, peer := cheapPair(t, rig.Standard(), true)
+	moveMarket(w, 50)
+	holdMany(w, peer, 1, 800_000)
+	for range 100 {
+		peer.Hold(peer.Far, 600_000)
+	}
+	w.Run()
+	refusals := len(rig.Sent[*lnwire.Warning](peer.Far.Out))
+	openbugs.Expect(t, "payments-3", refusals == 0, "an honest peer is never refused", refusals)
+}
+
+// The phone could not lift that settlement, which its hub leaves as it is.
+func TestOpenBugAMemberIsRobbedOverASettlementThatTheMarketHasJustLeft(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	moveMarket(w, 14)
+	cheapSplices["settlement"](w, hub)
+	hub.Agree(1)
+	moveMarket(w, 25)
+	taken := holdMany(w, hub, 1, 800_000)
+	openbugs.Expect(t, "spike-6", len(taken) == 0 || !robs(w, hub, taken[0]), "a payment that is taken can be enforced")
+}

@@ -1,0 +1,141 @@
+package channel_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// pile is how many payments of 2,850 sat are in flight. At 5 sat/vB they are just worth claiming.
+const pile = 100
+
+// pass mines blocks a minute apart.
+func pass(w *rig.World, blocks uint32) {
+	for range blocks {
+		w.Advance(time.Minute)
+		w.Mine(1)
+	}
+}
+
+func blocksLeft(w *rig.World, from *rig.End) uint32 {
+	return rig.Last[*lnwire.UpdateAddHTLC](from.Out).Expiry - uint32(w.Chain.Tip().Height)
+}
+
+// claimed counts the HTLC outputs of an end's close that a block has spent.
+func claimed(w *rig.World, e *rig.End) (n int) {
+	record, found := w.Chain.Lookup(e.View().ClosingTx)
+	if !found {
+		return 0
+	}
+	mined := func(r simchain.Record) bool { return r.Height != 0 }
+	for i, out := range record.Tx.TxOut {
+		if out.Value == 2850 && slices.ContainsFunc(w.Chain.Spenders(wire.OutPoint{Hash: record.ID, Index: uint32(i)}), mined) {
+			n++
+		}
+	}
+	return n
+}
+
+// unsignedPile returns a hub that has settled a pile, whose payer has left without signing.
+func unsignedPile(t *testing.T) (w *rig.World, hub *rig.End, left uint32) {
+	t.Helper()
+	w, node, phone := reserved(t, ln.SatPerVByte(5))
+	theirs := w.Open(phone, 5_000_000, 0, node)[0]
+	held := holdMany(w, theirs, pile, 2850)
+	rig.Equal(w, "payments", len(held), pile)
+	left = blocksLeft(w, theirs)
+	phone.Stop()
+	theirs.Wire.Cut()
+	for _, p := range held {
+		p.Settle()
+	}
+	return w, theirs.Far, left
+}
+
+func TestADoubledMarketGivesUpNoPileOfPayments(t *testing.T) {
+	t.Parallel()
+	w, hub, left := unsignedPile(t)
+	pass(w, left-20)
+	w.Chain.SetFeeRate(ln.SatPerVByte(12))
+	pass(w, 19)
+	rig.Equal(w, "payments claimed", claimed(w, hub), pile)
+}
+
+func TestAPileIsClaimedBeforeARisingMarketPassesIt(t *testing.T) {
+	t.Parallel()
+	w, hub, left := unsignedPile(t)
+	for _, rate := range []float64{6, 8, 10, 13, 17, 25} {
+		rig.Equal(w, "whether it is still open", hub.View().Status == op.ChannelOpen, rate <= 10)
+		w.Chain.SetFeeRate(ln.SatPerVByte(rate))
+		pass(w, 4)
+	}
+	pass(w, left-25)
+	rig.Equal(w, "payments claimed", claimed(w, hub), pile)
+}
+
+// Each has an expiry of its own, so their timeouts share nothing.
+func TestAPileOfForwardsIsTakenBackAfterASmallRise(t *testing.T) {
+	t.Parallel()
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{AnchorReserve: 400_000})
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin, rig.Coin, rig.Coin, rig.Coin, rig.Coin)
+	moveMarket(w, 5)
+	payer, payee := phones[0], phones[1]
+	const forwards = 45
+	for range forwards {
+		payer.Hold(payee, 2_850_000)
+		w.Run()
+		w.Mine(1)
+	}
+	rig.Equal(w, "forwards", payee.View().HTLCs, forwards)
+	left := blocksLeft(w, payee.Far)
+	payee.Stop()
+	payee.Wire.Cut()
+	w.Chain.SetFeeRate(ln.SatPerVByte(7))
+	pass(w, left+12)
+	rig.Equal(w, "timeouts", claimed(w, payee.Far), forwards)
+}
+
+// The outputs were within the cheat's allowance when it added them.
+func TestABloatedChannelIsClosedBeforeARisingMarketPricesThatOut(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	paid := holdMany(w, cheat, 1, 800_000)[0]
+	left := blocksLeft(w, cheat)
+	rig.Equal(w, "small payments", len(holdMany(w, cheat, 480, 600)), 480)
+	cheat.Stop()
+	cheat.Wire.Cut()
+	paid.Settle()
+	for _, rate := range []float64{5, 9, 15, 25, 40, 60} {
+		rig.Equal(w, "whether it is still open", cheat.Far.View().Status == op.ChannelOpen, rate <= 15)
+		w.Chain.SetFeeRate(ln.SatPerVByte(rate))
+		pass(w, 4)
+	}
+	pass(w, left-25)
+	record, _ := w.Chain.Lookup(cheat.Far.View().ClosingTx)
+	w.Must(record.Height != 0, "the close is mined before the payment expires", cheat.Far.View())
+}
+
+func TestAChannelIsClosedBeforeARisingMarketLeavesItsSpliceTooFarBehind(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	spliceNow(w, cheat, 100_000)
+	paid := holdMany(w, cheat, 1, 800_000)[0]
+	cheat.Stop()
+	cheat.Wire.Cut()
+	paid.Settle()
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	pass(w, 8)
+	rig.Equal(w, "status while it lacks little", cheat.Far.View().Status, op.ChannelOpen)
+	w.Chain.SetFeeRate(ln.SatPerVByte(300))
+	pass(w, 4)
+	record, _ := w.Chain.Lookup(cheat.Far.View().ClosingTx)
+	w.Must(record.Height != 0, "the close is mined", cheat.Far.View())
+}

@@ -1,0 +1,61 @@
+package onchain
+
+import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A peer can choose many amounts that the least rise in fees makes not WorthClaiming. Left alone they would all be its
+// own. So once they pile up to more than MaxSmall, each is claimed for as long as it pays for that at all.
+
+// MaxSmall is how much a channel may give up in HTLCs that are not WorthClaiming.
+const MaxSmall ln.Sat = 100_000
+
+// Marginal reports whether an HTLC is not WorthClaiming, but is worth more than its output and its claim. Successes
+// share a coin. Timeouts cannot, if their expiries differ.
+func Marginal(amount ln.Msat, offered bool, market ln.FeeRate) bool {
+	weight := htlcWeight
+	if offered {
+		weight = claimWeight
+	}
+	return !WorthClaiming(amount, market) && market.Fee(weight+bolt3.FundingOutputWeight) < amount.Sat()
+}
+
+// undecided reports whether the HTLC at an index of the snapshot is ours if we claim it in time, and else the peer's.
+func (t *turn) undecided(index int) bool {
+	h := &t.snap.HTLCs[index]
+	return h.Offered == (t.state.HTLCs[index].Preimage == nil) && !t.isDust(h)
+}
+
+func (t *turn) marginal(index int) bool {
+	h := &t.snap.HTLCs[index]
+	return !h.Own && t.undecided(index) && Marginal(h.Amount, h.Offered, t.FeeRate)
+}
+
+// piledUp reports whether an HTLC may pay all of itself to be claimed.
+func (t *turn) piledUp(index int) bool {
+	if index == noHTLC || !t.marginal(index) {
+		return false
+	}
+	var pile ln.Msat
+	for i := range t.snap.HTLCs {
+		if t.marginal(i) {
+			pile += t.snap.HTLCs[i].Amount
+		}
+		if pile > MaxSmall.Msat() {
+			return true
+		}
+	}
+	return false
+}
+
+// worthSpending is worth for an output that may be piledUp.
+func (t *turn) worthSpending(s spend) bool { return t.worth(s.Amount, s.weight()) || t.piledUp(s.HTLC) }
+
+// addSpend counts what a claim recovers. The other half of one that is piledUp only keeps up with the market.
+func (t *turn) addSpend(q *quote, s spend) {
+	q.add(s.Amount, s.deadline, t.Height)
+	if t.piledUp(s.HTLC) {
+		q.limit += s.Amount - budget(s.Amount)
+	}
+}
