@@ -40,6 +40,8 @@ type resolver struct {
 	frozen  *onchain.Snapshot
 	closer  *onchain.Closer
 	telling telling
+	// outdated says that Outdated has been raised.
+	outdated bool
 	// peeking says that a Peek is unanswered. The last was sent at the height peekedAt, and the next is due at nextPeek.
 	peeking  bool
 	peekedAt int32
@@ -136,6 +138,7 @@ func (r *resolver) advance() (wake time.Time) {
 		c.raise(&NeedCoins{Claims: true, Back: splice})
 	}
 	r.noteProgress(act.Status)
+	r.noteOutdated()
 	return group.Sooner(wake, r.peek())
 }
 

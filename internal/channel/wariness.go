@@ -32,8 +32,12 @@ type Cleared htlc.Offer
 // Untold names an incoming HTLC that a state which we have lost may have answered.
 type Untold htlc.Unclaimable
 
-func (*Cleared) event() {}
-func (*Untold) event()  {}
+// Outdated says that the channel has turned out to have had a later state than this disk's.
+type Outdated struct{}
+
+func (*Outdated) event() {}
+func (*Cleared) event()  {}
+func (*Untold) event()   {}
 
 // Restored reports whether there is a sign that the channel's records are old, and none since that they are not.
 func (c *Channel) Restored() bool { return c.dormant && c.Wariness.Epoch != c.env.Epoch }
@@ -84,6 +88,20 @@ func (c *Channel) noteInherited() {
 		case h.Outcome() == nil && c.Stage == active && !slices.Contains(w.Unanswered, h.ID):
 			w.Unanswered = append(w.Unanswered, h.ID)
 		}
+	}
+}
+
+// provedOld takes only what a peer cannot bring about on a current disk. A close that lacks HTLCs is not that.
+func (cl *closing) provedOld() bool {
+	kind := cl.Progress.Kind
+	return cl.Behind || kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
+}
+
+// noteOutdated follows each Act.
+func (r *resolver) noteOutdated() {
+	if c := r.c; !r.outdated && c.Closing.provedOld() && !c.Recovers() {
+		r.outdated = true
+		c.raise(&Outdated{})
 	}
 }
 

@@ -34,6 +34,8 @@ type (
 	reversal    htlc.Reversal
 	unclaimable htlc.Unclaimable
 	untold      htlc.Unclaimable
+	// outdated goes to every shard.
+	outdated struct{}
 )
 
 func (*offer) betweenSwitches()       {}
@@ -46,12 +48,13 @@ func (*recalled) betweenSwitches()    {}
 func (*unsealed) betweenSwitches()    {}
 func (*describe) betweenSwitches()    {}
 func (*untold) betweenSwitches()      {}
+func (*outdated) betweenSwitches()    {}
 func (*naming) betweenSwitches()      {}
 func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{}, &outdated{})
 }
 
 // Receive handles a letter.
@@ -80,6 +83,8 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.Withdraw((*htlc.Unclaimable)(l))
 	case *untold:
 		sw.Disown((*htlc.Unclaimable)(l))
+	case *outdated:
+		sw.beginReview()
 	case *result:
 		sw.attemptEnded(l.Attempt, l.Outcome)
 	}

@@ -266,7 +266,9 @@ func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentFailed {
 		p.Fee = 0
-		if len(sw.waiting[p.Hash]) == 0 {
+		if sw.mayBeRepeated(p) {
+			p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
+		} else if len(sw.waiting[p.Hash]) == 0 {
 			sw.cfg.Refusals.Failed(p.Hash, p.Failure)
 		}
 	}

@@ -233,22 +233,6 @@ func (sw *Switch) holds(h *htlc.Unclaimable) bool {
 	return s != nil && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.From.HTLC == id })
 }
 
-// Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its
-// invoice since, the lost state may have done the opposite.
-func (sw *Switch) Disown(h *htlc.Unclaimable) {
-	if to := sw.shardOf(h.Hash[:]); to != sw.env.Self() {
-		sw.box.Send(to, (*untold)(h))
-		return
-	}
-	switch inv := sw.invoice(h.Hash); {
-	case inv == nil:
-	case sw.holds(h):
-		sw.withdraw(inv, op.InvoiceUnknown)
-	case inv.Status == op.InvoicePaid || inv.Status == op.InvoiceCancelled:
-		sw.setStatus(inv, op.InvoiceUnknown)
-	}
-}
-
 // abandon gives back a set that we can no longer claim whole.
 func (sw *Switch) abandon(s *set) {
 	if s.complete() {

@@ -20,6 +20,7 @@ const (
 	setPrefix     = "hs" // hash
 	namePrefix    = "hn" // place in the chain: naming
 	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
+	reviewKey     = "hr" // review
 )
 
 func hashKey(prefix string, hash ln.Hash) []byte {

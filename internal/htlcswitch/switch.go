@@ -110,6 +110,11 @@ type Switch struct {
 	// hasPruned spares each payment a read, on a shard that never has.
 	hasPruned bool
 
+	outset outset
+	// review is nil unless a disk has proved old.
+	review       *review
+	toldOutdated bool
+
 	// errands wait for PeelAgain, within one Step.
 	errands []errand
 
@@ -139,6 +144,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.hasPruned = env.Get([]byte(prunedPrefix)) != nil
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
+	sw.outset, sw.review = outset{env.Now(), sw.nextExpiry}, load[review](env, []byte(reviewKey))
 	return sw
 }
 
@@ -172,6 +178,7 @@ func (sw *Switch) Call(c *group.Call) bool {
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
 func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
+	sw.reviewSome()
 	return group.Sooner(sw.timeOutSets(), sw.nextExpiry)
 }
 

@@ -22,7 +22,7 @@ func TestAnInvoiceThatALostStateMayHaveAnsweredIsUnknown(t *testing.T) {
 		"it is settled, and then cancelled":   {stake, settle, cancel},
 		"it is settled, and then left":        {stake, settle, nothing},
 	} {
-		for how, restore := range map[string]func(*rig.Node, rig.Disk){"copy": (*rig.Node).RestoreCopy, "snapshot": (*rig.Node).Restore} {
+		for how, restore := range restores {
 			t.Run(name+", on a "+how, func(t *testing.T) {
 				t.Parallel()
 				w := newPhoneTown(t)

@@ -26,19 +26,10 @@ func TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad(t *testing.
 	openbugs.Expect(t, "leads-7", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee was paid is not refunded")
 }
 
-func TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailed(t *testing.T) {
+func TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailedUntilTheDiskIsProvedOld(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
-	w.payee.Wire.Cut()
-	p := w.payer.Pay(w.payee, stake.Msat())
-	p.Fails(op.PeerOffline)
-	disk := w.payer.Backup()
-	w.Heal()
-	retry := w.payer.Call(p.Request)
-	w.Run()
-	require.Equal(t, op.PaymentSucceeded, rig.Answer[op.Payment](w.World, retry).Status)
+	p, disk := w.retriedAfterACopy()
 	w.payer.RestoreCopy(disk)
-	w.Heal()
-	w.Mine(6)
 	openbugs.Expect(t, "operator-4", w.status(w.payer, p) != op.PaymentFailed, "a payment that was made does not read as failed")
 }

@@ -45,6 +45,10 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
 	case *channel.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
+	case *channel.Outdated:
+		if s.Alone { // An override takes back one group, and says nothing of the others.
+			s.htlcSwitch.Outdated()
+		}
 	case *channel.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *channel.Paused:

@@ -229,6 +229,9 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.lookIn()
 		wake = group.Sooner(wake, group.Sooner(s.lot.due(), s.vigils.due))
 		wake = group.Sooner(wake, s.orders.due())
+		if s.htlcSwitch.Reviewing() {
+			wake = s.shared.Now
+		}
 	}
 	s.feed.Flush()
 	if s.Coordinator {

@@ -11,5 +11,17 @@ It then fails. If the disk is proved old it becomes `unknown`.
 
 A hold invoice that was held on the disk, and settled later, ended `cancelled`. It becomes `unknown`: see [ops-2](ops-2-settled-on-an-old-disk-stays-paid.md).
 
-**Still open.** A disk cannot know what was begun after the copy. A payment that had failed on it, and was retried later, still reads `failed`: `TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailed`.
-An open invoice that was paid later reads as unpaid. Neither the peer nor the chain keeps a finished HTLC. The only true answer would be `unknown` for every failed payment and open invoice of the node's life, which says no more than the restore does.
+**What was begun after the copy** (`htlcswitch/loststate.go`). A payment that had failed on the disk, and was retried later, read `failed`, and its key could pay again. An invoice that was paid later read `open`, and then `expired`.
+Once a channel of a lone node proves the disk old, each shard goes through its rows from before this start, 128 in a step. A retryable failure becomes `unknown`, and so does an invoice that was open at the start.
+The proof is one that a peer cannot make on a current disk: a later secret of ours, or a mined close that we have no record of. A close that only lacks HTLCs is none, or a stranger could end a hub's open invoices.
+
+**Its tests.** `TestAFailedPaymentThatALostStateMayHaveRepeatedIsUnknown` and `TestAnOpenInvoiceThatALostStateMayHaveBeenPaidIsUnknown`, which fail without it, and `TestARestartAndACloseLeaveAFailedPaymentFailed`.
+
+**Its cost.** The disk does not say when it was copied, so every retryable failure of its life becomes unknown. Its open invoices can no longer be paid. A channel that gives its proof only after a later start does the same to what is open then.
+Every expired invoice could have been made unknown too. That would bury the few that matter, so it goes by the earliest expiry that was still to come on the disk.
+
+## Given up
+
+Until a channel gives that proof the answer is the disk's: `TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailedUntilTheDiskIsProvedOld`. A snapshot that has reached no peer has the same bytes and the same input as a node that has restarted,
+so any other answer would be given after every restart as well, and no failed payment could be repeated. An invoice that expires in a run which ends before the proof stays `expired`. A payment that was first made after the copy is `not_found`:
+neither the peer nor the chain keeps a finished HTLC. After an override nothing is reviewed, since one group's loss says nothing of another's records.

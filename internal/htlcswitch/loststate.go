@@ -1,0 +1,130 @@
+package htlcswitch
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A state that we have lost may have paid whatever this disk left payable, and nothing keeps a finished HTLC. So once
+// the disk has proved old, such payments and invoices are unknown, which also keeps them from being paid twice.
+
+var errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, and a state that the node has lost may have repeated it")
+
+// outset is what a Switch began with.
+type outset struct {
+	At time.Time
+	// FirstExpiry is that of the invoices which were open then, or zero.
+	FirstExpiry time.Time
+}
+
+// review goes through the payments and invoices from before an outset. It is stored under reviewKey.
+type review struct {
+	outset
+	// Table is zero once it is done.
+	Table op.Table
+	After []byte
+}
+
+// Outdated says that the node's one disk has proved old.
+func (sw *Switch) Outdated() {
+	if !sw.toldOutdated {
+		sw.toldOutdated = true
+		for shard := range sw.cfg.Shards {
+			sw.deliver(group.Shard(shard), &outdated{})
+		}
+	}
+}
+
+func (sw *Switch) beginReview() {
+	if sw.cfg.Feed == nil || sw.review != nil && sw.review.At.Equal(sw.outset.At) {
+		return
+	}
+	next := &review{outset: sw.outset, Table: op.PaymentTable}
+	if sw.Reviewing() {
+		next.FirstExpiry = group.Sooner(next.FirstExpiry, sw.review.FirstExpiry)
+	}
+	sw.review = next
+	sw.env.Put([]byte(reviewKey), codec.Marshal(next))
+}
+
+// Reviewing reports whether Tick has more to do at once.
+func (sw *Switch) Reviewing() bool { return sw.review != nil && sw.review.Table != 0 }
+
+// reviewSome takes one batch.
+func (sw *Switch) reviewSome() {
+	if !sw.Reviewing() {
+		return
+	}
+	r := sw.review
+	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: r.At.Add(1)}})
+	for _, row := range page.Rows {
+		if r.Table == op.PaymentTable {
+			sw.reviewPayment(codec.Stored[op.Payment](row.Value))
+		} else {
+			sw.reviewInvoice(codec.Stored[op.Invoice](row.Value))
+		}
+	}
+	switch {
+	case page.More:
+		r.After = page.Last()
+	case r.Table == op.PaymentTable:
+		r.Table, r.After = op.InvoiceTable, nil
+	default:
+		r.Table, r.After = 0, nil
+	}
+	sw.env.Put([]byte(reviewKey), codec.Marshal(r))
+}
+
+// mayBeRepeated reports whether a lost state may have repeated a payment that has failed here.
+func (sw *Switch) mayBeRepeated(p *payment) bool {
+	return sw.review != nil && p.Status == op.PaymentFailed && !p.final() && !p.Created.After(sw.review.At)
+}
+
+func (sw *Switch) reviewPayment(row *op.Payment) {
+	if row.Status != op.PaymentFailed {
+		return
+	}
+	p, rival := sw.paymentFor(&op.Pay{Hash: row.Hash, Key: row.Key})
+	if !sw.mayBeRepeated(p) || rival != nil && rival.Status == op.PaymentSucceeded {
+		return
+	}
+	p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
+	if rival != nil {
+		sw.setAside(p)
+	} else {
+		sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+	}
+	sw.announce(p.view())
+}
+
+func (sw *Switch) reviewInvoice(row *op.Invoice) {
+	first := sw.review.FirstExpiry
+	expiredSince := row.Status == op.InvoiceExpired && !first.IsZero() && !expiryTime(row.Expires).Before(first)
+	if row.Status != op.InvoiceOpen && !expiredSince {
+		return
+	}
+	if inv := sw.invoice(row.Hash); inv.Status == op.InvoiceOpen || inv.Status == op.InvoiceExpired {
+		sw.withdraw(inv, op.InvoiceUnknown)
+	}
+}
+
+// Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its
+// invoice since, the lost state may have done the opposite.
+func (sw *Switch) Disown(h *htlc.Unclaimable) {
+	if to := sw.shardOf(h.Hash[:]); to != sw.env.Self() {
+		sw.box.Send(to, (*untold)(h))
+		return
+	}
+	switch inv := sw.invoice(h.Hash); {
+	case inv == nil:
+	case sw.holds(h):
+		sw.withdraw(inv, op.InvoiceUnknown)
+	case inv.Status == op.InvoicePaid || inv.Status == op.InvoiceCancelled:
+		sw.setStatus(inv, op.InvoiceUnknown)
+	}
+}

@@ -1,0 +1,113 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+var restores = map[string]func(*rig.Node, rig.Disk){"copy": (*rig.Node).RestoreCopy, "snapshot": (*rig.Node).Restore}
+
+// retriedAfterACopy returns a payment that has succeeded, and a disk of its payer's on which it had failed.
+func (w *town) retriedAfterACopy() (*rig.Payment, rig.Disk) {
+	w.payee.Wire.Cut()
+	p := w.payer.Pay(w.payee, stake.Msat())
+	p.Fails(op.PeerOffline)
+	disk := w.payer.Backup()
+	w.Heal()
+	require.Equal(w.t, op.PaymentSucceeded, w.repeat(w.payer, p).Status)
+	return p, disk
+}
+
+func TestAFailedPaymentThatALostStateMayHaveRepeatedIsUnknown(t *testing.T) {
+	t.Parallel()
+	proofs := map[string]func(w *town, restore func()){
+		"the peer's numbers": func(w *town, restore func()) {
+			restore()
+			w.Heal()
+		},
+		"the peer's numbers, after another start": func(w *town, restore func()) {
+			restore()
+			w.Advance(time.Minute)
+			w.payer.Crash()
+			w.Heal()
+		},
+		"the peer's close": func(w *town, restore func()) {
+			restore()
+			w.forceClose(w.payer.Far)
+			w.Mine(1)
+		},
+		"a cooperative close": func(w *town, restore func()) {
+			w.payer.Call(&op.Close{Channel: w.payer.Alias})
+			w.Run()
+			restore()
+			w.Mine(1)
+		},
+	}
+	for proof, play := range proofs {
+		for how, restore := range restores {
+			t.Run(proof+", on a "+how, func(t *testing.T) {
+				t.Parallel()
+				w := newPhoneTown(t)
+				p, disk := w.retriedAfterACopy()
+				play(w, func() { restore(w.payer.Node, disk) })
+				require.Equal(t, op.PaymentUnknown, w.status(w.payer, p))
+				require.Equal(t, 1, w.repeat(w.payer, p).Attempts, "it is not paid again")
+				w.Mine(6)
+				w.exported(w.payer)
+			})
+		}
+	}
+}
+
+func (w *town) invoice(e *rig.End, n int, life time.Duration) ln.Hash {
+	preimage := ln.Preimage{byte(n), byte(n >> 8), 1}
+	return rig.Ask[op.Invoice](e.Node, &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Amount: 1000, Expires: w.Now().Add(life)}).Hash
+}
+
+func TestAnOpenInvoiceThatALostStateMayHaveBeenPaidIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	want := map[ln.Hash]op.InvoiceStatus{w.invoice(w.payee, 0, time.Second): op.InvoiceExpired}
+	want[w.invoice(w.payee, 1, time.Minute)] = op.InvoiceUnknown
+	for n := range 2*feed.PruneBatch + 1 {
+		want[w.invoice(w.payee, 10+n, time.Hour)] = op.InvoiceUnknown
+	}
+	w.Advance(2 * time.Second)
+	disk := w.payee.Backup()
+	w.payer.Pay(w.payee, 1000).Succeeds()
+	w.Advance(2 * time.Minute)
+	w.payee.Restore(disk)
+	w.Advance(time.Second)
+	want[w.invoice(w.payee, 2, time.Hour)] = op.InvoiceOpen
+	w.Heal()
+	want[w.invoice(w.payee, 3, time.Hour)] = op.InvoiceOpen
+	w.Advance(time.Second)
+	w.payee.Crash()
+	w.Heal()
+	w.Mine(1)
+	for hash, status := range want {
+		require.Equal(t, status, rig.Ask[op.Invoice](w.payee.Node, &op.GetInvoice{Hash: hash}).Status)
+	}
+}
+
+func TestARestartAndACloseLeaveAFailedPaymentFailed(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.payee.Wire.Cut()
+	p := w.payer.Pay(w.payee, stake.Msat())
+	p.Fails(op.PeerOffline)
+	w.payer.RestoreCopy(w.payer.Backup())
+	w.Heal()
+	w.payer.Call(&op.Close{Channel: w.payer.Alias})
+	w.Run()
+	w.Mine(6)
+	require.Equal(t, op.ChannelClosed, w.payer.View().Status)
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+}
