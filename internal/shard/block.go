@@ -28,6 +28,7 @@ func (s *shard) block(b *chain.Block) {
 	s.sweep()
 	s.reviewBlobs()
 	changed = s.findStrays(b) || changed
+	changed = s.keepShown(b) || changed
 	changed = s.reviewDoubtedParts(b) || changed
 	s.htlcSwitch.Block(b.Height)
 	s.blocks.Done(b, changed)

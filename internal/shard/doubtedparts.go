@@ -48,7 +48,7 @@ func (s *shard) doubtPart(o *order, offer htlc.Offer) {
 		offer.Peer = o.Peer
 	}
 	p := &doubtedPart{offer}
-	s.orders.doubted = append(s.orders.doubted, p)
+	s.orders.doubted, s.orders.newlyDoubted = append(s.orders.doubted, p), true
 	s.env.Put(p.key(), codec.Marshal(p))
 	s.seekPayee(p)
 }
@@ -111,11 +111,9 @@ func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
 		return false
 	}
 	s.noteLostChannels()
-	shown, current := preimagesIn(b), b.Height >= s.shared.Tip
+	current := b.Height >= s.shared.Tip
 	s.endDoubtedParts(func(o *htlc.Offer) *htlc.Outcome {
-		switch preimage, ok := shown[o.Hash]; {
-		case ok:
-			return &htlc.Outcome{Preimage: &preimage}
+		switch {
 		case !current || int64(b.Height) < int64(o.Expiry)+onchain.TimeoutWindow:
 			return nil
 		case htlc.IsForward(o.Origin):
@@ -129,30 +127,20 @@ func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
 	return true
 }
 
-// endDoubtedParts ends those for which there is an outcome.
-func (s *shard) endDoubtedParts(outcome func(*htlc.Offer) *htlc.Outcome) {
-	parts := s.orders.doubted
-	s.orders.doubted = nil
+// endDoubtedParts ends those whose preimage has been shown, and the others that have a failure.
+func (s *shard) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
+	parts, shown := s.orders.doubted, s.shownPreimages()
+	s.orders.doubted, s.orders.newlyDoubted = nil, false
 	for _, p := range parts {
-		if o := outcome(&p.Offer); o != nil {
+		o := failure(&p.Offer)
+		if preimage, ok := shown[p.Offer.Hash]; ok {
+			o = &htlc.Outcome{Preimage: &preimage}
+		}
+		if o != nil {
 			s.env.Delete(p.key())
 			s.htlcSwitch.Resolved(p.Offer.Origin, *o)
 		} else {
 			s.orders.doubted = append(s.orders.doubted, p)
 		}
 	}
-}
-
-func preimagesIn(b *chain.Block) map[ln.Hash]ln.Preimage {
-	shown := map[ln.Hash]ln.Preimage{}
-	for _, tx := range b.Txs {
-		for _, in := range tx.TxIn {
-			for _, item := range in.Witness {
-				if len(item) == len(ln.Preimage{}) {
-					shown[ln.Preimage(item).Hash()] = ln.Preimage(item)
-				}
-			}
-		}
-	}
-	return shown
 }

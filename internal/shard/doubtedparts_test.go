@@ -149,3 +149,26 @@ func TestADoubtedFirstPaymentEndsOnACurrentDisk(t *testing.T) {
 		f.payer.Agree(0)
 	})
 }
+
+func TestARestoredHubCollectsAFirstPaymentWhosePayerIsBackAfterTheClaim(t *testing.T) {
+	for name, restore := range map[string]func(*rig.Node, rig.Disk){
+		"a copy": (*rig.Node).RestoreCopy, "a snapshot": (*rig.Node).Restore, "an override": (*rig.Node).Override,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirstHold(t, name != "an override")
+			f.payer.Out.HoldAt(lnwire.TypeRevokeAndAck)
+			f.start()
+			old := f.hub.Backup()
+			f.payer.Out.Release()
+			f.deliver()
+			restore(f.hub, old)
+			f.wire.Connect()
+			f.Advance(time.Minute)
+			f.claim()
+			f.hub.Crash()
+			f.payer.Wire.Connect()
+			f.Advance(time.Minute)
+			rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentSucceeded)
+		})
+	}
+}

@@ -75,6 +75,8 @@ type orderBook struct {
 	debts   []*debt
 	repayAt time.Time
 	doubted []*doubtedPart
+	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
+	newlyDoubted bool
 }
 
 func (s *shard) loadOrders() {
@@ -199,6 +201,9 @@ func (s *shard) refuseParts(o *order, why *op.Error, match func(*orderPart) bool
 func (s *shard) tickOrders() {
 	b, now := &s.orders, s.shared.Now
 	s.tickDebts()
+	if b.newlyDoubted {
+		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
+	}
 	if due := b.due(); due.IsZero() || now.Before(due) {
 		return
 	}

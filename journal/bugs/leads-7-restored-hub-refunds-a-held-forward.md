@@ -19,12 +19,16 @@ A cluster does not search for such closes, so after an override they wait until 
 
 **Format 5** stored an unsigned forward without its hash. The incoming onion is peeled again for it: `TestACopyOfFormat5CollectsAForwardThatItHadNotSigned`.
 
-**Still open.**
-
-- The payee settles off chain with the state that is then lost, while the payer is away. The preimage is on no disk of the hub's and never reaches the chain, and BOLT 2 has no way to ask for it.
-  The hub cannot collect, whether it refunds or not. `TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad`.
-- A first payment was in the mail or not yet locked in, and its payee's claim is read before the order hears of it. A stand-in for a lost channel keeps no preimages, since the index of strays has none.
-  `TestOpenBugACopyRefundsAFirstPaymentWhosePayerIsBackAfterTheClaim`.
+**A first payment that comes to light late** (`shard/shown.go`). It was in the mail or not yet locked in, and its payee's claim was read before the order heard of it. A hub that sells channels, on one machine or after an override,
+keeps every preimage that a claim in a block shows, for 2,016 blocks. That is one small record a claim in each shard. `TestARestoredHubCollectsAFirstPaymentWhosePayerIsBackAfterTheClaim` fails without it, on a copy, a snapshot and an override.
 
 **Wrong guesses.** A forward that its payee's numbers had cleared was at first offered again. The same model showed the mirror image (ops-9): the lost state may have refunded it, and the hub then pays alone.
 The first version passed every existing test and still refunded: a loaded unsigned HTLC had an expiry of zero, so the Closer gave it up at once.
+
+## Given up
+
+The payee settles off chain with the state that is then lost, while the payer is away: `TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad`. The preimage is on no disk of the hub's and never reaches the chain.
+Without it the hub cannot collect, whether it refunds the payer or waits for its timeout. Only the payee has it, has been paid, and owes no answer, so no fix is possible.
+
+A spliced payee could be asked for it as a favour. Its channel keeps only a short hash of a finished HTLC, and not whether it was paid, so the answer would have to come from its invoices. A peer that feigned an old disk
+could then draw the preimage of an invoice that was paid by another way, and keep a second payment of it. That trades a restored hub's loss for a new way to rob a payer, and was not built.

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/hashes"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A doubted part comes to light only when its payer is back, which may be long after its payee has claimed it.
+// So a shard that may get one keeps the preimages that blocks show, for as long as an HTLC can last.
+
+// shownPrefix is followed by a height and a hash, and holds the preimage.
+const shownPrefix = "Rv"
+
+func shownKey(height int32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(shownPrefix), uint32(max(height, 0)))
+}
+
+// keepShown takes a block, and reports whether it has stored anything.
+func (s *shard) keepShown(b *chain.Block) (changed bool) {
+	if len(s.orders.doubted) == 0 && (s.Sell == nil || !s.Alone && s.shared.Epoch == 0) {
+		return false
+	}
+	var old [][]byte
+	end := shownKey(b.Height - htlcswitch.MaxExpiry)
+	s.env.Scan([]byte(shownPrefix), nil, func(key, _ []byte) bool {
+		over := bytes.Compare(key, end) < 0
+		if over {
+			old = append(old, bytes.Clone(key))
+		}
+		return over
+	})
+	for _, key := range old {
+		s.env.Delete(key)
+	}
+	for _, tx := range b.Txs {
+		for _, in := range tx.TxIn {
+			if preimage, ok := claimsWith(in.Witness); ok {
+				hash := preimage.Hash()
+				s.env.Put(append(shownKey(b.Height), hash[:]...), preimage[:])
+				changed = true
+			}
+		}
+	}
+	return changed || len(old) > 0
+}
+
+// claimsWith reads the witness of either kind of claim of an HTLC, which ends with the preimage and the script.
+func claimsWith(witness [][]byte) (preimage ln.Preimage, ok bool) {
+	n := len(witness)
+	if n < 2 || len(witness[n-2]) != len(preimage) {
+		return preimage, false
+	}
+	preimage = ln.Preimage(witness[n-2])
+	short := hashes.RIPEMD160(preimage.Hash())
+	return preimage, bytes.Contains(witness[n-1], short[:])
+}
+
+func (s *shard) shownPreimages() map[ln.Hash]ln.Preimage {
+	shown := map[ln.Hash]ln.Preimage{}
+	s.env.Scan([]byte(shownPrefix), nil, func(key, value []byte) bool {
+		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)
+		return true
+	})
+	return shown
+}
