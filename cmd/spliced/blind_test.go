@@ -122,10 +122,13 @@ func TestAHubThatCannotSeeTheChainForwardsNothing(t *testing.T) {
 			own := behindFaulty(v.World, v.hub)
 			v.open()
 			v.hub.Stop(syscall.SIGTERM)
-			own.Set(chaintest.Fault{StuckAt: v.Sim.Tip(), Syncing: syncing})
+			stuckAt := v.Sim.Tip()
+			own.Set(chaintest.Fault{StuckAt: stuckAt})
 			v.Mine(300, v.alice, v.bob)
 			clitest.Start(v.hub)
 			v.rest()
+			// Only now, so that the channels are online: the next test starts on such a server.
+			own.Set(chaintest.Fault{StuckAt: stuckAt, Syncing: syncing})
 			saysItIsBlind(v.hub, kind)
 			text := invoiceFrom(v.bob).Text
 			require.Equal(t, 75, v.alice.Try("pay", text).Status, "it is refused, and worth a retry")
@@ -136,6 +139,26 @@ func TestAHubThatCannotSeeTheChainForwardsNothing(t *testing.T) {
 			v.alice.Text("pay", text)
 		})
 	}
+}
+
+func TestAHubThatStartsOnASyncingServerForwardsNothing(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	own := behindFaulty(v.World, v.hub)
+	v.open()
+	v.hub.Stop(syscall.SIGTERM)
+	own.Set(chaintest.Fault{StuckAt: v.Sim.Tip(), Syncing: true})
+	v.Mine(300, v.alice, v.bob)
+	clitest.Start(v.hub)
+	saysItIsBlind(v.hub, chain.Syncing)
+	text := invoiceFrom(v.bob).Text
+	require.Equal(t, 75, v.alice.Try("pay", text).Status, "it is refused, and worth a retry")
+
+	own.Set(chaintest.Fault{})
+	v.Mine(1, v.hub)
+	v.Until("it is ready again", func() bool { return isReady(v.hub) })
+	v.rest()
+	v.alice.Text("pay", text)
 }
 
 func TestAFallbackServerKeepsAHubGoing(t *testing.T) {

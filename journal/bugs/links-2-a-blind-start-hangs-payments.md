@@ -12,3 +12,6 @@ The copy in `TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel
 **Cost.** Such a channel shows as offline, and its payer waits for the hub's whole hold.
 
 **Not taken.** Keeping every channel quiet. One with an HTLC must still send and get preimages (`TestAPhoneThatStartsBlindStillSendsItsPreimage`). A new payment on it waits, with the one before, for the server.
+
+**A test that it outdated.** `TestAHubThatCannotSeeTheChainForwardsNothing` waited for online channels at a hub that had started on a syncing server, whose mempool is no answer. Its server now says that it is syncing
+only once the channels are online, and the assertions are the same. `TestAHubThatStartsOnASyncingServerForwardsNothing` has the old scene with the same assertions, and waits for the channels at the end.
