@@ -205,3 +205,47 @@ mended. A further model read those mends and the stand-ins' tightenings above, a
 | `checkInFlight`, in the outside judge | An operation with no payment is a breach, unless its hold invoice had no key and met its own hash after a lost answer | The driver already skipped those, and the judge panicked. That cause is from reading: the run's record was not kept |
 | `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer` | A cancel must be refused for 35 blocks first | [splices-1](bugs/README.md) |
 | `isWalletsChild`, in the outside judge | A child may have further coins of the wallet, and has the budget of all the spends that it carried into its block | That is docs/coins.md's rule since wallet-1 and wallet-5. The judge knew only children with one input, and failed 2 runs of 3 |
+
+## Since ad1507f
+
+This is the reading of a model that wrote none of the changes, up to 189b09c. It covers every older test, rule and rig that was changed or deleted. Four had become looser or stayed too loose, and are mended.
+The mends only add cases and assertions, and the product passed each at once. The [four late changes of 5e3de31](#four-late-changes-of-5e3de31) had been checked, and their replacements are in the code.
+
+### Mended
+
+| Test | What it let through | Now |
+| --- | --- | --- |
+| `TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks` | It had asserted [sim-1](bugs/sim-1-an-uncollected-payment-is-booked-as-a-fee.md)'s false gain. That sum of 0 was also its only upper bound, so a loss entered twice would pass | The loss is exact |
+| `TestASpliceInDoesNotRaiseWhatAPeerCanBurn`, for money-6's open test | Its limit is lower, but its cheat was our own program, which has learnt to keep to an allowance | Also with one that does not |
+| `TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel` | Its copy was given an HTLC, and the first scene went untried | Both scenes |
+| `TestAParkedForwardEndsAfterAQuickRestartWhenItsPayeeIsBack` | The old test asserted faults-2, and rightly went. But nothing bounded the wait after a quick restart if the payee stays away | `TestAParkedForwardEndsAfterAQuickRestartThoughItsPayeeStaysAway` |
+
+apps-6's script is lost, so its stand-in could be held only to the report. `TestEventsWaitForTheReadingAfterAStartWithNoServer` looked at a flag, and gave the reader no event. Three must now wait until the last block, and come in order.
+It fails with the fix taken out. It runs no wallet; `TestARestoredNodeThatCannotReadTheChainSpendsNothing` does.
+
+### The simulator and the judge
+
+| Change | Verdict |
+| --- | --- |
+| `checkLosses` | New. It excuses a hub's absence just as `checkAgreement` does, and still demands the row |
+| The count of coins; `writtenOff` | Stricter. What is left unclaimed has a limit in sum, and a `gain` cancels a `loss` |
+| `lostByHub` takes the chain's word that the payee was paid | Looser by one case, a payee that has lost its disk and cannot say so. The old rule was wrong there. The hub must still have missed all 18 blocks, and `checkLosses` wants its row |
+| The rule on loans asks the wallet about a beaten claim | The old rule failed a coin that had been given back, since that leaves no transaction. The new one fails any that is still held, also at the market's rate, which the old one passed. The owner's name that it looks for is the wallet's |
+| `checkOffer` | Stricter: a replaced leader's offer is dated by its expiry, where it was exempt |
+| `isWalletsChild` | Stricter: earlier children's fees count, and change counts once. It rounds the budget once, which allows under 2 sat more for each spend. A bump that a caller ordered is outside it, as the manual says |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| `TestBothEndsAgreeOnASmallPaymentAfterAClose` | It had asserted sim-1. It now wants the exact loss and no gain, in every case |
+| `TestThreadsFollowTheLoad`; `TestASlowMachineSaysSoAndGivesUpItsLeads` | One burst and no repeats; the lost case is back |
+| `TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds`, `TestAnOldDiskFollowsLostSplicesToTheirClose` | As exact, about the rows of answers-7 |
+| `TestACopyRefundsNoForwardWhoseRevocationWasOnItsWay` | It goes on to the money |
+| `TestAPeerCannotHaveItsOwnEstimateBurnOurBalance` | The same assertions, and its cheat ignores its allowance |
+| The two tests of a refused look into the mempool; `TestMempoolFindsEachSpenderOnce` | The server must now refuse both calls for the scene to arise. The deleted lines asserted core-2 |
+| The open tests of payments-3, faults-1, faults-2 and known-17 | Each has a passing successor with the same limit or a stronger claim. known-17's cuts the power where the old one emptied the receipts by hand |
+| core-2's open test | Its closer was never told of the mempool. That still happens on a server that refuses both calls and has no fallback, which nothing tests. docs/closing.md requires one of them |
+| known-2's open test | It shows what is left. The money has `TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce` |
+| The scripts of known-5, known-11 and known-22 | Two are open tests in the rig, and known-11 passes on the real programs |
+| `copyNode` leaves out `IMPRINT`; the rig's `Lag`, `OverrideOne` and `Init`; `missTheWinner`; the fakes' new methods | Set-up only. No pinned directory has that file |

@@ -44,11 +44,17 @@ func TestEventsWaitForTheReadingAfterAStartWithNoServer(t *testing.T) {
 
 	source.tip = 300
 	source.lookout.Answered(env.now, chain.Report{Height: source.tip})
-	for range 2 {
+	var handled []any
+	handle := func(event any) { handled = append(handled, event) }
+	for _, height := range []int32{100, 299, 300} {
 		r.Look()
-		require.False(t, r.Deliver(nil, nil))
+		require.False(t, r.Deliver([]any{height}, handle))
+		require.Empty(t, handled)
 		env.now = env.now.Add(time.Minute)
+		r.Done(&chain.Block{Cursor: chain.Cursor{Height: height}}, false)
 	}
+	require.True(t, r.Deliver(nil, handle))
+	require.Equal(t, []any{int32(100), int32(299), int32(300)}, handled)
 }
 
 func TestABirthThatWasSetTooLateCanBePutRight(t *testing.T) {

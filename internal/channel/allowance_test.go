@@ -139,23 +139,30 @@ func TestAPeersOutputsKeepToTheLimitOnFeesInASpike(t *testing.T) {
 
 // The hub owns 900,000 sat in a calm market. The phone splices in money that it gets back.
 func TestASpliceInDoesNotRaiseWhatAPeerCanBurn(t *testing.T) {
-	t.Parallel()
-	w, hub, phone := reserved(t, 500)
-	ours := w.Open(hub, 1_000_000, 100_000_000, phone)[0]
-	w.Fund([]*rig.Node{phone}, 6_200_000)
-	ours.Far.Request(6_000_000, op.SpliceNow)
-	w.Advance(2 * time.Second)
-	w.Mine(3)
-	w.Must(ours.View().Capacity == 7_000_000, "the splice has locked", ours.View())
-	phone.SetFeeRate(ln.SatPerVByte(100))
-	ours.Far.Pay(ours, 1000)
-	w.Advance(2 * time.Second)
-	for range 200 {
-		ours.Far.Hold(ours, 400_000)
+	for name, keepsToIt := range map[string]bool{"it keeps to its allowance": true, "it does not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, hub, phone := reserved(t, 500)
+			ours := w.Open(hub, 1_000_000, 100_000_000, phone)[0]
+			if !keepsToIt {
+				rig.Edit(ours.Out, func(m *lnwire.Allowance) { m.Outputs = 483 })
+			}
+			w.Fund([]*rig.Node{phone}, 6_200_000)
+			ours.Far.Request(6_000_000, op.SpliceNow)
+			w.Advance(2 * time.Second)
+			w.Mine(3)
+			w.Must(ours.View().Capacity == 7_000_000, "the splice has locked", ours.View())
+			phone.SetFeeRate(ln.SatPerVByte(100))
+			ours.Far.Pay(ours, 1000)
+			w.Advance(2 * time.Second)
+			for range 200 {
+				ours.Far.Hold(ours, 400_000)
+			}
+			w.Advance(2 * time.Second)
+			fee, _ := feeOf(ours.Far)
+			w.Must(fee <= 150_000, "its own estimate burns no more than it could before", fee)
+		})
 	}
-	w.Advance(2 * time.Second)
-	fee, _ := feeOf(ours.Far)
-	w.Must(fee <= 150_000, "its own estimate burns no more than it could before", fee)
 }
 
 func TestAPhoneThatWakesInASpikeIsPaidAtOnce(t *testing.T) {

@@ -139,6 +139,18 @@ func TestAParkedForwardEndsAfterAQuickRestartWhenItsPayeeIsBack(t *testing.T) {
 	w.payee.Agree(0)
 }
 
+func TestAParkedForwardEndsAfterAQuickRestartThoughItsPayeeStaysAway(t *testing.T) {
+	t.Parallel()
+	w, p, _, _ := copiedMidway(t, rig.Options{Alone: true}, "parked")
+	w.hub.Crash()
+	w.payer.Wire.Connect()
+	w.Advance(2 * hearing)
+	expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](w.payer.Out).Expiry) - int32(rig.Policy.ExpiryDelta)
+	w.Mine(int(expiry + 12 - w.height()))
+	require.NotNil(t, p.Failure())
+	w.payer.Agree(0)
+}
+
 func TestARestoredPayerCallsNoPaymentFailedThatItMayHaveMade(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

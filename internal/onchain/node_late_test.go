@@ -44,7 +44,7 @@ func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
 	w.forceClose(w.payer)
 	w.claimLate(p)
 	before := w.exported(w.payee.Far)
-	require.LessOrEqual(t, before[books.Loss], -dust.Msat())
+	require.Equal(t, -dust.Msat()-rig.Policy.Fee(dust.Msat()), before[books.Loss])
 	w.reconnect(w.payer)
 	w.agree(p, true)
 	require.Equal(t, before, w.exported(w.payee.Far), "the miners have it, whatever its payer learns")

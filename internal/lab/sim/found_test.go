@@ -164,13 +164,21 @@ func TestPhoneStoresThatItLeavesAnUnfundedChannelToItsPeer(t *testing.T) {
 }
 
 func TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel(t *testing.T) {
+	t.Run("it asks for the sake of an HTLC", func(t *testing.T) { blindOldPhone(t, true, op.ChannelForceClosing) })
+	t.Run("it has none, and does not ask", func(t *testing.T) { blindOldPhone(t, false, op.ChannelOpen) })
+}
+
+func blindOldPhone(t *testing.T, withHTLC bool, whileBlind op.ChannelStatus) {
 	w := rig.New(t, 1)
 	hub, phone := w.Node("hub", rig.Options{}), w.Node("phone", rig.Options{Alone: true, Watchful: true})
 	w.Fund([]*rig.Node{hub, phone}, rig.Coin)
 	end := w.Open(phone, rig.Capacity, rig.Half.Msat(), hub)[0]
-	p := end.Hold(end.Far, 1_000_000) // with no HTLC, a blind phone would not ask
-	w.Run()
 	old := phone.Backup()
+	p := end.Hold(end.Far, 1_000_000)
+	w.Run()
+	if withHTLC {
+		old = phone.Backup()
+	}
 	p.Settle()
 	p.Succeeds()
 	end.Wire.Cut()
@@ -183,7 +191,7 @@ func TestBlindOldPhoneDoesNotPublishBecauseItsPeerHasForgottenTheChannel(t *test
 	w.Advance(30 * time.Second)
 	end.Wire.Connect()
 	w.Run()
-	require.Equal(t, op.ChannelForceClosing, end.View().Status)
+	require.Equal(t, whileBlind, end.View().Status)
 	require.Empty(t, phone.Broadcast)
 	phone.See()
 	w.Mine(5)
