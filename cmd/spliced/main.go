@@ -11,6 +11,8 @@ import (
 )
 
 func main() {
+	// A reader that goes away must neither stop a node, nor make a payment that was made look failed.
+	signal.Ignore(syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop. A second gets the default, and ends the process.
 	context.AfterFunc(ctx, stop)

@@ -86,6 +86,15 @@ func (a *amounts) paymentLimit(text string) *int64 {
 	return new(a.msat("--fee-limit", text))
 }
 
+// optionalMsat reads the AMOUNT of an invoice. It refuses zero, which the node would take for one that was left out.
+func (a *amounts) optionalMsat(args []string) int64 {
+	amount := a.msat("AMOUNT", optional(args))
+	if len(args) > 0 && amount == 0 {
+		a.fail("AMOUNT", args[0], "must be more than zero, or be left out")
+	}
+	return amount
+}
+
 // satOrAll also takes the word "all".
 func (a *amounts) satOrAll(name, text string) (amount int64, all bool) {
 	if text == "all" {

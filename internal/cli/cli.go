@@ -144,6 +144,9 @@ func refuseEmptyFlags(c *cobra.Command, _ []string) (err error) {
 		if empty && !slices.Contains([]string{"description", "external-id", "page-token", "cursor", "chain-user", "hub-token"}, f.Name) {
 			err = op.BadField("--"+f.Name, "is empty; give it a value, or leave it out")
 		}
+		if f.Name == feeRateFlag && strings.TrimPrefix(f.Value.String(), "-") == "0" { // The node would pay the market's rate.
+			err = op.BadField("--"+f.Name, "must be at least 1")
+		}
 	})
 	return err
 }

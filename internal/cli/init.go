@@ -93,7 +93,8 @@ func (a *app) initialize(p *plan) error {
 		return err
 	}
 	if a.json {
-		return json.NewEncoder(a.stdout).Encode(made)
+		a.noteUnwritten(json.NewEncoder(a.stdout).Encode(made))
+		return nil
 	}
 	out := newPage(a.stdout)
 	out.row(fmt.Sprintf("Made %s %s.", configs[0].Role, made.NodeID))
@@ -102,7 +103,8 @@ func (a *app) initialize(p *plan) error {
 	for _, dir := range made.Dirs {
 		out.row("  spliced run --dir " + string(dir))
 	}
-	return out.flush()
+	a.noteUnwritten(out.flush())
+	return nil
 }
 
 // configs returns each machine's settings, all checked before anything is written.

@@ -53,10 +53,7 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 				request.PaymentHash, args = args[0], args[1:]
 			}
 			var parse amounts
-			request.AmountMsat = parse.msat("AMOUNT", optional(args))
-			if len(args) > 0 && request.AmountMsat == 0 {
-				parse.fail("AMOUNT", args[0], "must be more than zero; leave it out to let the payer choose")
-			}
+			request.AmountMsat = parse.optionalMsat(args)
 			if *feeLimit != "" {
 				buy.OpeningFeeLimitMsat, request.BuyChannel = parse.msat("--buy-channel", *feeLimit), buy
 			}

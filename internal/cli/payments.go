@@ -31,7 +31,7 @@ func (a *app) payCommand() *cobra.Command {
 		func(ctx context.Context, node api.Client, args []string) (*pb.PayInvoiceResponse, error) {
 			var parse amounts
 			request := &pb.PayInvoiceRequest{
-				IdempotencyKey: a.key, Invoice: args[0], AmountMsat: parse.msat("AMOUNT", optional(args[1:])),
+				IdempotencyKey: a.key, Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]),
 				FeeLimitMsat: parse.paymentLimit(flags.feeLimit), Channel: flags.channel,
 			}
 			return send(ctx, parse, node.PayInvoice, request)
@@ -44,7 +44,7 @@ func (a *app) quoteCommand() *cobra.Command {
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.QuotePaymentResponse, error) {
 			var parse amounts
-			request := &pb.QuotePaymentRequest{Invoice: args[0], AmountMsat: parse.msat("AMOUNT", optional(args[1:])), Channel: *channel}
+			request := &pb.QuotePaymentRequest{Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]), Channel: *channel}
 			return send(ctx, parse, node.QuotePayment, request)
 		},
 		func(p *page, quote *pb.QuotePaymentResponse) {

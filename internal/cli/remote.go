@@ -52,14 +52,20 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 			show(p, answer)
 			err = p.flush()
 		}
-		if err != nil && !wantedForItself(answer) {
-			// A script that took this for a failure would pay again.
-			fmt.Fprintf(a.stderr, "spliced: done, but the answer could not be written: %v%s\n", err, a.keyAdvice("To see it"))
-			return nil
+		if wantedForItself(answer) {
+			return err
 		}
-		return err
+		a.noteUnwritten(err)
+		return nil
 	}
 	return c
+}
+
+// noteUnwritten is for a receipt, whose loss fails no command: a script that took that for a failure would pay again.
+func (a *app) noteUnwritten(err error) {
+	if err != nil {
+		fmt.Fprintf(a.stderr, "spliced: done, but the answer could not be written: %v%s\n", err, a.keyAdvice("To see it"))
+	}
 }
 
 func (a *app) checkTimeout() error {
@@ -72,7 +78,7 @@ func (a *app) checkTimeout() error {
 // wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.
 func wantedForItself(answer proto.Message) bool {
 	name := string(answer.ProtoReflect().Descriptor().Name())
-	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice"}, func(prefix string) bool {
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice", "Hint"}, func(prefix string) bool {
 		return strings.HasPrefix(name, prefix)
 	})
 }

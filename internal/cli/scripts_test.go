@@ -38,6 +38,10 @@ func (lateNode) NewAddress(context.Context, *pb.NewAddressRequest) (*pb.NewAddre
 	return &pb.NewAddressResponse{Address: "somewhere"}, nil
 }
 
+func (lateNode) GetChannel(context.Context, *pb.GetChannelRequest) (*pb.GetChannelResponse, error) {
+	return &pb.GetChannelResponse{Channel: &pb.Channel{Status: pb.ChannelStatus_CHANNEL_STATUS_OPEN, Hint: &pb.Hint{}}}, nil
+}
+
 type fullDisk struct{}
 
 func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
@@ -86,11 +90,22 @@ func TestAnAnswerThatCannotBeWrittenIsNoFailureToPay(t *testing.T) {
 	require.Equal(t, exitFailed, status)
 }
 
+func TestAnUnwrittenHintIsAFailureAndAnUnwrittenInitIsNot(t *testing.T) {
+	run, _ := onLateNode(t)
+	status, _ := run("hint", "channel")
+	require.Equal(t, exitFailed, status)
+	for _, form := range []string{"--json=false", "--json"} {
+		status, said := run("init", "--dir", t.TempDir(), form)
+		require.Zero(t, status, said)
+	}
+}
+
 func TestWhatCannotBeMeantIsRefusedBeforeAnyCall(t *testing.T) {
 	run, keys := onLateNode(t)
 	for command, want := range map[string]string{
 		"withdraw \xff 5sat": "not UTF-8", "withdraw address 5sat --key \xff": "not UTF-8", "invoice create 0sat": "more than zero",
 		"withdraw address all --dir=": "--dir: is empty", "init --restore=": "--restore: is empty", "pay invoice --fee-limit=": "--fee-limit: is empty",
+		"pay invoice 0sat": "more than zero", "quote invoice 0sat": "more than zero", "withdraw address 5000sat --sat-per-vbyte 0": "at least 1",
 	} {
 		status, said := run(strings.Split(command, " ")...)
 		require.Equal(t, exitFailed, status, command)

@@ -39,6 +39,8 @@ type Machine struct {
 	Files int
 	// Program is the binary that runs the machine and its commands. If it is empty, this code does.
 	Program string
+	// Output, if set, takes all that its processes print.
+	Output  *os.File
 	process *exec.Cmd
 }
 
@@ -65,7 +67,7 @@ func (m *Machine) Launch() {
 		m.process.Path = "/bin/sh"
 		m.process.Args = append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(m.Files)}, m.process.Args...)
 	}
-	m.process.Stderr = log
+	m.process.Stderr = cmp.Or(m.Output, log)
 	require.NoError(m, errors.Join(m.process.Start(), log.Close()))
 }
 
@@ -129,7 +131,9 @@ type Result struct {
 func (m *Machine) Background(args ...string) func() Result {
 	var stdout, stderr bytes.Buffer
 	c := m.command(args...)
-	c.Stdout, c.Stderr = &stdout, &stderr
+	if c.Stdout, c.Stderr = &stdout, &stderr; m.Output != nil {
+		c.Stdout, c.Stderr = m.Output, m.Output
+	}
 	require.NoError(m, c.Start())
 	return func() Result {
 		_ = c.Wait() // The exit status tells.
