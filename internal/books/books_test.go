@@ -325,4 +325,8 @@ func TestAForwardThatIsPaidAfterItWasGivenUpIsALoss(t *testing.T) {
 	h.Chain.Release(funding)
 	h.mine(6)
 	require.Equal(t, -amount-rig.Policy.Fee(amount), h.export(h.hub).by[books.Loss].Amount)
+	require.Equal(t, op.ChannelOpen, from.Far.View().Status)
+	require.Contains(t, from.Far.View().Alarm, "have been lost")
+	h.Mine(100)
+	require.Empty(t, from.Far.View().Alarm)
 }

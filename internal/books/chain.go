@@ -1,9 +1,6 @@
 package books
 
 import (
-	"bytes"
-	"cmp"
-
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/group"
@@ -23,7 +20,13 @@ type mined struct {
 }
 
 // account is a channel, with its Balance brought up to date as entries are made.
-type account = op.ChannelBooks
+type account struct {
+	op.ChannelBooks
+	// unfunded says that all of its Balance has moved on trust, and is lost if it closes so.
+	unfunded bool
+	// late has the sweeps that were mined after it closed.
+	late []revision
+}
 
 // onChain matches the wallet's transactions with what the channels and settlements say that they did.
 type onChain struct {
@@ -137,13 +140,10 @@ func (c *onChain) open(b *op.ChannelBooks) {
 	if c.byAlias[b.Channel] != nil {
 		return // it was archived while we read
 	}
-	a := new(*b)
+	a := &account{ChannelBooks: *b}
 	c.accounts, c.byAlias[b.Channel], c.peers[b.Channel] = append(c.accounts, a), a, b.Peer
 	if !b.Funded && c.byID[b.Start.TxID] == nil {
-		a.Balance -= b.Start.Share // what is left has moved on trust
-		if !recovered(a) {
-			a.Taken = a.Balance // and is lost if it closes so
-		}
+		a.Balance, a.unfunded = a.Balance-b.Start.Share, !recovered(a)
 		return
 	}
 	sums := Sums{Channels: b.Start.Share}
@@ -167,66 +167,6 @@ func (c *onChain) settlements() {
 		}
 		more = page.More
 	}
-}
-
-// sweeps finds the transactions of each close: the closing one, the claims that pay its address, and
-// those in which the wallet's coins pay a fee for it. The address alone would not do, since a busy wallet repeats them.
-// A claim that was made in a state which the disk has lost pays some other change address.
-func (c *onChain) sweeps() {
-	claimedBy, closedBy := map[chainhash.Hash]*account{}, map[chainhash.Hash]*account{}
-	for _, a := range c.accounts {
-		for _, id := range a.Claimed {
-			claimedBy[id] = a
-		}
-		for _, id := range a.Lost {
-			closedBy[id] = a
-		}
-		if a.ClosingTx != (chainhash.Hash{}) {
-			closedBy[a.ClosingTx] = a
-		}
-	}
-	for _, tx := range c.txs {
-		a := closedBy[tx.TxID]
-		if claimant := claimedBy[tx.Parent]; claimant != nil && (tx.Change || bytes.Equal(tx.Script, claimant.Script)) {
-			a = claimant
-		} else if tx.Spent > 0 {
-			a = cmp.Or(closedBy[tx.Parent], a)
-		}
-		if a == nil || tx.funds {
-			continue
-		}
-		if recovered(a) && tx.left > 0 {
-			a.Balance += tx.left
-			c.enter(Entry{At: tx.At, Kind: Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: Sums{Channels: tx.left, Amount: tx.left}})
-		}
-		sums := Sums{Wallet: tx.left, Channels: -tx.left}
-		a.Balance, tx.left = a.Balance-tx.left, 0
-		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
-	}
-}
-
-// recovered reports whether a channel is known only from its close. No entry has brought its balance, so each sweep must.
-func recovered(a *account) bool { return a.Start.TxID == chainhash.Hash{} }
-
-// finish writes off what a closed channel never brought to the wallet, or else counts its balance.
-func (c *onChain) finish(a *account) {
-	if a.ClosedAt.IsZero() {
-		c.summary.Channels += a.Balance
-		return
-	}
-	if recovered(a) && a.Balance == 0 {
-		return
-	}
-	e := Entry{At: a.ClosedAt, Channel: a.Channel, Reference: a.ClosingTx.String()}
-	if lost := min(a.Balance, a.Taken); lost > 0 {
-		a.Balance, e.Kind, e.Sums = a.Balance-lost, Loss, Sums{Channels: -lost, Amount: -lost}
-		c.enter(e)
-	}
-	e.Kind, e.Sums = Close, Sums{Channels: -a.Balance, Fee: a.Balance}
-	if a.Balance < 0 || a.Unrecorded {
-		e.Amount, e.Fee = -a.Balance, 0
-	}
-	c.enter(e)
 }
 
 // remainder enters what a transaction did besides its work for channels.

@@ -121,11 +121,7 @@ func (x *export) payments() {
 		}
 	})
 	eachShardRow(x, op.LossTable, func(_ int, l *op.Loss) {
-		e := Entry{At: l.At, Kind: Loss, Channel: l.Channel, Reference: l.Hash.String(), Sums: Sums{Channels: -l.Amount, Amount: -l.Amount}}
-		if l.Amount < 0 {
-			e.Kind = Gain
-		}
-		x.enter(e)
+		x.enter(Entry{At: l.At, Kind: lossOrGain(l.Amount), Channel: l.Channel, Reference: l.Hash.String(), Sums: Sums{Channels: -l.Amount, Amount: -l.Amount}})
 	})
 	eachShardRow(x, op.FeeTable, func(_ int, f *op.OpeningFee) {
 		x.enter(Entry{At: f.At, Kind: OpeningFee, Channel: f.Channel, Reference: f.Hash.String(), Sums: Sums{Channels: f.Amount, Amount: f.Amount}})

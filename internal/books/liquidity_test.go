@@ -80,6 +80,7 @@ func TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, end.View().Status)
 	require.Equal(t, op.OutcomeUnknown, fromPhone.Failure().Code)
 	require.Equal(t, openingFee-firstAmount, h.export(phone).by[books.Loss].Amount)
+	require.Contains(t, end.View().Alarm, "have been lost")
 	require.Zero(t, h.export(phone).by[books.Close], "no miner got any of it")
 	require.Zero(t, h.export(phone).Channels)
 }

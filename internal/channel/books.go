@@ -27,6 +27,7 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 	if lost {
 		c.Risks[i].At = c.env.Now
 		c.raise((*Loss)(c.Risks[i]))
+		c.noteLoss(c.Risks[i].Amount)
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 }
@@ -79,6 +80,7 @@ func (r *resolver) enter(h *commitments.HTLC, lost ln.Msat) {
 	loss := r.c.loss(h)
 	loss.Amount = lost
 	r.c.raise((*Loss)(loss))
+	r.c.noteLoss(lost)
 }
 
 // regain undoes lapse.
@@ -114,17 +116,47 @@ func (c *Channel) resized(k *candidate) *op.Resized {
 	return change
 }
 
+// booked is our share as the export counts it.
+func (c *Channel) booked() ln.Msat {
+	balance := c.commits.Paid().Ours - c.Closing.Forfeited
+	for _, id := range c.Closing.WrittenOff {
+		if h := c.commits.Find(true, id); h.Preimage != nil {
+			balance -= h.Amount
+		}
+	}
+	return balance
+}
+
+// noteClosure dates the end of a close, and each later change in what it has cost.
+func (c *Channel) noteClosure() {
+	cl := &c.Closing
+	if !cl.Progress.Final {
+		cl.Closures = nil
+	}
+	if len(cl.Closures) == 0 && !cl.Progress.Settled {
+		return
+	}
+	now := op.Closure{At: cl.SettledAt, Height: c.env.Height, Balance: c.booked(), Taken: cl.taken(), Unrecorded: cl.unrecorded()}
+	if n := len(cl.Closures); n > 0 {
+		if last := cl.Closures[n-1]; last.Balance == now.Balance && last.Taken == now.Taken && last.Unrecorded == now.Unrecorded {
+			return
+		}
+		now.At = c.env.Now
+	} else if c.void() {
+		c.noteLoss(max(0, now.Balance-c.Opening.Start.Share))
+	}
+	cl.Closures = append(cl.Closures, now)
+}
+
 // Books describes the channel for an export.
 func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
-		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.commits.Paid().Ours - c.Closing.Forfeited,
+		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.booked(),
 		ClosingTx: cmp.Or(c.Closing.Progress.EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
-		Taken: c.Closing.taken(), Unrecorded: c.Closing.unrecorded(),
+		Taken: c.Closing.taken(), Unrecorded: c.Closing.unrecorded(), Closures: slices.Clone(c.Closing.Closures),
 	}
-	for _, id := range c.Closing.WrittenOff {
-		if h := c.commits.Find(true, id); h.Preimage != nil {
-			b.Balance -= h.Amount
-		}
+	if len(b.Closures) > 0 {
+		b.ClosedAt = b.Closures[0].At
 	}
 	if c.resolver != nil {
 		b.Claimed, b.Lost = c.resolver.closer.Claimed(), c.resolver.closer.LostSplices()

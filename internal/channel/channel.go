@@ -77,6 +77,7 @@ type slowState struct {
 	NoticeUntil uint64          `cbor:",omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
 	Risks    []*op.Loss `cbor:",omitempty"`
+	Lately   recentLoss `cbor:",omitzero"`
 	Wariness wariness   `cbor:",omitzero"`
 }
 

@@ -45,6 +45,8 @@ type closing struct {
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.
 	SettledAt time.Time
+	// Closures outlasts Settled, so that money which is claimed after all changes no row of the past.
+	Closures []op.Closure `cbor:",omitempty"`
 	// Rescan is the block after which a channel from Recover began to follow the shard's. Others have none.
 	Rescan *chain.Cursor
 }

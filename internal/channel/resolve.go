@@ -253,7 +253,8 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	if s.Final {
 		r.endSplices(s)
 	}
-	if s.Finished && !c.awaitsSwitch() {
+	c.noteClosure()
+	if s.Finished && !c.awaitsSwitch() && !c.lostLately() {
 		c.Stage = closed
 		if c.Recovers() && !c.Listed() {
 			c.Stage = forgotten

@@ -2,7 +2,6 @@ package channel
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"harborlane.example/spliced/internal/chain"
@@ -30,6 +29,9 @@ func (c *Channel) noteShortfalls(b *chain.Block) {
 	}
 	if s.Amount > 0 || s.Unrecorded {
 		cl.Shortfalls = append(cl.Shortfalls, s)
+	}
+	if s.Amount > 0 {
+		c.prolongAlarm()
 	}
 }
 
@@ -63,11 +65,4 @@ func (cl *closing) taken() (sum ln.Msat) {
 func (cl *closing) unrecorded() bool {
 	return cl.Progress.Kind == onchain.Unknown || cl.Progress.Kind == onchain.Lost ||
 		slices.ContainsFunc(cl.Shortfalls, func(s shortfall) bool { return s.Unrecorded })
-}
-
-func (cl *closing) takenAlarm() string {
-	if taken := cl.taken(); taken > 0 {
-		return fmt.Sprintf("the close has given the peer %d sat that were ours to claim", taken.Sat())
-	}
-	return ""
 }

@@ -14,7 +14,7 @@ func (c *Channel) View() *op.Channel {
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
-		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: cmp.Or(c.Closing.takenAlarm(), c.alarm()), Unproven: c.Unproven(),
+		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(), Unproven: c.Unproven(),
 		Needed: c.needed(), PeerSplice: c.peerSplice(), Unconfirmed: c.Unconfirmed() && !c.Closed(),
 	}
 	if c.Unpaid() {
@@ -42,6 +42,7 @@ func (c *Channel) View() *op.Channel {
 			v.Spendable, v.Arriving = 0, 0
 		}
 	}
+	v.Alarm = c.withLosses(v.Alarm)
 	if !v.Unproven && (v.Status == op.ChannelClosing || v.Status == op.ChannelForceClosing) {
 		v.Recovering = c.recovering()
 	}

@@ -82,6 +82,17 @@ type ChannelBooks struct {
 	// Taken is what the close gave the peer that was ours to claim. Unrecorded says that it closed in a state that the disk has lost.
 	Taken      ln.Msat `cbor:",omitzero"`
 	Unrecorded bool    `cbor:",omitzero"`
+	// Closures begins at ClosedAt, and ends with the present. Formats 4 and 5 have none.
+	Closures []Closure `cbor:",omitempty"`
+}
+
+// Closure is how the books of a closed channel stood from some moment on. A late preimage or claim makes another.
+type Closure struct {
+	_              struct{} `cbor:",toarray"`
+	At             time.Time
+	Height         int32
+	Balance, Taken ln.Msat
+	Unrecorded     bool
 }
 
 // Start is a channel's first funding, and our share of it. At is when its block was read, or else when it was signed.

@@ -1,0 +1,130 @@
+package books
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// sweeps finds the transactions of each close: the closing one, the claims that pay its address, and
+// those in which the wallet's coins pay a fee for it. The address alone would not do, since a busy wallet repeats them.
+// A claim that was made in a state which the disk has lost pays some other change address.
+func (c *onChain) sweeps() {
+	claimedBy, closedBy := map[chainhash.Hash]*account{}, map[chainhash.Hash]*account{}
+	for _, a := range c.accounts {
+		for _, id := range a.Claimed {
+			claimedBy[id] = a
+		}
+		for _, id := range a.Lost {
+			closedBy[id] = a
+		}
+		if a.ClosingTx != (chainhash.Hash{}) {
+			closedBy[a.ClosingTx] = a
+		}
+	}
+	for _, tx := range c.txs {
+		a := closedBy[tx.TxID]
+		if claimant := claimedBy[tx.Parent]; claimant != nil && (tx.Change || bytes.Equal(tx.Script, claimant.Script)) {
+			a = claimant
+		} else if tx.Spent > 0 {
+			a = cmp.Or(closedBy[tx.Parent], a)
+		}
+		if a == nil || tx.funds {
+			continue
+		}
+		before := a.Balance
+		if recovered(a) && tx.left > 0 {
+			a.Balance += tx.left
+			c.enter(Entry{At: tx.At, Kind: Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: Sums{Channels: tx.left, Amount: tx.left}})
+		}
+		sums := Sums{Wallet: tx.left, Channels: -tx.left}
+		a.Balance, tx.left = a.Balance-tx.left, 0
+		if len(a.Closures) > 0 && tx.Height > a.Closures[0].Height {
+			a.late = append(a.late, revision{at: tx.At, change: a.Balance - before})
+		}
+		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
+	}
+}
+
+// recovered reports whether a channel is known only from its close. No entry has brought its balance, so each sweep must.
+func recovered(a *account) bool { return a.Start.TxID == chainhash.Hash{} }
+
+// revision is a change in what a closed channel never brought to the wallet.
+type revision struct {
+	at     time.Time
+	change ln.Msat
+	// closure is nil for a sweep.
+	closure *op.Closure
+}
+
+// finish writes off what a closed channel never brought to the wallet, or else counts its balance. What has changed
+// since the close gets rows of its own, since the close may lie in a period that is over.
+func (c *onChain) finish(a *account) {
+	// A wallet that is behind the shard has yet to see the sweeps.
+	if a.ClosedAt.IsZero() || len(a.Closures) > 0 && chain.Depth(c.summary.Height, a.Closures[0].Height) > chain.FinalDepth {
+		c.summary.Channels += a.Balance
+		return
+	}
+	stood := op.Closure{At: a.ClosedAt, Taken: a.Taken, Unrecorded: a.Unrecorded}
+	for i := range a.Closures {
+		if k := &a.Closures[i]; i == 0 {
+			stood = *k
+		} else {
+			a.late = append(a.late, revision{k.At, k.Balance - a.Closures[i-1].Balance, k})
+		}
+	}
+	slices.SortStableFunc(a.late, func(x, y revision) int { return x.at.Compare(y.at) })
+	left := a.Balance
+	for _, r := range a.late {
+		left -= r.change
+	}
+	loss, rest := a.writeOff(left, &stood)
+	c.enterLoss(a, stood.At, loss)
+	if !recovered(a) || left != 0 {
+		c.enterClose(a, stood.At, Close, rest)
+	}
+	for _, r := range a.late {
+		left, stood = left+r.change, *cmp.Or(r.closure, &stood)
+		newLoss, newRest := a.writeOff(left, &stood)
+		c.enterLoss(a, r.at, newLoss-loss)
+		if newRest != rest {
+			c.enterClose(a, r.at, Close, Sums{Channels: newRest.Channels - rest.Channels, Amount: newRest.Amount - rest.Amount, Fee: newRest.Fee - rest.Fee})
+		}
+		loss, rest = newLoss, newRest
+	}
+}
+
+// writeOff parts what is left of a closed channel into its loss and the rest.
+func (a *account) writeOff(left ln.Msat, k *op.Closure) (loss ln.Msat, rest Sums) {
+	if loss = max(0, left); !a.unfunded {
+		loss = min(loss, k.Taken)
+	}
+	if left -= loss; left < 0 || k.Unrecorded {
+		return loss, Sums{Channels: -left, Amount: -left}
+	}
+	return loss, Sums{Channels: -left, Fee: left}
+}
+
+func (c *onChain) enterLoss(a *account, at time.Time, lost ln.Msat) {
+	if lost != 0 {
+		c.enterClose(a, at, lossOrGain(lost), Sums{Channels: -lost, Amount: -lost})
+	}
+}
+
+func (c *onChain) enterClose(a *account, at time.Time, kind Kind, sums Sums) {
+	c.enter(Entry{At: at, Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
+}
+
+func lossOrGain(lost ln.Msat) Kind {
+	if lost < 0 {
+		return Gain
+	}
+	return Loss
+}
