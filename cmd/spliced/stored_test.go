@@ -97,7 +97,7 @@ func storedPlace(dir string, m *clitest.Machine) string {
 	return filepath.Join(dir, strings.TrimPrefix(m.Dir, m.Root))
 }
 
-// copyNode copies a machine's seed and data, but not its settings, which hold ports, nor what would show it that they are a copy.
+// copyNode copies a machine's seed and data, but not its settings, which hold ports, nor the imprint of its files.
 func copyNode(w *clitest.World, from, to string) {
 	require.NoError(w, fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || entry.Name() == "IMPRINT" || name != "seed" && !strings.HasPrefix(name, "data/") {

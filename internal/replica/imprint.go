@@ -23,10 +23,13 @@ func (h *Host) Imprint() uint64 {
 func (h *Host) tracksCopies() bool { return h.cfg.clustered() && h.disk.FS == vfs.Default }
 
 // wasCopied reports whether the directory may be a copy of the one that the machine last ran on. It comes before any write.
+// Earlier releases stored no imprint, so nothing tells their directories from their backups.
 func (h *Host) wasCopied() bool {
 	var last uint64
-	err := h.dir.Load(imprintFile, &last)
-	return h.tracksCopies() && !errors.Is(err, fs.ErrNotExist) && last != h.dir.Imprint()
+	if err := h.dir.Load(imprintFile, &last); errors.Is(err, fs.ErrNotExist) && h.dir.Unused {
+		return false
+	}
+	return h.tracksCopies() && last != h.dir.Imprint()
 }
 
 // noteImprint makes the directory count as the machine's own.

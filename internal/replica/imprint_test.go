@@ -4,6 +4,7 @@ package replica_test
 
 import (
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -54,5 +55,12 @@ func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {
 	two := restartCopying(0, 2)
 	require.Positive(t, two)
 	require.Equal(t, two, restartCopying())
-	require.Greater(t, restartCopying(0, 1, 2), two)
+	three := restartCopying(0, 1, 2)
+	require.Greater(t, three, two)
+
+	// An earlier release left no imprint, in its directories or in their backups.
+	for _, cfg := range c.configs {
+		require.NoError(t, os.Remove(filepath.Join(cfg.Dir, "IMPRINT")))
+	}
+	require.Greater(t, restartCopying(0, 1, 2), three)
 }
