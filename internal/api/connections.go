@@ -10,6 +10,8 @@ import (
 
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/descriptors"
+	"harborlane.example/spliced/internal/refusal"
+	"harborlane.example/spliced/internal/socket"
 )
 
 // MaxConnections is how many connections a machine's API holds, given enough descriptors.
@@ -107,4 +109,15 @@ func sever(conn net.Conn) {
 		conn = d.socket
 	}
 	conn.Close()
+}
+
+// dated gives a request the kernel's word on its age, since it may have waited while this process did not run.
+func dated(ctx context.Context, conn net.Conn) context.Context {
+	d, ok := conn.(*door)
+	if !ok {
+		return ctx
+	}
+	// The clock is read second, so that a delay in between cannot make a later call look old.
+	quiet := socket.Quiet(d.socket.TCPConn)
+	return refusal.ArrivedBy(ctx, time.Now().Add(-quiet))
 }

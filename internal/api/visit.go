@@ -68,6 +68,7 @@ type front struct {
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := connOf(r.Context())
+	ctx := dated(r.Context(), conn)
 	placed := arrive(conn)
 	v := &visit{
 		ResponseWriter: w, control: http.NewResponseController(w), grant: f.tokens.find(r.Header),
@@ -84,7 +85,7 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer porch.enter(conn, size)()
 	}
 	placed(v.grant != nil)
-	inner := r.WithContext(context.WithValue(v.tab.Context(r.Context()), visitKey{}, v))
+	inner := r.WithContext(context.WithValue(v.tab.Context(ctx), visitKey{}, v))
 	inner.Body = io.NopCloser(&v.body)
 	var answer http.ResponseWriter = v
 	if wantsLines(r) {

@@ -48,7 +48,7 @@ func (n *Node) OpenScoped(ctx context.Context, request *op.Open) (*op.Opened, er
 }
 
 func (n *Node) open(ctx context.Context, request *op.Open, scoped bool) (*op.Opened, error) {
-	r, arrived := *request, n.arrival()
+	r, arrived := *request, n.arrival(ctx)
 	if err := cmp.Or(n.checkNewChannels(r.Channels), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -84,11 +83,4 @@ func TestCallsAreNotDatedFromAFreezeLongPastWhileOthersFollow(t *testing.T) {
 			require.Less(t, now.Sub(a.earliest(now)), 3*backlog)
 		}
 	}
-}
-
-func TestOpenBugACallThatWaitedOutAShortFreezePassesForALaterOne(t *testing.T) {
-	arrived := time.Now()
-	a := &arrivals{ran: arrived}
-	refused := arrived.Add(stall / 2)
-	openbugs.Expect(t, "payments-4", a.earliest(arrived.Add(stall)).Before(refused), "a call is dated before a refusal that came while it waited")
 }

@@ -46,7 +46,7 @@ type NewInvoice struct {
 
 // CreateInvoice stores an invoice and returns it with its text.
 func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, error) {
-	arrived := n.arrival()
+	arrived := n.arrival(ctx)
 	if expiry := r.expiry(); expiry < time.Second || expiry > MaxExpiry {
 		return nil, op.BadField("expiry_seconds", "must be from 1 to %.0f", MaxExpiry.Seconds())
 	}

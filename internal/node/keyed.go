@@ -151,4 +151,6 @@ func (a *arrivals) earliest(now time.Time) time.Time {
 	return now
 }
 
-func (n *Node) arrival() time.Time { return n.arrivals.earliest(time.Now()) }
+func (n *Node) arrival(ctx context.Context) time.Time {
+	return refusal.Arrival(ctx, n.arrivals.earliest(time.Now()))
+}

@@ -115,7 +115,7 @@ type BuyInbound struct {
 
 // BuyInbound stores a request to splice, at the price that the hub asks now.
 func (n *Node) BuyInbound(ctx context.Context, r *BuyInbound) (*op.Splice, error) {
-	arrived := n.arrival()
+	arrived := n.arrival(ctx)
 	to, err := n.shardOfAlias(r.Channel)
 	err = cmp.Or(checkAmount("amount_sat", r.Amount, 1), checkAmount("price_limit_sat", r.PriceLimit, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0), err)
 	if err != nil {

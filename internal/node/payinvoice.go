@@ -36,7 +36,7 @@ func DecodeInvoice(text string) (*invoice.Invoice, error) {
 
 // PayInvoice pays an invoice, as Pay does.
 func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, error) {
-	arrived := n.arrival()
+	arrived := n.arrival(ctx)
 	pay, err := n.payFor(ctx, r)
 	if pay == nil {
 		return nil, err

@@ -15,7 +15,7 @@ import (
 // Pay sends a payment and waits until it has succeeded or failed. A payment that was tried and
 // failed is not an error: its Status and Failure say so.
 func (n *Node) Pay(ctx context.Context, request *op.Pay) (*op.Payment, error) {
-	return n.pay(ctx, n.arrival(), *request, nil)
+	return n.pay(ctx, n.arrival(ctx), *request, nil)
 }
 
 // pay takes an obstacle as callKeyed does. That leaves the key unbound.
@@ -77,7 +77,7 @@ type Keysend struct {
 
 // Keysend pays without an invoice, as Pay does.
 func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
-	arrived := n.arrival()
+	arrived := n.arrival(ctx)
 	pay := &op.Pay{
 		Key: cmp.Or(r.Key, NewKey()), Payee: r.Payee, Amount: r.Amount, Hints: r.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
 		FinalDelta: shard.PhoneDeadlines.Claim, // no invoice says that the payee needs less

@@ -13,7 +13,7 @@ import (
 
 // RequestSplice stores a request to resize a channel.
 func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*op.Splice, error) {
-	r, arrived := *request, n.arrival()
+	r, arrived := *request, n.arrival(ctx)
 	to, err := n.shardOfAlias(r.Channel)
 	if err := cmp.Or(err, checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
@@ -120,7 +120,7 @@ func (n *Node) ListSplices(ctx context.Context, r *op.ListSplices) ([]op.Splice,
 
 // Settle begins settlements for every waiting request.
 func (n *Node) Settle(ctx context.Context, request *op.Settle) (*op.Settlements, error) {
-	r, arrived := *request, n.arrival()
+	r, arrived := *request, n.arrival(ctx)
 	if err := cmp.Or(n.checkCoordinator(), settleFeeRate(&r.FeeRate, false), checkAmount("fee_budget_sat", r.FeeBudget, 0)); err != nil {
 		return nil, err
 	}

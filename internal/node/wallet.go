@@ -40,7 +40,7 @@ func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, erro
 
 // Withdraw pays from the on-chain wallet.
 func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdrawn, error) {
-	r, arrived := *request, n.arrival()
+	r, arrived := *request, n.arrival(ctx)
 	if err := cmp.Or(checkAll(r.All, r.Amount), checkOutput(r.Script, cmp.Or(r.Amount, leastOfAll(r.All))), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}

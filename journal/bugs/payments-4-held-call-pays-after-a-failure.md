@@ -20,9 +20,8 @@ every machine is sure to be past it would only move the gap. Answering `no_answe
 each group forgets those of over 30 days as new ones come (`TestOldRefusalsAreForgotten`). And while freezes came less than 1 s apart, every call was dated from the first, so that machine refused every retry.
 A freeze stops counting once the process has run for 1 s in all (`TestCallsAreNotDatedFromAFreezeLongPastWhileOthersFollow`). Both tests fail without their fixes.
 
-**Still open.** A freeze of under 250 ms is not noticed: `TestOpenBugACallThatWaitedOutAShortFreezePassesForALaterOne`. To the caller it is a request that was still in the network, which no node can tell from a retry.
-Dating every call 250 ms back would refuse every prompt retry, and count each of those refusals anew. A lower limit takes a busy machine for a frozen one. The kernel's time of arrival would do, but does not reach a handler through TLS and HTTP/2.
-A refusal at the API's door reaches no group, and speaks of that one call.
+**A freeze of under 250 ms** is not noticed by the process. But the kernel knows when a connection last brought data, and a request is at least that old, whatever TLS and HTTP/2 lie between.
+The API dates each call by that too (`socket.Quiet`), less 20 ms for the kernel's coarse clock. It errs only toward "later", so no true retry is refused. `TestACallThatWaitedUnreadIsAsOldAsTheKernelSays` fails without it. It costs a system call for each request.
 
 **Cost.** One small record for each refused key. A retry at another machine takes one more round trip. A retry of a key that was refused earlier, which waits through
 a failover, may be `unavailable` once. A machine of a cluster looks at its clock 20 times a second.
@@ -30,3 +29,9 @@ a failover, may be `unavailable` once. A machine of a cluster looks at its clock
 **Tests.** `TestAHeldCallDoesNothingOnceItsKeyHasBeenRefused` holds each keyed method before each of its requests, for 1 ms or a minute, with and without a failover.
 It and its neighbours in `internal/node/keyed_test.go` take the place of the switch's three tests of attempt numbers. The simulator holds a call back for one payment
 in two (`sim/keyed.go`). A wrong guess on the way: the test rig copied an answer when it was given, and not at the gate as a Host does, so every age read zero.
+
+## Given up
+
+A short freeze still hides a call that came under 20 ms before the refusal, or whose connection has brought more since: `TestOpenBugLaterInputOnItsConnectionHidesTheAgeOfACall`. The kernel merges what waits in a stream, and keeps one time for it.
+To the caller that is a request which was still in the network, and no node can tell one of those from a retry: the bytes are the same. A full fix needs the caller to number its attempts, which programs written for the released API do not.
+Dating every call 250 ms back would refuse every prompt retry, and count each of those refusals anew. A lower limit takes a busy machine for a frozen one. A refusal at the API's door reaches no group, and speaks of that one call.

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package socket
+
+import (
+	"net"
+	"time"
+)
+
+// Quiet is unknown on this system.
+func Quiet(*net.TCPConn) time.Duration { return 0 }
