@@ -26,6 +26,8 @@ type Config struct {
 	MaxTipAge time.Duration
 	Quorum    int
 	Paced     bool
+	// ServersClock has that age go by the server's clock where ours is well ahead of it, as a phone's may be.
+	ServersClock bool
 	// Fees is "estimatesmartfee" (bitcoind's call, and the default), "estimatefee" (btcd's), or a
 	// fixed rate in sat/vB.
 	Fees string
@@ -51,24 +53,26 @@ type Offline struct {
 // server had that same tip before and after giving it, so all that the Client reports describes one
 // chain at one moment. Broadcasts have a goroutine of their own, so that a rescan cannot delay them.
 type Client struct {
-	rpc     *servers
-	log     *slog.Logger
-	poll    time.Duration
-	paced   bool
-	fees    feeSource
-	genesis chainhash.Hash
-	lookout *Lookout
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	rpc          *servers
+	log          *slog.Logger
+	poll         time.Duration
+	paced        bool
+	serversClock bool
+	fees         feeSource
+	genesis      chainhash.Hash
+	lookout      *Lookout
+	stop         context.CancelFunc
+	running      sync.WaitGroup
 	// These wake the goroutines that follow, broadcast and look into the mempool.
 	asked, posted, peeked bell.Bell
 
 	// Only the following goroutine uses these.
-	outputs  map[wire.OutPoint]remembered
-	feesRead time.Time
-	// guessing says that no server has an estimate of fees.
-	guessing bool
-	dates    dates
+	outputs    map[wire.OutPoint]remembered
+	feesRead   time.Time
+	estimation *estimation
+	prices     prices
+	inquiry    inquiry
+	dates      dates
 	// work is the tip's, if the server says.
 	work Hex
 	// window is how many blocks to ask for at once.
@@ -110,7 +114,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		rpc: rpc, log: log, poll: poll, paced: cfg.Paced, fees: fees, feeRate: fees.initial,
+		rpc: rpc, log: log, poll: poll, paced: cfg.Paced, serversClock: cfg.ServersClock, fees: fees, feeRate: fees.initial,
 		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Quorum: cfg.Quorum, Period: min(poll, maxBeat)},
 		asked:   bell.New(), posted: bell.New(), peeked: bell.New(),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},

@@ -72,6 +72,9 @@ func (c *Client) keep(at Cursor, raw []byte) (*Block, error) {
 	if b.Hash != at.Hash {
 		return nil, fmt.Errorf("asked for block %v and got %v", at.Hash, b.Hash)
 	}
+	if at.Height > c.tip.Height-pricedBlocks {
+		c.prices.note(at.Height, &msg)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.blocks.add(b, len(raw))

@@ -45,14 +45,49 @@ func parseFees(setting string) (feeSource, error) {
 	return feeSource{}, fmt.Errorf("chain fees: must be estimatesmartfee, estimatefee or a rate from 1 to %d sat/vB, not %q", maxFeeRate, setting)
 }
 
-// readFees keeps the last estimate if none can be had, and warns. It fails if it was cut short, as it is by a suspension.
+// estimation is a request for an estimate that is under way. It has a goroutine of its own, so that a server which
+// hangs on that call alone does not hold up the polls.
+type estimation struct {
+	asked time.Time
+	done  chan struct{}
+	rate  ln.FeeRate
+	err   error
+}
+
+var errLateEstimate = errors.New("the server is slow to give an estimate")
+
+// askEstimate waits for a new request, but only looks at an earlier one.
+func (c *Client) askEstimate(ctx context.Context, now time.Time) (ln.FeeRate, error) {
+	if e := c.estimation; e == nil || now.Sub(e.asked).Abs() > c.rpc.all[0].silence {
+		e = &estimation{asked: now, done: make(chan struct{})}
+		c.estimation = e
+		go func() {
+			defer close(e.done)
+			e.rate, e.err = c.fees.estimate(ctx, c.rpc.Call)
+		}()
+		select {
+		case <-e.done:
+		case <-time.After(c.rpc.patience):
+		}
+	}
+	select {
+	case <-c.estimation.done:
+		e := c.estimation
+		c.estimation = nil
+		return e.rate, e.err
+	default:
+		return 0, errLateEstimate
+	}
+}
+
+// readFees guesses if no estimate can be had, and warns. It fails if it was cut short, as it is by a suspension.
 func (c *Client) readFees(ctx context.Context) error {
 	// By the wall clock, since the other stands still while a device sleeps.
 	now := time.Now().Round(0)
 	if c.fees.method == "" || now.Sub(c.feesRead).Abs() < feePolls*c.poll {
 		return nil
 	}
-	rate, err := c.fees.estimate(ctx, c.rpc.Call)
+	rate, err := c.askEstimate(ctx, now)
 	if !c.greeted && HasCode(err, CodeNoMethod) {
 		return fmt.Errorf("fees: the server lacks this call; use estimatesmartfee with bitcoind and estimatefee with btcd: %w", err)
 	}
@@ -63,20 +98,23 @@ func (c *Client) readFees(ctx context.Context) error {
 	if err != nil {
 		rate = c.estimateElsewhere(ctx)
 	}
-	if rate == 0 && !c.guessing {
-		c.log.Warn("no chain server has a fee estimate", "assuming_sat_per_vbyte", c.feeRate.SatPerVByte(), "error", err)
-	} else if rate != 0 && c.guessing {
+	market := &c.lookout.market
+	if had := market.own.Swap(int64(rate)) != 0; rate == 0 && (had || !c.greeted) {
+		c.log.Warn("no chain server has a fee estimate", "last_sat_per_vbyte", c.feeRate.SatPerVByte(), "error", err)
+	} else if rate != 0 && !had && c.greeted {
 		c.log.Info("there is a fee estimate again", "sat_per_vbyte", rate.SatPerVByte())
 	}
+	rate = cmp.Or(rate, ln.FeeRate(market.others.Load()))
+	c.lookout.Guess(rate == 0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.feeRate, c.guessing = cmp.Or(rate, c.feeRate), rate == 0
+	c.feeRate = cmp.Or(rate, c.prices.guess(c.tip.Height), c.feeRate)
 	return nil
 }
 
 // estimateElsewhere returns zero if no other server has one either.
 func (c *Client) estimateElsewhere(ctx context.Context) ln.FeeRate {
-	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience)
+	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience/2)
 	defer cancel()
 	for _, other := range c.rpc.standby() {
 		if rate, err := c.fees.estimate(ctx, other.Call); err == nil {

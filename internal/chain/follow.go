@@ -85,6 +85,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	if err := c.adopt(ctx, hash); err != nil {
 		return err
 	}
+	c.inquire(ctx)
 	if err := c.readPace(ctx); err != nil {
 		return err
 	}
@@ -95,8 +96,8 @@ func (c *Client) moveTip(ctx context.Context) error {
 	// A suspension must be known before the blocks that it hid are, even one before the first tick.
 	c.lookout.Beat(time.Now())
 	c.lookout.Answered(asked, Report{
-		Height: c.tip.Height, Stamp: c.dates.stamp, Pace: c.dates.pace,
-		Headers: max(info.Headers, info.Blocks), Initial: info.InitialBlockDownload,
+		Height: c.tip.Height, Stamp: c.tipStamp(), Pace: c.dates.pace,
+		Headers: max(info.Headers, info.Blocks, c.inquiry.height), Initial: info.InitialBlockDownload,
 	})
 	c.peeked.Ring()
 	return nil

@@ -44,6 +44,8 @@ type Lookout struct {
 	// Quorum is the fewest peers whose word counts.
 	Quorum int
 
+	market market
+
 	mu     sync.Mutex
 	report Report
 	// open is when the oldest question without an answer was asked, and failure what has come of it.

@@ -53,10 +53,19 @@ type dates struct {
 	read bool
 }
 
+// tipStamp is the tip's date as our clock would have given it.
+func (c *Client) tipStamp() time.Time {
+	active, _ := c.rpc.current()
+	if ahead := time.Duration(active.ahead.Load()); c.serversClock && ahead > minStall/2 {
+		return c.dates.stamp.Add(ahead)
+	}
+	return c.dates.stamp
+}
+
 // readPace does so once for a tip, when that is old enough, or in enough doubt, for it to matter. One that is older than idleTip
 // when first seen belongs to a test chain that has been put aside, or whose dates are made up.
 func (c *Client) readPace(ctx context.Context) error {
-	age := time.Since(c.dates.stamp)
+	age := time.Since(c.tipStamp())
 	if !c.paced || c.dates.read || age < minStall && !c.lookout.rumoured() || age > idleTip || c.tip.Height <= steadyGaps {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 )
 
@@ -62,14 +63,19 @@ type RPC struct {
 	url, user, password string
 	http                *http.Client
 	silence             time.Duration
+	// ahead is by how much our clock was ahead of the server's, when that last told the time.
+	ahead atomic.Int64
 }
 
 // NewRPC does not connect yet.
 func NewRPC(address, user, password string) *RPC {
 	// A transport of its own, so that the password never goes to a proxy named in the environment.
 	transport := &http.Transport{IdleConnTimeout: 20 * time.Second}
-	return &RPC{address, user, password, &http.Client{Transport: transport}, rpcSilence}
+	return &RPC{url: address, user: user, password: password, http: &http.Client{Transport: transport}, silence: rpcSilence}
 }
+
+// noteDate takes the time at which we asked, so that neither a slow answer nor a sleep can pass for a fast clock.
+func (r *RPC) noteDate(asked, theirs time.Time) { r.ahead.Store(int64(asked.Round(0).Sub(theirs))) }
 
 // Close drops idle connections.
 func (r *RPC) Close() { r.http.CloseIdleConnections() }
@@ -173,11 +179,15 @@ func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) e
 	if r.user != "" || r.password != "" {
 		req.SetBasicAuth(r.user, r.password)
 	}
+	asked := time.Now()
 	resp, err := r.http.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
+	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
+		r.noteDate(asked, date)
+	}
 	switch resp.StatusCode {
 	case http.StatusOK:
 	case http.StatusUnauthorized:

@@ -132,7 +132,7 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 	c := cfg.Chain
 	settings := chain.Config{
 		URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
-		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto, Offline: offline,
+		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto, Offline: offline, ServersClock: cfg.Role != config.Hub,
 	}
 	for _, f := range c.Fallbacks {
 		settings.Fallbacks = append(settings.Fallbacks, chain.Server(f))

@@ -25,7 +25,13 @@ func (n *Node) compareViews(ctx context.Context) {
 		for machine, height := range host.Heights() {
 			n.cfg.Chain.Lookout().Witness(time.Now(), fmt.Sprint("machine ", machine), height)
 		}
-		host.SetUnfit(n.cfg.Chain.Lookout().Doubt(time.Now()))
+		doubt, estimate := n.cfg.Chain.Lookout().Doubt(time.Now()), n.cfg.Chain.Lookout().Estimate()
+		if doubt != "" {
+			estimate = 0 // It may be an old one.
+		}
+		host.SetUnfit(doubt)
+		host.SetEstimate(estimate)
+		n.cfg.Chain.Lookout().Quote(host.Estimates())
 		select {
 		case <-ctx.Done():
 			return

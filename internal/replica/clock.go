@@ -19,10 +19,15 @@ type clock struct {
 	// sound is the last of this machine's readings that was near theirs.
 	sound atomic.Pointer[time.Time]
 	wrong atomic.Bool
+	// met has, by machine, this one's age at its first packet, and then a negative number once their clocks are compared.
+	met [MaxMachines]atomic.Int64
 }
 
 // reading is the date by other clocks, at a moment of this machine's monotonic one.
-type reading struct{ date, at time.Time }
+type reading struct {
+	date, at  time.Time
+	confirmed bool
+}
 
 // ahead is by how much a time from this machine's clock is later than the reading has it.
 func (r reading) ahead(t time.Time) time.Duration { return t.Round(0).Sub(r.date) - t.Sub(r.at) }
@@ -45,7 +50,14 @@ func (c *clock) steady(now time.Time) time.Time {
 	return now
 }
 
+// confirmed reports whether others have agreed with this clock, and it has not jumped since.
+func (c *clock) confirmed(now time.Time) bool {
+	sound := c.sound.Load()
+	return sound != nil && reading{date: sound.Round(0), at: *sound}.ahead(now).Abs() <= clockTolerance/2
+}
+
 // compare takes the other machines' readings. They count if most of all the clocks, this one included, are near their median.
+// Of two clocks that differ, one that is confirmed outvotes one that is not.
 func (c *clock) compare(now time.Time, others []reading) {
 	var agreed *reading
 	if len(others) > 0 {
@@ -56,7 +68,8 @@ func (c *clock) compare(now time.Time, others []reading) {
 				near++
 			}
 		}
-		if 2*near > len(others)+1 {
+		alone := len(others) == 1 && (median.ahead(now).Abs() <= clockTolerance/2 || median.confirmed && !c.confirmed(now))
+		if alone || 2*near > len(others)+1 {
 			agreed = &median
 		}
 	}
@@ -73,12 +86,36 @@ func (h *Host) Date() time.Time {
 	return now.Round(0).Add(-h.clock.skew(now))
 }
 
+// meetingTakes is how long a machine's first packets may be dropped for want of its date.
+const meetingTakes = time.Second
+
+// awaitsClock reports whether to drop a packet, since a machine that has started with a wrong clock must know that before it can lead.
+func (h *Host) awaitsClock(machine int) bool {
+	met := &h.clock.met[machine]
+	if met.Load() < 0 {
+		return false
+	}
+	age := time.Since(h.gossip.born)
+	if met.CompareAndSwap(0, int64(age)) {
+		h.gossip.due.Ring()
+	}
+	return age-time.Duration(met.Load()) < meetingTakes && met.Load() > 0
+}
+
+func (h *Host) meetClock(machine int) {
+	if met := &h.clock.met[machine]; met.Load() >= 0 {
+		h.compareClocks()
+		met.Store(-1)
+		h.gossip.due.Ring() // It needs an echo too.
+	}
+}
+
 func (h *Host) compareClocks() {
 	var others []reading
 	for _, theirs := range h.recentReports() {
 		// One that waited in a socket while this process was frozen shows that in its round trip.
 		if theirs.roundTrip > 0 && theirs.roundTrip < clockTolerance/2 {
-			others = append(others, reading{theirs.Date, theirs.at})
+			others = append(others, reading{theirs.Date, theirs.at, theirs.DateConfirmed})
 		}
 	}
 	was, now := h.clock.wrong.Load(), time.Now()

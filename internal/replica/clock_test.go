@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/bell"
+	"harborlane.example/spliced/internal/codec"
 )
 
 func TestOnlyAClockThatIsOutvotedIsWrong(t *testing.T) {
@@ -25,7 +28,7 @@ func TestOnlyAClockThatIsOutvotedIsWrong(t *testing.T) {
 		now, h := time.Now(), new(Host)
 		var others []reading
 		for _, ahead := range c.others {
-			others = append(others, reading{now.Round(0).Add(ahead), now})
+			others = append(others, reading{date: now.Round(0).Add(ahead), at: now})
 		}
 		h.clock.compare(now, others)
 		require.Equal(t, c.skew, h.clock.skew(now), "%v", c.others)
@@ -44,4 +47,36 @@ func TestReportsThatWaitedOutAFreezeOutvoteNoClock(t *testing.T) {
 		h.compareClocks()
 		require.Equal(t, want, h.clock.skew(now).Round(time.Second))
 	}
+}
+
+func TestOfTwoClocksTheOneThatWasConfirmedIsBelieved(t *testing.T) {
+	const far = 2 * time.Hour
+	now := time.Now()
+	other := []reading{{date: now.Round(0).Add(-far), at: now, confirmed: true}}
+
+	fresh := new(clock)
+	fresh.compare(now, other)
+	require.Equal(t, far, fresh.skew(now))
+	require.True(t, fresh.wrong.Load())
+
+	steady := new(clock)
+	steady.compare(now, []reading{{date: now.Round(0), at: now}})
+	require.True(t, steady.confirmed(now), "two that agree confirm each other")
+	steady.compare(now, other)
+	require.Zero(t, steady.skew(now), "neither has jumped")
+}
+
+func TestAStartingMachineComparesClocksBeforeItHearsOfGroups(t *testing.T) {
+	h := &Host{cfg: Config{Log: slog.New(slog.DiscardHandler)}}
+	h.gossip.due, h.gossip.heard, h.gossip.born = bell.New(), map[int]hearsay{}, time.Now().Add(-time.Second)
+	for machine := 1; machine <= 2; machine++ {
+		require.True(t, h.awaitsClock(machine))
+		theirs := report{Date: time.Now().Add(-2 * time.Hour), Echoes: map[int]time.Duration{0: time.Since(h.gossip.born) - time.Millisecond}}
+		h.receiveRoster(machine, codec.Marshal(theirs))
+		require.False(t, h.awaitsClock(machine))
+		heard := h.gossip.heard[machine]
+		heard.at, heard.Date = heard.at.Add(time.Minute), heard.Date.Add(time.Minute) // so that a busy host cannot age it
+		h.gossip.heard[machine] = heard
+	}
+	require.True(t, h.clock.wrong.Load())
 }

@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/replica/balance"
 	"harborlane.example/spliced/internal/replica/core"
 )
@@ -21,6 +22,8 @@ const (
 	rosterPacket = 0
 	// roundEvery is how often a machine sends its roster to the others, and weighs the cluster.
 	roundEvery = balance.Round
+	// echoGap keeps machines that cannot hear one another from hurrying each other's reports without end.
+	echoGap = 20 * time.Millisecond
 	// A drained machine that holds nothing is dialled only for this long after it was last heard.
 	drainedPatience = 10 * time.Second
 )
@@ -32,6 +35,7 @@ type gossip struct {
 	joined    atomic.Bool
 	door      atomic.Pointer[Door]
 	height    atomic.Int32
+	estimate  atomic.Int64
 	born      time.Time
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
@@ -48,6 +52,7 @@ type report struct {
 	Crowd    balance.Crowd
 	Unfit    string
 	Height   int32
+	Estimate ln.FeeRate
 	DiskHung bool
 	DiskLow  bool
 	Health   health
@@ -57,8 +62,9 @@ type report struct {
 	// Referred and Deserted are as in arrivals.go.
 	Referred []int
 	Deserted bool
-	// Date is by the sender's own clock.
-	Date time.Time
+	// Date is by the sender's own clock, and DateConfirmed as in clock.go.
+	Date          time.Time
+	DateConfirmed bool
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
 	Sent   time.Duration
@@ -145,12 +151,16 @@ func (h *Host) receiveRoster(from int, body []byte) {
 		return
 	}
 	heard := hearsay{report: theirs, at: time.Now()}
-	if echo, ok := theirs.Echoes[h.cfg.Self]; ok {
+	echo, echoed := theirs.Echoes[h.cfg.Self]
+	if echoed {
 		heard.roundTrip = max(heard.at.Sub(h.gossip.born)-echo, 0) // An echo of an earlier life is ahead.
+	}
+	if heard.roundTrip > 0 {
+		defer h.meetClock(from) // once the report is stored
 	}
 	h.gossip.mu.Lock()
 	defer h.gossip.mu.Unlock()
-	if time.Since(h.gossip.heard[from].at) >= goneAfter || theirs.Sent < h.gossip.heard[from].Sent {
+	if was := h.gossip.heard[from]; time.Since(was.at) >= goneAfter || theirs.Sent < was.Sent || !echoed && time.Since(was.at) > echoGap {
 		h.gossip.due.Ring() // It has just come, and waits for an echo.
 	}
 	h.gossip.heard[from] = heard
@@ -223,7 +233,8 @@ func (h *Host) report() report {
 	}
 	mine.Sent, mine.Echoes = h.echoes()
 	mine.Referred, mine.Deserted = h.arrivals.referrals(), h.arrivals.deserted.Load() > 0
-	mine.Date = time.Now()
+	mine.Date, mine.Estimate = time.Now(), ln.FeeRate(h.gossip.estimate.Load())
+	mine.DateConfirmed = h.clock.confirmed(mine.Date)
 	return mine
 }
 

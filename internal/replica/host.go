@@ -178,7 +178,7 @@ func (h *Host) open() (err error) {
 func (h *Host) receive(from int, packet []byte) {
 	if len(packet) > 0 && packet[0] == rosterPacket {
 		h.receiveRoster(from, packet[1:])
-	} else if id, ok := core.PacketGroup(packet); ok {
+	} else if id, ok := core.PacketGroup(packet); ok && !h.awaitsClock(from) {
 		h.worker(id).receive(from, packet)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,10 @@ type Fault struct {
 	HangsOn, Refuses, Lacks string
 	// Genesis, if set, is its first block.
 	Genesis chainhash.Hash
+	// PeersAt, if set, makes it btcd with peers at that height: it gives no work, and admits to no header past its tip.
+	PeersAt int32
+	// Behind is how slow its clock is.
+	Behind time.Duration
 	// Work, if set, is that of the block with that hash.
 	Work map[chainhash.Hash]string
 }
@@ -85,6 +90,7 @@ func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for i, reply := range replies {
 		fault.spoil(calls[i].Method, calls[i].Params, reply)
 	}
+	w.Header().Set("Date", time.Now().Add(-fault.Behind).UTC().Format(http.TimeFormat))
 	_ = json.NewEncoder(w).Encode(replies) // the caller may have gone
 }
 
@@ -100,6 +106,10 @@ func (f *Fault) spoil(method string, params []any, reply map[string]any) {
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "not for you"}
 	case method == "getblockhash" && params[0] == 0.0 && f.Genesis != chainhash.Hash{}:
 		reply["result"] = f.Genesis
+	case method == "getpeerinfo" && f.PeersAt != 0:
+		reply["result"] = []map[string]any{{"startingheight": f.PeersAt}, {"inbound": true, "currentheight": 1 << 30}, {"inbound": true, "currentheight": 1 << 30}}
+	case method == "getblockheader" && params[1] == true && f.PeersAt != 0:
+		delete(reply["result"].(map[string]any), "chainwork")
 	case method == "getblockheader" && params[1] == true:
 		for hash, work := range f.Work {
 			if params[0] == hash.String() {

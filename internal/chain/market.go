@@ -1,0 +1,85 @@
+package chain
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A machine whose servers have no estimate of fees takes the other machines'. Failing that it guesses, from the last
+// blocks if those were full, and otherwise that nothing has changed.
+
+const (
+	// pricedBlocks is how many blocks a guess takes the cheapest of, since a miner can pay itself any fee.
+	pricedBlocks = 3
+	// fullBlock is the weight from which a block has left transactions out.
+	fullBlock = 3_600_000
+)
+
+// market is what a Lookout holds about fees.
+type market struct {
+	own, others atomic.Int64
+	guessing    atomic.Bool
+}
+
+// Estimate returns the market's rate by this machine's own servers, or zero.
+func (l *Lookout) Estimate() ln.FeeRate {
+	if l == nil {
+		return 0
+	}
+	return ln.FeeRate(l.market.own.Load())
+}
+
+// Quote takes the Estimates of the other machines that can be heard.
+func (l *Lookout) Quote(estimates []ln.FeeRate) {
+	if l == nil {
+		return
+	}
+	var median ln.FeeRate
+	if known := slices.DeleteFunc(slices.Sorted(slices.Values(estimates)), func(r ln.FeeRate) bool { return r == 0 }); len(known) > 0 {
+		median = known[len(known)/2]
+	}
+	l.market.others.Store(int64(median))
+}
+
+// Guess says whether the Source's fee rate rests on no server's estimate.
+func (l *Lookout) Guess(guessing bool) { l.market.guessing.Store(guessing) }
+
+// Guessing returns what Guess last said.
+func (l *Lookout) Guessing() bool { return l != nil && l.market.guessing.Load() }
+
+// prices has the last blocks that were read, each in the place of its height.
+type prices [pricedBlocks]struct {
+	height int32
+	// rate is the mean of its transactions', or zero if it had room for more.
+	rate ln.FeeRate
+}
+
+func (p *prices) note(height int32, b *wire.MsgBlock) {
+	price := &p[height%pricedBlocks]
+	price.height, price.rate = height, 0
+	weight := int64(3*b.SerializeSizeStripped() + b.SerializeSize())
+	if weight < fullBlock {
+		return
+	}
+	fees := -(int64(50e8) >> (height / chaincfg.RegressionNetParams.SubsidyReductionInterval))
+	for _, out := range b.Transactions[0].TxOut {
+		fees += out.Value
+	}
+	price.rate = min(max(ln.FeeRate(fees/(weight/1000)), ln.MinFeeRate), ln.SatPerVByte(maxFeeRate))
+}
+
+// guess returns zero unless the blocks up to the tip, or the one before it, were all full.
+func (p *prices) guess(tip int32) ln.FeeRate {
+	least := p[0].rate
+	for _, price := range p {
+		if least = min(least, price.rate); price.height < tip-pricedBlocks {
+			return 0
+		}
+	}
+	return least
+}
