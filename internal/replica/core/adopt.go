@@ -67,9 +67,10 @@ func (s *raftGroup) storeMembership() {
 	}
 }
 
-// erase frees the state of a group that has moved away. The term and the membership stay.
+// erase frees the state of a group that has moved away. The term and the membership stay. So does
+// a state from before an override, which may have the only copy of some records.
 func (s *raftGroup) erase() {
-	if s.erasing || s.replacing || s.log.lastIndex() == 0 {
+	if s.erasing || s.replacing || s.log.lastIndex() == 0 || era(s.log.last().Term) < s.membership.era() {
 		return
 	}
 	s.erasing = true

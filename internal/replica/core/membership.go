@@ -3,6 +3,7 @@ package core
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -16,7 +17,7 @@ const (
 // Membership is the machines that hold a group. A replica moves in three committed entries: the newcomer
 // learns, then the old and the new voters decide jointly, then the new ones alone.
 type Membership struct {
-	// Epoch counts the committed changes, so it names one membership for all time.
+	// Epoch counts the committed changes, so it names one membership for all time. It leaps after an override.
 	Epoch  uint32
 	Voters [Replicas]int
 	// In is to replace Out. Both are Nobody unless a move is under way.
@@ -127,9 +128,22 @@ func (c Membership) sidelining(machine int) Membership {
 	return Membership{c.Epoch + 1, c.Voters, c.In, c.Out, c.Joint, uint8(1 + slices.Index(c.Voters[:], machine))}
 }
 
+// epochsInEra is more changes than a group makes in its life.
+const epochsInEra = 1 << 20
+
+// era is that of the term in which the epoch last leapt.
+func (c Membership) era() uint32 { return c.Epoch / epochsInEra }
+
+// renewed is the same membership, under an epoch that no history from before an override can have reached.
+func (c Membership) renewed(era uint32) Membership {
+	c.Epoch = max(c.Epoch, min(era, math.MaxUint32/epochsInEra)*epochsInEra)
+	return c
+}
+
 // leadsTo reports whether next follows from c in one step.
 func (c Membership) leadsTo(next Membership) bool {
-	return c.canMove(next.Out, next.In) && next == c.begun(next.Out, next.In) ||
+	return next == c.renewed(next.era()) ||
+		c.canMove(next.Out, next.In) && next == c.begun(next.Out, next.In) ||
 		c.learning() && (next == c.cancelled() || next == c.promoted()) ||
 		c.Joint && next == c.finished() ||
 		!c.Joint && next.sideline != c.sideline && next == c.sidelining(next.Sidelined())

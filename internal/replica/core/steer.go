@@ -88,6 +88,9 @@ func (s *raftGroup) steer() {
 		s.handOver(s.bestHeir(s.canInherit))
 	case s.core.fitness.ailing() && slices.ContainsFunc(goal[:], s.relieves):
 		s.handOver(s.bestHeir(s.relieves))
+	case s.membership != s.membership.renewed(era(s.term)):
+		// A machine with no replica may remember a change that was lost, and would ignore the next.
+		s.change(s.membership.renewed(era(s.term)))
 	case s.membership.Joint:
 		s.core.Log.Info("moved a replica", "group", s.id, "from", s.membership.Out, "to", s.membership.In)
 		s.change(s.membership.finished())
