@@ -82,3 +82,12 @@ func (c *Core) LogBytes() (bytes int) {
 	}
 	return bytes
 }
+
+// Fetched returns the number of the piece of a long copy that a packet asks for, or -1.
+func Fetched(packet []byte) int {
+	var f fetch
+	if packetKind(packet[0]) != fetchPacket || codec.Unmarshal(packet[packetHead:len(packet)-membershipBytes], &f) != nil || f.Brief || f.Hold {
+		return -1
+	}
+	return f.Piece
+}

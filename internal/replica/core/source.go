@@ -127,7 +127,9 @@ func (s *raftGroup) onFetch(from int, f *fetch) error {
 	if f.Hold {
 		return nil
 	}
-	if f.Piece == src.piece.Number+1 {
+	if f.Piece > src.piece.Number+1 { // A late first request has begun the copy again.
+		s.tell(from, piecePacket, &piece{Nonce: f.Nonce, Number: f.Piece, Refused: true})
+	} else if f.Piece == src.piece.Number+1 {
 		s.nextPiece(src)
 	}
 	if f.Piece == src.piece.Number {

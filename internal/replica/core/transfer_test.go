@@ -104,3 +104,31 @@ func TestACopyWhoseSourceRestartsBeginsAgain(t *testing.T) {
 	w.machines[0].restartOn(w.machines[0].copyDisk())
 	require.True(t, w.run(time.Minute, func() bool { return w.whole() && w.level() }))
 }
+
+func TestLateRequestsDoNotStopACopyForGood(t *testing.T) {
+	w := running(t, 1, 1)
+	for range 100 {
+		require.True(t, w.run(time.Second, w.call(w.machines[0], w.groups[0], &write{20_000})))
+	}
+	var firsts []func()
+	midway := false
+	w.intercept = func(from, to int, packet []byte) bool {
+		if core.Fetched(packet) == 0 {
+			firsts = append(firsts, func() { w.deliver(from, to, packet) })
+		}
+		midway = midway || core.Fetched(packet) == 2
+		return core.Fetched(packet) == 2
+	}
+	m := w.machines[2]
+	for range 2 {
+		midway = false
+		m.restartEmpty()
+		require.True(t, w.run(10*time.Second, func() bool { return midway }))
+	}
+	// The earlier life's request ends the copy at its source, and this life's begins it again.
+	w.intercept = nil
+	for _, deliver := range firsts {
+		deliver()
+	}
+	require.True(t, w.run(time.Minute, m.whole), m.status().Reason)
+}
