@@ -119,6 +119,9 @@ func (r *Reader) Tip() int32 { return max(r.at.Height, r.tip, r.sight.Coming) }
 // Awake is when the process was last suspended, if that is known.
 func (r *Reader) Awake() time.Time { return r.sight.Awake }
 
+// Guessing is as in chain.Sight.
+func (r *Reader) Guessing() bool { return r.sight.Guessing }
+
 // Blind says why the group cannot take what it has read for the present, or is empty if it can.
 func (r *Reader) Blind() string {
 	switch {

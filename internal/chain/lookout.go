@@ -270,7 +270,7 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.checkBeat(now)
-	s := Sight{Awake: l.awake, Missed: l.missed}
+	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing()}
 	s.Blind, s.Reason = l.judge(now)
 	s.Waking = l.waking && s.Blind != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -20,4 +23,19 @@ func TestOpenBugACrowdBlindsASoundServerInALongGap(t *testing.T) {
 		w.poll(10 * time.Second)
 	}
 	openbugs.Expect(t, "known-25", w.blind() == "", "lies about the height do not blind a node", w.blind())
+}
+
+// The simulated market rises without filling a block.
+func TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed(t *testing.T) {
+	r := newRig(t, 1)
+	f := chaintest.NewFaulty(t, r.url)
+	c, at := dial(t, chain.Config{URL: f.URL}), r.Tip()
+	f.Set(chaintest.Fault{Refuses: "estimatesmartfee"})
+	require.Eventually(t, c.Lookout().Guessing, patience, time.Millisecond)
+	r.SetFeeRate(ln.SatPerVByte(120))
+	for range 10 {
+		r.mine(1)
+		at = next(t, c, at).Cursor
+	}
+	openbugs.Expect(t, "field-5", c.FeeRate() >= r.FeeRate(), "the node's rate follows the market", c.FeeRate())
 }

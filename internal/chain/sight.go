@@ -24,6 +24,8 @@ var Blindnesses = []Blindness{Silent, Syncing, Starved, Behind, Stale}
 
 // Sight says how current a Source's tip is.
 type Sight struct {
+	// Guessing says that the Source's fee rate rests on no server's estimate.
+	Guessing bool
 	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
 	Blind  Blindness
 	Reason string

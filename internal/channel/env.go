@@ -57,7 +57,9 @@ type Env struct {
 	// Height is the last block that the channels were given, and Tip the best one known.
 	Height, Tip int32
 	FeeRate     ln.FeeRate
-	Hearing     Hearing
+	// Guessing says that no chain server vouches for FeeRate.
+	Guessing bool
+	Hearing  Hearing
 	// Signing is what this Step has signed on heavy channels. The shard empties it.
 	Signing Strain
 	// watched counts the blocks that have been found while these channels were running, and missed is

@@ -25,6 +25,7 @@ func (s *shard) lookAtChain() {
 	awake := s.blocks.Awake()
 	s.blocks.Look()
 	s.shared.Tip, s.shared.Hearing.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
+	s.shared.Guessing = s.blocks.Guessing()
 	if s.blocks.Awake().After(awake) {
 		s.shared.BeginSpell()
 	}

@@ -11,3 +11,9 @@ func (v *view) FeeRate() ln.FeeRate {
 	}
 	return v.Source.FeeRate()
 }
+
+// Guess has a Watchful node keep a rate, as it does when no server has an estimate.
+func (n *Node) Guess(rate ln.FeeRate) {
+	n.estimate = rate
+	n.view.lookout.Guess(true)
+}

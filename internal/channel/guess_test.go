@@ -1,0 +1,21 @@
+package channel_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+)
+
+func TestAHubWithNoEstimatePaysAPhoneAfterARise(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true, Watchful: true}), w.Node("phone", rig.Options{})
+	w.Fund([]*rig.Node{hub}, 2*rig.Coin)
+	ours := w.Open(hub, 5_000_000, 0, phone)[0]
+	hub.Guess(ln.SatPerVByte(5))
+	w.Chain.SetFeeRate(ln.SatPerVByte(120))
+	w.Mine(1)
+	w.Advance(2 * time.Second)
+	ours.Pay(ours.Far, 200_000_000).Succeeds()
+}
