@@ -97,7 +97,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	c.lookout.Beat(time.Now())
 	c.lookout.Answered(asked, Report{
 		Height: c.tip.Height, Stamp: c.tipStamp(), Pace: c.dates.pace,
-		Headers: max(info.Headers, info.Blocks, c.inquiry.height), Initial: info.InitialBlockDownload,
+		Headers: max(info.Headers, info.Blocks), Claimed: c.inquiry.height, Initial: info.InitialBlockDownload,
 	})
 	c.peeked.Ring()
 	return nil

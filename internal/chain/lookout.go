@@ -233,7 +233,12 @@ func (l *Lookout) Hearsay(now time.Time, peer ln.NodeID, height int32) {
 func (l *Lookout) rumoured() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.rumour.height-maxLag > l.report.Height
+	return max(l.rumour.height, l.report.Claimed)-maxLag > l.report.Height
+}
+
+// overdue reports whether the tip is old enough for anybody's mere word to count against it.
+func (l *Lookout) overdue(now time.Time) bool {
+	return l.report.Pace == 0 || max(now.Sub(l.report.Stamp), now.Sub(l.moved)) >= rumourGaps*l.report.Pace
 }
 
 // weigh keeps doubt current. It holds on to its first claim, so that a server which keeps up with a
@@ -243,7 +248,7 @@ func (l *Lookout) weigh(now time.Time) {
 		l.rumour = claim{}
 	}
 	var best claim
-	if l.report.Pace == 0 || max(now.Sub(l.report.Stamp), now.Sub(l.moved)) >= rumourGaps*l.report.Pace {
+	if l.overdue(now) {
 		best = l.rumour
 	}
 	for who, height := range l.witnesses {
@@ -302,6 +307,8 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Silent, "the chain server is not answering"
 	case r.Headers-maxLag > r.Height:
 		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d of %d", r.Height, r.Headers)
+	case r.Claimed-maxLag > r.Height && l.overdue(now):
+		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d, and its peers %d", r.Height, r.Claimed)
 	case r.Initial && (l.MaxTipAge > 0 || age < idleTip):
 		return Syncing, fmt.Sprintf("the chain server is in its initial download, at block %d", r.Height)
 	case l.hunger.starving(now):

@@ -108,6 +108,18 @@ func TestABtcdThatIsCatchingUpIsSyncing(t *testing.T) {
 	sees(t, c, "")
 }
 
+func TestWhatBtcdsPeersClaimMovesNoDeadline(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	f := chaintest.NewFaulty(t, r.url)
+	f.Set(chaintest.Fault{PeersAt: 1 << 30})
+	c := dial(t, chain.Config{URL: f.URL})
+	require.Equal(t, r.Tip().Height, chain.Present(c, time.Now()))
+	f.Set(chaintest.Fault{PeersAt: r.Tip().Height})
+	sees(t, c, "")
+	require.LessOrEqual(t, c.Lookout().Sight(time.Now()).Missed, r.Tip().Height)
+}
+
 // The chain keeps a pace by the server's clock, and ours is an hour ahead of that.
 func TestAPhoneWithAFastClockSeesFromItsStart(t *testing.T) {
 	t.Parallel()

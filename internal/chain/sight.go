@@ -48,6 +48,8 @@ type Report struct {
 	Pace time.Duration
 	// Headers is the best height that it has heard of.
 	Headers int32
+	// Claimed is the one that its own peers say they have. No header proves it, so it moves no deadline.
+	Claimed int32
 	// Initial is bitcoind's initialblockdownload.
 	Initial bool
 }

@@ -28,7 +28,8 @@ func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 	if told.theirs != 0 {
 		modest := max(minClaimRate, 3*c.peerEstimate()/2, c.commits.Rate())
 		own := min(claimMargin*c.env.market(), 5*max(c.peerEstimate(), maxCommitRate)) // within its maxPeerRate
-		if c.env.Guessing {                                                            // The peer's estimate is the only one. The limit on fees bounds what a false one can burn.
+		if c.env.Guessing {
+			// The peer's estimate is the only one. The limit on fees bounds what a false one can burn.
 			own = max(own, 3*c.peerEstimate()/2)
 		}
 		fees.Success = claimFee(&c.Remote.Party, amount, max(own.Fee(bolt3.SuccessWeight), modestFee(modest, bolt3.SuccessWeight, amount)))
