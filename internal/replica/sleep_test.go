@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/group/grouptest"
 )
 
 // sleeper has a timer that it set before a sleep, and a stored date that is due much sooner.
@@ -32,7 +33,7 @@ func TestADateDoesNotWaitBehindATimerFromBeforeASleep(t *testing.T) {
 	h, err := Open(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer h.Close()
-	s := &sleeper{timer: slept(t, time.Now().Add(time.Hour), -2*time.Hour), reached: make(chan struct{})}
+	s := &sleeper{timer: grouptest.Slept(t, time.Now().Add(time.Hour), -2*time.Hour), reached: make(chan struct{})}
 	h.Add(GroupID{}, func(env group.Env) group.App {
 		s.env, s.date = env, env.Now().Round(0).Add(time.Second)
 		return s

@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/group"
 )
 
 // agenda finds the channels whose time has come, without a look at the others. A third of a hub's may be on one.
@@ -11,6 +13,8 @@ type agenda struct {
 	queue appointments
 	// stale counts the appointments that a sooner one has replaced.
 	stale int
+	// now is the time of the last take.
+	now time.Time
 }
 
 // booking is a channel's place on one agenda. at is zero if it has none.
@@ -29,7 +33,7 @@ func (a appointment) isStale() bool { return a.serial != a.current.serial }
 
 // book gives a channel an appointment, unless it has one as soon or at is zero.
 func (a *agenda) book(e *entry, b *booking, at time.Time) {
-	if at.IsZero() || !b.at.IsZero() && !at.Before(b.at) {
+	if at = group.WakeAfter(a.now, at); at.IsZero() || !b.at.IsZero() && !at.Before(b.at) {
 		return
 	}
 	if !b.at.IsZero() {
@@ -53,9 +57,9 @@ func (a *agenda) next() (at time.Time) {
 	return at
 }
 
-// take ends the appointments that are due, and appends their channels to list.
+// take ends the appointments that are due or from before a sleep, and appends their channels to list.
 func (a *agenda) take(list []*entry, now time.Time) []*entry {
-	for len(a.queue) > 0 && !now.Before(a.queue[0].at) {
+	for a.now = now; len(a.queue) > 0 && (!now.Before(a.queue[0].at) || group.Outslept(a.queue[0].at, now)); {
 		first, last := a.queue[0], len(a.queue)-1
 		a.queue.Swap(0, last)
 		a.queue = slices.Delete(a.queue, last, last+1)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/group/grouptest"
 )
 
 func TestAnAgendaGivesEachChannelOnceAtItsSoonestTime(t *testing.T) {
@@ -29,4 +31,19 @@ func TestAnAgendaGivesEachChannelOnceAtItsSoonestTime(t *testing.T) {
 			require.True(t, at.After(now) && !at.Before(a.next()) && !a.next().IsZero())
 		}
 	}
+}
+
+func TestNoChannelsDateWaitsBehindATimerFromBeforeASleep(t *testing.T) {
+	var a agenda
+	var timed, dated entry
+	now := time.Now()
+	timer := now.Add(time.Hour)
+	a.book(&timed, &timed.timer, timer)
+	a.book(&dated, &dated.timer, now.Round(0).Add(2*time.Hour))
+	now = grouptest.Slept(t, now, 3*time.Hour)
+	require.Contains(t, a.take(nil, now), &dated)
+
+	a.book(&timed, &timed.timer, timer)
+	require.Empty(t, a.take(nil, now), "it is not due at every step")
+	require.Equal(t, []*entry{&timed}, a.take(nil, now.Add(time.Minute)), "its timer may hide a date of its own")
 }

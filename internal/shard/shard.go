@@ -307,7 +307,7 @@ func (s *shard) wakeDue() {
 	for _, e := range due {
 		switch {
 		case e.gone || e.wake.IsZero():
-		case e.wake.After(s.shared.Now):
+		case e.wake.After(s.shared.Now) && !group.Outslept(e.wake, s.shared.Now):
 			s.timers.book(e, &e.timer, e.wake)
 		default:
 			s.touch(e)

@@ -128,7 +128,7 @@ func (g *leadership) finishStep() {
 	}
 	g.gate.hold(g.proposed, g.effects, g.Now())
 	g.effects, g.fenced = slices.Delete(g.effects, 0, len(g.effects)), false
-	r.core.alarms.set(g, wakeAfter(g.now, g.next))
+	r.core.alarms.set(g, group.WakeAfter(g.now, g.next))
 	g.release()
 }
 

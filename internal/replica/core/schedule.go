@@ -69,7 +69,7 @@ func (c *Core) resumeStalled() {
 
 // stepApps gives a Step to the Apps that have waited longest.
 func (c *Core) stepApps() {
-	for len(c.alarms) > 0 && (!c.alarms[0].wake.After(c.now) || outslept(c.alarms[0].wake, c.now)) {
+	for len(c.alarms) > 0 && (!c.alarms[0].wake.After(c.now) || group.Outslept(c.alarms[0].wake, c.now)) {
 		g := c.alarms[0]
 		c.alarms.set(g, time.Time{})
 		g.due = true

@@ -1,4 +1,4 @@
-package core
+package group
 
 import "time"
 
@@ -9,14 +9,14 @@ import "time"
 // sleepersPoll is how often an App is stepped while it asks for such a wake.
 const sleepersPoll = time.Second
 
-// outslept reports whether the wall clock has jumped ahead since a wake was worked out.
-func outslept(wake, now time.Time) bool {
+// Outslept reports whether the wall clock has jumped ahead since a wake was worked out.
+func Outslept(wake, now time.Time) bool {
 	return !wake.IsZero() && wake.Sub(now)-wake.Round(0).Sub(now.Round(0)) > sleepersPoll
 }
 
-// wakeAfter returns when to step an App that has asked for wake.
-func wakeAfter(now, wake time.Time) time.Time {
-	if outslept(wake, now) {
+// WakeAfter returns when to step an App that has asked for wake.
+func WakeAfter(now, wake time.Time) time.Time {
+	if Outslept(wake, now) {
 		return now.Add(min(wake.Sub(now), sleepersPoll))
 	}
 	return wake
