@@ -7,6 +7,7 @@ the alarm was in the past by that clock, while the timer still had an hour of ru
 
 **Fix.** The alarm is kept by the monotonic clock, as the timer is (`replica/alarm.go`). It costs nothing.
 
-**Left.** `group.Sooner` and the two heaps of wakes still compare dates with monotonic times, so after a sleep a date can wait behind a monotonic wake that was booked before it. Not reproduced.
+**The same elsewhere.** `group.Sooner` and the two heaps of wakes compare dates with monotonic times too, so a date that passed in a sleep waited behind a timer from before it. Such a timer shows in its two readings
+(`group/sleep.go`), and whoever holds one is stepped each second until it is over. That also follows a step forward of the wall clock.
 
-**Tests.** `TestATimerSetForADateGivesWayAfterASleep`, and `field/timers_stop_after_a_sleep.py`.
+**Tests.** `TestATimerSetForADateGivesWayAfterASleep`, `TestADateDoesNotWaitBehindATimerFromBeforeASleep`, `TestNoChannelsDateWaitsBehindATimerFromBeforeASleep`, and `field/timers_stop_after_a_sleep.py`.

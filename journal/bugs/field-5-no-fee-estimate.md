@@ -6,9 +6,17 @@
 
 **Cause.** Only the active server was asked, and its failure was logged at debug level.
 
-**Fix.** In part. The fallbacks are asked, and the log warns when none has an estimate.
+**Fix** (`chain/market.go`). A node takes the first that it can have of: its server's estimate, a fallback's, the median of the other machines', the lowest mean rate of the last three blocks if all were full,
+and its last rate. With no estimate it warns, and prepays a phone's claim by that phone's estimate, within the channel's limit on fees.
 
-**Tests.** `TestAMissingEstimateComesFromAFallback`.
+**Tests,** which fail without it: `TestAMissingEstimateComesFromAFallback`, `TestAMissingEstimateComesFromTheOtherMachines`, `TestAMissingEstimateIsGuessedFromFullBlocks` and
+`TestAHubWithNoEstimatePaysAPhoneAfterARise`. Both scripts pass.
 
-**Left.** With no server that has one the last rate stays, and `stale_estimate_stops_payments.py` still fails. Machines do not share estimates. The
-mempool's minimum says nothing on the simulated chain, and an estimate from the blocks' own fees has not been tried.
+**Cost.** One number in each report. A phone that lies to a hub with no estimate can have more of its own payment prepaid as a fee.
+
+**Not chosen.** The mempool's minimum, which stays at the floor until the mempool is full. One block's rate, since a miner can pay itself any fee.
+
+## Given up
+
+A rise that no server reports and that fills no block is missed. The node then has nothing to read it from but its peers, who gain by lying. On a real chain a block with room takes any transaction, so the
+case needs miners who leave room and refuse low fees, or is over after three blocks. `TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed` shows it.

@@ -9,9 +9,14 @@
 **Fix** (`replica/clock.go`). Each report carries its sender's date. A machine that is over 30 s from most of the clocks is unfit, and dates invoices by the others'. Handing over takes 2 s, in which
 the harm would be done. So each turn checks its time against the others', and if that is outvoted its groups are given the last sound reading plus the monotonic time since.
 
-**Test.** `TestOnlyAClockThatIsOutvotedIsWrong` has the vote. A Go test cannot move the wall clock apart from the monotonic one, so only the script shows the jump.
+A clock that others have agreed with, and that has not jumped since, is *confirmed*. Of two that differ, a confirmed one outvotes one that is not, so a jump or a start with a wrong clock is noticed with
+one machine down. A starting machine drops another's packets for groups until they have compared clocks, for 1 s at most, so that it knows before it can lead.
 
-**Cost.** One more reading in each report.
+**Tests.** `TestOnlyAClockThatIsOutvotedIsWrong`, `TestOfTwoClocksTheOneThatWasConfirmedIsBelieved` and `TestAStartingMachineComparesClocksBeforeItHearsOfGroups`. The script shows the jump on the real programs.
 
-**Left.** With one of three machines down, the other two cannot tell which is wrong. A machine that *starts* with a wrong clock has no sound reading. If all start at once it can lead for its first seconds by its own.
-Shifting its time would shift the monotonic reading too, on which other things rest.
+**Cost.** One more reading in each report, and a round trip at a start.
+
+## Given up
+
+Two machines start with clocks that differ, while the third is down. Each sees the same of the other, so no rule can choose: `TestOpenBugAWrongClockIsNotNoticedWithOneMachineDown`. Block dates are no judge,
+since a test chain may be idle for any time.

@@ -11,4 +11,4 @@ tip, which a descendant always has.
 
 **Tests.** `TestAShorterChainWithMoreWorkIsFollowed`, `TestAReaderThatIsAheadOfTheServerWaits`.
 
-**Left.** btcd gives no `chainwork`. There the node is blind until the new chain is as long.
+btcd gives no `chainwork`, and needs none: the only network that a node accepts is regtest, where btcd gives every block the same work.
