@@ -27,7 +27,7 @@ func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 	told := c.session.estimates
 	if told.theirs != 0 {
 		modest := max(minClaimRate, 3*c.peerEstimate()/2, c.commits.Rate())
-		own := min(claimMargin*c.env.market(), 5*max(c.peerEstimate(), maxCommitRate)) // within its maxPeerRate
+		own := min(claimMargin*c.env.market(), max(5*max(c.peerEstimate(), maxCommitRate), c.commits.Rate())) // as much as it takes
 		if c.env.Guessing {
 			// The peer's estimate is the only one. The limit on fees bounds what a false one can burn.
 			own = max(own, 3*c.peerEstimate()/2)

@@ -24,6 +24,7 @@ const badOnion = 0x8000
 
 // Offer adds an HTLC, or says why not. Exactly one Ended follows an offer that is taken.
 func (c *Channel) Offer(o htlc.Offer) *op.Error {
+	c.endOverduePause() // A Step that comes late has its calls before its timers.
 	switch {
 	case c.Closed() || c.Recovers():
 		return op.Errorf(op.NotFound, "channel %v is closed", c.Alias)

@@ -1,4 +1,3 @@
-// Package grouptest has what tests of wakes share.
 package grouptest
 
 import (

@@ -156,7 +156,7 @@ func (n *Node) init() *lnwire.Init { return &lnwire.Init{Features: n.Features, C
 
 func (n *Node) observe(event any) {
 	n.Events = append(n.Events, event)
-	if p, ok := event.(*op.Pause); ok && p.End.Sub(p.Start) > 2*time.Second {
+	if p, ok := event.(*op.Pause); ok && p.End.Sub(p.Start) > 2*time.Second+n.world.starved {
 		n.world.T.Errorf("%s paused a channel for %v", n.Name, p.End.Sub(p.Start))
 	}
 }

@@ -48,6 +48,8 @@ type World struct {
 	// leastLeft is the sum of the outputs of the dearest commitment, if that is dear, and owned the last balance of its victim.
 	leastLeft map[holding]ln.Sat
 	owned     map[holding]ln.Msat
+	// starved is the time for which no node has had a processor.
+	starved time.Duration
 }
 
 // New returns a World with no nodes. If the test fails, it logs the last messages and log lines.
@@ -119,6 +121,12 @@ func (w *World) Advance(d time.Duration) {
 		}
 		w.Sim.Skip(max(0, next.Sub(w.Now())))
 	}
+}
+
+// Starve lets time pass in which no node runs. A pause may last that much longer.
+func (w *World) Starve(d time.Duration) {
+	w.starved += d
+	w.Sim.Skip(d)
 }
 
 // Mine adds n blocks, and runs the World after each. No time passes.
