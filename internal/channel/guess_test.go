@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 func TestAHubWithNoEstimatePaysAPhoneAfterARise(t *testing.T) {
@@ -17,6 +18,7 @@ func TestAHubWithNoEstimatePaysAPhoneAfterARise(t *testing.T) {
 	w.Chain.SetFeeRate(ln.SatPerVByte(120))
 	w.Mine(1)
 	w.Advance(2 * time.Second)
+	ours.Pay(ours.Far, 200_000_000).Fails(op.Busy) // An idle phone tells its estimate only when it is spoken to.
 	ours.Pay(ours.Far, 200_000_000).Succeeds()
 }
 

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -54,10 +55,13 @@ func TestAHungDiskCostsItsMachineItsLeads(t *testing.T) {
 	for name, hang := range map[string]struct {
 		suffix string
 		kinds  []errorfs.OpKind
+		// caller is a function on the stack. If a compaction's read hangs first, the shard can still hand over.
+		caller string
 	}{
-		"the log's flush":    {".log", []errorfs.OpKind{errorfs.OpFileSyncData}},
-		"the store's writes": {".sst", []errorfs.OpKind{errorfs.OpFileWrite}},
-		"a read":             {".sst", []errorfs.OpKind{errorfs.OpFileReadAt}},
+		"the log's flush":    {".log", []errorfs.OpKind{errorfs.OpFileSyncData}, ""},
+		"the store's writes": {".sst", []errorfs.OpKind{errorfs.OpFileWrite}, ""},
+		"any read":           {".sst", []errorfs.OpKind{errorfs.OpFileReadAt}, ""},
+		"the shard's read":   {".sst", []errorfs.OpKind{errorfs.OpFileReadAt}, "dictionary.Step"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,7 +73,8 @@ func TestAHungDiskCostsItsMachineItsLeads(t *testing.T) {
 				self := int32(cfg.Self)
 				cfg.CacheBytes = 1 << 20
 				cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if victim.Load() == self && strings.HasSuffix(op.Path, hang.suffix) && slices.Contains(hang.kinds, op.Kind) {
+					if victim.Load() == self && strings.HasSuffix(op.Path, hang.suffix) && slices.Contains(hang.kinds, op.Kind) &&
+						strings.Contains(string(debug.Stack()), hang.caller) {
 						<-released
 					}
 					return nil
@@ -90,7 +95,7 @@ func TestAHungDiskCostsItsMachineItsLeads(t *testing.T) {
 			eventually(t, "its leads move", func() bool { return c.leads(m, other) == 0 })
 			eventually(t, "the others say why", func() bool { return strings.Contains(c.hosts[other].Unfit(m), "disk has not answered") })
 			require.Len(t, c.hosts[m].Status(), 3, "it still describes itself")
-			if name == "a read" {
+			if hang.caller != "" {
 				require.Positive(t, door.Load(), "its peers are sent away")
 				_, known := c.hosts[m].Leader(shard(0))
 				require.False(t, known)

@@ -36,6 +36,9 @@ func (s *raftGroup) adopt() {
 		return
 	}
 	s.membership, s.proposed = s.newest, s.proposedMembership()
+	if old.Joint && s.leadership != nil {
+		s.unfinished = new(old)
+	}
 	if s.membership.Sidelined() == Nobody {
 		s.waiver = noWaiver
 	}

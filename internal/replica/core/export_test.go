@@ -91,3 +91,11 @@ func Fetched(packet []byte) int {
 	}
 	return f.Piece
 }
+
+// StampEpoch returns the epoch on a packet of Raft or a notice, and otherwise zero.
+func StampEpoch(packet []byte) uint32 {
+	if kind := packetKind(packet[0]); kind != raftPacket && kind != noticePacket {
+		return 0
+	}
+	return stampEpoch(packet[len(packet)-membershipBytes:])
+}

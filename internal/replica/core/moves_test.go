@@ -351,3 +351,23 @@ func TestIdleTrafficGrowsOnlyWithTheMachines(t *testing.T) {
 	t.Log("packets a second for one group:", three, many)
 	require.LessOrEqual(t, many-three, 5*21+2, "five notices a second for each further machine")
 }
+
+// Were the leader to stop as soon as its status said so, the others would still wait for the machine that has left.
+func TestAMoveIsNotReportedDoneUntilAnotherMemberKnows(t *testing.T) {
+	const finished = 3 // the move's third change
+	w := running(t, 1, 1)
+	w.add()
+	w.run(time.Second, nil)
+	leader, committed := w.machines[0], false
+	w.intercept = func(from, _ int, packet []byte) bool {
+		committed = committed || core.StampEpoch(packet) == finished
+		return committed && from == 0
+	}
+	w.steer(core.MoveReplica, 2, 3)
+	require.True(t, w.run(10*time.Second, func() bool { return committed }))
+	w.run(100*time.Millisecond, nil)
+	require.True(t, w.machines[1].status().Membership.Has(2))
+	require.True(t, leader.status().Membership.Has(2))
+	w.intercept = nil
+	require.True(t, w.run(time.Second, func() bool { return !leader.status().Membership.Has(2) }))
+}

@@ -123,6 +123,9 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 	if err := r.raft.hear(body[end:]); err != nil {
 		return err
 	}
+	if stampEpoch(body[end:]) == r.raft.membership.Epoch && r.raft.membership.Has(from) {
+		r.raft.unfinished = nil
+	}
 	if membership := r.raft.membership; kind == raftPacket && membership.learning() && from == membership.In && stampEpoch(body[end:]) < membership.Epoch {
 		return nil // It may be from an earlier time in the group, and acknowledge what has since been erased.
 	}

@@ -57,6 +57,8 @@ type raftGroup struct {
 
 	membership, newest Membership
 	storedEpoch        uint32 // of the membership that is in the log
+	// unfinished is the joint membership of a move whose end only this replica may know of.
+	unfinished *Membership
 	// proposed is proposedMembership, for as long as the replica is in Raft.
 	proposed Membership
 	waiver   waiver

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -62,7 +63,8 @@ func (r *replica) status() Status {
 	}
 	s := r.raft
 	if s != nil {
-		status.Membership, status.Home = s.membership, s.membership.Home(r.id, r.core.Machines)
+		status.Membership = *cmp.Or(s.unfinished, &s.membership) // Until another knows, the group needs the machine that has left.
+		status.Home = status.Membership.Home(r.id, r.core.Machines)
 		if s.news.Term == r.leaderTerm {
 			status.Behind, status.Load = s.news.Behind, s.news.Load
 		} else {
