@@ -12,7 +12,7 @@ and its last rate. With no estimate it warns, and prepays a phone's claim by tha
 **Tests,** which fail without it: `TestAMissingEstimateComesFromAFallback`, `TestAMissingEstimateComesFromTheOtherMachines`, `TestAMissingEstimateIsGuessedFromFullBlocks` and
 `TestAHubWithNoEstimatePaysAPhoneAfterARise`. Both scripts pass.
 
-**Cost.** One number in each report. A phone that lies to a hub with no estimate can have more of its own payment prepaid as a fee.
+**Cost.** One number in each report. An idle phone tells its estimate only when spoken to, so the first payment after a rise is `busy` and its retry is paid. Having all tell at each block would make a hub sign for every channel at once. A phone that lies to a hub with no estimate can have more of its own payment prepaid as a fee.
 
 **Not chosen.** The mempool's minimum, which stays at the floor until the mempool is full. One block's rate, since a miner can pay itself any fee.
 

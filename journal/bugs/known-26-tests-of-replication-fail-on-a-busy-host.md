@@ -25,3 +25,10 @@ secret. A machine of another test that came to listen there was taken for it.
 
 A panic, a fatal error and a clean stop all write to the log, so the likeliest end is a signal from outside, such as the kernel's for want of memory. Two guesses were wrong: these tests' processes have no
 signal on their parent's death, and their ports stay reserved. A test that fails now prints how each machine's process ended.
+
+## A fifth: `TestAHungDiskCostsItsMachineItsLeads`
+
+Its case of a read failed in 8 of 16 runs under the race detector, eight at once on two cores. The stacks of the reads that hung told why: on a slow host a compaction's comes first. The machine then hands over
+before its shard has read anything, which is right, and the test expected the peers of a stuck shard to be sent away.
+
+The test was wrong. That scene stays, with its other checks. A new case hangs only the shard's own read, and has them all. No limit, timing or workload changed.

@@ -14,6 +14,20 @@ with its shard's last step and the time that it had asked for. The second run al
 The peers' process was running, but the node was not. It had up to 4,014 goroutines waiting for two cores. One waited over 2.6 s to be scheduled, and a single turn of one phone took 5.5 s.
 So the pause's own logic never missed a deadline, and a node with no step serves no payment, paused or not.
 
-The longest pause is longer than the longest turn and the longest late timer together (5.5 s and 1.6 s). I did not trace where the rest of that wait went.
+The longest pause was longer than the longest turn and the longest late timer together (5.5 s and 1.6 s). A third run, of the same workload, split each late step into the wait for its timer and the wait for its turn:
 
-**Not fixed, and no fix in the pause is possible:** no timer fires in a node that does not run. The manual already says so.
+| | Latest step | Its timer was late by | It then queued for |
+| --- | --- | --- | --- |
+| The hub's three machines, on one shared core | 1.8 s | 0.2 s | 1.6 s |
+| The 4,800 peers, on two | 95 s | 0.1 s | 95 s |
+
+So the rest is the queue for a thread, which in the lab holds thousands of phones, and on a real phone one. A paused channel's group has a shorter queue, and that run's longest pause was 1.55 s.
+The run collapsed, as the first two did. Its audit said `wrong` with 14,736 payments unfinished, which it is known to say falsely then; I did not trace those channels.
+
+**One bug in the pause did turn up,** by reading. A late step takes its calls before its timers, so it refused the payments that had waited as `paused`, however long ago the deadline was. `Offer` now ends an
+overdue pause first, and no end refuses a payment for its own pause after 1.75 s. `TestNoPaymentIsRefusedForAPauseThatIsOverdue` fails without that. It costs one comparison.
+
+## Given up
+
+The `pause` event and the channel's status still show the time for which the node did not run: `TestOpenBugAPauseLastsWhileItsNodeGetsNoProcessor`. No timer fires in a node that has no processor, and it serves no
+payment meanwhile, paused or not. Dating the end by the deadline would only hide that.
