@@ -7,17 +7,17 @@ import (
 )
 
 // Two machines that both reach a third can talk. Each echo lists the machines that its sender has links to. While
-// a link is down, its messages go through the first machine that lists the far end, and through no other.
+// a link is down or avoided, its messages go through the first machine that lists the far end, and through no other.
 
-// appendEcho appends the number of links that are up, and their machines.
-func (m *Mesh) appendEcho(data []byte) []byte {
+// appendEcho appends the count of alive frames, the number of links that are up, and their machines.
+func (m *Mesh) appendEcho(data []byte, alive uint64) []byte {
 	var linked []int
 	for l := range m.allLinks {
 		if l.isUp() {
 			linked = append(linked, l.machine)
 		}
 	}
-	data = binary.AppendUvarint(data, uint64(len(linked)))
+	data = binary.AppendUvarint(binary.AppendUvarint(data, alive), uint64(len(linked)))
 	for _, machine := range linked {
 		data = binary.AppendUvarint(data, uint64(machine))
 	}
@@ -25,6 +25,10 @@ func (m *Mesh) appendEcho(data []byte) []byte {
 }
 
 func (l *link) readEcho(in *bufio.Reader) error {
+	alive, err := binary.ReadUvarint(in)
+	if err != nil {
+		return err
+	}
 	count, err := readMachine(in)
 	var onward []int
 	for ; count > 0 && err == nil; count-- {
@@ -36,6 +40,7 @@ func (l *link) readEcho(in *bufio.Reader) error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.onward = onward
+		l.lag.acknowledge(alive)
 	}
 	return err
 }
@@ -51,14 +56,20 @@ func (m *Mesh) allLinks(yield func(*link) bool) {
 // path returns the link on which messages for a machine leave. If there is no way, it is one that drops them.
 func (m *Mesh) path(to int) (*link, route) {
 	own := m.link(to)
-	if !own.isUp() {
-		for l := range m.allLinks {
-			if l.leadsTo(to) {
-				return l, route{passOn, to}
-			}
+	if own.prompt() {
+		return own, route{}
+	}
+	best, r := own, route{}
+	for l := range m.allLinks {
+		switch {
+		case !l.leadsTo(to):
+		case l.prompt():
+			return l, route{passOn, to}
+		case !best.isUp():
+			best, r = l, route{passOn, to}
 		}
 	}
-	return own, route{}
+	return best, r
 }
 
 func (l *link) leadsTo(machine int) bool {
@@ -67,7 +78,7 @@ func (l *link) leadsTo(machine int) bool {
 	return l.up && slices.Contains(l.onward, machine)
 }
 
-// Detour returns the machine through which another is reached, if the link to that is down and there is one.
+// Detour returns the machine through which another is reached, if the link to that is down or avoided, and there is one.
 func (m *Mesh) Detour(to int) (through int, ok bool) {
 	l, r := m.path(to)
 	return l.machine, r.kind == passOn

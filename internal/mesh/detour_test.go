@@ -25,50 +25,76 @@ func (m muffled) Write(b []byte) (int, error) {
 	return m.Conn.Write(b)
 }
 
-func TestAMessageGoesRoundALinkThatCarriesOnlyEchoes(t *testing.T) {
-	t.Parallel()
+// trio is three machines. The first one's connections to the last go through spoil.
+type trio struct {
+	machines [3]*Mesh
+	last     [3]atomic.Value
+}
+
+func newTrio(t *testing.T, spoil func(net.Conn) net.Conn) *trio {
 	var (
+		m         trio
 		listeners [3]net.Listener
 		addrs     []string
-		machines  [3]*Mesh
-		last      [3]atomic.Value
-		cut       atomic.Bool
+		err       error
 	)
 	for i := range listeners {
-		var err error
 		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		addrs = append(addrs, listeners[i].Addr().String())
 	}
-	for i := range machines {
-		m, err := Start(Config{
+	for i := range m.machines {
+		m.machines[i], err = Start(Config{
 			Self: i, Machines: addrs, Secret: [32]byte{1}, Listener: listeners[i], Log: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 				if i == 0 && addr == addrs[2] {
-					return muffled{conn, &cut}, err
+					return spoil(conn), err
 				}
 				return conn, err
 			},
-			Receive: func(from int, message []byte) { last[i].Store(fmt.Sprintf("%s from %d", message, from)) },
+			Receive: func(from int, message []byte) { m.last[i].Store(fmt.Sprintf("%s from %d", message, from)) },
 		})
 		require.NoError(t, err)
-		t.Cleanup(m.Close)
-		machines[i] = m
+		t.Cleanup(m.machines[i].Close)
 	}
-	arrives := func(text string) {
-		require.Eventually(t, func() bool {
-			machines[0].Send(2, [][]byte{[]byte(text)})
-			return last[2].Load() == text+" from 0"
-		}, time.Minute, 10*time.Millisecond)
-	}
-	arrives("before")
+	return &m
+}
+
+func (m *trio) arrives(t *testing.T, text string) {
+	require.Eventually(t, func() bool {
+		m.machines[0].Send(2, [][]byte{[]byte(text)})
+		return m.last[2].Load() == text+" from 0"
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestAMessageGoesRoundALinkThatCarriesOnlyEchoes(t *testing.T) {
+	t.Parallel()
+	var cut atomic.Bool
+	m := newTrio(t, func(conn net.Conn) net.Conn { return muffled{conn, &cut} })
+	m.arrives(t, "before")
 	cut.Store(true)
-	arrives("during")
-	require.False(t, machines[0].Connected(2))
-	require.Nil(t, last[1].Load(), "the machine in between only passes it on")
+	m.arrives(t, "during")
+	require.False(t, m.machines[0].Connected(2))
+	require.Nil(t, m.last[1].Load(), "the machine in between only passes it on")
 
 	cut.Store(false)
-	require.Eventually(t, func() bool { return machines[0].Connected(2) }, time.Minute, 10*time.Millisecond)
-	arrives("after")
+	require.Eventually(t, func() bool { return m.machines[0].Connected(2) }, time.Minute, 10*time.Millisecond)
+	m.arrives(t, "after")
+}
+
+// trickling carries 100 kB a second, which is enough to keep a link up.
+type trickling struct{ net.Conn }
+
+func (c trickling) Write(b []byte) (int, error) {
+	time.Sleep(time.Duration(len(b)) * 10 * time.Microsecond)
+	return c.Conn.Write(b)
+}
+
+func TestAMessageGoesRoundALinkThatOnlyTrickles(t *testing.T) {
+	t.Parallel()
+	m := newTrio(t, func(conn net.Conn) net.Conn { return trickling{conn} })
+	require.Eventually(t, func() bool { return m.machines[0].Connected(2) }, time.Minute, 10*time.Millisecond)
+	m.machines[0].Send(2, [][]byte{make([]byte, 20<<20)})
+	m.arrives(t, "behind three minutes of others")
 }

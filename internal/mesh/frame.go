@@ -13,7 +13,7 @@ type frameKind uint64
 
 const (
 	direct frameKind = 0
-	// alive has nothing more. It earns an echo for a link that is idle.
+	// alive has nothing more. It earns an echo, which shows how far behind the link is.
 	alive frameKind = MaxMessage + iota
 	// passOn has the machine that a message is for, and passedOn the one that it is from, and then the message.
 	passOn

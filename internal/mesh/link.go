@@ -33,6 +33,7 @@ type link struct {
 	up         bool
 	upSince    time.Time
 	onward     []int // the machines that the far end has links to
+	lag        lag
 	queued     []byte
 	wrote      time.Time // when the last write began
 	endInbound context.CancelFunc
@@ -87,6 +88,8 @@ type inbound struct {
 	*link
 	conn  io.ReadWriter
 	fresh atomic.Bool // bytes have come since the last echo
+	// alive counts those frames.
+	alive atomic.Uint64
 }
 
 func (in *inbound) Read(p []byte) (int, error) {
@@ -102,7 +105,7 @@ func (in *inbound) Read(p []byte) (int, error) {
 func (in *inbound) echo(ctx context.Context) {
 	for due := true; ; due = in.fresh.Swap(false) {
 		if due {
-			if _, err := in.conn.Write(in.mesh.appendEcho(nil)); err != nil {
+			if _, err := in.conn.Write(in.mesh.appendEcho(nil, in.alive.Load())); err != nil {
 				return
 			}
 		}
@@ -129,7 +132,7 @@ func (l *link) idleFor(d time.Duration) bool {
 func (l *link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.up, l.queued = up, nil; up {
+	if l.up, l.queued, l.lag = up, nil, (lag{}); up {
 		l.upSince = time.Now()
 	}
 }
@@ -180,7 +183,10 @@ func (l *link) connect(addr string) error {
 	}
 	l.setUp(true)
 	defer l.setUp(false)
-	m.running.Go(func() {
+	var helpers sync.WaitGroup // They must not count toward the next connection's lag.
+	defer helpers.Wait()
+	defer cancel(nil)
+	helpers.Go(func() {
 		for ctx.Err() == nil {
 			silence.Reset(patience)
 			if err := l.readEcho(echoes); err != nil {
@@ -188,10 +194,10 @@ func (l *link) connect(addr string) error {
 			}
 		}
 	})
-	m.running.Go(func() {
+	helpers.Go(func() {
 		for sleep(ctx, echoEvery) {
-			if l.idleFor(3 * echoEvery / 2) {
-				l.queue(route{kind: alive}, [][]byte{nil}, l.ready)
+			if l.probe() {
+				go m.Log.Warn("the link to a machine is seconds behind; going round it if there is a way", "machine", l.machine)
 			}
 		}
 	})

@@ -210,6 +210,9 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 			l.loseInbound(ctx)
 			return
 		}
+		if r.kind == alive {
+			in.alive.Add(1)
+		}
 		m.take(from, r, message)
 	}
 }

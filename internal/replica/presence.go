@@ -19,7 +19,7 @@ const (
 // Linked reports whether this machine has a link of its own to another one, or is that one.
 func (h *Host) Linked(machine int) bool { return machine == h.cfg.Self || h.mesh.Connected(machine) }
 
-// Detour returns the machine through which this one reaches another, if their own link is down and there is one.
+// Detour returns the machine through which this one reaches another, if their own link is down or avoided, and there is one.
 func (h *Host) Detour(machine int) (through int, ok bool) {
 	if machine == h.cfg.Self {
 		return 0, false
