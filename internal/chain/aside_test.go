@@ -58,3 +58,23 @@ func TestABroadcastThatAProxyRefusesGoesToAFallback(t *testing.T) {
 	require.NoError(t, broadcast(t, c, large))
 	require.Len(t, r.Mempool(), 1)
 }
+
+func TestABroadcastThatHangsHoldsUpOnlyItsChild(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	stuck := chaintest.Spend(r.coins[:1], worth-1000)
+	text, _ := chain.Hex(chain.EncodeTx(stuck)).MarshalText()
+	f := chaintest.NewFaulty(t, r.url)
+	c := dial(t, chain.Config{URL: f.URL})
+	f.Set(chaintest.Fault{HangsOn: string(text)})
+	done, verdicts := callback[error](2)
+	c.Broadcast(stuck, done)
+	c.Broadcast(chaintest.Spend([]wire.OutPoint{r.coins[1], {Hash: stuck.TxHash()}}, 2*worth-3000), done)
+	require.NoError(t, broadcast(t, c, chaintest.Spend(r.coins[2:3], worth-1000)))
+	require.Empty(t, verdicts)
+
+	f.Set(chaintest.Fault{})
+	require.NoError(t, broadcast(t, c, chaintest.Spend(r.coins[3:], worth-1000)))
+	require.NoError(t, await(t, verdicts))
+	require.NoError(t, await(t, verdicts))
+}

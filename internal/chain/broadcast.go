@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -24,19 +25,20 @@ const (
 var ErrBacklog = errors.New("too many transactions are waiting for the chain server")
 
 type outgoing struct {
-	raw Hex
-	// parent made its first input, which is where a child that pays for another spends it.
-	id, wtxid, parent chainhash.Hash
-	done              []func(error)
+	raw       Hex
+	id, wtxid chainhash.Hash
+	// parents made its inputs. A child that pays for another spends it first.
+	parents []chainhash.Hash
+	done    []func(error)
 }
 
 // Broadcast implements Source. Transactions leave in order, and wait while the server is away. One
-// that is already waiting is not queued twice. One whose request fails on a server that answers others
+// that is already waiting is not queued twice. One whose request fails or hangs on a server that answers others
 // is set aside and tried again, so that it holds up nothing but its children.
 func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
 	out := &outgoing{raw: EncodeTx(tx), id: tx.TxHash(), wtxid: tx.WitnessHash()}
-	if len(tx.TxIn) > 0 {
-		out.parent = tx.TxIn[0].PreviousOutPoint.Hash
+	for _, in := range tx.TxIn {
+		out.parents = append(out.parents, in.PreviousOutPoint.Hash)
 	}
 	if !c.enqueue(out, done) && done != nil {
 		done(ErrBacklog)
@@ -74,7 +76,7 @@ func (c *Client) send(ctx context.Context) error {
 	for i, out := range batch {
 		calls[i] = out.call()
 	}
-	failure := c.rpc.batch(ctx, calls...)
+	failure := c.sendYielding(ctx, batch[0], calls...)
 	for i, out := range batch {
 		verdict, err := calls[i].err, failure
 		if failure != nil {
@@ -103,10 +105,30 @@ func (c *Client) send(ctx context.Context) error {
 
 func (out *outgoing) call() *call { return newCall(nil, "sendrawtransaction", out.raw, anyFeeRate) }
 
+// sendYielding gives up a request that takes long while any transaction but first waits for it.
+func (c *Client) sendYielding(ctx context.Context, first *outgoing, calls ...*call) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for holdsUp := false; !holdsUp; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(c.rpc.patience):
+			}
+			c.mu.Lock()
+			holdsUp = slices.ContainsFunc(c.outbox, func(out *outgoing) bool { return out != first })
+			c.mu.Unlock()
+		}
+	}()
+	return c.rpc.batch(ctx, calls...)
+}
+
 // sendAlone returns the verdict of the first server that gives one, or why the active one gave none.
 func (c *Client) sendAlone(ctx context.Context, out *outgoing) (verdict, err error) {
 	one := out.call()
-	if err = c.rpc.batch(ctx, one); err == nil {
+	if err = c.sendYielding(ctx, out, one); err == nil {
 		return one.err, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience)
@@ -139,7 +161,7 @@ func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (re
 	switch {
 	case verdict == nil || alreadyKnown(verdict):
 		verdict = nil
-	case slices.ContainsFunc(c.aside, func(other *outgoing) bool { return other.id == out.parent }):
+	case slices.ContainsFunc(c.aside, func(other *outgoing) bool { return slices.Contains(out.parents, other.id) }):
 		c.aside = append(c.aside, out)
 		return false
 	default:

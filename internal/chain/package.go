@@ -31,8 +31,11 @@ func (c *Client) sendWithParent(ctx context.Context, out *outgoing, refusal erro
 		c.cheap.add(out.id, out.raw)
 		return refusal
 	}
-	parent := c.cheap.byID[out.parent]
-	if parent == nil || !HasCode(refusal, CodeVerify) { // the code for an input that is missing
+	if !HasCode(refusal, CodeVerify) || len(out.parents) == 0 { // the code for an input that is missing
+		return refusal
+	}
+	parent := c.cheap.byID[out.parents[0]]
+	if parent == nil {
 		return refusal
 	}
 	var result struct {

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -41,4 +44,23 @@ func TestAMachineThatJoinsDuringARotationAcceptsTheOldToken(t *testing.T) {
 	tokens, err := d.AdminTokens()
 	require.NoError(t, err)
 	require.Equal(t, []string{secrets.Token, secrets.OldTokens[0]}, tokens)
+}
+
+func TestMakingANodeFlushesEveryFolderThatItAddsTo(t *testing.T) {
+	var flushed sync.Map
+	disk := vfs.Default
+	t.Cleanup(func() { vfs.Default = disk })
+	vfs.Default = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync {
+			flushed.Store(op.Path, true)
+		}
+		return nil
+	}))
+	top := t.TempDir()
+	node := filepath.Join(top, "a", "b", "phone")
+	require.NoError(t, Dir(node).Create(Default(Phone), NewSecrets()))
+	for dir := node; dir != filepath.Dir(top); dir = filepath.Dir(dir) {
+		_, ok := flushed.Load(dir)
+		require.True(t, ok, dir)
+	}
 }

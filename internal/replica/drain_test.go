@@ -55,3 +55,31 @@ func TestADeadMachineIsDrainedThoughTheLeaderCanCommitNothing(t *testing.T) {
 	defer cancel()
 	require.NoError(t, c.hosts[leader].DrainMember(ctx, dead[0]))
 }
+
+// The other side could be draining this one's machines, with no word from the control group.
+func TestTheSmallerSideOfASplitAcceptsNoDrain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, nil)
+	c.even(0)
+	for m := 2; m < 5; m++ {
+		c.stop(m)
+		eventually(t, "it is missed", func() bool {
+			_, detour := c.hosts[0].Detour(m)
+			return !c.hosts[0].Linked(m) && !detour
+		})
+	}
+	c.fill(0, 0, 1)
+	require.ErrorContains(t, c.hosts[0].DrainMember(t.Context(), 4), "most")
+}
+
+func TestAnInterruptedAdditionIsRepeatedOnlyWithBothItsAddresses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	c.even(0)
+	require.NoError(t, c.hosts[0].ClaimAndDie(t.Context(), "mesh", "a typo"))
+	_, err := c.hosts[1].AddMember(t.Context(), "mesh", "peer")
+	require.ErrorContains(t, err, "machine 3 is listed at mesh and a typo")
+	machine, err := c.hosts[1].AddMember(t.Context(), "mesh", "a typo")
+	require.NoError(t, err)
+	require.Equal(t, 3, machine)
+}

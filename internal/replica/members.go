@@ -65,7 +65,7 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 			return machine, nil
 		}
 	}
-	if !h.majority(all, groups) {
+	if h.lead(all, groups) <= 0 {
 		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
 	}
 	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(all)})
@@ -75,6 +75,9 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 	// All the listings, since an earlier caller may have died before it passed its own on.
 	if err := h.amend(func(roster) (roster, error) { return given, nil }); err != nil {
 		return 0, err
+	}
+	if listed := given[machine].Peer; listed != peer {
+		return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", machine, mesh, listed)
 	}
 	return machine, h.spread(ctx, given)
 }
@@ -115,7 +118,7 @@ func (h *Host) spare(machine int) bool {
 			reached++
 		}
 	}
-	return !h.reaches(machine) && reached >= core.Replicas && h.majority(all, h.Status())
+	return !h.reaches(machine) && reached >= core.Replicas && h.lead(all, h.Status()) > 0
 }
 
 // spread waits until all the machines that are working have stored some listings.
@@ -130,9 +133,8 @@ func (h *Host) spread(ctx context.Context, change roster) error {
 	})
 }
 
-// majority reports whether this machine reaches most of those that are needed. It leaves out added ones that it has never heard.
-func (h *Host) majority(all []Member, groups []GroupStatus) bool {
-	lead := 0
+// lead is how many more of the needed machines this one reaches than it does not. It leaves out added ones that it has never heard.
+func (h *Host) lead(all []Member, groups []GroupStatus) (lead int) {
 	for machine, m := range all {
 		switch {
 		case !m.Needed(Held(groups, machine)):
@@ -142,7 +144,7 @@ func (h *Host) majority(all []Member, groups []GroupStatus) bool {
 			lead--
 		}
 	}
-	return lead > 0
+	return lead
 }
 
 // await polls, for the rare waits on other machines.

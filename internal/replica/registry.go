@@ -73,6 +73,10 @@ func (h *Host) claimDrain(ctx context.Context, d *drain) (given roster, err erro
 	for asked := false; ; {
 		brief, cancel := context.WithTimeout(ctx, claimPatience)
 		if err = h.await(brief, led); err == nil {
+			if !asked && h.lead(h.Members(), h.Status()) < 0 { // Those may be draining the machines on this side as spare.
+				cancel()
+				return nil, op.Errorf(op.Busy, "a machine cannot be drained while most of the machines are out of reach")
+			}
 			asked = true
 			_, given, err = granted(h.Call(brief, registryGroup, d))
 		}

@@ -46,3 +46,13 @@ func TestASpliceGoesFirstAndStarvesNobody(t *testing.T) {
 		require.Same(t, want.peer, taken[i].peer)
 	}
 }
+
+func TestProposalsWalkTheChannelsOnceInAStep(t *testing.T) {
+	s := &shard{intake: newIntake()}
+	propose := func() { s.noRoom(new(remote), 0) }
+	propose()
+	s.channels = []*entry{nil} // which no walk survives
+	require.NotPanics(t, propose)
+	s.intake.take(time.Unix(1, 0))
+	require.Panics(t, propose)
+}

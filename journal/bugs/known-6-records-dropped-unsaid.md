@@ -17,7 +17,7 @@ has one empty disk and one that was cut off.
 
 **Cost.** One key for each override.
 
-**Left.** An override that an earlier release made has no fork.
+**What an upgrade cannot mend.** An override that an earlier release made has no fork.
 
 ## Two disks that go back a little
 

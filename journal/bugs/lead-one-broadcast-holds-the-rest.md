@@ -12,6 +12,7 @@ is set aside and tried again whenever nothing else waits. A child that is refuse
 
 **Cost.** One more call for each failed turn, and a request for each poll while anything is aside.
 
-**Left.** A request that hangs, where others do not, still holds later ones for 30 s at each try. A child is recognised by its first input only; any other is refused, and sent again after the next block.
+**The rest.** A request that hung, where others did not, still held later ones for 30 s at each try. It is now given up after 4 s if another transaction waits, and never otherwise, so that a large one
+still gets through a slow link. A child is recognised by any of its inputs. On a server that needs over 4 s for a batch, transactions go singly.
 
-**Tests.** `TestABroadcastThatAProxyRefusesHoldsUpOnlyItsChild`, `TestABroadcastThatAProxyRefusesGoesToAFallback`.
+**Tests.** `TestABroadcastThatAProxyRefusesHoldsUpOnlyItsChild`, `TestABroadcastThatAProxyRefusesGoesToAFallback`, `TestABroadcastThatHangsHoldsUpOnlyItsChild`.

@@ -16,6 +16,7 @@ A hub that has too few already can add machines again, since a drained machine t
 
 **Cost.** A running machine cannot be drained while the control group has no leader.
 
-**Left.** In a split of five or more machines with the control group on the smaller side, each side can drain machines of the other.
+**A split of five or more,** with the control group on the smaller side, still let each side drain machines of the other. A machine that misses most of the others now refuses: `TestTheSmallerSideOfASplitAcceptsNoDrain`.
+A hub that has lost most of its machines must therefore replace some in their places before it drains any.
 
 **A first version** waited for ever if the leader was lost just after it had been asked. A run under load found it. `TestADeadMachineIsDrainedThoughTheLeaderCanCommitNothing`.

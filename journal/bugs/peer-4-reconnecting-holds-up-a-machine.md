@@ -13,6 +13,6 @@ channels are counted once in a step.
 
 Ordinary commitments are not paced by time. An honest merchant makes as many signatures a second as an attacker could, and the attacker has to make its own.
 
-**Tests.** `TestAPeerThatHasUsSignAgainAndAgainWaits` counts the repeats. The walk has only its script, since a test would have to assert a speed.
+**Tests.** `TestAPeerThatHasUsSignAgainAndAgainWaits` counts the repeats. `TestProposalsWalkTheChannelsOnceInAStep` has the walk.
 
 **Cost.** A peer with over 10,000 HTLCs in flight, counted on each funding, takes a second longer to come back for each further 10,000.

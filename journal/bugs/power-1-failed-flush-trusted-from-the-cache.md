@@ -16,4 +16,4 @@ nothing earlier can be missing. Doing so for every segment also mends a node tha
 
 **Not chosen.** Dropping the cache with `fadvise`. It is only advice, and phones may lack it.
 
-**Left.** After the reboot the frame is gone and later records build on it. Such a node is still refused.
+**What an upgrade cannot mend.** After the reboot the frame is gone and later records build on it. Such a node is still refused.

@@ -13,4 +13,4 @@ the leftovers to a folder and begins again.
 
 **Not chosen.** Deleting the leftovers: somebody may have put a seed there. Building beside it and renaming: the directory may be a mount point.
 
-**Left.** What 5e3de31 left half made has no marker, and cannot be told from a node that has lost files.
+**What an upgrade cannot mend.** What 5e3de31 left half made has no marker, and cannot be told from a node that has lost files.

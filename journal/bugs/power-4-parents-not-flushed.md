@@ -8,5 +8,4 @@
 
 **Fix.** Every folder of a node is made by `store.MakeDurably`, which the store already used.
 
-**Tests.** The script `init_does_not_flush_new_parents.py` alone. Package `config` writes to the real file system, so no test in the project can cut
-its power.
+**Tests.** `TestMakingANodeFlushesEveryFolderThatItAddsTo`, which fails with `MkdirAll` put back, and the script `init_does_not_flush_new_parents.py`.

@@ -12,5 +12,5 @@
 
 **Cost.** One more call in a batch for each block.
 
-**Left.** A node that has already read foreign blocks does not mend itself. Its records look just like those of a node whose server is behind, and it
+**What an upgrade cannot mend.** A node that has already read foreign blocks does not mend itself. Its records look just like those of a node whose server is behind, and it
 has acted on the heights.
