@@ -45,8 +45,10 @@ func TestAnOfflineStartDoesNotGuessTheMarketsRate(t *testing.T) {
 	atMarket := &pb.WithdrawRequest{IdempotencyKey: "market", Address: made.Address, AmountSat: 10_000}
 	_, err = p.Withdraw(ctx, atMarket)
 	require.ErrorContains(t, err, "fee rate is unknown")
-	_, err = p.Withdraw(ctx, &pb.WithdrawRequest{IdempotencyKey: "chosen", Address: made.Address, AmountSat: 10_000, FeeRateSatPerVbyte: 20})
+	sent, err := p.Withdraw(ctx, &pb.WithdrawRequest{IdempotencyKey: "chosen", Address: made.Address, AmountSat: 10_000, FeeRateSatPerVbyte: 20})
 	require.NoError(t, err)
+	_, err = p.BumpTransaction(ctx, &pb.BumpTransactionRequest{Txid: sent.Txid})
+	require.ErrorContains(t, err, "fee rate is unknown")
 
 	net.delay.Store(0)
 	_, err = p.WaitCurrent(ctx)

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,6 +37,25 @@ func TestACopyFromBeforeTheFirstStartFindsItsCoins(t *testing.T) {
 	m.Fund(700_000)
 	w.Mine(20, m)
 	restore()
+	w.Mine(1, m)
+	require.EqualValues(t, 700_000, balanceOf(m).Wallet.SpendableSat)
+}
+
+func TestAnEarlierReleasesCopyFromBeforeTheFirstStartFindsItsCoins(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	m := w.InitNode("alice", 1)[0]
+	data, copied := config.Dir(m.Dir).Data(), t.TempDir()
+	require.NoError(t, os.Remove(filepath.Join(data, "made.toml")))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(data)))
+	clitest.Start(m)
+	m.Fund(700_000)
+	w.Mine(20, m)
+	m.Kill()
+	require.NoError(t, errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(copied))))
+	// It is put back a day later, by a tool that keeps no dates.
+	require.NoError(t, os.Chtimes(filepath.Join(data, "identity.toml"), time.Time{}, time.Now().Add(24*time.Hour)))
+	clitest.Start(m)
 	w.Mine(1, m)
 	require.EqualValues(t, 700_000, balanceOf(m).Wallet.SpendableSat)
 }

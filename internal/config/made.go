@@ -28,15 +28,11 @@ func (d Dir) writeMade() error {
 }
 
 // Made returns a time from before the node had any money. fresh says that these very files were made a moment ago.
-func (d Dir) Made() (at time.Time, fresh bool, err error) {
+func (d Dir) Made() (at time.Time, fresh bool) {
 	var m made
 	if text, err := os.ReadFile(d.madePath()); err == nil && decodeTOML(text, &m) == nil && !m.At.IsZero() {
-		return m.At, m.Imprint == d.imprint() && time.Since(m.At).Abs() < justMade, nil
+		return m.At, m.Imprint == d.imprint() && time.Since(m.At).Abs() < justMade
 	}
-	// Formats 4 and 5 have no such note.
-	identity, err := os.Stat(d.identityPath())
-	if err != nil {
-		return at, false, err
-	}
-	return identity.ModTime(), false, nil
+	// Formats 4 and 5 have no such note, and a copy need not have kept their files' dates.
+	return time.Unix(0, 0), false
 }

@@ -38,6 +38,8 @@ func (c *control) checkPriced(request any) *op.Error {
 		atMarket = r.FeeRate == 0
 	case *op.Withdraw:
 		atMarket = r.FeeRate == 0
+	case *op.BumpTx:
+		atMarket = r.FeeRate == 0
 	}
 	if atMarket && !c.Chain.Lookout().Priced() && !c.begun(request) {
 		return op.Errorf(op.Unavailable, "the market's fee rate is unknown until a chain server answers; try again then, or give a rate")

@@ -177,31 +177,28 @@ func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 }
 
 // firstHeight returns where a first start begins to read the chain. It may be that of a copy from before the real one.
-func (s Setup) firstHeight(ctx context.Context, m *Machine) (int32, error) {
+func (s Setup) firstHeight(ctx context.Context, m *Machine) int32 {
 	if !m.Host.FirstRun() {
-		return 0, nil
+		return 0
 	}
-	made, fresh, err := s.Dir.Made()
-	if err != nil || fresh {
-		return 0, err
+	made, fresh := s.Dir.Made()
+	if fresh {
+		return 0
 	}
-	return m.chain.HeightSince(ctx, made), nil
+	return m.chain.HeightSince(ctx, made)
 }
 
 func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
 	c := s.Config
 	cfg := NodeConfig(c, s.seed)
-	first, err := s.firstHeight(ctx, m)
-	if err != nil {
-		return nil, err
-	}
-	cfg.FirstHeight = first
+	cfg.FirstHeight = s.firstHeight(ctx, m)
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	cfg.Glances = s.InApp
 	if c.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}
 	if c.Peer.Listen != "" {
+		var err error
 		cfg.Listener, err = socket.Listen(c.Peer.Listen)
 		if err != nil {
 			return nil, fmt.Errorf("peer.listen: %w", err)

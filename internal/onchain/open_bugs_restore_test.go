@@ -33,3 +33,17 @@ func TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailedUntilTheDiskIsProve
 	w.payer.RestoreCopy(disk)
 	openbugs.Expect(t, "operator-4", w.status(w.payer, p) != op.PaymentFailed, "a payment that was made does not read as failed")
 }
+
+func TestOpenBugAForceCloseIsLostWhenBothEndsHaveOnlyTheirSeeds(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.closeUnheard(w.payee)
+	w.Mine(5)
+	w.hub.RestoreSeed(1)
+	w.payee.RestoreSeed(1)
+	w.dialHub(w.payee)
+	w.Heal()
+	w.Mine(1)
+	require.Equal(t, op.DoubtBackup, w.doubts(w.payee.Node))
+	openbugs.Expect(t, "operator-11", len(recovered(w.payee.Node)) > 0, "the phone finds its balance")
+}

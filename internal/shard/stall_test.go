@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -26,4 +27,14 @@ func TestInputThatWaitedOutAStallDoesNotVouchForAPhone(t *testing.T) {
 			p.Succeeds()
 		})
 	}
+}
+
+func TestOpenBugInputThatWaitedOutAShortStallVouchesForAPhone(t *testing.T) {
+	w, _, _, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor, Watchful: true})
+	b.Wire.Suspend()
+	w.Sim.Skip(1900 * time.Millisecond) // too short for the lookout
+	b.Out.Slip(&lnwire.Ping{})
+	b.Far.Pay(b, some)
+	w.Advance(time.Second)
+	openbugs.Expect(t, "known-18", adds(b) == 0, "nothing is signed to a phone that has been silent for over 1.5 s")
 }

@@ -18,7 +18,7 @@ const MemberCoins = 8
 // Earmark keeps an amount for owner, who will Reserve it later, or with zero ends that. It ties up no
 // coin: other spends may take any, as long as their change leaves enough.
 func (w *Wallet) Earmark(owner string, amount ln.Sat) {
-	delete(w.promises, owner)
+	delete(w.state.Promises, owner)
 	if amount == 0 {
 		delete(w.state.Earmarks, owner)
 	} else if w.state.Earmarks == nil {
@@ -31,8 +31,8 @@ func (w *Wallet) Earmark(owner string, amount ln.Sat) {
 
 // promise stands in for an earmark, from when its request is admitted until its channel has stored that and written.
 type promise struct {
-	amount ln.Sat
-	until  time.Time
+	Amount ln.Sat
+	Until  time.Time
 }
 
 // promiseFor is how long, if the request never gets to its channel.
@@ -40,16 +40,24 @@ const promiseFor = 15 * time.Second
 
 // Promise keeps an amount for owner until its Earmark.
 func (w *Wallet) Promise(owner string, amount ln.Sat) {
-	if w.state.Earmarks[owner] == 0 {
-		w.promises[owner] = promise{amount, w.env.Now().Add(promiseFor)}
+	if w.state.Earmarks[owner] != 0 {
+		return
 	}
+	if w.state.Promises == nil {
+		w.state.Promises = map[string]promise{}
+	}
+	w.state.Promises[owner] = promise{amount, w.env.Now().Add(promiseFor)}
+	w.saveState()
 }
 
 func (w *Wallet) promisedBesides(owner string) (sum ln.Sat) {
-	maps.DeleteFunc(w.promises, func(_ string, p promise) bool { return !w.env.Now().Before(p.until) })
-	for other, p := range w.promises {
+	maps.DeleteFunc(w.state.Promises, func(_ string, p promise) bool {
+		left := p.Until.Sub(w.env.Now())
+		return left <= 0 || left > 2*promiseFor // the last leader's clock may have been far ahead
+	})
+	for other, p := range w.state.Promises {
 		if other != owner {
-			sum += p.amount
+			sum += p.Amount
 		}
 	}
 	return sum

@@ -72,6 +72,8 @@ type state struct {
 	Receive, Change branch
 	// Earmarks holds what each owner will need.
 	Earmarks map[string]ln.Sat `cbor:",omitempty"`
+	// Promises are earmarks that have yet to arrive.
+	Promises map[string]promise `cbor:",omitempty"`
 }
 
 // Prefixes of the store's keys.
@@ -119,8 +121,6 @@ type Wallet struct {
 	// building holds the transactions from Build that are neither sent nor released.
 	building []*published
 	relay
-	// promises are earmarks that have yet to arrive.
-	promises map[string]promise
 	// inherited says that an earlier self may have given out addresses, and wide that they are looked for.
 	inherited, wide bool
 	// splitAt is when a large coin will be split to fill the pool, or zero.
@@ -142,7 +142,7 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
 		Log: slog.New(slog.DiscardHandler), Decided: func(chainhash.Hash, bool) {}, env: env, ring: ring, source: source,
 		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
-		relay: relay{map[chainhash.Hash]bool{}, map[chainhash.Hash][]*group.Call{}}, promises: map[string]promise{},
+		relay: relay{map[chainhash.Hash]bool{}, map[chainhash.Hash][]*group.Call{}},
 	}
 	if data := env.Get([]byte(stateKey)); data != nil {
 		w.state, w.inherited = *codec.Stored[state](data), true

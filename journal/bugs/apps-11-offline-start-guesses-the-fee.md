@@ -9,6 +9,7 @@ Storing the estimate was not chosen: a phone's may be weeks old.
 
 **Cost.** An app that withdraws offline must give a rate or wait.
 
-**Left.** A server that answers and has no estimate still means 10 sat/vB, since a new regtest chain has none. `BumpTransaction` and the node's own claims use the guess while offline; they are raised later.
+**The same elsewhere.** `BumpTransaction` at the market's rate used the guess too, and is refused likewise. The node's own claims cannot leave before a server answers, and are raised from then on.
+A server that answers and has no estimate is [field-5](field-5-no-fee-estimate.md).
 
 **Tests.** `TestAnOfflineStartDoesNotGuessTheMarketsRate`, and `offline_start_guesses_the_fee.py`.

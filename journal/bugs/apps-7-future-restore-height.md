@@ -10,4 +10,4 @@
 
 **Tests.** `TestABirthThatWasSetTooLateCanBePutRight`.
 
-**Left.** It is still accepted while the server cannot see, and the balance says why it is empty.
+While the server cannot see there is no tip to check a height against, so it is accepted, and the balance says why it is empty.

@@ -11,4 +11,6 @@ read in the Step that asks for a probe is no answer to it, since the ping has no
 
 **Cost.** One round trip for each payee in the 5 s after a stall.
 
-**Left.** A stall too short for the lookout, about 2 s, adds its length to the 1.5 s. Old input that is read only after the probe has left passes for its answer.
+**Still open.** A stall too short for the lookout, about 2 s, adds its length to the 1.5 s: `TestOpenBugInputThatWaitedOutAShortStallVouchesForAPhone`. Old input that is read only after the probe has left passes for its answer.
+The payment then waits for the woken phone, as it does for one that is suspended just after its last ping. The kernel's time of arrival would mend both, as in [payments-4](payments-4-held-call-pays-after-a-failure.md).
+It was not tried: a hub that is 1.5 s behind would find every answer stale, and needs another rule for that.

@@ -6,8 +6,9 @@
 
 **Fix.** The wallet's yes is itself a promise, which lasts until the earmark comes, or 15 s. What only a promise stands in the way of is `busy`, since its request may never be stored.
 
-**Left.** The promise is in memory. A failover of the control group within that round trip, or a call that is held up for over 15 s at just that point, opens the gap again. The second splice then waits, and fails with its reason.
+**A second fix.** The promise was in memory, so a failover of the control group opened the gap again. It is stored, for one more write with each splice-in. `TestTwoSpliceInsDoNotShareCoinsAcrossAFailover` fails without that.
 
-**Cost.** None.
+**Still open.** A call that is held up for over 15 s between the wallet's yes and its channel: `TestOpenBugASpliceInThatIsHeldUpSharesItsCoins`. The second splice then waits, and fails with its reason. A promise with no end would keep
+the coins of every call whose machine died. The channel could refuse a late call only by another machine's clock, or by asking the wallet before it answers, which was not built.
 
 **Tests.** `TestTwoSpliceInsAtOnceDoNotShareCoins`, `TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes`.

@@ -13,7 +13,7 @@ A row's lack of `Deposits` would not do as the sign: no row of format 5 has any,
 
 **Test.** `TestTheSweepOfALostStateBelongsToItsClose`.
 
-**Left.** A row that format 5 stored does not say, and stays a deposit.
+**What an upgrade cannot mend.** A row that format 5 stored does not say, and stays a deposit.
 
 ## A recovered channel is overdrawn
 
@@ -27,8 +27,8 @@ A row's lack of `Deposits` would not do as the sign: no row of format 5 has any,
 
 **Cost.** The `close` row of a channel that was recovered earlier moves back to its sweep's time.
 
-**Left.** By the code, a penalty, or a close that pays more than an old disk knew of, still overdraws its channel until the `close` row. The same rule was not applied to those:
-their balances can still change, so an early row might have to be taken back.
+**Still open.** A penalty, or a close that pays more than an old disk knew of, overdraws its channel from the sweep until the `close` row: `TestOpenBugAPenaltyOverdrawsItsChannel`. The same rule was not applied to those:
+their balances can still change, so an early row might have to be taken back from a closed period.
 
 ## An export across a reorg
 
@@ -52,7 +52,7 @@ their balances can still change, so an early row might have to be taken back.
 
 **Test.** `TestATrimmedPaymentOfFormat4TakesThePeersWord`.
 
-**Left.** A close that was archived before the upgrade has no record to mend.
+**What an upgrade cannot mend.** A close that was archived before it has no record left.
 
 ## A child is never bumped
 

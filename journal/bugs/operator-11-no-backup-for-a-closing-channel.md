@@ -10,4 +10,7 @@
 
 **Considered.** A ping will not do: the link answers it, and can overtake a blob that waits at the gate.
 
-**Left.** A peer that was itself restored from its seed has no channel with us, and so keeps no backup.
+## Given up
+
+A peer that was itself restored from its seed has no channel with us, and so has no backup to give: `TestOpenBugAForceCloseIsLostWhenBothEndsHaveOnlyTheirSeeds`. The script of our balance needs the peer's revocation basepoint,
+which comes from a salt that was on the two disks and in the two backups. Nothing on the chain has it. The balance says that money may be missing.

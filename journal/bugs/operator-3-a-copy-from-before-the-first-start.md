@@ -5,7 +5,7 @@
 **Cause.** A group with no cursor began at the tip. A first start cannot know that it is not the first.
 
 **Fix.** `init` writes its time into `data/made.toml`. A first start finds the oldest block that is dated no earlier, and begins 12 before it, since dates may be two hours out. It begins at the tip if that is older than `init`, or if the files are no copy and under a minute old.
-A directory that an earlier release made goes by the date of its `identity.toml`. And `lost+found` no longer passes for records.
+And `lost+found` no longer passes for records.
 
 **Tests.** `TestACopyFromBeforeTheFirstStartFindsItsCoins`, `TestANewFileSystemIsNotTakenForANewNode`.
 
@@ -13,4 +13,6 @@ A directory that an earlier release made goes by the date of its `identity.toml`
 
 **Tried first.** Going by the time alone. A test chain's dates run ahead of the clock, so every new node read old blocks, which `TestAFirstStartOnASlowNetworkBeginsAtTheTip` caught.
 
-**Left.** A node that has already started from such a copy needs `init --restore`. So does a copy of an earlier release's that did not keep its files' dates, and one on a test chain whose blocks are all dated in the past.
+**A second fix.** A copy of an earlier release's need not have kept that date. With no `made.toml`, a first start reads the whole chain: `TestAnEarlierReleasesCopyFromBeforeTheFirstStartFindsItsCoins`.
+
+**What an upgrade cannot mend.** A node that has already started from such a copy looks like any other, and needs `init --restore`. So does one on a test chain whose new blocks are dated before `init`.
