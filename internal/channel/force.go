@@ -225,8 +225,7 @@ func (c *Channel) weigh(err error) {
 		c.Closing.AskUntil = 0
 		fallthrough
 	default:
-		c.unsure = false
-		c.clearDoubted()
+		c.confirm()
 	}
 }
 

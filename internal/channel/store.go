@@ -120,7 +120,7 @@ func Load(env *Env) []*Channel {
 	channels := load(env, []byte{livePrefix})
 	for _, c := range channels {
 		c.dormant = env.Alone || c.Wariness.Epoch != env.Epoch
-		c.unsure = c.dormant
+		c.unsure = c.dormant && (env.Alone || c.Wariness.Confirmed != env.Epoch || c.Closing.LeftToPeer)
 		c.forgetSession()
 		c.doubtUnsigned()
 		c.noteInherited()

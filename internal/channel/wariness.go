@@ -14,7 +14,9 @@ import (
 type wariness struct {
 	// Epoch is the Env's when the channel was made, or last revoked a commitment.
 	Epoch uint64 `cbor:",omitzero"`
-	Spell *spell `cbor:",omitzero"`
+	// Confirmed is the last in which the peer agreed with a cluster's channel that had revoked none.
+	Confirmed uint64 `cbor:",omitzero"`
+	Spell     *spell `cbor:",omitzero"`
 	// Doubted are offers that this disk has not signed, and that a later state, if we have lost one, may have.
 	Doubted []*htlc.Offer `cbor:",omitempty"`
 	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
@@ -128,7 +130,12 @@ func (c *Channel) doubtUnsigned() {
 	})
 }
 
-func (c *Channel) clearDoubted() {
+// confirm takes the peer's word that our state is current. A cluster loses no records within an epoch, so there it outlasts a failover.
+func (c *Channel) confirm() {
+	c.unsure = false
+	if c.Restored() && !c.env.Alone {
+		c.Wariness.Confirmed = c.env.Epoch
+	}
 	for _, o := range c.Wariness.Doubted {
 		c.raise((*Cleared)(o))
 	}

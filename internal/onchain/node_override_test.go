@@ -60,3 +60,60 @@ func TestAHubForwardsAgainAfterAnOverrideHasTakenOneShardBack(t *testing.T) {
 	}
 	require.NotZero(t, tried)
 }
+
+func TestAHubFindsAChannelThatAnOverrideHasLost(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	young := w.crowd(1, 1_000_000, 200_000)[0]
+	w.hub.Override(old)
+	w.Heal()
+	w.Mine(1)
+	w.hub.Crash()
+	found := recovered(w.hub)
+	require.Len(t, found, 1)
+	require.Equal(t, young.ID, found[0].Peer)
+	require.InDelta(t, 800_000, int64(found[0].Recovering), 10_000)
+}
+
+func TestAFailoverLongAfterAnOverrideHoldsAPaymentOnlyForItsTime(t *testing.T) {
+	t.Parallel()
+	for name, confirmed := range map[string]bool{"its payee has been back": true, "it has not": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{HoldFor: 20 * time.Second}, rig.Options{})
+			w.hub.Override(w.hub.Backup())
+			if confirmed {
+				w.Heal()
+				w.payee.Wire.Cut()
+			}
+			w.payer.Wire.Connect()
+			w.Advance(time.Minute)
+			p := w.payer.Pay(w.payee, stake.Msat())
+			w.Advance(time.Second)
+			w.hub.Crash()
+			w.payer.Wire.Connect()
+			w.Advance(20 * time.Second)
+			require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+		})
+	}
+}
+
+func TestAPeersWordAfterAnOverrideOutlastsAFailoverButNoOverride(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string]bool{"a failover": false, "an override": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			funding := w.payee.View().Funding
+			w.hub.Override(w.hub.Backup())
+			w.Heal()
+			if again {
+				w.hub.Override(w.hub.Backup())
+			}
+			w.hub.Crash()
+			w.forceClose(w.payee.Far)
+			require.Equal(t, again, len(published(w.hub, funding)) == 0)
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"harborlane.example/spliced/internal/htlc"
@@ -18,6 +20,25 @@ var (
 
 // epoch changes with each sign that the shard's records have gone back.
 func (s *shard) epoch() uint64 { return s.Imprint + uint64(s.env.Overrides()) }
+
+// mayHaveGoneBack is true for good once it is true.
+func (s *shard) mayHaveGoneBack() bool { return s.Alone || s.shared.Epoch != 0 }
+
+// epochKey holds the epoch of the last leader of a cluster's shard.
+var epochKey = []byte("Re")
+
+// enterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader
+// of an epoch deals with all of that, so a later one finds only what has come since.
+func (s *shard) enterEpoch() (old bool) {
+	if s.Alone || !s.mayHaveGoneBack() {
+		return s.Alone
+	}
+	epoch := binary.AppendUvarint(nil, s.shared.Epoch)
+	if old = !bytes.Equal(s.env.Get(epochKey), epoch); old {
+		s.env.Put(epochKey, epoch)
+	}
+	return old
+}
 
 // doubt reports whether one of the channels has taken the offer into its care.
 func (s *shard) doubt(choices []*entry, o htlc.Offer) bool {

@@ -28,9 +28,9 @@ func (p *doubtedPart) key() []byte { return append([]byte(doubtedPrefix), p.Offe
 
 func (s *shard) doubtsOrder(o *order) bool { return s.Alone || o.Epoch != s.shared.Epoch }
 
-// doubtParts follows the loading of an order.
+// doubtParts follows the loading of an order from records that may be old.
 func (s *shard) doubtParts(o *order) {
-	if len(o.Parts) == 0 || !s.doubtsOrder(o) {
+	if len(o.Parts) == 0 {
 		return
 	}
 	for _, p := range o.Parts {

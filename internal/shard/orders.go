@@ -79,7 +79,7 @@ type orderBook struct {
 	newlyDoubted bool
 }
 
-func (s *shard) loadOrders() {
+func (s *shard) loadOrders(old bool) {
 	b := &s.orders
 	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
 	b.debts = group.All[debt](s.env, []byte(debtPrefix))
@@ -87,7 +87,9 @@ func (s *shard) loadOrders() {
 	for _, o := range group.All[order](s.env, []byte{orderPrefix}) {
 		o.expires = o.Quote.Expires()
 		b.add(o)
-		s.doubtParts(o)
+		if old {
+			s.doubtParts(o)
+		}
 		for i := range o.Parts {
 			// The last leader's clock may have been ahead.
 			o.Parts[i].Until = group.Sooner(o.Parts[i].Until, s.shared.Now.Add(orderHold))

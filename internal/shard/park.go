@@ -66,11 +66,11 @@ func (s *shard) addParked(p *parked, r *remote) {
 	l.count, l.next = l.count+1, p.serial+1
 }
 
-// loadParked follows the loading of the channels.
-func (s *shard) loadParked() {
+// loadParked follows the loading of the channels. old is as enterEpoch says.
+func (s *shard) loadParked(old bool) {
 	for _, p := range group.All[parked](s.env, []byte{parkedPrefix}) {
 		r := new(remote) // for one whose channel has closed
-		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); s.doubt(choices, p.offer) {
+		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); old && s.doubt(choices, p.offer) {
 			s.env.Delete(p.key())
 			continue
 		} else if len(choices) > 0 {

@@ -25,7 +25,7 @@ var searchKey = []byte("N")
 const smallPool = 64
 
 // search looks for our money in channels that the store has no record of. Only a node that was restored
-// from its seed has one, or one of one machine, whose disk may be old.
+// from its seed has one, or one whose records may have gone back.
 //
 // It knows a stray commitment for ours by a payment key from the pool, by the payment key that an older
 // channel derives from its peer's id, or by a backup that a peer has given back.
@@ -69,7 +69,7 @@ func (s *shard) startSearch() {
 		s.shared.PaymentKeys = s.paymentKeys(s.Coordinator)
 	}
 	stored := s.env.Get(searchKey)
-	if s.Birth == 0 && !s.Alone {
+	if s.Birth == 0 && !s.mayHaveGoneBack() {
 		if stored != nil {
 			s.env.Delete(searchKey) // so that a later search reads the blocks that pass meanwhile
 		}

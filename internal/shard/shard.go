@@ -149,8 +149,9 @@ func Start(cfg Config) group.Start {
 		}
 		s.loadBlobs()
 		s.htlcSwitch.Resume()
-		s.loadParked()
-		s.loadOrders()
+		old := s.enterEpoch()
+		s.loadParked(old)
+		s.loadOrders(old)
 		s.recallOnions()
 		s.startSearch()
 		return s

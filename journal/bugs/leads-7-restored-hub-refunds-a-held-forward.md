@@ -15,7 +15,7 @@ If the payee stays away, it is refunded 12 blocks after its expiry.
 
 **First payments** (`shard/doubtedparts.go`). Their parts belong to no channel, and the lost state may have opened one. They are kept apart, never passed on, and the shard looks for their preimages in whole blocks.
 They fail as retryable once the payee has answered a question about its height without first naming an unknown channel, and no close of one has been found. A pong would not do: the link sends it, ahead of the shard's greeting.
-A cluster does not search for such closes, so after an override they wait until their expiry + 12. Tests: `TestARestoredHubRefundsNoFirstPaymentThatItMayHavePassedOn` and its neighbours, which fail without the fix.
+Tests: `TestARestoredHubRefundsNoFirstPaymentThatItMayHavePassedOn` and its neighbours, which fail without the fix.
 
 **Format 5** stored an unsigned forward without its hash. The incoming onion is peeled again for it: `TestACopyOfFormat5CollectsAForwardThatItHadNotSigned`.
 
