@@ -40,6 +40,14 @@ func (sw *Switch) Outdated() {
 	}
 }
 
+// Proofs changes with each run in which the disk has proved old, and is zero if it never has.
+func (sw *Switch) Proofs() uint64 {
+	if sw.review == nil {
+		return 0
+	}
+	return uint64(sw.review.At.UnixNano())
+}
+
 func (sw *Switch) beginReview() {
 	if sw.cfg.Feed == nil || sw.review != nil && sw.review.At.Equal(sw.outset.At) {
 		return

@@ -111,3 +111,27 @@ func TestARestartAndACloseLeaveAFailedPaymentFailed(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, w.payer.View().Status)
 	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
 }
+
+func TestOneChannelsProofOfASnapshotIsASignForTheOthers(t *testing.T) {
+	t.Parallel()
+	w := newWatchfulTown(t)
+	other := w.Node("other", rig.Options{})
+	w.Fund([]*rig.Node{other}, 2*rig.Capacity)
+	second := w.Open(other, rig.Capacity, 0, w.payee.Node)[0]
+	p, expiry := w.claimUnheard(stake)
+	funding, old := w.payee.View().Funding, w.payee.Backup()
+	w.Heal()
+	p.Succeeds()
+	second.Pay(second.Far, 1000).Succeeds()
+	w.Mine(int(expiry - 17 - w.height()))
+	w.payee.Restore(old)
+	second.Wire.Connect()
+	for block := range 10 {
+		w.Advance(10 * time.Minute)
+		w.Mine(1)
+		if block == 4 {
+			w.payee.Crash()
+		}
+	}
+	require.Empty(t, published(w.payee.Node, funding))
+}

@@ -18,8 +18,10 @@ var (
 	errMayBeMade   = op.Errorf(op.OutcomeUnknown, "a channel's state was lost, and this payment may have been made in that state")
 )
 
-// epoch changes with each sign that the shard's records have gone back.
-func (s *shard) epoch() uint64 { return s.Imprint + uint64(s.env.Overrides()) }
+// epoch changes with each sign that the shard's records have gone back. One channel's proof is a sign for the others.
+func (s *shard) epoch() uint64 {
+	return s.Imprint + uint64(s.env.Overrides()) + s.htlcSwitch.Proofs()
+}
 
 // mayHaveGoneBack is true for good once it is true.
 func (s *shard) mayHaveGoneBack() bool { return s.Alone || s.shared.Epoch != 0 }

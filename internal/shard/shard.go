@@ -130,7 +130,7 @@ func Start(cfg Config) group.Start {
 			Stays: cfg.Coordinator || cfg.AlwaysOn,
 		}
 		s.shared.Tip = s.blocks.Tip()
-		s.shared.Epoch, s.shared.FromSeed = s.epoch(), cfg.Birth > 0
+		s.shared.FromSeed = cfg.Birth > 0
 		s.shared.BeginSpell()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
@@ -143,6 +143,7 @@ func Start(cfg Config) group.Start {
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.Coordinator || cfg.AlwaysOn && cfg.KeepsReserve,
 		})
+		s.shared.Epoch = s.epoch()
 		s.loadPeers()
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c).logged = c.Status()
@@ -201,6 +202,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.steps++
 	s.warmEvents(events)
 	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
+	s.shared.Epoch = s.epoch()
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.shared.Crowded = s.Crowded || s.load.crowded
 	s.lookAtChain()

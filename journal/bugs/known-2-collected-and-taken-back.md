@@ -16,9 +16,15 @@ The setting would not do, since an operator who raised it meanwhile would have t
 The shard stores that as a debt, as for [known-23](known-23-double-spent-first-payment.md), and opens a channel with that push when the payee connects. A cheat gains nothing that a dearer claim would not have given it, but for one channel.
 Closes that kept money under an earlier release are left alone, since their operator may have paid. So is one on a disk that is known to be old. `TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce`.
 
-**Left.** The payee's invoice stays `reversed`, since a push names no payment: `TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed`.
-
 **Tried against the argument.** A wallet coin in the timeout would let the hub revoke it, by spending that coin. But every timeout would then need a coin of its own, which is how [closes-1](closes-1-small-timeouts-hold-every-coin.md) lost forwards,
 and a miner that ignores the claim can ignore that spend too.
 
 **Rejected.** Raising the timeout to force a decision: it pays up to half of the HTLC to take money from a payee that has claimed it.
+
+## Given up
+
+The race itself stays. A second reading, by a model that had not written the above, found no way to take a signed timeout back. The money is made good only by a hub that is honest and can open a channel.
+
+The payee's invoice then stays `reversed`, though its payer has `succeeded`: `TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed`. That is true of the payment, and the export has both its `loss` and the new channel's balance.
+The hub's word that it counts the HTLC as paid comes before any money does, so taking it would make `paid` a lie whenever the push fails. Matching a push by its amount would take a gift for a repayment.
+It could be mended between spliced nodes, by naming the hashes in `open_channel` and keeping them until the funding is final. That is a new extension for a status that errs toward "not paid", and it was not built.

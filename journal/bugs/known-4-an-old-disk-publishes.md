@@ -15,7 +15,12 @@ times of change and of modification the same. A start that finds them apart touc
 
 **Cost.** Those claims have 6 blocks to be mined, and not 16. An upgrade rewrites the label, so it counts as a sign until the channel's next payment.
 
-**Still open,** and no fix is possible from the disk and the peer alone:
+**Narrowed again.** A snapshot leaves no sign in its files, but a node with several channels soon gets one: once any of them has [proved the disk old](operator-4-restored-payer-says-failed.md), the others wait as a copy's do.
+`TestOneChannelsProofOfASnapshotIsASignForTheOthers` fails without that.
+
+## Given up
+
+No fix is possible from the disk and the peer alone:
 
 - The peer is out of reach during the claim's last 6 blocks, or for 2 of its last 18 after a snapshot with a large claim. A node that was only moved has the same files and the same silence, and must publish.
 - A dishonest peer echoes the old numbers. Its word is the only witness, and it holds the secret of every revoked commitment. Refusing to believe it gains nothing: it can stay silent until we publish.
@@ -24,3 +29,6 @@ A counter outside the disk, such as in a phone's key store, would settle both. T
 
 **A second reading** tried to refute that, and found no way. Never publishing with a sign would rob every phone that was moved, upgraded or had its files relabelled. The peer's backup has no commitment number,
 and comes only from the peer, which is absent or lying here. The chain shows nothing of a revocation. `TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks` shows the first case.
+
+**A third reading** found the sign above, and nothing for the rest. Never publishing once another channel has given proof would be wrong too: this one may not have changed since the copy, and a silent peer would then keep its claim.
+Keeping a commitment unrevoked until its claims have expired would make publishing it harmless, but BOLT 2 allows no further payment until that revocation.

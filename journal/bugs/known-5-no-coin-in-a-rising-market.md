@@ -2,7 +2,9 @@
 
 **Known** from the manual. The model that tested closes took the market from 5 to 20 sat/vB with the hub silent, and the commitment was unmined 6 blocks after the expiry.
 
-**Not fixed.** Until the commitment is mined, the phone can add a fee only from an input that it controls, and it has one: its anchor, of 330 sat. Its balance and every HTLC output have a relative lock, so they cannot pay
+## Given up
+
+Until the commitment is mined, the phone can add a fee only from an input that it controls, and it has one: its anchor, of 330 sat. Its balance and every HTLC output have a relative lock, so they cannot pay
 for their own parent. A commitment at another rate needs the signature of the peer, which is silent by assumption. So with the signatures that it holds, no transaction of the phone's pays more.
 
 **What was weighed.**
@@ -24,5 +26,8 @@ A coin deposited in the last 18 blocks still saves the payment, and the alarm as
 | Publish the peer's commitment, or a cooperative close | The phone has no signature of the peer's for either |
 | Borrow from another channel | That takes a close of its own and its delay, or a splice with the silent hub |
 | Size the phone's anchor by its HTLCs, from its own balance | **It would work:** the anchor is then a coin. But it is a new form of commitment that both ends must agree on. A cheat keeps that output of a revoked commitment, anybody takes it after 16 blocks if the phone is off, and a first payment has no balance to draw on. Not built |
+
+**A third reading** agrees. A larger anchor would not end the bug either: it is one more bound, chosen before the market is known, and neither an older peer nor a channel that is open today has it.
+Nothing on the phone's disk enters into it, so a copy and an overwrite make no difference.
 
 So it stays open. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.

@@ -12,8 +12,11 @@ A later spell waits for half of that length, and then publishes. With 6 blocks l
 **Cost.** Up to 8 small writes a spell, and only while a claim is unanswered. A phone that wakes with 4 to 6 blocks left gives its hub 3 s, where it had 60.
 A snapshot that was taken in such an outage has the stored spell, and gives the hub as little as 3 s; see known-4 and review-5 for that balance.
 
-**What it asks of a phone,** as the manual says. A claim needs a mined commitment, so enforcing takes two spells, and one more before them if the first is short and has over 6 blocks left. Publishing in that first spell would close a channel at every
-slow connection, from a disk that may be old. A force-close by the operator needs 144 blocks found while the phone runs: that delays money, and loses none.
-
 **Tried first.** Adding up the time spent asking until it is 60 s, as suggested. Eighteen spells of 1 s never get there. And a stored sum that is used up would let a restored disk publish
 before it had dialled, so each spell asks anew.
+
+## Given up
+
+A claim needs a mined commitment, so enforcing takes two spells. A phone whose first spell since its claim is short, and has 7 to 18 blocks left, needs a third: `TestOpenBugAPhoneThatFirstWakesLateNeedsAThirdSpellToEnforceItsClaim`.
+That spell cannot know that it will be short, or how many will follow. Up to its end it is the same as the first seconds of a long run with a hub that is slow to answer, or of a snapshot whose claim was settled long ago.
+Publishing there closes the one's channel and forfeits the other's, so no rule serves all three. A force-close by the operator needs 144 blocks found while the phone runs: that delays money, and loses none.
