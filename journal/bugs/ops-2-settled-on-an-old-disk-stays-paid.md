@@ -16,3 +16,5 @@ A channel stores which incoming HTLCs it was loaded without an answer for, until
 **Cost.** One more value of `InvoiceStatus`, which only a restored node gives. One write at the start for each channel with an unanswered HTLC. The export keeps the receipt of an invoice that was settled before it became unknown, and the `close` row has any difference.
 
 **Not taken.** Reversing every preimage that was applied while the disk was unproven: the lost state may have settled the same invoice. Refusing `SettleInvoice` until the peer is back: after a plain restart the node must be able to claim from a silent one.
+
+Until the proof comes, such an invoice reads as the disk has it. That is the open part of [operator-4](operator-4-restored-payer-says-failed.md#given-up).
