@@ -146,6 +146,9 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 		if i > len(c.Retired) { // a candidate
 			frozen.ConfirmedAt = c.env.Txs.Fate(f.OutPoint.Hash).ConfirmedAt
 			frozen.Weight, frozen.Fee = r.estimate(f.OutPoint.Hash)
+			if as[*memberSplice](c) != nil {
+				frozen.Outputs = uint32(len(c.env.Txs.Tx(f.OutPoint.Hash).TxOut))
+			}
 		}
 		s.Fundings = append(s.Fundings, frozen)
 	}

@@ -59,6 +59,8 @@ type Closer struct {
 	// has the closes other than ours that do, by funding.
 	watching bool
 	parked   map[int]*wire.MsgTx
+	// neighbours has the outputs on which it has shown other channels' commitments since then.
+	neighbours map[wire.OutPoint]bool
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
@@ -66,7 +68,7 @@ type Closer struct {
 // may be repeated. The Closer keeps snapshot and does not change it.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
-	c.fundingKeys = map[curve.Point]bool{}
+	c.fundingKeys, c.neighbours = map[curve.Point]bool{}, map[wire.OutPoint]bool{}
 	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {
@@ -132,6 +134,8 @@ type View struct {
 	KeepsReserve bool
 	// SharesFunding says that other channels of ours may be closing on the same unconfirmed splice.
 	SharesFunding bool
+	// Stays says that the node will still be running at the next block.
+	Stays bool
 }
 
 // Result is what the caller must do after an Act.

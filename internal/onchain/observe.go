@@ -18,6 +18,7 @@ func (c *Closer) Connect(b *chain.Block) {
 	s.undo(b.Height)
 	clear(c.offered)
 	clear(c.parked)
+	clear(c.neighbours)
 	c.watching = false
 	for i, f := range c.snap.Fundings {
 		if b.Tx(f.OutPoint.Hash) != nil {

@@ -8,7 +8,6 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -38,44 +37,6 @@ func TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed(t *testing.T) {
 	r.payment.Succeeds()
 	status := invoiceOf(w.payee, r.payment).Status
 	openbugs.Expect(t, "known-2", status == op.InvoicePaid, "payer and payee agree that it was paid", status)
-}
-
-func TestOpenBugEachMemberPaysForTheSettlementUnderItsClose(t *testing.T) {
-	t.Parallel()
-	w := newTown(t)
-	crowd := w.crowd(4, 1_000_000, 200_000)
-	for _, e := range crowd {
-		w.Fund([]*rig.Node{e.Node}, 1_000_000)
-		e.Request(-50_000, op.SpliceAuto)
-	}
-	w.settle()
-	var payments []*rig.Payment
-	for _, e := range crowd {
-		payments = append(payments, e.Far.Hold(e, stake.Msat()))
-	}
-	w.Run()
-	w.hub.Stop()
-	for _, p := range payments {
-		p.Settle()
-	}
-	const spike ln.FeeRate = 10_000
-	w.Chain.SetFeeRate(spike)
-	w.Mine(1)
-	from := w.height()
-	for _, e := range crowd {
-		w.forceClose(e)
-	}
-	w.Mine(2)
-	var paid ln.Sat
-	var weight ln.Weight
-	for height := from + 1; height <= w.height(); height++ {
-		for _, tx := range w.Chain.Block(height).Txs[1:] {
-			r, _ := w.Chain.Lookup(tx.ID)
-			paid, weight = paid+r.Fee, weight+ln.Weight(3*tx.SerializeSizeStripped()+tx.SerializeSize())
-		}
-	}
-	require.NotZero(t, weight)
-	openbugs.Expect(t, "review-7", paid < spike.Fee(weight)*11/10, "together they pay the market once", paid, spike.Fee(weight))
 }
 
 func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {

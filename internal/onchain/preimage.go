@@ -51,12 +51,13 @@ func (c *Closer) accept(index int, preimage ln.Preimage) {
 }
 
 // Contested lists the unspent outputs whose spend by the peer would show a preimage that we lack, or would
-// keep our commitment out.
+// keep our commitment out, and those on which other members may be closing.
 func (c *Closer) Contested() (outpoints []wire.OutPoint) {
 	if c.watching {
 		for _, f := range c.snap.Fundings {
 			outpoints = append(outpoints, f.OutPoint)
 		}
+		outpoints = slices.AppendSeq(outpoints, c.besideOurs)
 	}
 	for _, o := range c.state.Outputs {
 		if o.SpentAt == 0 && o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.state.HTLCs[o.HTLC].Reported {
@@ -69,6 +70,7 @@ func (c *Closer) Contested() (outpoints []wire.OutPoint) {
 // Overhear learns from a transaction that is not in a block.
 func (c *Closer) Overhear(tx *wire.MsgTx) {
 	c.notePark(tx)
+	c.noteNeighbour(tx)
 	for _, in := range tx.TxIn {
 		if i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == in.PreviousOutPoint }); i >= 0 {
 			c.readSpend(&c.state.Outputs[i], in.Witness, c.acceptUnmined)

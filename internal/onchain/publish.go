@@ -187,14 +187,7 @@ func (t *turn) addArrears(q *quote, funding int) bool {
 		return false
 	}
 	q.arrears = lacks
-	// Children of different commitments do not add up, so one close pays for a settlement while the others can wait.
-	if !t.SharesFunding || slices.Contains(t.state.Backs, f.OutPoint.Hash) || q.deadline != 0 && q.deadline+commitmentLead-t.Height <= lastBlocks {
-		return true
-	}
-	if t.firstOffer(claimID{Output: wire.OutPoint{Hash: f.OutPoint.Hash, Index: wire.MaxPrevOutIndex}}) {
-		t.result.WouldBack = append(t.result.WouldBack, f.OutPoint.Hash)
-	}
-	return false
+	return t.mayBack(q, funding)
 }
 
 func (t *turn) anchorWitness(d *draft, h *bolt3.Hasher, input int) wire.TxWitness {

@@ -59,6 +59,8 @@ type Funding struct {
 	// They may be zero.
 	Weight ln.Weight
 	Fee    ln.Sat
+	// Outputs counts those of an unconfirmed settlement, for a member.
+	Outputs uint32 `cbor:",omitzero"`
 }
 
 // Commitment is one side's commitment, on any funding.

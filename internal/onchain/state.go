@@ -59,7 +59,7 @@ type state struct {
 	Backs []chainhash.Hash `cbor:",omitempty"`
 	// Resting has the height until which a purse whose loan came to nothing takes no other, unless it is pressing.
 	Resting map[purse]int32 `cbor:",omitempty"`
-	// Waiting has the height since which we have put off the spend of an output, for a dear market or an unmined funding.
+	// Waiting has the height since which we have put off the spend of an output, for a dear market, an unmined funding or another member.
 	Waiting map[wire.OutPoint]int32 `cbor:",omitempty"`
 	// TimingOut has the offered HTLCs whose timeouts we have published. Of the received ones, Acknowledged
 	// has those that the peer counts as paid, and Unclaimable those reported as that.
