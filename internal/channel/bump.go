@@ -27,12 +27,15 @@ func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Err
 		return true, nil
 	case s.bump != nil && s.bump.rate == rate:
 		return false, nil
-	case last.Tx.FeeRate == rate:
+	case last.Tx.FeeRate == rate && !last.Aborted:
 		return false, errUnfinished()
-	case s.bump != nil || last.Phase != inputsComplete:
+	case s.bump != nil || s.unfinished() != nil:
 		return false, op.Errorf(op.Busy, "the splice of channel %v is being signed", c.Alias)
 	case !c.Online():
 		return false, op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
+	}
+	if err := c.checkLink(); err != nil {
+		return false, err
 	}
 	if least := splice.ReplacingFeeRate(last.Tx.FeeRate); rate < least {
 		return false, op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)

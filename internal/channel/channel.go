@@ -51,6 +51,8 @@ type slowState struct {
 	Told told
 	// Settles says that the peer could take part in settlements when it last connected.
 	Settles bool
+	// Withdraws says that it had Withdrawals then.
+	Withdraws bool `cbor:",omitzero"`
 	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
 	Prepays bool `cbor:",omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.

@@ -103,6 +103,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 	if k := as[*standardSplice](c).unfinished(); k != nil && !k.Got {
 		return errors.New("a new commitment before the splice is signed")
 	}
+	as[*standardSplice](c).dropForgotten(offered)
 	if err := c.commits.Accept(offered); err != nil {
 		return err
 	}

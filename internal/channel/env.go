@@ -78,6 +78,8 @@ type Env struct {
 type Conn struct {
 	// Init has only the peer's features and Coordinator, and other connections may share it.
 	Init *lnwire.Init
+	// Link is asked how slow the connection is.
+	Link interface{ RoundTrip() time.Duration }
 	// Out holds the messages to send, in order.
 	Out []lnwire.Message
 	// HangUp, once set, says why the connection must end after Out is sent.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -49,7 +50,7 @@ func TestCrossingPaymentsLeaveTheOpenerWhatOtherNodesDemand(t *testing.T) {
 		weOpen   bool
 		reserve  ln.Sat
 		least    int
-	}{{likeLND, true, 10_000, 51}, {likeLND, false, 10_000, 9}, {likeCLN, true, 0, 51}} {
+	}{{likeLND, true, 10_000, 51}, {likeLND, false, 10_000, 9}, {likeCLN, true, 10_000, 51}} {
 		t.Run(fmt.Sprint(c.weOpen, c.reserve), func(t *testing.T) {
 			w, opener := withForeign(t, c.features, c.weOpen, 2500, 500_000)
 			if !c.weOpen {
@@ -255,4 +256,21 @@ func TestARateThatWasSignedInASpikeIsTakenAfterIt(t *testing.T) {
 	w.Advance(2 * time.Second)
 	theirs.Wire.Civil()
 	theirs.Pay(theirs.Far, some).Succeeds()
+}
+
+func TestLNDMayCloseToAnOlderKindOfAddress(t *testing.T) {
+	hash := make([]byte, 20)
+	for _, script := range [][]byte{
+		slices.Concat([]byte{txscript.OP_HASH160, 20}, hash, []byte{txscript.OP_EQUAL}),
+		slices.Concat([]byte{txscript.OP_DUP, txscript.OP_HASH160, 20}, hash, []byte{txscript.OP_EQUALVERIFY, txscript.OP_CHECKSIG}),
+	} {
+		w, ours := withForeign(t, likeLND, false, market, 500_000)
+		rig.Edit(ours.Far.Out, func(m *lnwire.Shutdown) { m.Script = script })
+		ours.Far.Out.HoldAt(lnwire.TypeClosingSigned)
+		ours.Far.Call(&op.Close{Channel: ours.Far.Alias})
+		w.Run()
+		ours.Far.Out.Slip(signedClose(ours.Far, 1000, wire.NewTxOut(499_000, script), payout(ours, 500_000)))
+		w.Run()
+		rig.Equal(w, "closing transactions", len(w.Chain.Mempool()), 1)
+	}
 }

@@ -95,10 +95,11 @@ func (s *standardSplice) spendBack(coins []wallet.Coin) {
 	s.c.raise(&ReleaseCoins{Signed: coins})
 }
 
-// withdrawable returns the candidate that we have yet to sign our coins for, if no other carries our request.
+// withdrawable returns the candidate whose inputs we have yet to sign, if no other carries our request. One
+// with no coin of ours to spend can always confirm once we sign, so the peer must be one that lets us refuse.
 func (s *standardSplice) withdrawable() *standardCandidate {
 	k, r := s.unfinished(), s.c.Request
-	if k == nil || r == nil || k.Request != r.ID || k.Phase != inputsUnsigned || len(k.Coins) == 0 ||
+	if k == nil || r == nil || k.Request != r.ID || k.Phase != inputsUnsigned || len(k.Coins) == 0 && !s.c.Withdraws ||
 		r.carriedBy(func(is standing) bool { return is.signed }) {
 		return nil
 	}
@@ -106,16 +107,19 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 }
 
 // withdraw spends the candidate's coins back to the wallet. To drop it is no way out: the peer may have signed its
-// inputs, and then cannot. So we sign too if it returns, once the transaction can never confirm.
+// inputs, and then cannot. So we sign too if it returns, once the transaction can never confirm. With no coins we never do.
 func (s *standardSplice) withdraw(k *standardCandidate) {
 	k.Withdrawn, k.Request, k.FeeLimit = true, 0, s.c.Request.FeeLimit
-	s.spendBack(k.Coins)
+	if len(k.Coins) > 0 {
+		s.spendBack(k.Coins)
+	}
 }
 
-// clearWithdrawn replaces a withdrawn candidate that has been signed after all, since nothing else ends it in BOLT 2.
+// clearWithdrawn replaces a withdrawn candidate that the peer has signed after all, since nothing else ends it in BOLT 2.
 func (s *standardSplice) clearWithdrawn() {
 	c, k := s.c, s.last()
-	if k == nil || !k.Withdrawn || k.Phase != inputsComplete || !c.env.conflicted(&k.candidate) || s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
+	if k == nil || !k.Withdrawn || s.unfinished() != nil || k.Phase != inputsUnsigned && !c.env.conflicted(&k.candidate) ||
+		s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
 		return
 	}
 	if k.Tx.Fee > k.FeeLimit { // the peer may have chosen that, and never pays it

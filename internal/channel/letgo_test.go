@@ -125,3 +125,39 @@ func TestManyCoinsFitThePauseOfASlowLink(t *testing.T) {
 		alice.Wire.Civil()
 	}
 }
+
+func TestAHalfSignedSpliceOutIsWithdrawnWithoutThePeer(t *testing.T) {
+	for _, lost := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
+		t.Run(lost.String(), func(t *testing.T) {
+			everywhere(t, 10, func(t *testing.T, strike func(*rig.World, *rig.End)) {
+				w, alice, bob := rig.Pair(t, rig.Options{})
+				bob.Out.HoldAt(lost)
+				alice.Request(-300_000, op.SpliceNow)
+				w.Run()
+				alice.Wire.Cut()
+				if lost == lnwire.TypeTxSignatures {
+					w.Mine(144)
+					rig.Equal(w, "status", alice.Splice().Status, op.SpliceFailed)
+				} else {
+					w.Mine(36)
+					rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
+				}
+				withdrawn := alice.View().Candidates[0].Funding.Hash
+
+				strike(w, alice)
+				w.Heal()
+				calm(w)
+				for range 5 {
+					w.Mine(1)
+					w.Advance(rest)
+				}
+				alice.Agree(0)
+				w.Must(alice.View().Capacity > rig.Capacity-2000, "nothing has left but a fee", alice.View())
+				for _, m := range rig.Sent[*lnwire.TxSignatures](alice.Out) {
+					w.Must(m.TxID != withdrawn, "Alice has never signed it")
+				}
+				paysBothWays(alice)
+			})
+		})
+	}
+}

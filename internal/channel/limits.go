@@ -40,7 +40,7 @@ const (
 	askTimeout = 30 * time.Second
 	// partTimeout is how long coins stay promised to a settlement that has gone quiet.
 	partTimeout = 60 * time.Second
-	// maxTries bounds the pauses that one standard splice or bump may cause by timing out.
+	// maxTries bounds the pauses in a row that one standard splice or bump may cause by timing out.
 	maxTries = 3
 	// maxLockAhead allows for a peer that has seen a few more blocks than we have.
 	maxLockAhead = 6

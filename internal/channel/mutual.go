@@ -111,8 +111,10 @@ func (n *mutualClose) holdsSignature() (waits bool, until time.Time) {
 }
 
 func (n *mutualClose) receiveShutdown(m *lnwire.Shutdown) error {
-	if !txscript.IsWitnessProgram(m.Script) || m.Script[0] == txscript.OP_0 && len(m.Script) != 22 && len(m.Script) != 34 {
-		return errors.New("shutdown must pay to a segwit address")
+	segwit := txscript.IsWitnessProgram(m.Script) && (m.Script[0] != txscript.OP_0 || len(m.Script) == 22 || len(m.Script) == 34)
+	// BOLT 2 no longer has the older kinds, but lnd takes them from its user, and cannot take one back.
+	if !segwit && !txscript.IsPayToScriptHash(m.Script) && !txscript.IsPayToPubKeyHash(m.Script) {
+		return errors.New("shutdown must pay to an address")
 	}
 	c := n.c
 	if !c.Closing.Wanted {
@@ -168,7 +170,7 @@ func (n *mutualClose) tx(fee, dust ln.Sat, withoutPeer bool) *wire.MsgTx {
 	if ours >= dust {
 		outputs = append(outputs, wire.NewTxOut(int64(ours), c.Closing.LocalScript))
 	}
-	if theirs >= dust && !withoutPeer {
+	if theirs >= max(dust, bolt3.DustLimit(c.Closing.RemoteScript)) && !withoutPeer {
 		outputs = append(outputs, wire.NewTxOut(int64(theirs), c.Closing.RemoteScript))
 	}
 	return bolt3.ClosingTx(c.Funding.OutPoint, outputs...)

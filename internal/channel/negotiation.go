@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
@@ -30,6 +31,9 @@ type negotiation struct {
 	funding funding
 	// builder is nil until the initiator has its answer.
 	builder *splice.Builder
+	// The peer has taken so many turns since it began.
+	began time.Time
+	turns int
 }
 
 // contribute puts in our request, which may be nil, if we can afford it.
@@ -63,7 +67,7 @@ func (n *negotiation) begin() {
 	} else {
 		n.funding, s = n.c.newFunding(), newStandardSplice(n.c)
 	}
-	s.negotiation, n.c.splice = n, s
+	n.began, s.negotiation, n.c.splice = n.c.env.Now, n, s
 }
 
 func (n *negotiation) propose() {
@@ -84,7 +88,7 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 		f.RemoteKey = *key
 	}
 	f.Stake, f.Capacity = c.standardStake(n.share.Delta, delta), c.Funding.Capacity+n.share.Delta+delta
-	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
+	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.checkOpenerStays(f), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
 		return err
 	}
 	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.output())
@@ -106,11 +110,22 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 }
 
 func (n *negotiation) takeTurn() {
+	n.turns++
 	if m := n.builder.Turn(); m != nil {
 		n.c.send(m)
 	}
-	// A round trip for each input and output would not fit the pause.
-	if n.c.session.conn.Init.Has(lnwire.Settlements) {
+	// A round trip for each input and output may not fit the pause. BOLT 2 lets another implementation object to
+	// getting them all at once, so it does only if the splice would fail otherwise, and when it is only answering.
+	if n.c.session.conn.Init.Has(lnwire.Settlements) || n.initiator && !n.hasTimeFor(n.builder.Queued()+signingTurns) {
 		n.c.send(n.builder.Ahead()...)
 	}
+}
+
+// signingTurns is the time that signing takes, in turns.
+const signingTurns = 2
+
+// hasTimeFor reports whether the pause holds more turns, at the pace so far.
+func (n *negotiation) hasTimeFor(turns int) bool {
+	now := n.c.env.Now
+	return now.Add(now.Sub(n.began) * time.Duration(turns) / time.Duration(n.turns)).Before(n.c.pause.Deadline())
 }

@@ -162,20 +162,25 @@ func (g *negotiator) advance() (wake time.Time) {
 	return wake
 }
 
+// askForQuiet begins a pause, unless too many have come to nothing. A request then gets one in each block.
 func (g *negotiator) askForQuiet() {
 	c := g.c
-	var tries *int
-	if s := as[*standardSplice](c); s.bumping() {
-		tries = &s.bump.tries
-	} else {
-		tries = &c.Request.Tries
+	s := as[*standardSplice](c)
+	switch slow := c.checkLink(); {
+	case s.bumping() && s.bump.tries >= maxTries:
+		g.giveUp(fmt.Sprintf("it did not finish in %d pauses of under 2 s: the peer or the link is too slow", maxTries))
+	case s.bumping():
+		s.bump.tries++
+		c.pause.Ask(c.env.clock())
+	case slow != nil:
+		c.Request.waitForBlock(slow.Message)
+	case c.Request.Tries >= maxTries:
+		c.Request.Tries = maxTries - 1
+		c.Request.waitForBlock("it has not finished in a pause of 2 s; if that lasts, " + c.wayRound())
+	default:
+		c.Request.Tries++
+		c.pause.Ask(c.env.clock())
 	}
-	*tries++
-	if *tries > maxTries {
-		g.giveUp(fmt.Sprintf("it did not finish in %d pauses of under 2 s: the peer or the link is too slow for a standard splice, and a settlement needs less", maxTries))
-		return
-	}
-	c.pause.Ask(c.env.clock())
 }
 
 // sendStfu goes quiet as BOLT 2 does: only once our updates are in both commitments. We must also have
@@ -330,15 +335,14 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 		}
 		return
 	}
-	refused := s.negotiating() && s.negotiation.initiator
+	refused := s.negotiating() && s.negotiation.initiator || k != nil && c.pause.Initiator()
 	// A refusal of the transaction would only come again. One of the proposal is for the peer's state, which changes.
 	why := peerText(m.Data)
 	passing := strings.HasPrefix(why, errPassing.Error()) ||
-		refused && (why == requestCancelled || s.negotiation.builder == nil && !ruledOut(why) && why != rateTooLow)
+		refused && (why == requestCancelled || s.negotiating() && s.negotiation.builder == nil && !ruledOut(why) && why != rateTooLow)
 	c.send(&lnwire.TxAbort{On: c.on()})
-	// Once our input signatures are out, the peer can publish whatever it says here.
-	if k != nil && k.Phase == inputsUnsigned {
-		s.dropUnsigned(k)
+	if k != nil {
+		s.peerAborts(k, why)
 	}
 	c.resume()
 	lags := why == lockedAhead
@@ -350,6 +354,10 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 		g.refused(reason)
 	default:
 		g.giveUp(reason)
+	}
+	// Core Lightning's abort of a next_funding ends its channel_reestablish: it repeats nothing, and drops what we have.
+	if k != nil && k.Aborted && c.Foreign && !c.commits.Settled() {
+		c.restart("the peer has aborted a splice instead of resuming payments")
 	}
 }
 

@@ -2,24 +2,12 @@ package channel_test
 
 import (
 	"testing"
-	"time"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
-
-func TestOpenBugASpliceThatCannotFitItsPauseIsAccepted(t *testing.T) {
-	t.Parallel()
-	w, alice, _ := standardPair(t)
-	alice.Wire.Delay = 400 * time.Millisecond
-	alice.Request(300_000, op.SpliceNow)
-	w.Advance(10 * time.Minute)
-	splice := alice.Splice()
-	w.Must(splice.Status != op.SpliceQueued, "the request has ended one way or the other", splice)
-	openbugs.Expect(t, "record-9", splice.Status != op.SpliceFailed, "a splice that was accepted is carried out", splice.Reason)
-}
 
 func TestOpenBugAHalfSignedSpliceOutWaitsForItsPeer(t *testing.T) {
 	t.Parallel()

@@ -48,3 +48,26 @@ func (c *Channel) endOverduePause() {
 		c.resume()
 	}
 }
+
+// negotiationTrips is the round trips that a standard splice needs within one pause: for quiet, for its
+// proposal, and for its transaction. Its signatures can follow on the next connection.
+const negotiationTrips = 3
+
+// checkLink refuses a standard splice of ours that no pause could hold.
+func (c *Channel) checkLink() *op.Error {
+	if c.session == nil {
+		return nil
+	}
+	trip := c.session.conn.Link.RoundTrip()
+	if quiesce.Holds(negotiationTrips * trip) {
+		return nil
+	}
+	return op.Errorf(op.Unsupported, "the link's round trip of %d ms is too slow for a standard splice: %s", trip.Milliseconds(), c.wayRound())
+}
+
+func (c *Channel) wayRound() string {
+	if c.Settles {
+		return "leave the splice to a settlement, or use a faster link"
+	}
+	return "use a faster link, or open another channel"
+}

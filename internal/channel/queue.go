@@ -94,6 +94,13 @@ func (r *request) refused(reason string) {
 	r.hinder(reason)
 }
 
+// waitForBlock hinders a standard splice, whose next try is in the next block, or in slowRetry.
+func (r *request) waitForBlock(reason string) {
+	env := r.c.env
+	r.rest = retry{height: env.Height, at: env.Now.Add(slowRetry)}
+	r.hinder(reason)
+}
+
 // fail ends the request, and takes it out of a settlement that was counting on it alone.
 func (r *request) fail(reason string) {
 	p, h := r.c.part(), as[*hubSplice](r.c)

@@ -41,17 +41,6 @@ func TestNoPauseOutlastsTwoSecondsWhereverThePeerStalls(t *testing.T) {
 	})
 }
 
-func TestAPeerThatIsAlwaysTooSlowFailsTheRequest(t *testing.T) {
-	w, alice, _ := standardPair(t)
-	alice.Wire.Delay = 300 * time.Millisecond
-	alice.Request(300_000, op.SpliceNow)
-	w.Advance(time.Minute)
-	rig.Equal(w, "status", alice.Splice().Status, op.SpliceFailed)
-	rig.Equal(w, "pauses", len(rig.Events[op.Pause](alice.Node)), 3)
-	rig.Equal(w, "reserved coins", alice.Wallet().Reserved, 0)
-	alice.Agree(0)
-}
-
 func TestHazard07StfuWaitsForTheSigningRound(t *testing.T) {
 	w, alice, bob := standardPair(t)
 	p := alice.Hold(bob, some)

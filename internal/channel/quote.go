@@ -110,6 +110,9 @@ func (c *Channel) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Err
 	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):
 		return 0, op.BadField("address", "a splice cannot pay this kind of address")
 	}
+	if err := c.checkLink(); err != nil && !p.Quote.InSettlement && r.Mode != op.SpliceJoin {
+		return 0, err
+	}
 	cheapest := *p
 	cheapest.Quote.FeeRate = ln.MinFeeRate
 	fee := leastFee(*p)

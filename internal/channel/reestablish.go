@@ -20,7 +20,11 @@ func (c *Channel) beginSession(conn *Conn) {
 	peer := conn.Init
 	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
 	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), foreign(peer)
+	c.Withdraws = peer.Has(lnwire.Withdrawals)
 	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
+	if c.Splices {
+		conn.Link.RoundTrip() // so that it is known when a splice is asked for
+	}
 	in := &c.inline
 	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
 	in.hub, in.member, c.session = hubSession{c: c}, memberSession{c: c}, &in.session

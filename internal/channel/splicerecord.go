@@ -34,10 +34,10 @@ type candidateRecord struct {
 
 type standardRecord struct {
 	splice.Result
-	Coins              []wallet.Coin
-	Complete           bool
-	Vouched, Withdrawn bool   `cbor:",omitzero"`
-	FeeLimit           ln.Sat `cbor:",omitzero"`
+	Coins                       []wallet.Coin
+	Complete                    bool
+	Vouched, Withdrawn, Aborted bool   `cbor:",omitzero"`
+	FeeLimit                    ln.Sat `cbor:",omitzero"`
 }
 
 type partRecord struct {
@@ -99,7 +99,10 @@ func (s *standardSplice) record(r *spliceRecord) {
 	for _, k := range s.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
-			Standard: &standardRecord{Result: k.Tx, Coins: k.Coins, Complete: k.Phase == inputsComplete, Vouched: k.Vouched, Withdrawn: k.Withdrawn, FeeLimit: k.FeeLimit},
+			Standard: &standardRecord{
+				Result: k.Tx, Coins: k.Coins, Complete: k.Phase == inputsComplete,
+				Vouched: k.Vouched, Withdrawn: k.Withdrawn, Aborted: k.Aborted, FeeLimit: k.FeeLimit,
+			},
 		})
 	}
 }
@@ -109,7 +112,7 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	s.Lock, s.Given, s.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given, r.Owed
 	for _, stored := range r.Candidates {
 		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
-		k.Vouched, k.Withdrawn, k.FeeLimit = stored.Standard.Vouched, stored.Standard.Withdrawn, stored.Standard.FeeLimit
+		k.Vouched, k.Withdrawn, k.Aborted, k.FeeLimit = stored.Standard.Vouched, stored.Standard.Withdrawn, stored.Standard.Aborted, stored.Standard.FeeLimit
 		if stored.Standard.Complete {
 			k.Phase = inputsComplete
 		} else if stored.Signed {

@@ -3,6 +3,7 @@ package channel
 import (
 	"fmt"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -13,6 +14,9 @@ func (c *Channel) checkOwnDelta(delta ln.Sat, v commitments.View, inSettlement b
 	s := c.ownStake(delta, inSettlement)
 	if delta > 0 && !inSettlement && c.peerMovesReserves() && v.Ours.Sat()+delta < s.LocalReserve {
 		return fmt.Errorf("our balance would still be below its reserve of %d sat", s.LocalReserve)
+	}
+	if delta < 0 && c.Foreign && c.Opener { // or Core Lightning would pay us nothing
+		s.LocalReserve += bolt3.Cost(v.Rate, spareHTLCs) - bolt3.Cost(v.Rate, 0)
 	}
 	return c.commits.CheckStakeIn(v, s)
 }
@@ -31,12 +35,31 @@ func (c *Channel) peerMovesReserves() bool {
 }
 
 // standardStake sets the reserves of a standard splice. Some nodes move them to 1% of the new capacity
-// and some keep the old ones, at least until the lock. So we keep the higher, and hold the peer to the lowest that it has had.
+// and some keep the old ones, so we keep the higher and hold the peer to the lower. Core Lightning applies a move
+// only from its next connection, so the peer's never rises.
 func (c *Channel) standardStake(local, remote ln.Sat) stake {
-	percent := max((c.Funding.Capacity+local+remote)/100, c.Local.DustLimit, c.Remote.DustLimit)
+	percent := (c.Funding.Capacity + local + remote) / 100
 	s := stake{LocalDelta: local, RemoteDelta: remote, LocalReserve: c.Local.Reserve, RemoteReserve: c.Remote.Reserve}
 	if c.peerMovesReserves() {
-		s.LocalReserve, s.RemoteReserve = max(percent, s.LocalReserve), min(percent, s.RemoteReserve, c.Funding.Stake.RemoteReserve)
+		s.LocalReserve = max(percent, c.Local.DustLimit, c.Remote.DustLimit, s.LocalReserve)
+		s.RemoteReserve = min(max(percent, min(c.Local.DustLimit, c.Remote.DustLimit)), c.Funding.Stake.RemoteReserve)
 	}
 	return s
 }
+
+// checkOpenerStays refuses a splice with Core Lightning that raises our reserve beyond what we have, if we opened the channel.
+// It would then take no commitment of ours, and send no payment. Others bear that, and unlike it they change their key in a splice.
+func (c *Channel) checkOpenerStays(f *funding) error {
+	s := f.Stake
+	if !c.Foreign || f.RemoteKey != c.Funding.RemoteKey || !c.Opener || s.LocalReserve <= c.Funding.Stake.LocalReserve {
+		return nil
+	}
+	v := c.commits.Newest()
+	if need := s.LocalReserve + bolt3.Cost(v.Rate, len(c.commits.HTLCs())+spareHTLCs); v.Ours.Sat()+s.LocalDelta < need {
+		return fmt.Errorf("the channel's opener would need %d sat for its new reserve and fees; pay it that first, or add less", need)
+	}
+	return nil
+}
+
+// spareHTLCs is how many more an opener must be able to pay for above its reserve, so that it can still be paid.
+const spareHTLCs = 5

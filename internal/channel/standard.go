@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -45,11 +46,13 @@ type standardCandidate struct {
 	Vouched bool
 	askedAt int32
 	looked  bool
-	// Withdrawn says that we are spending Coins elsewhere, and sign only once that is final. It was last replaced at clearedAt.
+	// Withdrawn says that we sign only once a spend of Coins elsewhere is final. It was last replaced at clearedAt.
 	// FeeLimit is then that of its request.
 	Withdrawn bool
 	clearedAt int32
 	FeeLimit  ln.Sat
+	// Aborted says that one end will not sign its inputs, though the peer keeps it. Commitments are still signed on it, but no pause waits for it.
+	Aborted bool
 	// disowned says that the wallet has been told that it is dead.
 	disowned bool
 
@@ -96,7 +99,7 @@ func (s *standardSplice) last() *standardCandidate {
 
 // unfinished returns the candidate whose signing a disconnection would interrupt, or nil.
 func (s *standardSplice) unfinished() *standardCandidate {
-	if k := s.last(); k != nil && k.Phase != inputsComplete {
+	if k := s.last(); k != nil && k.Phase != inputsComplete && !k.Aborted {
 		return k
 	}
 	return nil
@@ -132,6 +135,8 @@ func (s *standardSplice) forgetSession() {
 	s.endBump(op.Errorf(op.PeerOffline, "channel %v went offline", s.c.Alias))
 }
 
+var errTooLate = fmt.Errorf("%w for a quicker try, since too little of the pause was left to sign in", errPassing)
+
 // signCommitment turns a finished negotiation into a candidate. From our signature on, it is stored.
 func (s *standardSplice) signCommitment(n *negotiation) error {
 	c := s.c
@@ -146,6 +151,10 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	tx, result, err := n.builder.Finish(terms)
 	if err != nil {
 		return err
+	}
+	// A pause that runs out after our signature ends the connection. Core Lightning then never signs its coins.
+	if c.Foreign && slices.ContainsFunc(result.Inputs, isPeerCoin) && !n.hasTimeFor(signingTurns) {
+		return errTooLate
 	}
 	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
 	k.OutPoint = wire.OutPoint{Hash: c.env.Txs.Watch(tx), Index: result.FundingIndex}
@@ -216,6 +225,26 @@ func (s *standardSplice) dropUnsigned(k *standardCandidate) {
 	s.endIfEmpty()
 }
 
+// disowned is how Core Lightning aborts a splice whose coins it had yet to sign when the connection ended. It keeps
+// that all the same, and fails the channel at a commitment that leaves it out.
+const disowned = "next_funding_txid not recognized."
+
+// peerAborts drops the unfinished candidate, if both ends can. Once our input signatures are out, the peer can publish it whatever it says.
+func (s *standardSplice) peerAborts(k *standardCandidate, why string) {
+	keeps := why == disowned && k.Sent && k.Request == 0 && slices.ContainsFunc(k.Tx.Inputs, isPeerCoin)
+	if k.Aborted = keeps || k.Phase != inputsUnsigned; !k.Aborted {
+		s.dropUnsigned(k)
+	}
+}
+
+// dropForgotten drops such a candidate after all, if the peer's commitment leaves it out.
+func (s *standardSplice) dropForgotten(offered []commitments.Signatures) {
+	if k := s.last(); k != nil && k.Aborted && k.Phase == inputsUnsigned &&
+		!slices.ContainsFunc(offered, func(got commitments.Signatures) bool { return got.TxID == k.OutPoint.Hash }) {
+		s.dropUnsigned(k)
+	}
+}
+
 func (s *standardSplice) abortUnsigned(k *standardCandidate, reason string) {
 	s.dropUnsigned(k)
 	s.c.session.negotiator.abort(reason)
@@ -235,6 +264,10 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return nil // a repeat, or for a candidate that was aborted
 	case !s.signable(&k.candidate):
 		return errors.New("tx_signatures before commitment_signed")
+	case k.Withdrawn && k.Phase == inputsUnsigned && len(k.Coins) == 0:
+		k.Aborted = true
+		c.session.negotiator.abort(requestCancelled)
+		return nil
 	case k.Withdrawn && !c.env.conflicted(&k.candidate):
 		return nil // it repeats them when the pause has run out
 	case k.Phase == inputsUnsigned && s.beaten(k):
@@ -298,6 +331,8 @@ func (s *standardSplice) resend(m *lnwire.ChannelReestablish) bool {
 	}
 	if k.Phase != inputsUnsigned {
 		s.sendTxSignatures(k)
+	} else if k.Aborted {
+		s.c.session.negotiator.sendAbort(requestCancelled)
 	}
 	return true
 }

@@ -46,7 +46,7 @@ func TestFractionsOfASatoshiAreKeptAndRoundedDownOnChain(t *testing.T) {
 
 func TestSpendableIsExact(t *testing.T) {
 	for _, opener := range []bool{true, false} {
-		w, payer, payee := standardPair(t)
+		w, payer, payee := rig.Pair(t, rig.Options{Features: rig.Released()})
 		if !opener {
 			payer, payee = payee, payer
 		}
@@ -303,7 +303,7 @@ func TestAnUnreadableOnionIsFailedAsMalformed(t *testing.T) {
 }
 
 func TestNobodyIsSentMoreThanTheOpenerCanPayFeesFor(t *testing.T) {
-	w, alice, bob := standardPair(t)
+	w, alice, bob := rig.Pair(t, rig.Options{Features: rig.Released()})
 	alice.Pay(bob, alice.View().Spendable).Succeeds()
 	for range 30 {
 		bob.Hold(alice, some)

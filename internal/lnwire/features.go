@@ -32,6 +32,8 @@ const (
 	Lingering Feature = 314
 	// Allowances lets each end limit the outputs that the other adds to a commitment, as the market moves.
 	Allowances Feature = 316
+	// Withdrawals lets the end that has signed no input of a splice abort it, and replace it, after the other has.
+	Withdrawals Feature = 318
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
@@ -45,7 +47,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

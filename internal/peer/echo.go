@@ -9,7 +9,7 @@ import (
 
 // echo shows that a peer has run since some time. Other input cannot: it may have waited in the socket through a sleep.
 type echo struct {
-	// size is that of the pong that is awaited, by which it is told from earlier ones. No other ping asks for any bytes.
+	// size is that of the pong that is awaited, by which it is told from earlier ones. No other ping asks for such a size.
 	size uint16
 	// asked is when that was first asked for, or zero, and answered the same for the last that came.
 	asked, answered time.Time

@@ -197,7 +197,11 @@ func (s *session) take(in *input, data []byte) error {
 		in.revokes = true
 		in.add(message, len(data)+messageOverhead)
 	case *lnwire.Pong:
-		in.echo = cmp.Or(len(m.Ignored), in.echo)
+		if len(m.Ignored) == timedPong {
+			s.takeTimedPong()
+		} else {
+			in.echo = cmp.Or(len(m.Ignored), in.echo)
+		}
 	case *lnwire.Unknown, *lnwire.Relay:
 	default:
 		in.add(message, len(data)+messageOverhead)

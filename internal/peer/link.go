@@ -22,6 +22,9 @@ type Link interface {
 	Send(...lnwire.Message)
 	// Silence returns how long ago the peer last sent anything, pings and pongs included.
 	Silence() time.Duration
+	// RoundTrip returns the least that the link has taken, or zero while that is unknown. Unless that
+	// is small, each call also has it measured again.
+	RoundTrip() time.Duration
 	// Probe pings the peer. A Received follows as soon as it sends anything, with no messages if need be.
 	Probe()
 	// Close ends the link after what is queued. Down follows.

@@ -45,6 +45,7 @@ type session struct {
 	heirs     *lnwire.Heirs     // the same
 	out       outbox
 	life      liveness
+	trips     stopwatch
 }
 
 // link turns a connection into its peer's link. The caller must then call start, and not use c again.
@@ -59,7 +60,7 @@ func (m *Manager) link(c *conn, peer ln.NodeID, init *lnwire.Init) (*session, er
 	}
 	s := &session{
 		m: m, conn: *c, secured: *c.Conn, peer: peer, init: init, dialled: c.dialled,
-		socket: socket.Adopt(c.socket), gone: make(chan struct{}),
+		socket: socket.Adopt(c.socket), gone: make(chan struct{}), trips: newStopwatch(c),
 	}
 	c = &s.conn
 	c.Conn, s.stream, s.out.eager.socket = &s.secured, c, s.socket

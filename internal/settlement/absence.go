@@ -15,6 +15,7 @@ const (
 	waitsPerOrder, mostWaits = 3, 15
 	// failoverGrace is the time for members to find a shard's new leader, whatever else has run out.
 	failoverGrace = 6 * time.Second
+	countEvery    = 3 * time.Second
 	// maxRecalls is how often a member may cost the others a round by coming back with a new Part.
 	maxRecalls = 3
 	// A member is taken to be running for justHeard after a sign of life. A settlement is one of sleepers
@@ -56,7 +57,15 @@ func (s *settlement) refundWait() { s.waitsEnd = s.waitsEnd.Add(s.c.Env.Now().Su
 
 // startWakeWait starts a step's wait for sleepers.
 func (s *settlement) startWakeWait() {
-	s.waitUntil = group.Sooner(s.c.Env.Now().Add(splice.Silence+s.c.Wait), s.lastWaitEnd)
+	now, whole := s.c.Env.Now(), splice.Silence+s.c.Wait
+	s.waitUntil, s.counted = group.Sooner(now.Add(max(whole-s.Waited, min(whole, failoverGrace))), s.lastWaitEnd), now
+}
+
+// countWait stores the time that a step has waited. Failovers could otherwise prolong it until the members that are awake had left.
+func (s *settlement) countWait() {
+	if now := s.c.Env.Now(); now.Sub(s.counted) >= countEvery {
+		s.Waited, s.counted, s.dirty = s.Waited+now.Sub(s.counted), now, true
+	}
 }
 
 // waitFor is when the step's wait for this member ends, if it is waited for.

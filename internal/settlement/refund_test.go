@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
 )
 
 func TestAbandonmentFollowsTheMarket(t *testing.T) {
@@ -36,4 +37,25 @@ func TestAbandonmentFollowsTheMarket(t *testing.T) {
 	rig.Equal(h.World, "stored refunds", len(h.hub.Control().Keys("sr")), 0)
 	h.Chain.SetFeeRate(market)
 	h.finish()
+}
+
+func TestAbandonmentKeepsToTheBudget(t *testing.T) {
+	const budget = 2000
+	h := newHarbor(t, 2, rig.Options{Fees: settlement.Fees{Budget: budget}})
+	h.request(h.phones...)
+	for _, p := range h.phones {
+		p.Out.HoldAt(lnwire.TypeTxSignatures)
+	}
+	h.settle(long)
+	rig.Equal(h.World, "status", h.last().Status, op.SettlementAbandoned)
+	first, _ := h.Chain.Lookup(h.Chain.Mempool()[0])
+	h.Chain.SetFeeRate(ln.SatPerVByte(100))
+	h.Mine(5)
+	for _, spend := range h.Chain.Spenders(first.Tx.TxIn[0].PreviousOutPoint) {
+		h.Must(spend.Fee <= budget, "the hub's coin is spent back within the budget", spend.Fee)
+	}
+	h.Chain.SetFeeRate(market)
+	h.Heal()
+	h.Mine(4)
+	h.waiting(h.phones...)
 }

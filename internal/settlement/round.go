@@ -114,6 +114,7 @@ func (s *settlement) collect() {
 		}
 	}
 	if s.c.Env.Now().Before(s.stepEnd) {
+		s.countWait()
 		return
 	}
 	if len(late) == 0 {

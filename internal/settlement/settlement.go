@@ -72,6 +72,8 @@ type record struct {
 	Refusal string `cbor:",omitzero"`
 	// Asks counts the rounds that have asked for input signatures, also those of the settlement that it was split from.
 	Asks int `cbor:",omitzero"`
+	// Waited is how long this step is known to have waited, under all its leaders.
+	Waited time.Duration `cbor:",omitzero"`
 	// Asked is set once any member may hold a signed candidate.
 	Asked    bool
 	Draft    *draft
@@ -145,8 +147,8 @@ type settlement struct {
 	// deadline ends the wait for members that have not reported, in the step that began then.
 	began, deadline time.Time
 	// waitUntil ends this step's wait for sleepers, and the others all those before the next release. A new
-	// leader has another clock, so it starts them afresh.
-	waitUntil, waitsEnd, lastWaitEnd time.Time
+	// leader has another clock, so it starts them afresh, less what the step has Waited up to counted.
+	waitUntil, waitsEnd, lastWaitEnd, counted time.Time
 	// echoes has one for each shard.
 	echoes   []echo
 	nextEcho time.Time
@@ -299,7 +301,7 @@ func (s *settlement) advance() {
 }
 
 func (s *settlement) enter(p phase) {
-	s.Phase, s.dirty, s.check, s.deadline, s.stepEnd = p, true, nil, time.Time{}, time.Time{}
+	s.Phase, s.dirty, s.check, s.deadline, s.stepEnd, s.Waited = p, true, nil, time.Time{}, time.Time{}, 0
 	s.nextEcho = s.sendEchoes(nil)
 	if step := stepOf(p); step != 0 {
 		s.startWaiting()

@@ -90,6 +90,22 @@ func TestAFailoverInAWaitCostsOnlyTheSleeper(t *testing.T) {
 	h.released(3)
 }
 
+func TestManyFailoversInAWaitCostOnlyTheSleeper(t *testing.T) {
+	h := sleepy(t, 4, 0)
+	sleeper := h.phones[0]
+	putAway(sleeper)
+	sleeper.Out.HoldAt(lnwire.TypeAttemptQuiet)
+	h.settleAmongSleepers(sleeper)
+	sleeper.Out.HoldAt(lnwire.TypeAttemptQuiet)
+	rig.Equal(h.World, "status", h.last().Status, op.SettlementCommitting)
+	for range 6 {
+		h.Advance(15 * time.Second)
+		h.hub.Failover(h.hub.Control())
+	}
+	h.Advance(5 * time.Minute)
+	h.released(3)
+}
+
 func TestAShardThatMissesTheMusterGetsItsSettlement(t *testing.T) {
 	for _, away := range []time.Duration{4 * time.Second, time.Minute} {
 		h := queued(t, 6)

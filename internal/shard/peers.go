@@ -159,7 +159,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.hangUp(r)
 	}
 	r := s.remote(link.Peer())
-	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init())}
+	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
 	r.throttling.reconnected()
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()

@@ -103,6 +103,9 @@ func (b *Builder) AddOutput(out wire.TxOut) {
 	b.queue = append(b.queue, &lnwire.TxAddOutput{On: b.on, Serial: serial, Amount: ln.Sat(out.Value), Script: out.PkScript})
 }
 
+// Queued counts the additions that are still to take a turn.
+func (b *Builder) Queued() int { return len(b.queue) }
+
 // Done reports whether both sides have sent tx_complete in succession.
 func (b *Builder) Done() bool { return b.weCompleted && b.theyComplete }
 

@@ -24,4 +24,4 @@ forms can no longer set their scene. With 5e3de31 as the payer all three do, and
 
 **Cost.** None found.
 
-**Left.** A payment that an earlier release has already taken over a signed close cannot be undone. Only a force-close that is mined first saves it.
+**Left** by an earlier release, and in the known issues. A payment that an earlier release has already taken over a signed close cannot be undone. Only a force-close that is mined first saves it.

@@ -10,3 +10,5 @@ With more of ours in flight, the phone takes no more than the 100,000 sat that i
 **Test.** `TestAPhoneWithNoCoinHasRoomForTheSignaturesOfItsClaims`. The tester's script waits for all 783 payments to be held, which is the state that is unsafe.
 
 **Cost.** A node with no reserve cannot be that busy in both directions at once. Keeping a reserve lifts the limit.
+
+The test was later seen to fail with the fix taken out.

@@ -7,3 +7,5 @@
 **Fix.** Coins need match only five times the market's rate. A node that keeps a reserve sends a dearer prepaid claim only in the last 3 blocks. One with no reserve still sends it when refused: it may not run again, and it has judged the fee before it showed the preimage.
 
 **Test.** `TestAPeerCannotNameTheFeeOfOurClaim`.
+
+The test was later seen to fail with the fix taken out.

@@ -16,4 +16,4 @@ A cap on the halves that hold a coin was tried first. A half that is abandoned f
 
 **Tests.** `TestACrowdThatWithholdsInTurnIsSetApart`, `TestACrowdCannotPushTheOthersOutOfABroadcastSettlement`.
 
-**Left.** An honest member whose half waits long for a coin goes in the next settlement.
+**Cost.** During such an attack, an honest member whose half waits long for a coin goes in the next settlement.

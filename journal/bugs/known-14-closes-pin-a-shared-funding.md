@@ -8,4 +8,4 @@
 
 **Cost.** Such a close confirms one block later, and the phone must run once after the funding is mined.
 
-**Left.** A dishonest or older peer can still pin the funding, as it can a splice. Only version 3 transactions bound that, and they allow one child, so a funding could not be shared. A peer can also keep a signed splice open, and its own channel paused; neither was tried.
+A dishonest or older peer can still pin the funding: see [what was given up](known-14-a-peer-pins-or-keeps-open-a-splice.md#given-up).

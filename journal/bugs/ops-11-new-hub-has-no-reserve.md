@@ -7,3 +7,5 @@
 **Fix.** It also splits a coin that can make over half of the reserve, when that much is missing.
 
 **Test.** `TestAHubWithAFullPoolMakesItsReserve`.
+
+The test was later seen to fail with the fix taken out.

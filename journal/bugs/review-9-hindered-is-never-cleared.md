@@ -10,4 +10,4 @@ Clearing it whenever our own share can be planned was too soon: a request whose 
 
 **Test.** `TestTwoBriefHindrancesFailNoRequest`. **Cost.** None.
 
-**Left.** A request that was hindered at both of two tries, with no try between them, counts as hindered throughout.
+A request that was hindered at both of two tries, 144 blocks apart and with no try between them, fails. That is the manual's rule.

@@ -12,13 +12,19 @@ A standard splice did the same.
 - Of either kind, 6 blocks after all its candidates are dead, or in a settlement at once on a cancel. The request is queued again. The part takes no more drafts, since it would sign with coins that it has given back.
 - A standard splice-in whose inputs we have not signed is withdrawn on a cancel after 36 blocks, or by itself after 144. Its coins are spent back to the wallet. The peer may have signed and then cannot abort, so if it returns we sign
   too, once that spend is final. That leaves a splice that can never confirm, which BOLT 2 ends only by a replacement. So we make one, with nothing in it.
+- A standard splice-out has no coin to spend, so it can always confirm once we sign. It is withdrawn at the same times, and we never sign. If the peer returns having signed, we abort, both ends keep the candidate without a pause for it,
+  and we replace it. That takes a peer with `option_withdrawals`.
 - The alarm for an old splice also covers one that is not fully signed.
 
-**Tests.** `TestADeadCandidateHoldsNothingWhileItsPeerIsAway`, `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`. Channels that an earlier release left so are freed by the same rules.
+**Tests.** `TestADeadCandidateHoldsNothingWhileItsPeerIsAway`, `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`, `TestAHalfSignedSpliceOutIsWithdrawnWithoutThePeer`. Channels that an earlier release left so are freed by the same rules.
 
 **Wrong first.** A cancel did so as soon as the peer was offline. The outside check then cancelled during a dropped connection, and saw a pause of over 2 s and two
 transactions that no answer had mentioned.
 
 **Cost.** A withdrawal pays for one small transaction, and for a replacement if the peer returns. A peer that returns within those three blocks finds the channel paused until they are mined.
 
-**Left.** A half-signed standard splice-out holds no coin, and has none to spend. It waits for the peer, with the alarm.
+## Given up
+
+A half-signed splice-out with an earlier release or another implementation still waits for the peer, with the alarm (`TestOpenBugAHalfSignedSpliceOutWaitsForItsPeer`). The peer signs first, and we cannot know whether it has.
+If so, BOLT 2 has it keep the splice until an input is spent, and 5e3de31 takes no replacement and no close before it has our signatures. The only input is the funding. So after reporting a failure we could only sign,
+which pays what we said was not paid, or force-close on a peer that has just come back. Waiting holds nothing that could be used: with the peer away the balance moves only by a force-close, and that ends the request.

@@ -6,4 +6,4 @@
 
 **Fix.** `Wallet.Refund` takes the settlement's budget as its limit. It came with the fix of [leads-6](leads-6-refund-burns-the-coin.md).
 
-**Test.** The tester's script, `splices/refund_exceeds_the_budget.py`, holds. The project has no test of its own for this.
+**Test.** `TestAbandonmentKeepsToTheBudget`.

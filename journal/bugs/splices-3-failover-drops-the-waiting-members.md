@@ -9,8 +9,7 @@
 **Fix.** The hub's channel notes it (`draftLapsed`), and with the coordinator's next order sends the draft again and repeats the attempt, as for a member that slept.
 It waits for that order so that a control group that is down costs no pauses.
 
-Storing the time used was the other lead. It needs two machines' clocks to agree, and mends only this one way of being slow.
-
 **Test.** `TestAFailoverInAWaitCostsOnlyTheSleeper`. **Cost.** One more pause for those members.
 
-**Left.** Three failovers within one step's wait outlast the 60 s for which a member keeps its part. It then waits for the next settlement.
+**Many failovers.** Each began the wait afresh, so three in one step outlasted the 60 s for which a member keeps its part. The step now stores how long it has waited, every 3 s. That is a length of time, so no
+clocks need agree, as I had first thought. `TestManyFailoversInAWaitCostOnlyTheSleeper`.

@@ -12,8 +12,7 @@ One child pays for all that is overdue in a family, within one budget.
 **Not taken.** "It lacks nothing if any package pays the rate" fails after a rise of 1 sat/vB, since siblings do not add up. A stored paying line would have to follow reorgs and
 replacements; the surplus of each package says the same with no state.
 
-**Left.** If the relative that paid has no change at all, a bump has to pay its part again, within the budget. No transaction could do better.
-
-**Cost.** An input more for a spend on another branch, and a bump may merge pieces of the pool. `BumpTransaction` waits for the chain server's answer.
+**Cost.** If the relative that paid has no change at all, a bump has to pay its part again, within the budget: no transaction could do better.
+An input more for a spend on another branch, and a bump may merge pieces of the pool. `BumpTransaction` waits for the chain server's answer.
 
 **Tests.** `TestAFamilyPaysForItsWeightOnce` draws withdrawals, bumps and rises, and checks the rule that fees never pass the weight times the highest rate, plus a tenth. See also the rest of `wallet/arrears_test.go`.

@@ -7,8 +7,11 @@
 **Fix.** The wallet notes which of its transactions the server refuses. It bumps the oldest of those by a child of its own change, or replaces that child, and goes on to the next
 in the following block. It builds nothing new on a refused one. `bump` answers only when the server has, and says so if that refused.
 
-**Left.** A dropped root whose only change a cheap funding has spent has no output for a child, and neither may be replaced. It waits for the mempool's minimum to fall, and `bump` says why.
-
 **Cost.** A block for each transaction of the chain.
 
 **Tests.** `TestALineThatTheMempoolDroppedIsBumpedFromItsRoot`, `TestABumpThatTheServerRefusesSaysSo`.
+
+## Given up
+
+A dropped root whose only change a cheap funding has spent cannot be bumped. It has no output for a child. A child of the funding would make a package of three, which a full mempool does not take. To replace either changes
+the funding's txid, on which a peer has signed its commitment and may have been paid. Both wait for the mempool's minimum to fall, and `bump` says why. `TestOpenBugADroppedFundingUnderAnotherCannotBeBumped`.

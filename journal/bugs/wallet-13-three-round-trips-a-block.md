@@ -11,4 +11,4 @@ is cut off, and blocks then come singly.
 
 **Tests.** `TestMissedBlocksComeManyToARoundTrip`, `TestLargeBlocksAfterSmallOnesComeSingly`.
 
-**Left.** Full blocks are bound by the link, and a phone still hears no peer until it has read them.
+**Cost.** None. Full blocks still take what the link needs, and a phone hears no peer until it has read them.

@@ -6,7 +6,7 @@
 
 **Fix.** A payment is the parts up to the order's amount, and later ones wait their turn. A channel records what has been paid for it, and a resale charges the rest.
 
-**Left.** A channel that 5e3de31 left half paid for has no such record, so its next order still pays a whole fee.
+**Left** by an earlier release, and in the known issues. A channel that 5e3de31 left half paid for has no such record, so its next order still pays a whole fee.
 
 **Cost.** None.
 

@@ -178,7 +178,7 @@ func (s *State) checkPeerBalance(v View, reserve bool) error {
 	}
 	for f := range s.fundings {
 		least := ln.Sat(0)
-		if reserve {
+		if reserve && !s.overlooks(f) {
 			least = f.Stake.RemoteReserve
 		}
 		if left+(f.Stake.RemoteDelta-least).Msat() < 0 {
@@ -187,6 +187,10 @@ func (s *State) checkPeerBalance(v View, reserve bool) error {
 	}
 	return nil
 }
+
+// overlooks reports whether the peer may leave a funding out when it checks its reserve, as Core Lightning does its
+// candidates. To refuse what it has signed would stop the channel, so PeerSpare holds it to that reserve.
+func (s *State) overlooks(f *Funding) bool { return s.terms.Foreign && f != s.funding }
 
 // CheckStake checks a new funding against the Newest view.
 func (s *State) CheckStake(stake Stake) error { return s.CheckStakeIn(s.Newest(), stake) }

@@ -84,12 +84,15 @@ func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, but ln.S
 	return spare
 }
 
-// PeerSpare is how much more the peer may pay us and still keep its bonds, if it pays the HTLCs that match.
+// PeerSpare is how much more the peer may pay us and still keep its bonds and reserves, if it pays the HTLCs that match.
 func (s *State) PeerSpare(match func(*HTLC) bool) ln.Msat {
 	theirs, spare := s.peerKeeps(match), ln.MaxMoney.Msat()
 	for f := range s.fundings {
 		if f.RemoteBond > 0 {
 			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.RemoteBond).Msat())
+		}
+		if s.overlooks(f) {
+			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.Stake.RemoteReserve).Msat())
 		}
 	}
 	return spare

@@ -14,7 +14,7 @@ import (
 
 // spareForCrossing is the most that an opener may offer, on one funding, to a peer that neither shares
 // the fee nor holds back: it keeps the fee for every HTLC that the peer could add.
-// An earlier release needs that only to relay. Other implementations need it at the agreed rate, and some above the reserve.
+// An earlier release needs that only to relay. Other implementations need it at the agreed rate, and above the reserve.
 func (s *State) spareForCrossing(stake *Stake, r *Room, rate ln.FeeRate) ln.Msat {
 	if s.terms.SharesFee {
 		return ln.MaxMoney.Msat()
@@ -25,13 +25,13 @@ func (s *State) spareForCrossing(stake *Stake, r *Room, rate ln.FeeRate) ln.Msat
 	spare := r.ours + stake.LocalDelta.Msat()
 	if !s.terms.Foreign {
 		rate = ln.MinFeeRate
-	} else if s.reserveIsStrict() {
+	} else {
 		spare -= stake.LocalReserve.Msat()
 	}
 	return spare - bolt3.Cost(rate, r.Offered+1+theirs).Msat()
 }
 
-// reserveIsStrict reports whether the peer may fail the channel for a commitment whose fee takes the opener below
+// reserveIsStrict reports whether an opening peer may fail the channel for a commitment whose fee takes it below
 // its reserve, as lnd does. Splicing makes that unavoidable, so a peer that splices has to bear it.
 func (s *State) reserveIsStrict() bool { return s.terms.Foreign && !s.terms.Splices }
 

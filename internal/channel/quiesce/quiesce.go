@@ -20,6 +20,9 @@ const (
 	rest = 700 * time.Millisecond
 )
 
+// Holds reports whether a pause can last for that long.
+func Holds(d time.Duration) bool { return d < maxPause }
+
 type phase uint8
 
 const (

@@ -260,7 +260,13 @@ func TestCLNTheirSpliceIsCut(t *testing.T) {
 				switch {
 				case way == "in" && lost == step{byHub, lnwire.TypeTxSignatures}:
 					s.neverSigned(b)
-				case way == "in" && (lost.kind == lnwire.TypeTxComplete || lost.kind == lnwire.TypeCommitmentSigned):
+				case way == "in" && lost.kind == lnwire.TypeCommitmentSigned:
+					s.payOverCandidates(b, 1)
+					txid, change := s.peerSplices(b, amount, secondFee)
+					s.lock(b, txid)
+					b.splice(change)
+					s.payOverCandidates(b, 0)
+				case way == "in" && lost.kind == lnwire.TypeTxComplete:
 					s.neverForgotten(b)
 				case i < signing:
 					s.payOverCandidates(b, 0)

@@ -43,6 +43,8 @@ type tap struct {
 	door    string
 	sockets []net.Conn
 	cutAt   *step
+	lateAt  *step
+	lateBy  time.Duration
 	seen    map[step]int
 	lines   []string
 	// leaks are the messages of our extension that the peer was sent.
@@ -102,6 +104,30 @@ func (p *tap) lost() bool {
 	return p.cutAt == nil
 }
 
+// delay holds up the next such message, and those behind it.
+func (p *tap) delay(s step, by time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lateAt, p.lateBy = &s, by
+}
+
+// delayed reports whether that has begun.
+func (p *tap) delayed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lateAt == nil
+}
+
+func (p *tap) lateness(from sender, data []byte) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if kind, _ := lnwire.TypeOf(data); p.lateAt == nil || *p.lateAt != (step{from, kind}) {
+		return 0
+	}
+	p.lateAt = nil
+	return p.lateBy
+}
+
 func (p *tap) count(s step) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -138,7 +164,11 @@ func (p *tap) serve(outer net.Conn) {
 func (p *tap) carry(from sender, in, out *noise.Conn) {
 	for {
 		data, err := in.Read()
-		if err != nil || !p.pass(from, data) || out.Write([][]byte{data}) != nil {
+		if err != nil {
+			return
+		}
+		time.Sleep(p.lateness(from, data))
+		if !p.pass(from, data) || out.Write([][]byte{data}) != nil {
 			return
 		}
 	}

@@ -91,6 +91,8 @@ func (l *link) Silence() time.Duration {
 	return 0
 }
 
+func (l *link) RoundTrip() time.Duration { return 2 * l.lane.wire.Delay }
+
 func (l *link) Probe() {
 	l.probed = true
 	l.lane.wire.Probes++

@@ -78,6 +78,9 @@ func (k *link) Send(messages ...lnwire.Message) {
 
 func (k *link) Silence() time.Duration { return k.now - k.heard }
 
+// RoundTrip is never known here, so every request is tried.
+func (k *link) RoundTrip() time.Duration { return 0 }
+
 func (k *link) Probe() {
 	k.probed = true
 	k.travel(func() {

@@ -9,7 +9,7 @@ import (
 
 // listedFailures are the reasons that the manual gives for the failure of a splice that was accepted.
 var listedFailures = []string{
-	"after 144 blocks", "the peer never finished signing", "did not finish in 3 pauses",
+	"after 144 blocks", "the peer never finished signing",
 	"the channel is closing", "the channel closed", "state was lost",
 	"the wallet cannot fund", "is above the limit", "with its fee of", "reserve",
 	"the hub refuses it", "the peer refuses it",

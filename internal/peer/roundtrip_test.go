@@ -1,0 +1,36 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+func TestALinkIsSlowOnlyAfterSeveralSlowAnswersAndUntilAQuickerOne(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey)
+	standard := hub.visit(phoneKey)
+	link := next[Up](hub).Link.(*session)
+	link.mu.Lock()
+	link.trips = stopwatch{} // as after a slow handshake
+	link.mu.Unlock()
+	// Each answer is as late as given, without the wait.
+	answer := func(late time.Duration) {
+		ping := hear[*lnwire.Ping](standard)
+		link.mu.Lock()
+		link.trips.since = link.trips.since.Add(-late)
+		link.mu.Unlock()
+		standard.say(&lnwire.Pong{}, &lnwire.Pong{Ignored: make([]byte, ping.PongBytes)}, &lnwire.Stfu{})
+		next[Received](hub).Done()
+	}
+	for range leastSamples {
+		require.Zero(t, link.RoundTrip())
+		answer(time.Hour)
+	}
+	require.GreaterOrEqual(t, link.RoundTrip(), time.Hour)
+	answer(0)
+	require.Less(t, link.RoundTrip(), time.Hour)
+}
