@@ -14,12 +14,17 @@ import (
 // before it, that cannot be undone. So an HTLC that would take a close past its limits is refused, which leaves us the small
 // commitment to close with. A spliced peer never comes to that: it is told how many outputs it may add, as by a
 // max_accepted_htlcs that follows the market, and we neither sign nor raise the rate until it has taken note of a cut.
+// Any other peer's allowance is the real max_accepted_htlcs, which is low. Only an earlier release gave such a peer more.
 const (
 	// A close that lacks more of the market's rate than its HTLCs are worth is not made, and the peer can take them. So
 	// one of those two sums stays within maxHeldUp, whatever the capacity. Each side's outputs may lack half of it.
 	maxHeldUp ln.Sat = 200_000
 	// fewOutputs are never refused, since a peer that takes no allowance cannot know how dear we think the market.
+	// They are also the allowance of a new channel.
 	fewOutputs = 8
+	// An allowance that cannot follow the market is at most mostFixed, and leaves an opener room for fixedRate.
+	mostFixed            = 30
+	fixedRate ln.FeeRate = 25_000
 )
 
 // allowances are those of one connection, in outputs. Zero is for no limit.
@@ -72,10 +77,22 @@ func (c *Channel) holdsUpClose(o outputs, rate ln.FeeRate) bool {
 	return o.all() > room+max(room, fewOutputs)
 }
 
-// withAllowed adds the outputs that the peer could yet add, and we could not refuse.
-func (c *Channel) withAllowed(o outputs) outputs {
-	o.theirs = max(o.theirs, int(c.Allowed))
+// withAllowed adds the outputs that the peer could yet add, and we could not refuse. One with no allowance is left room
+// for as many again, so that it meets failed payments before it meets a refusal.
+func (o outputs) withAllowed(allowed int) outputs {
+	if allowed == 0 {
+		allowed = max(2*o.theirs, o.ours)
+	}
+	o.theirs = max(o.theirs, allowed)
 	return o
+}
+
+// fixedAllowance is the max_accepted_htlcs of a new channel whose peer takes no other.
+func (c *Channel) fixedAllowance() uint16 {
+	if !c.Opener {
+		return mostFixed
+	}
+	return uint16(min(max(c.feeRoom(max(c.commits.Rate(), fixedRate))/2, fewOutputs), mostFixed))
 }
 
 // muchAtStake reports whether we have let in more than a close that comes too late may lose.
@@ -84,14 +101,17 @@ func (c *Channel) muchAtStake() bool {
 	return c.exposure(taken).staked > maxHeldUp.Msat()
 }
 
-// checkOutputs judges the peer's newest HTLC.
+// checkOutputs judges the peer's newest HTLC. A peer that was given no allowance is refused only when the harm is real.
 func (c *Channel) checkOutputs() error {
-	if len(c.commits.HTLCs()) <= max(int(c.Allowed), fewOutputs) {
+	// BOLT 2's own limit has been checked, and leaves out the HTLCs whose removal the peer has seen.
+	if c.Allowed >= c.Local.MaxHTLCs || len(c.commits.HTLCs()) <= max(int(c.Allowed), fewOutputs) {
 		return nil
 	}
 	switch o := c.outputs(); {
 	case o.theirs <= max(int(c.Allowed), fewOutputs):
-	case c.Opener && o.theirs > c.feeRoom(c.commits.HighestRate()):
+	case c.Allowed > 0:
+		return errors.New("more HTLCs than its allowance")
+	case c.Opener && o.all() > c.feeRoom(c.commits.HighestRate()):
 		return errors.New("too many HTLCs for the commitment's fee rate")
 	case c.holdsUpClose(o, c.lowestRate()) && c.muchAtStake():
 		return errors.New("too many HTLCs for a close at the market's fee rate")
@@ -108,7 +128,11 @@ func (c *Channel) dueAllowance() uint16 {
 	if c.Opener && (c.selfPaid() || c.Prepays && !c.session.live) {
 		rate = max(rate, c.env.selfPaidRate(c.Funding.Capacity, max(c.peerEstimate(), c.env.believed(maxSelfPaidRate))))
 	}
-	return uint16(min(c.feeRoom(rate), c.lackRoom(c.lowestRate()), maxHTLCs))
+	room := c.feeRoom(rate)
+	if c.Opener { // we pay for both sides' outputs, and ours may date from a lower rate
+		room = max(1, min(room/2, room-c.outputs().ours))
+	}
+	return uint16(min(room, c.lackRoom(c.lowestRate()), maxHTLCs))
 }
 
 // nextAllowance leaves an eighth for small moves of the market, and rises only by much.
@@ -125,21 +149,31 @@ func (c *Channel) nextAllowance(given uint16) uint16 {
 // greetAllowance returns the one for channel_reestablish. It needs no answer unless it is a cut.
 func (c *Channel) greetAllowance() uint16 {
 	if !c.takesAllowance() {
-		c.Allowed = 0
 		return 0
 	}
 	a := &c.session.allowances
 	a.given = c.nextAllowance(c.Allowed)
-	c.Allowed = max(c.Allowed, a.given)
+	c.raiseAllowed(a.given)
 	a.firm = c.Allowed == a.given
 	return a.given % maxHTLCs
 }
 
-// openAllowance is for a new channel, whose peer knows of no limit.
-func (c *Channel) openAllowance() {
-	if c.takesAllowance() {
-		c.Allowed, c.session.allowances = maxHTLCs, allowances{given: maxHTLCs, firm: true}
+// raiseAllowed leaves a channel's first allowance until it is answered, since the peer may have HTLCs from before it to repeat.
+func (c *Channel) raiseAllowed(given uint16) {
+	if c.Allowed > 0 {
+		c.Allowed = max(c.Allowed, given)
 	}
+}
+
+// openAllowance sets the limits of a new channel.
+func (c *Channel) openAllowance() {
+	if !c.takesAllowance() {
+		c.Local.MaxHTLCs = c.fixedAllowance()
+		c.Allowed = c.Local.MaxHTLCs
+		return
+	}
+	c.Local.MaxHTLCs, c.Allowed = maxHTLCs, fewOutputs
+	c.session.allowances = allowances{given: fewOutputs, got: fewOutputs, firm: true}
 }
 
 // updateAllowance follows the market, and reports whether a cut has yet to be answered.
@@ -150,7 +184,7 @@ func (c *Channel) updateAllowance() (waits bool) {
 	}
 	if next := c.nextAllowance(a.given); !a.asking && (next != a.given || !a.firm) {
 		a.given, a.asking, a.firm = next, true, a.firm && next > a.given
-		c.Allowed = max(c.Allowed, next)
+		c.raiseAllowed(next)
 		c.send(&lnwire.Allowance{On: c.on(), Outputs: next})
 	}
 	return a.asking && (!a.firm || c.dueAllowance() < a.given)
@@ -171,6 +205,7 @@ func (c *Channel) receiveAllowanceAck() error {
 		return errors.New("allowance_ack without an allowance")
 	}
 	a.asking, a.firm = false, true
+	c.Allowed = cmp.Or(c.Allowed, maxHTLCs)
 	c.shrinkAllowed()
 	// The peer's HTLCs have crossed ours. Only a new session takes back those that we have not signed.
 	if c.commits.HasUnsignedOffer() && c.holdsUpClose(c.outputs(), c.lowestRate()) && c.muchAtStake() {

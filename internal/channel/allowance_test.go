@@ -31,9 +31,9 @@ func lackOf(e *rig.End, satPerVByte ln.Sat) ln.Sat {
 // cheapPair returns a world at 1 sat/vB, and the end of a hub's peer that stays at that rate and ignores its allowance.
 func cheapPair(t *testing.T, features lnwire.Features, cheatOpens bool) (*rig.World, *rig.End) {
 	t.Helper()
-	w := rig.New(t, 1)
-	hub := w.Node("hub", rig.Options{Hub: true, Shards: 1, AnchorReserve: 2_000_000})
-	cheat := w.Node("cheat", rig.Options{Features: features, AnchorReserve: 400_000})
+	w, roomy := rig.New(t, 1), !features.Has(lnwire.Allowances)
+	hub := w.Node("hub", rig.Options{Hub: true, Shards: 1, AnchorReserve: 2_000_000, Roomy: roomy})
+	cheat := w.Node("cheat", rig.Options{Features: features, AnchorReserve: 400_000, Roomy: roomy})
 	w.Fund([]*rig.Node{hub, cheat}, 5*rig.Coin, rig.Coin, rig.Coin)
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	cheat.SetFeeRate(ln.MinFeeRate)
@@ -114,7 +114,7 @@ func TestAPeersOutputsKeepToTheLimitOnFeesInASpike(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w, hub, phone := reserved(t, ln.MinFeeRate)
-			phone.Features = features
+			phone.Features, hub.Roomy = features, true
 			ours := w.Open(hub, 1_000_000, 200_000_000, phone)[0]
 			phone.SetFeeRate(ln.MinFeeRate)
 			ours.Out.Hold()

@@ -72,7 +72,7 @@ func TestABondOutlastsTheAbortOfItsCandidate(t *testing.T) {
 
 func TestALargeChannelLetsACheapSpliceHoldUpNoMore(t *testing.T) {
 	t.Parallel()
-	w, alice, bob := small(t, rig.Standard(), ln.MinFeeRate, 3_000_000, 0)
+	w, alice, bob := smallAndRoomy(t, rig.Standard(), ln.MinFeeRate, 3_000_000, 0)
 	spliceNow(w, alice, 100_000)
 	bob.SetFeeRate(ln.SatPerVByte(500))
 	alice.Pay(bob, 400_000_000).Fails(op.Busy)

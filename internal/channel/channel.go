@@ -58,6 +58,7 @@ type slowState struct {
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
 	FeeFloor ln.FeeRate `cbor:",omitzero"`
 	// Allowed is the most outputs that the peer may have on offer by an allowance of ours, on any connection.
+	// It is zero only on a channel of an earlier release, until its peer takes one.
 	Allowed uint16 `cbor:",omitzero"`
 	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
 	SplicedIn ln.Sat `cbor:",omitzero"`

@@ -26,7 +26,18 @@ var peerKinds = map[string]lnwire.Features{
 // small returns a channel that alice has opened at the given market rate.
 func small(t *testing.T, features lnwire.Features, rate ln.FeeRate, capacity, push ln.Sat) (w *rig.World, alice, bob *rig.End) {
 	t.Helper()
-	w, o := rig.New(t, 1), rig.Options{Features: features}
+	return smallWith(t, rig.Options{Features: features}, rate, capacity, push)
+}
+
+// smallAndRoomy is small for a channel that an earlier release opened.
+func smallAndRoomy(t *testing.T, features lnwire.Features, rate ln.FeeRate, capacity, push ln.Sat) (w *rig.World, alice, bob *rig.End) {
+	t.Helper()
+	return smallWith(t, rig.Options{Features: features, Roomy: true}, rate, capacity, push)
+}
+
+func smallWith(t *testing.T, o rig.Options, rate ln.FeeRate, capacity, push ln.Sat) (w *rig.World, alice, bob *rig.End) {
+	t.Helper()
+	w = rig.New(t, 1)
 	a, b := w.Node("alice", o), w.Node("bob", o)
 	w.Fund([]*rig.Node{a, b}, rig.Coin, rig.Coin, rig.Coin)
 	w.Chain.SetFeeRate(rate)
@@ -85,7 +96,7 @@ func TestCrossingPaymentsOnADrainedChannelComeToRest(t *testing.T) {
 		for _, n := range []int{40, 122} { // the second is all that bob has
 			t.Run(fmt.Sprint(name, n), func(t *testing.T) {
 				t.Parallel()
-				w, alice, _ := small(t, features, ln.MinFeeRate, 100_000, 50_000)
+				w, alice, _ := smallAndRoomy(t, features, ln.MinFeeRate, 100_000, 50_000)
 				payments := cross(w, alice, n)
 				w.Heal()
 				paid := finishes(w, alice, payments)

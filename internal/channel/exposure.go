@@ -98,14 +98,14 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) e
 	}
 	switch {
 	case next.staked <= maxHeldUp.Msat():
-	case c.holdsUpClose(outputs{e.outputs.ours, max(e.outputs.theirs, e.allowed)}, c.lowestRate()):
+	case c.holdsUpClose(e.outputs.withAllowed(e.allowed), c.lowestRate()):
 		return errTooManyFees
 	case next.spare < 0:
 		return errMayPark
 	}
 	if c.HasOutput(amount) {
 		// A commitment that pays less than the market leaves the rest to its child.
-		cost, arrears, limit := bolt3.Cost(max(c.commits.HighestRate(), e.market), e.outputs.all()), c.arrears(), c.feeLimit()
+		cost, arrears, limit := bolt3.Cost(max(c.commits.HighestRate(), e.market), e.paidFor()), c.arrears(), c.feeLimit()
 		hasDeadline := incoming || !c.env.unreserved() // a phone does not forward
 		if arrears > limit || next.staked > cloggedStake.Msat() && (c.mayBeClogged() || hasDeadline && as[*memberSplice](c).lags()) {
 			return errCheapSplice
@@ -116,6 +116,14 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) e
 	}
 	*e = next
 	return nil
+}
+
+// paidFor is how many outputs count toward the limit on fees. An opener pays for those that the peer could yet add.
+func (e *exposure) paidFor() int {
+	if e.c.Opener {
+		return e.outputs.withAllowed(e.allowed).all()
+	}
+	return e.outputs.all()
 }
 
 var (
@@ -144,7 +152,9 @@ func (c *Channel) checkExposure(add *commitments.Add) *op.Error {
 			return op.Errorf(op.Busy, "channel %v has as many payments in flight as its peer allows", c.Alias)
 		}
 	}
-	e.allowed = min(e.allowed, int(c.dueAllowance())) // we sign only when the peer has answered a cut
+	if c.takesAllowance() {
+		e.allowed = min(e.allowed, int(c.dueAllowance())) // we sign only when the peer has answered a cut
+	}
 	if err := e.admit(add.Amount, add.Fees, false); err != nil {
 		return op.Errorf(op.Busy, "channel %v %v", c.Alias, err)
 	}
@@ -177,8 +187,12 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 // dearestRate is the highest at which the fees of a close keep to their limit.
 func (c *Channel) dearestRate() ln.FeeRate {
 	e := c.exposure(atStake)
-	if e.outputs.all() <= 1 {
+	outputs := e.paidFor()
+	if c.takesAllowance() { // a cut will follow
+		outputs = e.outputs.all()
+	}
+	if outputs <= 1 {
 		return maxSelfPaidRate
 	}
-	return bolt3.RateFor(c.feeLimit()-e.prepaid, e.outputs.all())
+	return bolt3.RateFor(c.feeLimit()-e.prepaid, outputs)
 }

@@ -49,7 +49,7 @@ func TestPaymentsNotWorthClaimingAreBoundedBothWays(t *testing.T) {
 	}{{1250, 1500}, {1250, 2700}, {5000, 6000}, {12_500, 25_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			w, alice, bob := standardPair(t)
+			w, alice, bob := roomyPair(t)
 			w.Burst = true
 			// Bob goes by a market in which all of them are worth claiming, so only alice keeps to the limit.
 			alice.SetFeeRate(c.market)
@@ -148,7 +148,7 @@ func TestTheRateDoesNotRisePastTheLimitOnFees(t *testing.T) {
 
 func TestNoPaymentIsTakenWhoseCloseThePeerHasMadeTooDear(t *testing.T) {
 	t.Run("by many outputs", func(t *testing.T) {
-		w, alice, bob := small(t, rig.Standard(), ln.MinFeeRate, 1_000_000, 0)
+		w, alice, bob := smallAndRoomy(t, rig.Standard(), ln.MinFeeRate, 1_000_000, 0)
 		w.Burst = true
 		bob.SetFeeRate(ln.SatPerVByte(40))
 		for range 200 {
@@ -158,7 +158,7 @@ func TestNoPaymentIsTakenWhoseCloseThePeerHasMadeTooDear(t *testing.T) {
 		alice.Pay(bob, 600_000_000).Succeeds()
 	})
 	t.Run("by a cheap splice", func(t *testing.T) {
-		w, alice, bob := small(t, rig.Standard(), ln.MinFeeRate, 500_000, 0)
+		w, alice, bob := smallAndRoomy(t, rig.Standard(), ln.MinFeeRate, 500_000, 0)
 		spliceNow(w, alice, 100_000)
 		bob.SetFeeRate(ln.SatPerVByte(500))
 		alice.Pay(bob, 400_000_000).Fails(op.Busy)
@@ -187,7 +187,7 @@ func TestPrepaidFeesAreBounded(t *testing.T) {
 
 // A cheat keeps a commitment with a very large fee, goes back to the market's rate and spends all that it can.
 func TestARevokedCommitmentBurnsLittleMoreThanTheCheatStillOwns(t *testing.T) {
-	const capacity = 10_000_000
+	const capacity = 20_000_000
 	for _, name := range []string{"honest", "cheat", "cheat after a splice-in"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -240,7 +240,7 @@ func TestARevokedCommitmentBurnsLittleMoreThanTheCheatStillOwns(t *testing.T) {
 
 func TestABondOutlastsARestartAndEndsWithItsFunding(t *testing.T) {
 	w, hub, phone := reserved(t, 500)
-	theirs := w.Open(phone, 10_000_000, 0, hub)[0]
+	theirs := w.Open(phone, 20_000_000, 0, hub)[0]
 	whole := theirs.View().Spendable
 	dearFor := func(payments int) {
 		phone.SetFeeRate(ln.SatPerVByte(250))

@@ -28,7 +28,7 @@ var (
 func withForeign(t *testing.T, features lnwire.Features, weOpen bool, rate ln.FeeRate, push ln.Sat) (w *rig.World, ours *rig.End) {
 	t.Helper()
 	w = rig.New(t, 1)
-	us, peer := w.Node("us", rig.Options{Features: lowFees}), w.Node("peer", rig.Options{Features: features})
+	us, peer := w.Node("us", rig.Options{Features: lowFees, Roomy: true}), w.Node("peer", rig.Options{Features: features, Roomy: true})
 	w.Fund([]*rig.Node{us, peer}, rig.Coin, rig.Coin)
 	w.Chain.SetFeeRate(rate)
 	if weOpen {

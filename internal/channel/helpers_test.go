@@ -31,6 +31,12 @@ func standardPair(t *testing.T) (w *rig.World, alice, bob *rig.End) {
 	return rig.Pair(t, rig.Options{Features: rig.Standard()})
 }
 
+// roomyPair is standardPair on a channel that an earlier release opened.
+func roomyPair(t *testing.T) (w *rig.World, alice, bob *rig.End) {
+	t.Helper()
+	return rig.Pair(t, rig.Options{Features: rig.Standard(), Roomy: true})
+}
+
 // openWith is standardPair for a channel with other amounts, or whose opening prepare tampers with.
 func openWith(t *testing.T, capacity ln.Sat, push ln.Msat, prepare func(fromAlice, fromBob *rig.Lane)) (w *rig.World, alice, bob *rig.End) {
 	t.Helper()

@@ -3,7 +3,6 @@ package channel
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -47,18 +46,3 @@ const (
 	// keepRetired is how many blocks a replaced funding is remembered for, in case of a deep reorg.
 	keepRetired = 100
 )
-
-// acceptedHTLCs is our limit for a channel that we open. Without a shared fee we keep the fee for every
-// HTLC that the peer could add, so it is about what our reserve can pay for. For another implementation, which wants
-// it at the agreed rate, that is up to 2% of the channel.
-func acceptedHTLCs(capacity ln.Sat, terms *commitments.Terms) uint16 {
-	const least = 30
-	capacityForEach := ln.Sat(4000)
-	switch {
-	case terms.SharesFee:
-		return maxHTLCs
-	case terms.Foreign:
-		capacityForEach = 20_000
-	}
-	return uint16(min(max(capacity/capacityForEach, least), maxHTLCs))
-}

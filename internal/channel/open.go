@@ -50,7 +50,6 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
 	c.beginSession(conn)
 	c.session.live = true
-	c.openAllowance()
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
 	c.PaymentKey = env.PaymentKeys.draw(env)
 	c.Funding = &c.firstFunding
@@ -59,7 +58,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.Funding.Capacity = capacity
 	c.Local = commitments.Side{
 		Party:       bolt3.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
-		MaxInFlight: math.MaxUint64, MaxHTLCs: maxHTLCs, MinHTLC: 1,
+		MaxInFlight: math.MaxUint64, MinHTLC: 1,
 	}
 	c.Remote.Delay, c.Remote.Reserve = cmp.Or(env.Delay, ServerDelay), max(min(capacity/100, maxReserve), maxDustLimit)
 	return c
@@ -153,7 +152,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	c := newChannel(env, conn, n.Peer, alias, n.Capacity, n.Capacity.Msat()-n.Push, rate)
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
-	c.Local.MaxHTLCs = acceptedHTLCs(n.Capacity, &c.Terms)
+	c.openAllowance()
 	if n.ZeroConf {
 		c.Opening.ZeroConf = new(zeroConf)
 	}
@@ -185,6 +184,7 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 		return nil, err
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
+	c.openAllowance()
 	if zero {
 		c.Opening.ZeroConf, c.Opening.Depth = new(zeroConf), 0
 	}

@@ -21,7 +21,7 @@ func TestOpenBugAMarketThatTriplesAtOnceGivesUpAPileOfPayments(t *testing.T) {
 	openbugs.Expect(t, "money-5", (pile-claimed(w, hub))*2850 <= 100_000, "a payer can take back at most 100,000 sat", claimed(w, hub))
 }
 
-// It sends just what a cheat would.
+// On a channel that an earlier release opened, it sends just what a cheat would.
 func TestOpenBugAnHonestPeerThatTakesNoAllowanceIsRefusedInASpike(t *testing.T) {
 	t.Parallel()
 	w, peer := cheapPair(t, rig.Standard(), true)
@@ -32,7 +32,7 @@ func TestOpenBugAnHonestPeerThatTakesNoAllowanceIsRefusedInASpike(t *testing.T) 
 	}
 	w.Run()
 	refusals := len(rig.Sent[*lnwire.Warning](peer.Far.Out))
-	openbugs.Expect(t, "payments-3", refusals == 0, "an honest peer is never refused", refusals)
+	openbugs.Expect(t, "edges-2", refusals == 0, "an honest peer is never refused", refusals)
 }
 
 // The phone could not lift that settlement, which its hub leaves as it is.

@@ -84,22 +84,20 @@ func TestThePeersLimitsAreKept(t *testing.T) {
 
 func TestAFullChannelCanBeSpliced(t *testing.T) {
 	t.Parallel()
-	t.Run("with our own kind", func(t *testing.T) { spliceWhenFull(t, rig.Released(), 483) })
-	t.Run("with another implementation", func(t *testing.T) { spliceWhenFull(t, rig.Standard(), int(rig.Capacity/20_000)) })
+	t.Run("with our own kind", func(t *testing.T) { spliceWhenFull(t, rig.Released()) })
+	t.Run("with another implementation", func(t *testing.T) { spliceWhenFull(t, rig.Standard()) })
 }
 
-func spliceWhenFull(t *testing.T, features lnwire.Features, openerAccepts int) {
-	w, alice, bob := rig.Pair(t, rig.Options{Features: features})
+func spliceWhenFull(t *testing.T, features lnwire.Features) {
+	w, alice, bob := rig.Pair(t, rig.Options{Features: features, Roomy: true})
 	w.Burst = true
 	w.Chain.SetFeeRate(ln.MinFeeRate) // at which these are worth claiming
 	var held []*rig.Payment
-	for i := range 483 {
-		if held = append(held, alice.Hold(bob, 600_000)); i < openerAccepts {
-			held = append(held, bob.Hold(alice, 600_000))
-		}
+	for range 483 {
+		held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000))
 	}
 	w.Run()
-	rig.Equal(w, "HTLCs", alice.View().HTLCs, 483+openerAccepts)
+	rig.Equal(w, "HTLCs", alice.View().HTLCs, 2*483)
 	alice.Pay(bob, 600_000).Fails(op.Busy)
 	bob.Pay(alice, 600_000).Fails(op.Busy)
 	spliceNow(w, alice, 100_000)
@@ -253,7 +251,7 @@ func TestHazard42HighSOnACommitmentOrAnHTLC(t *testing.T) {
 
 func TestHazard43DustIsCapped(t *testing.T) {
 	t.Parallel()
-	w, alice, bob := standardPair(t)
+	w, alice, bob := roomyPair(t)
 	w.Burst = true
 	// Each end stays under its own cap of 100,000 sat, and together they would pass it.
 	var payments []*rig.Payment

@@ -31,7 +31,7 @@ func TestALongReasonIsNotPassedOn(t *testing.T) {
 // manyChannels returns a peer's ends of n channels with one node.
 func manyChannels(t *testing.T, n int) (w *rig.World, ends []*rig.End) {
 	t.Helper()
-	w, o := rig.New(t, 1), rig.Options{Features: rig.Standard()}
+	w, o := rig.New(t, 1), rig.Options{Features: rig.Standard(), Roomy: true}
 	peer, node := w.Node("peer", o), w.Node("node", o)
 	w.Fund([]*rig.Node{peer}, ln.Sat(n+1)*rig.Capacity)
 	ends = w.Open(peer, rig.Capacity, 0, slices.Repeat([]*rig.Node{node}, n)...)

@@ -38,6 +38,8 @@ type End struct {
 // Open opens a channel to each peer with one transaction, and returns the opener's ends, ready for use.
 func (w *World) Open(opener *Node, capacity ln.Sat, push ln.Msat, peers ...*Node) (ends []*End) {
 	w.T.Helper()
+	w.roomy = opener.Roomy
+	defer func() { w.roomy = false }()
 	request := &op.Open{Key: w.Key()}
 	for _, p := range peers {
 		w.Connect(opener, p)

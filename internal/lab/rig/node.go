@@ -54,6 +54,8 @@ type Options struct {
 	Crowded bool
 	// KeysByPeer gives its channels the payment keys of format 4.
 	KeysByPeer bool
+	// Roomy has it open channels as an earlier release did, which let a peer that takes no allowance have 483 HTLCs.
+	Roomy bool
 	// Features is what its peers see in init. The default is all that the node offers.
 	Features lnwire.Features
 }
@@ -307,6 +309,9 @@ func (n *Node) checkSaved(c *channel.Channel) {
 		n.world.T.Errorf("%s: %v", n.Name, err)
 	}
 	n.checkBurns(c)
+	if n.world.roomy && c.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
+		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Allowed = 483, 483, 0
+	}
 }
 
 // checkLeaving holds the node to its promise on input signatures.

@@ -42,6 +42,8 @@ type World struct {
 
 	nodes []*Node
 	wires []*Wire
+	// roomy is set while a Roomy node opens channels.
+	roomy bool
 	keys  int
 	// checked holds the commitments whose scripts have run.
 	checked map[chainhash.Hash]bool
