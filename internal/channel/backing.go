@@ -30,23 +30,24 @@ type backing struct {
 	Until int32
 }
 
-// childPrice is what a child pays at the market's rate, for itself and for our commitment with that many HTLCs.
-func (c *Channel) childPrice(htlcs int) ln.Sat {
+// childPrice is what a child pays at the market's rate, for itself, for our commitment or a larger one that is parked, and for a splice under that.
+func (c *Channel) childPrice() ln.Sat {
 	market := c.env.market()
-	return bolt3.Cost(market, htlcs) + onchain.ClaimFee(market)
+	parked, _ := c.commits.OutOfReach(market)
+	return bolt3.Cost(market, max(len(c.commits.HTLCs()), parked)) + onchain.ClaimFee(market) + c.arrears()
 }
 
-func (c *Channel) backed() bool { return c.Backing.Worth >= c.childPrice(len(c.commits.HTLCs())) }
+func (c *Channel) backed() bool { return c.Backing.Worth >= c.childPrice() }
 
 // askBacking follows a refusal for a slow commitment. A commitment that will soon be raised needs none.
 func (c *Channel) askBacking() {
 	b := &c.Backing
-	if b.Ticket != 0 || !c.pricedOut() {
+	if b.Ticket != 0 || !c.pricedOut() && !c.mayBeParked() {
 		return
 	}
 	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks
 	// Half as much again allows for more payments, and for a rise.
-	need := wallet.Need{Amount: 3*c.childPrice(len(c.commits.HTLCs()))/2 - b.Worth, FeeRate: c.env.market(), MaxCoins: backingCoins}
+	need := wallet.Need{Amount: 3*c.childPrice()/2 - b.Worth, FeeRate: c.env.market(), MaxCoins: backingCoins}
 	c.raise(&NeedCoins{Ticket: b.Ticket, Need: need, Claims: true})
 }
 
@@ -66,7 +67,7 @@ func (c *Channel) backingIsSpare() bool {
 	case c.Stage > active:
 		return true
 	default:
-		ahead := 2*c.commits.HeldRate() >= 3*c.env.market()
+		ahead := 2*c.commits.HeldRate() >= 3*c.env.market() && !c.mayBeParked()
 		return c.env.Height >= b.Until && (ahead || !slices.ContainsFunc(c.commits.HTLCs(), needsIt))
 	}
 }

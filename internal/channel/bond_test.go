@@ -168,3 +168,43 @@ func TestABondOutlastsTheAbortOfASettlementsAttempt(t *testing.T) {
 	confirm(w, theirs.Far.View().Candidates[0].Funding.Hash)
 	w.Must(len(theirs.Far.View().Candidates) == 0 && theirs.Far.View().Receivable < whole-500_000_000, "the bond is on it", theirs.Far.View())
 }
+
+func TestABondFollowsThePriceOfPenalties(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	for _, p := range holdMany(w, cheat, 160, 17_000) {
+		p.Cancel()
+	}
+	w.Advance(2 * time.Second)
+	all := cheat.Far.View().Receivable
+	moveMarket(w, 50)
+	some := cheat.Far.View().Receivable
+	w.Must(cheat.View().Local-some >= (160*7500-100_000)*1000, "it keeps what punishing those would cost", cheat.Far.View())
+	for amount := ln.Msat(150_000_000); cheat.Far.View().Receivable >= amount; {
+		cheat.Pay(cheat.Far, amount).Succeeds()
+		w.Advance(2 * time.Second)
+	}
+	cheat.Pay(cheat.Far, 150_000_000).Fails(op.Busy)
+	moveMarket(w, 1)
+	w.Must(cheat.Far.View().Receivable >= all-some, "it is free again when fees fall", cheat.Far.View())
+}
+
+func TestAStrangersForwardsTieUpLittleOfAPhoneThatPaysTheFee(t *testing.T) {
+	t.Parallel()
+	w, hub, phone := reserved(t, ln.SatPerVByte(30))
+	stranger := w.Node("stranger", rig.Options{})
+	theirs, strangers := w.Open(phone, 4_000_000, 3_000_000_000, hub)[0], w.Open(hub, 20_000_000, 10_000_000_000, stranger)[0].Far
+	w.Advance(2 * time.Second)
+	had := theirs.View().Spendable
+	var all []*rig.Payment
+	for range 150 {
+		all = append(all, strangers.Hold(theirs, 17_000_000))
+	}
+	w.Run()
+	w.Must(theirs.View().HTLCs > 20, "many are in one commitment", theirs.View())
+	for _, p := range all {
+		p.Cancel()
+	}
+	w.Advance(2 * time.Second)
+	w.Must(theirs.View().HTLCs == 0 && theirs.View().Spendable >= had-40_000_000, "at most a fiftieth is tied up, with its reserve", had, theirs.View())
+}

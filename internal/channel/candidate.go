@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/wallet"
@@ -55,14 +56,9 @@ type rivals[K interface{ base() *candidate }] struct {
 	Candidates []K
 	Lock       lock
 	// Owed has the bonds of those that were dropped. The peer keeps their commitments, and the same txid can come again.
-	Owed bonds
+	Owed commitments.Past
 
 	c *Channel
-}
-
-type bonds struct {
-	Local, Remote ln.Sat
-	Peak          int `cbor:",omitzero"`
 }
 
 func (r *rivals[K]) candidateCount() int { return len(r.Candidates) }
@@ -81,8 +77,7 @@ func (r *rivals[K]) find(id chainhash.Hash) (k K) {
 }
 
 func (r *rivals[K]) add(k K) {
-	k.base().Height, k.base().LocalBond, k.base().RemoteBond = r.c.env.Height, r.Owed.Local, r.Owed.Remote
-	k.base().RemotePeak = r.Owed.Peak
+	k.base().Height, k.base().Past = r.c.env.Height, r.Owed
 	r.Candidates = append(r.Candidates, k)
 	r.c.commits.AddCandidate(&k.base().Funding)
 }
@@ -95,7 +90,7 @@ func (r *rivals[K]) drop(match func(K) bool) {
 			return false
 		}
 		id := k.base().OutPoint.Hash
-		r.Owed = bonds{max(r.Owed.Local, k.base().LocalBond), max(r.Owed.Remote, k.base().RemoteBond), max(r.Owed.Peak, k.base().RemotePeak)}
+		r.Owed.Join(k.base().Past)
 		c.commits.Drop(&k.base().Funding)
 		if r.Lock.Got == id {
 			r.Lock.Got = chainhash.Hash{}

@@ -165,7 +165,7 @@ func (c *Channel) checkExposure(add *commitments.Add) *op.Error {
 // late to keep them out of a commitment, but one that we fail costs us only its output.
 func (c *Channel) passOn(list []*commitments.HTLC) {
 	earlier := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || h.ID < list[0].ID) }
-	e, spare := c.exposure(earlier), c.commits.PeerSpare(earlier)
+	e, spare := c.exposure(earlier), c.commits.PeerSpare(earlier, c.env.market())
 	for _, h := range list {
 		refuse := c.Closing.sealed() || c.uprooted() || c.unenforceable(h) || h.Amount > spare
 		if !refuse && c.tooSlowFor(h) {

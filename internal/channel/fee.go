@@ -116,17 +116,13 @@ func (c *Channel) peerEstimate() ln.FeeRate {
 	return min(c.session.estimates.theirs, c.env.maxPeerRate())
 }
 
-// raiseFeeFloor follows our estimate up, as far as the rate that both ends have settled on. An honest opener may
+// raiseFeeFloor follows our estimate up, as far as the lowest rate that is settled or pending. An honest opener may
 // halve that rate once before it hears of the estimate, and goes no lower than the estimate afterwards.
 func (c *Channel) raiseFeeFloor() {
 	if c.session == nil || c.Opener {
 		return
 	}
-	settled := c.commits.Rate()
-	if c.commits.RateMoving() {
-		settled = ln.MinFeeRate
-	}
-	c.FeeFloor = max(c.FeeFloor, min(c.session.estimates.ours, settled))
+	c.FeeFloor = max(c.FeeFloor, min(c.session.estimates.ours, c.commits.LowestRate()))
 }
 
 // nextRate returns the fee rate that the opener would move to, which is the present one for none. stale says that the

@@ -1,6 +1,7 @@
 package channel_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,4 +46,18 @@ func TestOpenBugAMemberIsRobbedOverASettlementThatTheMarketHasJustLeft(t *testin
 	moveMarket(w, 25)
 	taken := holdMany(w, hub, 1, 800_000)
 	openbugs.Expect(t, "spike-6", len(taken) == 0 || !robs(w, hub, taken[0]), "a payment that is taken can be enforced")
+}
+
+// The splice then lacks more than the payment is worth.
+func TestOpenBugAJumpInFeesPricesOutACloseOnASplice(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	for range 3 {
+		w.Fund([]*rig.Node{cheat.Node}, slices.Repeat([]ln.Sat{15_000}, 16)...)
+	}
+	moveMarket(w, 5)
+	spliceNow(w, cheat, cheat.Wallet().Spendable-20_000)
+	paid := holdMany(w, cheat, 1, 300_000)[0]
+	w.Chain.SetFeeRate(ln.SatPerVByte(200))
+	openbugs.Expect(t, "money-4", !robs(w, cheat, paid), "a payment that is taken can be enforced")
 }

@@ -81,9 +81,40 @@ func (c *Channel) unenforceable(h *commitments.HTLC) bool {
 	return fee < ln.Sat(claimFee(&c.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))) || c.crowdsOut(0, h.ID)
 }
 
-// tooSlowFor reports whether our commitment would not be mined in time for an incoming HTLC.
+// tooSlowFor reports whether a close would not be mined in time for an incoming HTLC. The peer can keep our commitment
+// out of the mempool with one of its own, so those count too if much is at stake.
 func (c *Channel) tooSlowFor(h *commitments.HTLC) bool {
-	return c.needsPrepaid() && c.commits.HeldRate() < c.env.market() && h.Amount > c.largestOnTrust() && !c.backed()
+	if !c.needsPrepaid() || h.Amount <= c.largestOnTrust() {
+		return false
+	}
+	upTo := func(other *commitments.HTLC) bool { return other.Incoming && other.ID <= h.ID && atStake(other) }
+	parks := c.commits.LowestRate() < c.env.market() || c.mayBeParked()
+	slow := c.commits.HeldRate() < c.env.market() || parks && c.exposure(upTo).staked > cloggedStake.Msat()
+	return slow && !c.backed()
+}
+
+// mayBeParked reports whether we would need a coin to get past a revoked commitment, and any splice under it.
+func (c *Channel) mayBeParked() bool {
+	if !c.needsPrepaid() {
+		return false
+	}
+	_, is := c.commits.OutOfReach(c.env.market() + ln.FeeRate(1000*int64(c.arrears())/int64(bolt3.CommitmentWeight)))
+	return is
+}
+
+// coinlessLimit returns the most that we can take while we hold no coin, and any alarm for that.
+func (c *Channel) coinlessLimit() (most ln.Msat, alarm string) {
+	switch {
+	case c.backed():
+	case c.pricedOut():
+		return c.largestOnTrust(), pricedOutAlarm
+	case c.mayBeParked():
+		if c.Backing.Until != 0 { // a payment has been refused
+			alarm = parkedAlarm
+		}
+		return max(cloggedStake.Msat(), c.largestOnTrust()), alarm
+	}
+	return ln.MaxMoney.Msat(), ""
 }
 
 // largestOnTrust is the largest HTLC that could not pay for its own claim, so that a slow commitment makes no difference.
@@ -95,9 +126,10 @@ func (c *Channel) largestOnTrust() ln.Msat {
 // pricedOut reports whether our commitment has to pay its own way and is behind the market, and its opener cannot raise it so far.
 func (c *Channel) pricedOut() bool { return c.needsPrepaid() && c.leftBehind() }
 
-// PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for the commitment's rate.
+// PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for what our commitments can pay.
 func (c *Channel) PeerMayRefuse(amount ln.Msat) bool {
-	return c.Prepays && amount > c.largestOnTrust() && c.leftBehind()
+	parks := amount > cloggedStake.Msat() && c.commits.OursOutOfReach(c.env.market())
+	return c.Prepays && amount > c.largestOnTrust() && (c.leftBehind() || parks)
 }
 
 func (c *Channel) leftBehind() bool {
@@ -113,6 +145,8 @@ func (c *Channel) leftBehind() bool {
 }
 
 const pricedOutAlarm = "the commitment cannot pay the market's fee rate, so until fees fall the channel receives large payments only if the wallet has a free confirmed coin"
+
+const parkedAlarm = "an old commitment of the peer's could hold up a close in this market, so until fees fall or the channel is spliced it receives over 100,000 sat at a time only if the wallet has a free confirmed coin"
 
 func (c *Channel) needsPrepaid() bool { return c.Prepays && c.env.unreserved() }
 

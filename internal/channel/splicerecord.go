@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -19,7 +20,7 @@ type spliceRecord struct {
 	LockSent, LockGot chainhash.Hash     `cbor:",omitzero"`
 	Part              *partRecord        `cbor:",omitzero"`
 	Given             givenCommitments   `cbor:",omitzero"`
-	Owed              bonds              `cbor:",omitzero"`
+	Owed              commitments.Past   `cbor:",omitzero"`
 }
 
 type candidateRecord struct {

@@ -34,10 +34,8 @@ func (c *Channel) View() *op.Channel {
 		r := c.room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
 		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
-		if c.pricedOut() && !c.backed() {
-			v.Receivable = min(v.Receivable, c.largestOnTrust())
-			v.Alarm = cmp.Or(v.Alarm, pricedOutAlarm)
-		}
+		most, alarm := c.coinlessLimit()
+		v.Receivable, v.Alarm = min(v.Receivable, most, max(0, c.commits.PeerSpare(atStake, c.env.market()))), cmp.Or(v.Alarm, alarm)
 		if c.Unpaid() {
 			v.Spendable, v.Arriving = 0, 0
 		}

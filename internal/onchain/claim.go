@@ -85,18 +85,22 @@ func (t *turn) mustLook(s spend) bool {
 	return t.Unseen && t.timesOut(s.output) && !t.state.HTLCs[s.HTLC].Reported
 }
 
+// penaltyPatience is how many blocks a penalty on an HTLC waits before the operator hears of it.
+const penaltyPatience = 144
+
 // sweep claims one output straight into the wallet. Each has a transaction of its own, so that the
 // peer cannot hold up one claim by contesting another. patient is its limit if it has no deadline.
 func (t *turn) sweep(s spend, patient ln.Sat) {
 	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
 	t.addSpend(&q, s)
+	q.due = max(q.due, s.contest)
+	t.heldUp = t.heldUp || s.contest > 0 && t.Height >= s.At+penaltyPatience
 	switch {
 	case s.deadline != noDeadline:
-		q.due = max(q.due, s.contest)
 	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(wallet.CalmRate, s.output, s.path):
 		return // it can wait for a cheaper day
 	default:
-		q.limit = patient
+		q.limit = max(patient, s.contest)
 	}
 	t.spendAlone(s, q)
 }

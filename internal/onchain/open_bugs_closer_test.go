@@ -37,3 +37,11 @@ func TestOpenBugAJumpInFeesPricesOutTheCloseOfABloatedCommitment(t *testing.T) {
 	w.mineTo(int32(p.expiry))
 	openbugs.Expect(t, "money-3", w.bob.status.Pending >= p.amount, "a payment is claimed before its payer can take it back", w.bob.status.Outpriced)
 }
+
+func TestOpenBugAPinnedPenaltyWaitsWithoutEnd(t *testing.T) {
+	w := newWorld(t)
+	w.bob.offer(900_000, 1).fulfil()
+	pin := w.pinPenalty()
+	w.mine(patience)
+	openbugs.Expect(t, "guile-5", !w.chain.Output(pin.TxIn[0].PreviousOutPoint).Unspent, "a revoked HTLC is collected within a week")
+}

@@ -161,7 +161,8 @@ type Status struct {
 	NeedsCoins bool
 	// Outpriced says that a deadline is near, and that getting the commitment mined would cost too much of what is at stake.
 	Outpriced bool `cbor:",omitzero"`
-	// HeldUp says that blocks pass over every commitment, with a deadline near or long after a splice should have been mined.
+	// HeldUp says that blocks pass over every commitment, with a deadline near or long after a splice should have been mined,
+	// or long over a penalty.
 	HeldUp bool `cbor:",omitzero"`
 
 	// Final says that the close is chain.FinalDepth deep. Candidates that do not lead to Funding are

@@ -41,14 +41,15 @@ func (t *turn) bumpParked(funding int) {
 	d := *t.draft(funding, &s.Ours)
 	d.describe(tx, s.Fundings[funding].Capacity)
 	d.forfeit = (s.Ours.ToThem + s.Fundings[funding].TheirDelta).Sat()
-	if !t.punishParked(&d, secret) {
+	// What a splice lacks is only an estimate, so a penalty that blocks pass over gets help.
+	if !t.punishParked(funding, &d, secret) || t.passedOver(heldUpAfter) {
 		t.bump(funding, &d)
 	}
 }
 
 // punishParked makes the penalty on the peer's balance the child, since that needs no confirmation, no anchor and no
 // coin. It reports whether that balance can pay the market.
-func (t *turn) punishParked(d *draft, revealed curve.Scalar) (enough bool) {
+func (t *turn) punishParked(funding int, d *draft, revealed curve.Scalar) (enough bool) {
 	s, point := t.snap, curve.Public(revealed)
 	keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)
 	script := keys.DelayedScript(s.Them.Delay)
@@ -65,6 +66,7 @@ func (t *turn) punishParked(d *draft, revealed curve.Scalar) (enough bool) {
 	// Of that output, the cheat has since paid us all but its forfeit. So more would cost us more than the HTLCs save.
 	q.limit = min(o.Amount-bolt3.DustLimit(s.Sweep), d.forfeit+2*q.limit)
 	q.due = min(q.due, budget(o.Amount))
+	q.arrears = t.lacks(funding)
 	enough = t.marketFee(q, q.weight) <= q.limit
 	if enough || paying(d.tx, d.anchor) < 0 {
 		t.spendAlone(spend{o, p}, q)

@@ -4,6 +4,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // path is how we spend one output.
@@ -15,12 +16,16 @@ type path struct {
 	// presigned means through an HTLC transaction, which needs a wallet coin for its fee.
 	presigned bool
 	deadline  int32
-	// contest is what it may pay, however far off the deadline, to replace a spend of the peer's.
+	// contest is what it may pay, whatever its deadline, to replace a spend of the peer's.
 	contest ln.Sat
 }
 
-// contestShare is the part of a revoked HTLC that its contest may take.
-const contestShare = 10
+// The cheat chooses what its transactions cost to replace, and pays nothing unless they are mined. So the contests of a
+// revoked commitment share contestPool, and each takes at most 1/contestShare of its HTLC.
+const (
+	contestPool  = ln.Sat(20_000)
+	contestShare = 10
+)
 
 // path returns how to spend an output, now or later, or nil if it is not ours to spend.
 func (c *Closer) path(o *output) *path {
@@ -53,8 +58,9 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		p.secret, p.witness = c.revocationSecret(), [][]byte{key[:], script}
 		// The peer can only move it to an output that we also punish, so the one hurry is upstream's. But its
 		// transaction may pay too little to be mined, and enough to keep ours out.
-		p.deadline, p.contest = o.At+int32(c.snap.Them.Delay)-1, o.Amount/contestShare
-		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered {
+		share := max(contestPool/ln.Sat(len(c.state.Outputs)), wallet.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
+		p.contest = min(o.Amount/contestShare, share)
+		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.conceded(o.HTLC) && !c.state.HTLCs[o.HTLC].Reported {
 			p.deadline = c.snap.HTLCs[o.HTLC].deadline()
 		}
 		return p

@@ -3,6 +3,7 @@ package onchain
 import (
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/ln"
@@ -195,6 +196,79 @@ func TestAPenaltyOutbidsTheCheatsUnminedClaim(t *testing.T) {
 	require.False(t, w.chain.Output(timeout.TxIn[0].PreviousOutPoint).Unspent)
 }
 
+// pinPenalty has Bob cheat, and lets his delay pass. His claim pays 200 sat/vB and is not mined, as one of 50 kvB at 1 sat/vB would not be.
+func (w *world) pinPenalty() *wire.MsgTx {
+	w.alice.watch(w.alice.latest())
+	w.alice.offline = true
+	w.chain.SetFeeRate(ln.MinFeeRate)
+	w.bob.start(w.bob.at(1, 1))
+	w.bob.act()
+	w.bob.offline = true
+	w.mine(1)
+	w.chain.SetFeeRate(ln.SatPerVByte(200))
+	w.bob.offline = false
+	w.sync()
+	pin := w.bob.sent[len(w.bob.sent)-1]
+	require.Greater(w.t, w.feeOf(pin), ln.Sat(50_000))
+	w.chain.Hold(pin.TxIn[1].PreviousOutPoint)
+	w.bob.offline = true
+	w.chain.SetFeeRate(market)
+
+	w.alice.offline = false
+	for range int(w.alice.latest().Them.Delay) + 10 {
+		w.sync()
+		w.alice.closer.Overhear(pin)
+		w.mine(1)
+	}
+	return pin
+}
+
+func TestAPenaltyWaitsOutAClaimThatIsDearToReplace(t *testing.T) {
+	for name, add := range map[string]func(w *world){
+		"timeout": func(w *world) { w.bob.offer(900_000, 1).fulfil() },
+		"success": func(w *world) {
+			w.alice.offer(900_000, 30).reveal()
+			w.advance()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			add(w)
+			pin := w.pinPenalty()
+			w.mine(penaltyPatience)
+			require.True(t, w.alice.status.HeldUp)
+			w.chain.Release(pin.TxIn[1].PreviousOutPoint)
+			w.mine(3)
+			require.Less(t, w.alice.fees(), ln.Sat(20_000))
+			require.False(t, w.chain.Output(wire.OutPoint{Hash: pin.TxHash()}).Unspent, "its output is punished")
+			require.GreaterOrEqual(t, w.alice.gained(), aliceStart+bobStart-w.cost(1))
+		})
+	}
+}
+
+func TestPenaltiesOnHTLCsWaitOutASpike(t *testing.T) {
+	w := newWorld(t)
+	var paid []*payment
+	for range 40 {
+		paid = append(paid, w.bob.offer(17_000, 500))
+	}
+	revoked := w.bob.commitment(w.number(), w.fundings[0])
+	for _, p := range paid {
+		p.fulfil()
+	}
+	w.alice.watch(w.alice.latest())
+	require.NoError(t, w.chain.Submit(revoked))
+	w.alice.offline = true
+	w.mine(1)
+	w.chain.SetFeeRate(ln.SatPerVByte(50))
+	w.alice.offline = false
+	w.mine(20)
+	w.chain.SetFeeRate(ln.SatPerVByte(5))
+	w.mine(3)
+	require.Equal(t, aliceStart+bobStart-w.cost(40), w.alice.gained())
+	require.Less(t, w.alice.fees(), ln.Sat(40*1500+30_000))
+}
+
 func TestACommitmentStaysOffAFundingThatIsNotMined(t *testing.T) {
 	for name, inFlight := range map[string]bool{"with nothing in flight": false, "but not with a payment": true} {
 		t.Run(name, func(t *testing.T) {
@@ -225,4 +299,39 @@ func TestAParkedRevokedCommitmentIsPunishedWithNoCoin(t *testing.T) {
 	w.bob.act()
 	w.mine(1)
 	require.Equal(t, Revoked, w.bob.status.Kind)
+}
+
+// The penalty on what little Alice had could pay for her commitment, but not for the splice under it.
+func TestAParkedRevokedCommitmentOnACheapSpliceIsPaidFor(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.chain.SetFeeRate(ln.SatPerVByte(5))
+	f := w.splice(0, 0, 7000, 200)
+	w.fundings = append(w.fundings, f)
+	w.states[0].of = [2]ln.Sat{11_000, aliceStart + bobStart - 11_000}
+	w.advance().of = [2]ln.Sat{aliceStart, bobStart}
+	w.alice.offer(800_000, 18).reveal()
+	parked := w.alice.commitment(0, f)
+	require.NoError(t, w.chain.Submit(f.tx))
+	require.NoError(t, w.chain.Submit(parked))
+	w.bob.censor = func(tx *wire.MsgTx) bool { return w.chain.Submit(tx) != nil }
+	w.bob.close()
+	w.bob.closer.Overhear(parked)
+	w.bob.act()
+	w.mine(1)
+	require.Equal(t, Revoked, w.bob.status.Kind)
+}
+
+func TestASmallPaymentPutsNoBalanceInAHurry(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.states[0].of = [2]ln.Sat{400_000, aliceStart + bobStart - 400_000}
+	p := w.alice.offer(50_000, 18).reveal()
+	for range 480 {
+		w.alice.offer(600, 500)
+	}
+	w.chain.SetFeeRate(ln.SatPerVByte(30))
+	w.bob.close()
+	w.mineTo(int32(p.expiry))
+	require.Less(t, w.bob.fees(), ln.Sat(300_000))
 }

@@ -131,10 +131,10 @@ func (t *turn) bump(funding int, d *draft) {
 		}
 	} else {
 		q.limit = max(q.limit, t.lastResort())
-		if t.state.ConfirmedAt[funding] == 0 && !t.addArrears(&q, funding) {
+		if !t.addArrears(&q, funding) {
 			return
 		}
-		q.limit += budget(d.balance) + d.forfeit
+		q.limit += t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight) + d.forfeit // the balance is in no hurry
 		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parentRate() && !t.affordable(q)
 	}
 
@@ -175,12 +175,20 @@ func (t *turn) leftToOthers(funding int, q quote) bool {
 	return t.Unseen || t.parked[funding] != nil
 }
 
+// lacks is what a funding that is not mined is short of the market's rate.
+func (t *turn) lacks(funding int) ln.Sat {
+	if t.state.ConfirmedAt[funding] != 0 {
+		return 0
+	}
+	f := &t.snap.Fundings[funding]
+	return max(0, t.FeeRate.Fee(f.Weight)-f.Fee)
+}
+
 // addArrears has a child pay what its unconfirmed funding lacks, and reports whether it should go out.
 func (t *turn) addArrears(q *quote, funding int) bool {
-	f := &t.snap.Fundings[funding]
-	lacks := t.FeeRate.Fee(f.Weight) - f.Fee
+	lacks := t.lacks(funding)
 	switch {
-	case lacks <= 0:
+	case lacks == 0:
 		return true
 	case lacks > q.limit: // a settlement can be 100 times our size, and part of what it lacks would buy nothing
 		t.outpriced = t.outpriced || q.pressing

@@ -6,4 +6,9 @@
 
 **Tests.** `TestACommitmentThatThePeerHasBloatedIsPaidForInTheLastBlocks`, `TestACloseThatCostsMoreThanItsStakeSaysSo`. The first found that a commitment of over 252 outputs was weighed 8 wu short, which kept its package just under the market.
 
-**Left.** A peer that adds the small HTLCs after its payment can still make the hub pay miners most of that payment. If the close lacks more than the payment, the peer takes it back: see [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md).
+Outputs that come after the payment are bounded by [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md)'s allowances.
+
+## Given up
+
+Within that bound of 200,000 sat, a peer can still make a close cost most of a payment. The other choice is to leave it the payment, and a lower bound leaves an honest channel a handful of outputs in a spike.
+`TestOpenBugOutputsAddedAfterAPaymentCostMostOfIt`.

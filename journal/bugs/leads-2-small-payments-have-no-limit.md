@@ -21,4 +21,4 @@ payers then see `busy`. Two tests had more than that in flight. `TestAFullChanne
 **Considered.** A limit that grows with the capacity would spare the merchants, and would let anyone who can afford a large channel take more. Counting the claim
 fee of *every* HTLC would leave 54 in flight at 5 sat/vB and 5 at 50, so that fee is stated beside the sum and not in it.
 
-**Left.** The sum goes by the market when a payment is taken. A later rise makes more of those in flight small.
+**A later rise** makes more of those in flight small. That is [money-5](money-5-small-rise-gives-up-payments.md), which mends it in both directions but for a sudden jump.

@@ -16,5 +16,6 @@ the bond of payments-3.
 **Cost.** What a revoked commitment burns on HTLCs that we offered is bounded by the limit on fees and their own claims, and no longer covered by a
 bond.
 
-**Left.** A burst still raises the hub's own bond on that channel, by about 54,000 sat in the same scene, so it has that much less to send. A phone
-that opened its channel can get a bond for a stranger's outputs in a dear market.
+**The two bonds that remained.** A burst still raised the hub's own bond, by about 54,000 sat in the same scene, and that of a phone that had opened its channel. A forward is now `busy` if it would raise either past 2% of the capacity.
+A node's own payments are not held to that, since no stranger causes them. `TestAStrangersForwardsTieUpLittleOfWhatAHubCanSend`, `TestAStrangersForwardsTieUpLittleOfAPhoneThatPaysTheFee`.
+It costs a channel of 1,000,000 sat some forwards in flight: it holds about 55.

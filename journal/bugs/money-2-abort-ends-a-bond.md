@@ -8,4 +8,4 @@
 
 **Fix.** A splice of either kind stores the highest bonds of the candidates that it has dropped, and every later candidate begins with them.
 
-**Tests.** `TestABondOutlastsTheAbortOfItsCandidate`, with a crash between the tries. Settlements share the code, and have no test of their own.
+**Tests.** `TestABondOutlastsTheAbortOfItsCandidate`, with a crash between the tries. `TestABondOutlastsTheAbortOfASettlementsAttempt` is the same for a settlement. A later splice has a new funding key, and so cannot repeat the txid.

@@ -12,4 +12,10 @@
 
 **Cost.** Large payments are `busy` sooner beside a splice that the market has left behind.
 
-**Left.** Up to 100,000 sat, and a market that rises after both were taken.
+**A market that rises after both were taken.** The channel closes once the splice lacks 50,000 sat, if over 100,000 sat of settled payments have stayed unsigned for 6 blocks.
+`TestAChannelIsClosedBeforeARisingMarketLeavesItsSpliceTooFarBehind`. The 100,000 sat that may rest on any splice are the stated bound: with none, no payment could pass while one is open.
+
+## Given up
+
+A jump between two blocks that lasts until the expiry. Both signatures were given while the splice paid the market, and paying for it afterwards costs more than the payment. Only refusing large payments during every splice would stop it,
+and keeping them going is what the product is for. `TestOpenBugAJumpInFeesPricesOutACloseOnASplice`.

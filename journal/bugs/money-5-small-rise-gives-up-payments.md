@@ -7,8 +7,19 @@ these: its line was lower.
 
 **Cause.** One test decided both what counts toward the limit and what is closed for, with no margin.
 
-**Fix.** A channel also closes when its settled payments come to over 100,000 sat at the price that each adds to a batch.
+**First fix.** A channel also closed when its settled payments came to over 100,000 sat at the price that each adds to a batch. That held only up to a rise of two thirds, since a claim could pay at most half of what it recovers.
 
-**Tests.** `TestASmallRiseInFeesDoesNotGiveUpManyPayments`.
+**Fix.** Half is the right limit for one HTLC, but a pile that is left alone is the payer's.
 
-**Left.** If the market rises by more than two thirds and stays there until the expiry, a payer can still take them all back, with no alarm.
+- Once such HTLCs come to over 100,000 sat, each may pay all of itself to keep up with the market (`onchain/pile.go`). That goes for timeouts of forwards too.
+- If their claims already take over half, and the payer has not signed for 6 blocks, the channel closes at once (`channel/slipping.go`). So a market that climbs cannot pass them before their deadline.
+- If it has jumped past them, the channel has an alarm, and waits for fees to fall.
+
+**Tests.** `TestASmallRiseInFeesDoesNotGiveUpManyPayments`, `TestADoubledMarketGivesUpNoPileOfPayments`, `TestAPileIsClaimedBeforeARisingMarketPassesIt`, `TestAPileOfForwardsIsTakenBackAfterASmallRise`.
+
+**Cost.** Most of such a pile goes to the miners. An honest payer that vanishes with one for an hour, while fees rise, has its channel closed early.
+
+## Given up
+
+A market that about triples within a few blocks, and stays there until the expiry. Each claim then costs more than its HTLC, so nothing that we can do afterwards recovers a satoshi. Beforehand, the only remedy is to count more payments as small.
+Any such margin has a jump that passes it, and [harbor-1](harbor-1-busy-in-a-fee-spike.md) shows what that limit costs honest merchants. `TestOpenBugAMarketThatTriplesAtOnceGivesUpAPileOfPayments`.

@@ -5,6 +5,8 @@ Its own money came back, and 887,106 of the hub's 900,000 sat went to the fee. 5
 
 **Cause.** The limit of [payments-3](payments-3-a-peer-burns-our-balance-as-fees.md) is a share of the capacity, which the peer can raise, and the fee comes from the opener's balance alone.
 
-**Open.** It was found too late for a fix, and none was tried. The tester's lead: for a rate that only the peer's estimate calls for, go by the capacity less what that peer has spliced in.
+**Fix.** An opener's limit goes by the capacity that it has funded itself: that of the opening, and what it has spliced in since.
 
-**Test.** `TestOpenBugASpliceInLiftsTheLimitOnWhatAPeerCanBurn` is expected to fail.
+**Test.** `TestASpliceInDoesNotRaiseWhatAPeerCanBurn`.
+
+**Cost.** A small channel that a customer has enlarged holds no more payments in flight than before.

@@ -28,8 +28,9 @@ repeated on the next connection, or meet payments that are. So the estimate is s
 A phone of 5e3de31 does not know its bond, and gets `busy` for that last part. If its estimate is over 1.5 times its hub's and it has 26 or more payments in flight, its channel can stop
 until the hub's estimate rises or it is closed.
 
-**Still open: the peer's outputs at a rate that we chose.** In a real spike the opener has to raise the rate, or its phone cannot leave. The phone can then add 483 HTLCs. Failing them is too
-late, and BOLT 2 has only one other answer, which is to refuse the signature and so stop the channel. An honest lnd, or a phone of 5e3de31, sends exactly the same messages in a burst, and
-even a phone that knew the rule cannot foresee a rise of *our* estimate that crosses its payments. Lowering the rate in the same commitment protects only the peer's copy: ours is already
-signed at the old rate, and the peer can make us publish it. So one cannot have all three of a commitment that pays the market, a bound, and honest peers that are never refused. The same holds for outputs
-that a peer adds to a cheap commitment *after* its payment was forwarded. Only a smaller `max_accepted_htlcs` would help, and only on new channels.
+**The peer's outputs at a rate that we chose.** In a real spike the opener has to raise the rate, or its phone cannot leave. The phone could then add 483 HTLCs, and failing them is too late. This was first given up: BOLT 2's only other answer is to
+refuse the signature, and an honest phone cannot foresee a rise of *our* estimate that crosses its payments. But it can be told. With [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md)'s allowances the opener cuts
+the number of outputs first, and raises the rate only when that has been answered. `TestAPeersOutputsKeepToTheLimitOnFeesInASpike`, `TestAPhoneThatWakesInASpikeIsPaidAtOnce`.
+
+A peer that takes no allowance sends the same messages in an honest burst as a cheat does. For it one cannot have all three of a commitment that pays the market, a bound, and no refusal.
+[The manual](../../docs/exposure.md#the-peers-outputs) says where the line is.

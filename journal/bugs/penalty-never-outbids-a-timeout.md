@@ -4,7 +4,7 @@
 
 **Cause.** A penalty on an HTLC that we had received had no deadline, so it stayed at the market's rate. That is less in all than the larger transaction that it had to replace. No money was lost, but the close never ended.
 
-**Fix.** Such a penalty doubles in each block that passes it over, up to a tenth of the HTLC, and has the deadline of the cheat's balance.
+**Fix.** Such a penalty doubles in each block that passes it over, up to a tenth of the HTLC. It also had the deadline of the cheat's balance, which was [guile-5](guile-5-a-cheat-names-the-price-of-its-penalties.md).
 
 **Test.** `TestAPenaltyOutbidsTheCheatsUnminedClaim`.
 

@@ -6,7 +6,18 @@
 
 **Fix.** The penalty is the child whenever the cheat's balance can pay the market. It may spend all of that balance for it, since the close saves the rest. Otherwise the anchor's child is used.
 
-**Test.** `TestAParkedRevokedCommitmentIsPunishedWithNoCoin`. **Cost.** None.
+**Test.** `TestAParkedRevokedCommitmentIsPunishedWithNoCoin`.
 
-**Left.** A revoked commitment in which the hub's balance cannot pay the market for both: about 300 sat for each sat/vB, and more if it had HTLCs. A phone with no coin then has no child to make, since its own output waits a block.
-Refusing every rate under the market would not close this, as a market that has risen since does the same. `TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC`.
+**A commitment with little to punish.** If the hub's balance in it cannot pay the market, a phone with no coin has no child to make, since its own output waits a block. This was first given up, because refusing low rates
+would not help once the market had risen. That overlooked that the phone has signed every such commitment, and so knows the worst before it gives a preimage.
+
+Each funding now stores the least *reach* of the peer's commitments: the rate that one can pay, alone or with its penalty (`commitments/parking.go`). While that is under the market, a phone takes over 100,000 sat only with a coin held for the child.
+`TestAPhoneNeedsACoinToGetPastACommitmentWithLittleToPunish`, `TestAPenaltyThatCanPayTheMarketNeedsNoCoin`.
+
+**Cost.** The first commitment of a channel that the phone opened alone has nothing of the hub's. Once the market passes its rate, which was twice that day's, such a phone needs a coin or a splice to receive over 100,000 sat at a time.
+An alarm for that state was tried, and would stand for months on sound channels. It shows only after a refusal.
+
+## Given up
+
+A market that passes the reach after the payment was taken, as in [known-5](known-5-no-coin-in-a-rising-market.md), and commitments that an earlier release signed, whose balances were not stored.
+`TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC` shows that the close then has no way out.

@@ -23,6 +23,25 @@ const (
 	peakStep = 8
 )
 
+// Past is the worst of the commitments that have been signed on a funding.
+type Past struct {
+	// LocalBond and RemoteBond are what each side must keep because of its own.
+	LocalBond, RemoteBond ln.Sat `cbor:",omitzero"`
+	// RemotePeak is about the most HTLC outputs that one of the peer's has had.
+	RemotePeak int `cbor:",omitzero"`
+	// RemoteOffered is the same for those that the peer offered, and that a penalty could spend more than punishPrice on.
+	RemoteOffered int `cbor:",omitzero"`
+	// LocalReach and RemoteReach are the least reach of each side's, or zero for no limit.
+	LocalReach, RemoteReach ln.FeeRate `cbor:",omitzero"`
+}
+
+// Join takes in what else has been signed.
+func (p *Past) Join(other Past) {
+	p.LocalBond, p.RemoteBond = max(p.LocalBond, other.LocalBond), max(p.RemoteBond, other.RemoteBond)
+	p.RemotePeak, p.RemoteOffered = max(p.RemotePeak, other.RemotePeak), max(p.RemoteOffered, other.RemoteOffered)
+	p.LocalReach, p.RemoteReach = shorter(p.LocalReach, other.LocalReach), shorter(p.RemoteReach, other.RemoteReach)
+}
+
 func bondFor(burn ln.Sat) ln.Sat { return (max(0, burn-maxBurn) + bondStep - 1) / bondStep * bondStep }
 
 // burn is what an HTLC adds to that of our commitment or the peer's, besides the fee for its output.
@@ -39,7 +58,7 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 	if local {
 		owner = &s.terms.Local
 	}
-	all, outputs, burn := 0, 0, ln.Sat(0)
+	all, outputs, offered, burn := 0, 0, 0, ln.Sat(0)
 	for _, h := range s.htlcs {
 		if !h.within(at) {
 			continue
@@ -50,14 +69,21 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 		if all++; h.Incoming != local || s.terms.Opener == local {
 			outputs++
 		}
+		if h.Incoming && h.Amount > punishPrice.Msat() {
+			offered++
+		}
 	}
 	bond := bondFor(burn + bolt3.Cost(s.rateAt(at), outputs))
+	v := s.view(at)
 	for _, f := range fundings {
 		if local {
-			f.LocalBond = max(f.LocalBond, bond)
-		} else {
-			f.RemoteBond, f.RemotePeak = max(f.RemoteBond, bond), max(f.RemotePeak, all/peakStep*peakStep)
+			f.Join(Past{LocalBond: bond, LocalReach: reach(v.Rate, v.Ours.Sat()+f.Stake.LocalDelta-owner.DustLimit, all, s.terms.Opener)})
+			continue
 		}
+		f.Join(Past{
+			RemoteBond: bond, RemotePeak: all / peakStep * peakStep, RemoteOffered: offered / peakStep * peakStep,
+			RemoteReach: reach(v.Rate, v.Theirs.Sat()+f.Stake.RemoteDelta-owner.DustLimit, all, !s.terms.Opener),
+		})
 	}
 }
 
@@ -72,24 +98,21 @@ func (s *State) peerKeeps(match func(*HTLC) bool) ln.Msat {
 	return theirs
 }
 
-// ParkingSpare is how much more the peer may pay us, besides the HTLCs that match, and still forfeit all but a sum of what
-// its largest commitment could lack of the market's rate. It can park that in the mempool, revoked or not, and we must then pay for it.
-func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, but ln.Sat) ln.Msat {
-	spare := ln.MaxMoney.Msat()
-	for f := range s.fundings {
-		if lack := (market - ln.MinFeeRate).Fee(ln.Weight(f.RemotePeak) * bolt3.FundingOutputWeight); lack > but {
-			spare = min(spare, s.peerKeeps(match)+(f.Stake.RemoteDelta-lack+but).Msat())
-		}
+// remoteBondIn is the peer's bond in a market where a penalty may cost more than punishPrice.
+func (p *Past) remoteBondIn(market ln.FeeRate) ln.Sat {
+	each, outputs := max(punishPrice, market.Fee(penaltyWeight)), ln.Sat(p.RemoteOffered)
+	if p.RemoteBond == 0 {
+		return bondFor(outputs * each)
 	}
-	return spare
+	return p.RemoteBond + outputs*(each-punishPrice)
 }
 
 // PeerSpare is how much more the peer may pay us and still keep its bonds and reserves, if it pays the HTLCs that match.
-func (s *State) PeerSpare(match func(*HTLC) bool) ln.Msat {
+func (s *State) PeerSpare(match func(*HTLC) bool, market ln.FeeRate) ln.Msat {
 	theirs, spare := s.peerKeeps(match), ln.MaxMoney.Msat()
 	for f := range s.fundings {
-		if f.RemoteBond > 0 {
-			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.RemoteBond).Msat())
+		if bond := f.remoteBondIn(market); bond > 0 {
+			spare = min(spare, theirs+(f.Stake.RemoteDelta-bond).Msat())
 		}
 		if s.overlooks(f) {
 			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.Stake.RemoteReserve).Msat())

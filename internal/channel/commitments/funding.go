@@ -27,10 +27,8 @@ type Funding struct {
 	LocalKey, RemoteKey curve.Point
 	// Sent and Got say that a first commitment signature has gone each way. The State sets them.
 	Sent, Got bool `cbor:",omitzero"`
-	// LocalBond and RemoteBond are what each side must keep because of its earlier commitments. The State sets them too.
-	LocalBond, RemoteBond ln.Sat `cbor:",omitzero"`
-	// RemotePeak is about the most HTLC outputs that a commitment of the peer's has had.
-	RemotePeak int `cbor:",omitzero"`
+	// The State sets this too.
+	Past
 
 	waived bool
 	secret curve.Scalar

@@ -1,0 +1,99 @@
+package channel_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The hub has its own commitment signed at a rate under the market, raises only the phone's, and revokes no more.
+func TestAPhoneWithNoCoinTakesNoPaymentWhileItsPeerHoldsACheapCommitment(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	phone := hub.Far
+	phone.Features = lnwire.Offered().Without(lnwire.Allowances) // whose answers would be held too
+	hub.Wire.Reconnect()
+	w.Advance(2 * time.Second)
+	phone.SetFeeRate(ln.SatPerVByte(70))
+	phone.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	payment := hub.Hold(phone, 800_000_000)
+	w.Run()
+	fee, _ := feeOf(phone)
+	w.Must(fee > 70*324, "the phone's own commitment pays the market", fee)
+	phone.Out.Release()
+	w.Advance(time.Second)
+	payment.Fails(op.Busy)
+	hub.Pay(phone, 800_000_000).Succeeds()
+}
+
+// The hub owned nothing in the first commitment, at 5 sat/vB, so no penalty could be its child.
+func TestAPhoneNeedsACoinToGetPastACommitmentWithLittleToPunish(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	nodes := []*rig.Node{w.Node("hub", rig.Options{Hub: true, Shards: 1}), w.Node("phone", rig.Options{})}
+	w.Fund(nodes[1:], 2_001_000)
+	w.Chain.SetFeeRate(500)
+	phone := w.Open(nodes[1], 2_000_000, 0, nodes[0])[0]
+	hub, first := phone.Far, phone.Far.Commitments()[0].Tx
+	phone.Pay(hub, 1_500_000_000).Succeeds()
+	moveMarket(w, 20)
+	rig.Equal(w, "what it can receive", phone.View().Receivable, 100_000_000)
+	hub.Pay(phone, 100_000_000).Succeeds()
+	w.Advance(2 * time.Second)
+	hub.Pay(phone, 800_000_000).Fails(op.Busy)
+	w.Must(strings.Contains(phone.View().Alarm, "free confirmed coin"), "the alarm asks for a coin", phone.View())
+
+	w.Fund(nodes[1:], 100_000)
+	hub.Pay(phone, 800_000_000).Fails(op.Busy)
+	paid := holdMany(w, hub, 1, 800_000)[0]
+	w.Must(w.Chain.Submit(first) == nil, "it is parked")
+	w.Must(!robs(w, hub, paid), "the payment can be enforced", phone.View())
+}
+
+func TestAPenaltyThatCanPayTheMarketNeedsNoCoin(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	hub.Pay(hub.Far, hub.View().Spendable).Succeeds()
+	hub.Far.Pay(hub, 1_000_000_000).Succeeds()
+	moveMarket(w, 120)
+	hub.Pay(hub.Far, 800_000_000).Succeeds()
+}
+
+// The hub's first commitment pays a little over the market, which does not lift the splice under it.
+func TestAParkedCommitmentMustAlsoLiftItsSplice(t *testing.T) {
+	t.Parallel()
+	w, hub, node := reserved(t, ln.SatPerVByte(5))
+	phone := w.Open(node, 2_000_000, 0, hub)[0]
+	node.SetFeeRate(ln.SatPerVByte(3))
+	spliceNow(w, phone, 100_000)
+	node.SetFeeRate(0)
+	phone.Pay(phone.Far, 1_500_000_000).Succeeds()
+	moveMarket(w, 9)
+	w.Must(phone.View().CommitFeeRate >= ln.SatPerVByte(18), "its own commitment would lift it", phone.View())
+	phone.Agree(1)
+	phone.Far.Pay(phone, 800_000_000).Fails(op.Busy)
+}
+
+// With a fee update always pending, no rate is ever settled.
+func TestAnOpenerCannotKeepAPhonesFloorDown(t *testing.T) {
+	t.Parallel()
+	w, node, phone := reserved(t, ln.MinFeeRate)
+	hub := w.Open(node, 2_000_000, 0, phone)[0]
+	rig.Replace(hub.Out, func(m *lnwire.CommitmentSigned) []lnwire.Message {
+		return []lnwire.Message{&lnwire.UpdateFee{On: hub.On, FeeRate: hub.View().CommitFeeRate}, m}
+	})
+	moveMarket(w, 30)
+	for range 3 {
+		hub.Pay(hub.Far, 50_000_000).Succeeds()
+		w.Advance(2 * time.Second)
+	}
+	hub.Wire.Civil()
+	hub.Out.Inject(&lnwire.UpdateFee{On: hub.On, FeeRate: ln.MinFeeRate})
+	w.Run()
+	rig.Equal(w, "refusals", len(rig.Sent[*lnwire.Warning](hub.Far.Out)), 1)
+}
