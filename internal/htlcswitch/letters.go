@@ -34,8 +34,9 @@ type (
 	reversal    htlc.Reversal
 	unclaimable htlc.Unclaimable
 	untold      htlc.Unclaimable
-	// outdated goes to every shard.
-	outdated struct{}
+	// outdated and overridden go to every shard.
+	outdated   struct{}
+	overridden struct{}
 )
 
 func (*offer) betweenSwitches()       {}
@@ -49,12 +50,13 @@ func (*unsealed) betweenSwitches()    {}
 func (*describe) betweenSwitches()    {}
 func (*untold) betweenSwitches()      {}
 func (*outdated) betweenSwitches()    {}
+func (*overridden) betweenSwitches()  {}
 func (*naming) betweenSwitches()      {}
 func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{}, &outdated{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{}, &outdated{}, &overridden{})
 }
 
 // Receive handles a letter.
@@ -85,6 +87,8 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.Disown((*htlc.Unclaimable)(l))
 	case *outdated:
 		sw.beginReview()
+	case *overridden:
+		sw.beginSeeking()
 	case *result:
 		sw.attemptEnded(l.Attempt, l.Outcome)
 	}

@@ -34,9 +34,7 @@ type review struct {
 func (sw *Switch) Outdated() {
 	if !sw.toldOutdated {
 		sw.toldOutdated = true
-		for shard := range sw.cfg.Shards {
-			sw.deliver(group.Shard(shard), &outdated{})
-		}
+		sw.tellAll(&outdated{})
 	}
 }
 
@@ -53,19 +51,18 @@ func (sw *Switch) beginReview() {
 		return
 	}
 	next := &review{outset: sw.outset, Table: op.PaymentTable}
-	if sw.Reviewing() {
+	if sw.reviewing() {
 		next.FirstExpiry = group.Sooner(next.FirstExpiry, sw.review.FirstExpiry)
 	}
 	sw.review = next
 	sw.env.Put([]byte(reviewKey), codec.Marshal(next))
 }
 
-// Reviewing reports whether Tick has more to do at once.
-func (sw *Switch) Reviewing() bool { return sw.review != nil && sw.review.Table != 0 }
+func (sw *Switch) reviewing() bool { return sw.review != nil && sw.review.Table != 0 }
 
 // reviewSome takes one batch.
 func (sw *Switch) reviewSome() {
-	if !sw.Reviewing() {
+	if !sw.reviewing() {
 		return
 	}
 	r := sw.review

@@ -215,6 +215,7 @@ func (sw *Switch) Block(height int32) {
 	for _, s := range due {
 		sw.abandon(s)
 	}
+	sw.giveUpOrphans(height)
 }
 
 // Withdraw gives back the payment that such an HTLC is a part of, if we hold one.

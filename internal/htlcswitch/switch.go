@@ -114,6 +114,7 @@ type Switch struct {
 	// review is nil unless a disk has proved old.
 	review       *review
 	toldOutdated bool
+	orphanage    orphanage
 
 	// errands wait for PeelAgain, within one Step.
 	errands []errand
@@ -145,6 +146,9 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.outset, sw.review = outset{env.Now(), sw.nextExpiry}, load[review](env, []byte(reviewKey))
+	if stored := load[orphanage](env, []byte(orphansKey)); stored != nil {
+		sw.orphanage = *stored
+	}
 	return sw
 }
 
@@ -179,8 +183,12 @@ func (sw *Switch) Call(c *group.Call) bool {
 func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
 	sw.reviewSome()
+	sw.seekOrphans()
 	return group.Sooner(sw.timeOutSets(), sw.nextExpiry)
 }
+
+// Behind reports whether Tick has more to do at once.
+func (sw *Switch) Behind() bool { return sw.reviewing() || sw.orphanage.Seeking }
 
 // deliver hands a letter to a shard's Switch, which may be this one.
 func (sw *Switch) deliver(to group.Index, letter Letter) {

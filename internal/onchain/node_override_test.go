@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -114,6 +115,43 @@ func TestAPeersWordAfterAnOverrideOutlastsAFailoverButNoOverride(t *testing.T) {
 			w.hub.Crash()
 			w.forceClose(w.payee.Far)
 			require.Equal(t, again, len(published(w.hub, funding)) == 0)
+		})
+	}
+}
+
+func TestAPaymentOfTheHubsThatAnOverrideHasCutInTwoEnds(t *testing.T) {
+	t.Parallel()
+	for name, offerIsLost := range map[string]bool{"its channel has forgotten the offer": true, "its shard has forgotten the result": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			hub := w.payee.Far
+			var p *rig.Payment
+			var hash ln.Hash
+			var before rig.Disk
+			for p == nil || w.hub.ShardOf(hash[:]) == hub.Shard() {
+				before = w.hub.Backup()
+				p = hub.Hold(w.payee, 1000)
+				w.Run()
+				hash = p.Preimage.Hash()
+			}
+			w.Advance(time.Minute) // until the offer has left the mail
+			if offerIsLost {
+				w.hub.OverrideOne(hub.Shard(), before)
+			} else {
+				during := w.hub.Backup()
+				p.Settle()
+				p.Succeeds()
+				w.Advance(time.Minute)
+				w.hub.OverrideOne(w.hub.ShardOf(hash[:]), during)
+			}
+			w.Heal()
+			w.Mine(100)
+			require.Equal(t, op.PaymentPending, w.status(hub, p))
+			w.hub.Crash()
+			w.Heal()
+			w.Mine(250)
+			require.Equal(t, op.PaymentUnknown, w.status(hub, p))
 		})
 	}
 }

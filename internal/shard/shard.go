@@ -151,6 +151,9 @@ func Start(cfg Config) group.Start {
 		s.loadBlobs()
 		s.htlcSwitch.Resume()
 		old := s.enterEpoch()
+		if old && !s.Alone {
+			s.htlcSwitch.Overridden()
+		}
 		s.loadParked(old)
 		s.loadOrders(old)
 		s.recallOnions()
@@ -232,7 +235,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.lookIn()
 		wake = group.Sooner(wake, group.Sooner(s.lot.due(), s.vigils.due))
 		wake = group.Sooner(wake, s.orders.due())
-		if s.htlcSwitch.Reviewing() {
+		if s.htlcSwitch.Behind() {
 			wake = s.shared.Now
 		}
 	}

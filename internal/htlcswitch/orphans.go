@@ -1,0 +1,86 @@
+package htlcswitch
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// An override takes back one group, which may lose a payment's offer or its result while the other shard has
+// dropped the letter. Nothing would then end that payment, so those that were pending get a deadline.
+
+// orphanAfter is how many blocks past its expiry such a payment waits for its result.
+const orphanAfter = 144
+
+var errOrphaned = op.Errorf(op.OutcomeUnknown, "the hub lost records while this payment was in flight, and it is long overdue")
+
+// orphanage is stored under orphansKey.
+type orphanage struct {
+	// Seeking says that the payments' rows have been read only up to After.
+	Seeking bool
+	After   []byte
+	Orphans []orphan
+}
+
+type orphan struct {
+	Attempt attemptID
+	Until   int64
+}
+
+// Overridden says that this shard's group has begun a new era.
+func (sw *Switch) Overridden() { sw.tellAll(&overridden{}) }
+
+func (sw *Switch) tellAll(letter Letter) {
+	for shard := range sw.cfg.Shards {
+		sw.deliver(group.Shard(shard), letter)
+	}
+}
+
+func (sw *Switch) beginSeeking() {
+	if sw.cfg.Feed != nil {
+		sw.orphanage = orphanage{Seeking: true}
+		sw.saveOrphans()
+	}
+}
+
+func (sw *Switch) saveOrphans() { sw.env.Put([]byte(orphansKey), codec.Marshal(&sw.orphanage)) }
+
+// seekOrphans takes one batch.
+func (sw *Switch) seekOrphans() {
+	o := &sw.orphanage
+	if !o.Seeking {
+		return
+	}
+	page := sw.cfg.Feed.Rows(&op.ListRows{Table: op.PaymentTable, After: o.After, Limit: feed.PruneBatch, Filter: op.Filter{Status: string(op.PaymentPending)}})
+	for _, row := range page.Rows {
+		hash := codec.Stored[op.Payment](row.Value).Hash
+		if p := load[payment](sw.env, hashKey(paymentPrefix, hash)); p != nil && p.Flight != nil {
+			o.Orphans = append(o.Orphans, orphan{p.attempt(), int64(p.Flight.FinalExpiry) + orphanAfter})
+		}
+	}
+	if o.Seeking = page.More; o.Seeking {
+		o.After = page.Last()
+	}
+	sw.saveOrphans()
+}
+
+// giveUpOrphans makes them unknown. A preimage, or the chain's word, that comes after all still counts.
+func (sw *Switch) giveUpOrphans(height int32) {
+	all := sw.orphanage.Orphans
+	sw.orphanage.Orphans = slices.DeleteFunc(all, func(o orphan) bool {
+		if int64(height) < o.Until {
+			return false
+		}
+		if p := load[payment](sw.env, hashKey(paymentPrefix, o.Attempt.Hash)); p != nil && p.Flight != nil && p.attempt() == o.Attempt {
+			p.Failure = errOrphaned
+			sw.finish(p, op.PaymentUnknown)
+		}
+		return true
+	})
+	if len(sw.orphanage.Orphans) < len(all) {
+		sw.saveOrphans()
+	}
+}
