@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -60,4 +61,20 @@ func TestOpenBugAJumpInFeesPricesOutACloseOnASplice(t *testing.T) {
 	paid := holdMany(w, cheat, 1, 300_000)[0]
 	w.Chain.SetFeeRate(ln.SatPerVByte(200))
 	openbugs.Expect(t, "money-4", !robs(w, cheat, paid), "a payment that is taken can be enforced")
+}
+
+// The channel is as an earlier release opened it, with room for 483 HTLCs.
+func TestOpenBugABurstFreezesTheBalanceOfAPeerThatCannotSplice(t *testing.T) {
+	t.Parallel()
+	w, ours := withForeign(t, likeLND, false, ln.SatPerVByte(5), 0)
+	w.Burst = true
+	had := ours.View().Receivable
+	held := holdMany(w, ours.Far, 120, 3000)
+	w.Must(len(held) > 80, "many are in one commitment", len(held))
+	for _, p := range held {
+		p.Cancel()
+	}
+	w.Mine(10)
+	w.Advance(time.Minute)
+	openbugs.Expect(t, "lnd-bond", ours.View().Receivable == had, "it can send what it could before", had, ours.View().Receivable)
 }

@@ -93,14 +93,14 @@ const penaltyPatience = 144
 func (t *turn) sweep(s spend, patient ln.Sat) {
 	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
 	t.addSpend(&q, s)
-	q.due = max(q.due, s.contest)
-	t.heldUp = t.heldUp || s.contest > 0 && t.Height >= s.At+penaltyPatience
+	q.due = max(q.due, min(s.share, s.Amount/contestShare))
+	t.heldUp = t.heldUp || s.share > 0 && t.Height >= s.At+penaltyPatience
 	switch {
 	case s.deadline != noDeadline:
 	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(wallet.CalmRate, s.output, s.path):
 		return // it can wait for a cheaper day
 	default:
-		q.limit = max(patient, s.contest)
+		q.limit = max(patient, min(s.share, q.limit))
 	}
 	t.spendAlone(s, q)
 }

@@ -16,14 +16,14 @@ type path struct {
 	// presigned means through an HTLC transaction, which needs a wallet coin for its fee.
 	presigned bool
 	deadline  int32
-	// contest is what it may pay, whatever its deadline, to replace a spend of the peer's.
-	contest ln.Sat
+	// share is what a penalty on an HTLC may pay with no deadline, to keep up with the market or replace a spend of the peer's.
+	share ln.Sat
 }
 
-// The cheat chooses what its transactions cost to replace, and pays nothing unless they are mined. So the contests of a
-// revoked commitment share contestPool, and each takes at most 1/contestShare of its HTLC.
+// The cheat chooses how many HTLCs we punish, in what market, and what its own claims cost to replace. So those penalties
+// share penaltyPool. Above the market, each takes at most 1/contestShare of its HTLC.
 const (
-	contestPool  = ln.Sat(20_000)
+	penaltyPool  = ln.Sat(50_000)
 	contestShare = 10
 )
 
@@ -58,8 +58,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		p.secret, p.witness = c.revocationSecret(), [][]byte{key[:], script}
 		// The peer can only move it to an output that we also punish, so the one hurry is upstream's. But its
 		// transaction may pay too little to be mined, and enough to keep ours out.
-		share := max(contestPool/ln.Sat(len(c.state.Outputs)), wallet.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
-		p.contest = min(o.Amount/contestShare, share)
+		p.share = max(penaltyPool/c.htlcCount(), wallet.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
 		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.conceded(o.HTLC) && !c.state.HTLCs[o.HTLC].Reported {
 			p.deadline = c.snap.HTLCs[o.HTLC].deadline()
 		}
@@ -78,6 +77,15 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
 	p.presigned, p.deadline = closed.Kind == Ours, h.deadline()
 	return p
+}
+
+func (c *Closer) htlcCount() (n ln.Sat) {
+	for i := range c.state.Outputs {
+		if c.state.Outputs[i].Role == roleHTLC {
+			n++
+		}
+	}
+	return max(1, n)
 }
 
 func (c *Closer) revocationSecret() curve.Scalar {

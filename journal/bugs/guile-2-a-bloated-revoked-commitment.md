@@ -7,7 +7,7 @@
 **Fix.** Each funding stores the most outputs that a commitment of the peer's has had. While those could lack over 200,000 sat, the peer must keep the excess, or the payments in flight stay within 200,000.
 The child of a revoked commitment may spend what the cheat forfeits by it, so the cheat pays for its own outputs.
 
-**Test.** `TestARevokedCommitmentThatIsBloatedCannotHoldUpAClose`. The tester's script and its control pass.
+**Test.** `TestARevokedCommitmentThatIsBloatedCannotHoldUpAClose`. The tester's script and its control passed with this fix alone. A new channel now refuses the script's outputs before that.
 
 **Rejected.** Bounding outputs by the market when they are added does not help: the cheat adds them on a calm day.
 
