@@ -23,6 +23,7 @@ import (
 	"harborlane.example/spliced/internal/mesh"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/replica/lastword"
 	"harborlane.example/spliced/internal/store"
 	"harborlane.example/spliced/internal/wal"
 )
@@ -42,6 +43,7 @@ type Host struct {
 	dir      *store.Directory
 	db       *store.DB
 	log      *wal.Log
+	lastWord *lastword.Word // may be nil
 	mesh     *mesh.Mesh
 	workers  []*worker
 	leaders  sync.Map // GroupID to machine
@@ -158,6 +160,7 @@ func (h *Host) open() (err error) {
 			return err
 		}
 	}
+	h.beginLastWord()
 	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
 	if err := h.loadRoster(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
@@ -252,6 +255,9 @@ func (h *Host) closeFiles() (err error) {
 	defer h.gossip.writing.Unlock()
 	if h.log != nil {
 		err = h.log.Close()
+	}
+	if h.lastWord != nil {
+		err = errors.Join(err, h.lastWord.Close())
 	}
 	if h.db != nil {
 		err = errors.Join(err, h.db.Close())

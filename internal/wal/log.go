@@ -46,6 +46,9 @@ type Log struct {
 	offset int64
 	failed error
 
+	recovered Position
+	reached   func(Position)
+
 	receipts   vfs.File
 	receipt    [receiptSize]byte
 	everyFlush bool
@@ -71,6 +74,7 @@ func Open(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) e
 	if err := l.recover(visit); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
+	l.recovered = l.position()
 	err := l.removeSpare()
 	if err == nil {
 		err = l.beginSegment()
@@ -303,6 +307,9 @@ func (l *Log) Flush() error {
 		}
 		if err != nil {
 			return l.fail(err)
+		}
+		if l.reached != nil {
+			l.reached(l.position())
 		}
 	}
 	for _, flushed := range b.flushed {

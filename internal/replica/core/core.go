@@ -131,6 +131,8 @@ type Core struct {
 	known   int          // how many machines there are by now
 	stopped map[int]bool // by machine
 	reach   map[int]Reach
+	// lastWord may be nil.
+	lastWord LastWord
 
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
@@ -198,6 +200,7 @@ func (c *Core) Add(id GroupID, start group.Start) {
 	r.raft.retiring, r.raft.written = false, 0
 	c.countReplicas()
 	if r.raft.member() {
+		r.raft.inherit()
 		r.raft.poll()
 	}
 }

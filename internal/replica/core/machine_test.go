@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/replica/core"
+	"harborlane.example/spliced/internal/replica/lastword"
 	"harborlane.example/spliced/internal/store"
 	"harborlane.example/spliced/internal/wal"
 )
@@ -20,6 +21,8 @@ type machine struct {
 	number int
 	disk   *vfs.MemFS
 	backup *vfs.MemFS
+	// memory, if set, is the host's. It outlasts a crash, which is then the process's alone.
+	memory *vfs.MemFS
 	flush  time.Duration // the longest that a flush takes
 	job    time.Duration // and a job of the store, if not 50 ms
 	frozen time.Time     // until when
@@ -78,6 +81,11 @@ func (m *machine) start() {
 		return l.core.Replay(change)
 	})
 	require.NoError(m.t, err)
+	if m.memory != nil {
+		word, err := lastword.Begin(m.memory, "/word", l.dir, l.log, m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) })
+		require.NoError(m.t, err)
+		l.core.SetLastWord(word)
+	}
 	for _, truth := range m.groups {
 		l.core.Add(truth.id, truth.start)
 	}
@@ -88,6 +96,7 @@ func (m *machine) start() {
 func (m *machine) crash() {
 	if l := m.life; l != nil {
 		m.disk, m.life = m.disk.CrashClone(vfs.CrashCloneCfg{}), nil
+		l.core.SetLastWord(nil) // A crash writes nothing more.
 		l.core.Close()
 		require.NoError(m.t, l.db.Close())
 	}

@@ -48,6 +48,7 @@ type raftGroup struct {
 	override    *override
 	// trusted says that the restart rule has been met since this process started.
 	trusted bool
+	legacy  legacy
 	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
 	replacing bool
 	erasing   bool
@@ -90,6 +91,8 @@ type contact struct {
 	// missedFrom is missTicks after its last packet that counts, and reported the tick of its last report.
 	missedFrom, reported int
 	report               *report
+	// lives are those that it has been heard in, the newest last.
+	lives []uint64
 	// predatesSideline says that it runs a release which could not read a membership that has one.
 	predatesSideline bool
 }
@@ -116,6 +119,7 @@ func (s *raftGroup) join(eager bool) {
 	s.state, s.vote, s.trusted, s.waited = following, s.core.Self, true, 0
 	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
 	s.rewind(electionTicks)
+	s.noteJoined()
 	if eager && s.mayLead() {
 		s.campaign()
 	}
@@ -124,6 +128,7 @@ func (s *raftGroup) join(eager bool) {
 // leave stops taking part in Raft, polling or copying.
 func (s *raftGroup) leave() {
 	s.turn++
+	s.noteLeft()
 	s.state, s.polling = outside, nil
 	s.endCopy()
 	s.depose()

@@ -6,7 +6,7 @@ import "fmt"
 // whether its own has. But whatever it once acknowledged or voted for, it did to another member of
 // the membership, who still knows. So it stays out of Raft until all have reported, takes the best log and
 // the highest term, and counts that term's vote as spent. If a report shows a newer membership, it asks
-// that one instead. It need not wait for a member that is sidelined.
+// that one instead. It need not wait for a member that is sidelined, nor for one that is gone if it is intact: see intact.go.
 //
 // A newcomer cannot wait for all, since it may be there to replace a dead machine. It need only be
 // sure that it has not had a vote yet, which a settled leader with a majority behind it can say.
@@ -22,6 +22,8 @@ type question struct {
 	Nonce uint64
 	// KnowsSideline is always set, except by a release from before there was one.
 	KnowsSideline bool
+	// Life is as in LastWord, or zero.
+	Life uint64
 }
 
 type report struct {
@@ -46,6 +48,8 @@ type report struct {
 	Heard []int
 	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
 	DoubtsSideline, KnowsSideline bool
+	// Life is as in a question. YourLastLife is the one in which the asker was heard before its present, or zero.
+	Life, YourLastLife uint64
 }
 
 type polling struct {
@@ -73,7 +77,7 @@ func (s *raftGroup) poll() {
 func (s *raftGroup) ask() {
 	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self {
-			s.tell(machine, pollPacket, &question{Nonce: s.polling.nonce, KnowsSideline: true})
+			s.tell(machine, pollPacket, &question{Nonce: s.polling.nonce, KnowsSideline: true, Life: s.core.lifeName()})
 		}
 	}
 }
@@ -82,19 +86,22 @@ func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
 		Copied: s.core.Copied, Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
-		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true,
+		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true, Life: s.core.lifeName(),
 	}
 }
 
 func (s *raftGroup) onQuestion(from int, q *question) error {
 	s.contact(from).predatesSideline = !q.KnowsSideline
-	s.tell(from, reportPacket, s.report(q.Nonce))
+	r := s.report(q.Nonce)
+	r.YourLastLife = s.contact(from).meet(q.Life)
+	s.tell(from, reportPacket, r)
 	return nil
 }
 
 func (s *raftGroup) onReport(from int, r *report) error {
 	c := s.contact(from)
 	c.report, c.reported, c.predatesSideline = r, s.ticks, !r.KnowsSideline
+	c.meet(r.Life)
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
 		p.reports[from] = r
 		s.override.reported(from)
@@ -167,7 +174,11 @@ func (s *raftGroup) decide() {
 		return
 	}
 	if dispensable := s.dispensable(); dispensable != Nobody && p.reports[dispensable] == nil {
-		s.core.Log.Info("going on without a sidelined machine", "group", s.id, "machine", dispensable)
+		if dispensable == s.membership.Sidelined() {
+			s.core.Log.Info("going on without a sidelined machine", "group", s.id, "machine", dispensable)
+		} else {
+			s.core.Log.Info("going on without a silent machine, on an intact disk", "group", s.id, "machine", dispensable)
+		}
 	}
 	// A term above zero is what marks a disk as no longer blank.
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false

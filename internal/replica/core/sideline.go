@@ -92,6 +92,9 @@ func (s *raftGroup) doubtsSideline() bool {
 // dispensable returns the member whose report the restart rule can do without, or Nobody.
 func (s *raftGroup) dispensable() int {
 	sidelined, vouched := s.membership.Sidelined(), false
+	if sidelined == Nobody {
+		return s.spared()
+	}
 	for machine, r := range s.polling.reports {
 		if machine == sidelined {
 			continue
@@ -186,7 +189,7 @@ func (s *raftGroup) partner(other int) int {
 // enquire keeps asking a member for its report, and returns the last one while that is fresh.
 func (s *raftGroup) enquire(machine int) *report {
 	if s.ticks%noticeTicks == 0 {
-		s.tell(machine, pollPacket, &question{KnowsSideline: true})
+		s.tell(machine, pollPacket, &question{KnowsSideline: true, Life: s.core.lifeName()})
 	}
 	return s.lastReport(machine, 2*noticeTicks)
 }

@@ -1,0 +1,31 @@
+package lastword
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Folder returns one that is only in memory, and in which only this user can write.
+func Folder() (string, error) {
+	dir := filepath.Join("/dev/shm", fmt.Sprint("spliced-", os.Geteuid()))
+	if err := os.Mkdir(dir, 0o700); err != nil && !os.IsExist(err) {
+		return "", err
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return "", err
+	}
+	var system unix.Statfs_t
+	if err := unix.Statfs(dir, &system); err != nil {
+		return "", err
+	}
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 || owner != os.Geteuid() || system.Type != unix.TMPFS_MAGIC {
+		return "", fmt.Errorf("%s is not a private folder in memory", dir)
+	}
+	return dir, nil
+}

@@ -1,0 +1,20 @@
+package wal
+
+// Position is how far a log has got.
+type Position struct {
+	Segment uint64
+	Offset  int64
+}
+
+// Before reports whether p lacks some of what q has.
+func (p Position) Before(q Position) bool {
+	return p.Segment < q.Segment || p.Segment == q.Segment && p.Offset < q.Offset
+}
+
+func (l *Log) position() Position { return Position{l.current.Load(), l.offset} }
+
+// Recovered returns where the log ended when it was opened.
+func (l *Log) Recovered() Position { return l.recovered }
+
+// Watch has each flush tell how far it has got, before those who wait for it are told. It must come before the first.
+func (l *Log) Watch(reached func(Position)) { l.reached = reached }
