@@ -384,13 +384,16 @@ func (l *life) loseMachine() {
 	l.hub = all
 }
 
-// override restarts a machine while another is down. It cannot tell that its disk is current, so the
+// override reboots a machine while another is down. It cannot tell that its disk is current, so the
 // hub waits, and says why, until the operator vouches for it.
 func (l *life) override() {
 	all := l.hub
 	gone, restarted := all[0], all[1]
 	gone.Kill()
 	restarted.Kill()
+	if word, err := l.lastWord(restarted); err == nil {
+		require.NoError(l, os.Remove(word))
+	}
 	restarted.Launch()
 	l.Until("the machine says why it waits", func() bool {
 		return strings.Contains(restarted.Try("cluster", "status").Stdout, "cannot tell whether its disk is current")

@@ -14,6 +14,7 @@ import (
 
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/replica/lastword"
 )
 
 // Dir is the directory of one machine of a node.
@@ -63,7 +64,9 @@ func (d Dir) Data() string { return d.Path(dataDir) }
 func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
 	// The key depends on the fixed settings, so that a machine which disagrees about them cannot join.
 	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
-	return replica.Config{Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret}
+	return replica.Config{
+		Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret, Memory: lastword.Folder,
+	}
 }
 
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }

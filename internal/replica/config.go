@@ -31,6 +31,8 @@ type Config struct {
 	Founders int
 	// Secret is shared by the machines, and by nobody else.
 	Secret [32]byte
+	// Memory, if set, returns a folder that is only in the host's memory: see package lastword.
+	Memory func() (string, error)
 	// Listener, which the Host closes, defaults to listening on this machine's address.
 	Listener net.Listener
 	// Dial defaults to TCP.

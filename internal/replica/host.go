@@ -155,12 +155,14 @@ func (h *Host) open() (err error) {
 	if err := h.openLog(); err != nil || !cfg.clustered() {
 		return err
 	}
+	if err := h.beginLastWord(); err != nil {
+		return err
+	}
 	if !h.copied {
 		if err := h.noteImprint(); err != nil {
 			return err
 		}
 	}
-	h.beginLastWord()
 	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
 	if err := h.loadRoster(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)

@@ -42,3 +42,13 @@ func (h *Host) noteImprint() error {
 	}
 	return nil
 }
+
+// disown makes the directory count as a copy until it has joined its groups. It comes before the workers run.
+func (h *Host) disown() error {
+	h.cfg.Log.Warn("this machine's disk has gone back since it last ran on this host")
+	h.copied = true
+	for _, w := range h.workers {
+		w.core.Copied = true
+	}
+	return h.dir.Save(imprintFile, 0)
+}

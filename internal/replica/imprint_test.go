@@ -8,9 +8,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/store"
 )
 
 func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {
@@ -63,4 +66,34 @@ func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(cfg.Dir, "IMPRINT")))
 	}
 	require.Greater(t, restartCopying(0, 1, 2), three)
+}
+
+func TestAGroupDoubtsItsRecordsIfItsHostsRememberMore(t *testing.T) {
+	t.Parallel()
+	memory := t.TempDir()
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.Memory = func() (string, error) { return memory, nil } })
+	// restart returns the era that the group goes on in.
+	restart := func(meanwhile func(m int)) uint64 {
+		c.fill(0, 0, 1)
+		c.allSettled()
+		for m := range c.hosts {
+			c.stop(m)
+		}
+		for m := range c.hosts {
+			meanwhile(m)
+			c.start(m)
+		}
+		c.fill(0, 0, 1)
+		return c.settled(0)[0].Term >> 32
+	}
+	snapshots := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	require.Zero(t, restart(func(m int) { require.NoError(t, os.CopyFS(snapshots[m], os.DirFS(c.configs[m].Dir))) }))
+	require.Positive(t, restart(func(m int) {
+		// A snapshot of a volume comes back with the imprint that it had.
+		c.configs[m].Dir = snapshots[m]
+		dir, err := store.Claim(vfs.Default, snapshots[m], store.Label{Machine: m, Machines: 3})
+		require.NoError(t, err)
+		require.NoError(t, dir.Save("IMPRINT", dir.Imprint()))
+		require.NoError(t, dir.Close())
+	}))
 }

@@ -12,25 +12,32 @@ import (
 	"harborlane.example/spliced/internal/replica/lastword"
 )
 
-// LastWordPath returns where a cluster's machine leaves word for its next process on this host.
-func LastWordPath(secret [32]byte, machine int) (string, error) {
-	folder, err := lastword.Folder()
-	name := sha256.Sum256(append([]byte("last word"), secret[:]...))
-	return filepath.Join(folder, fmt.Sprintf("%x-%d", name[:16], machine)), err
+// LastWordPath returns where the machine leaves word for its next process on this host.
+func (c *Config) LastWordPath() (string, error) {
+	folder, err := c.Memory()
+	name := sha256.Sum256(append([]byte("last word"), c.Secret[:]...))
+	return filepath.Join(folder, fmt.Sprintf("%x-%d", name[:16], c.Self)), err
 }
 
-// beginLastWord goes without where it must. The machine then waits after a crash as it does after a reboot.
-func (h *Host) beginLastWord() {
-	if !h.tracksCopies() {
-		return
+// beginLastWord goes without where it must. Every start is then as one after a reboot.
+func (h *Host) beginLastWord() error {
+	if h.cfg.Memory == nil || !h.tracksCopies() {
+		return nil
 	}
-	path, err := LastWordPath(h.cfg.Secret, h.cfg.Self)
+	path, err := h.cfg.LastWordPath()
 	if err == nil {
-		h.lastWord, err = lastword.Begin(vfs.Default, path, h.dir, h.log, rand.Uint64()|1, h.stop)
+		word := lastword.Read(vfs.Default, path, h.dir, h.log)
+		if word.WentBack {
+			if err := h.disown(); err != nil {
+				return err
+			}
+		}
+		if err = word.Begin(rand.Uint64()|1, h.stop); err == nil {
+			h.lastWord = word
+			h.tellCores(func(c *core.Core) { c.SetLastWord(word) })
+			return nil
+		}
 	}
-	if err != nil {
-		h.cfg.Log.Info("no shared memory, so a restart after a crash needs both other machines", "error", err)
-		return
-	}
-	h.tellCores(func(c *core.Core) { c.SetLastWord(h.lastWord) })
+	h.cfg.Log.Info("no shared memory, so a restart after a crash needs both other machines", "error", err)
+	return nil
 }

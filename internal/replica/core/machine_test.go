@@ -82,8 +82,8 @@ func (m *machine) start() {
 	})
 	require.NoError(m.t, err)
 	if m.memory != nil {
-		word, err := lastword.Begin(m.memory, "/word", l.dir, l.log, m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) })
-		require.NoError(m.t, err)
+		word := lastword.Read(m.memory, "/word", l.dir, l.log)
+		require.NoError(m.t, word.Begin(m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) }))
 		l.core.SetLastWord(word)
 	}
 	for _, truth := range m.groups {

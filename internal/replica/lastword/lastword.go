@@ -3,10 +3,10 @@
 package lastword
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,73 +17,91 @@ import (
 
 // The file is one page, so that no write can lack room:
 //
-//	life u64, segment u64, offset u64, and for each group a byte that says whether it is in Raft
+//	line u64, life u64, segment u64, offset u64, and for each group a byte that says whether it is in Raft
 const (
 	size      = 4096
-	reachedAt = 8
-	groupsAt  = 24
+	lifeAt    = 8
+	reachedAt = 16
+	groupsAt  = 32
 )
 
-// lifeFile, in the data directory, has the life that last ran there.
+// lifeFile, in the data directory, has the identity of the last run there.
 const lifeFile = "LIFE"
+
+// identity is two random numbers. Line is drawn once for a directory, so positions of its log compare only within one.
+type identity struct{ Line, Life uint64 }
 
 var le = binary.LittleEndian
 
 // Word is one life's. It implements core.LastWord.
 type Word struct {
+	// WentBack says that the disk lacks what an earlier life flushed to it.
+	WentBack bool
+
 	files vfs.FS
 	path  string
-	file  vfs.File
-	fail  func(error)
-	life  uint64
+	dir   *store.Directory
+	log   *wal.Log
+	id    identity
 	// earlier is the last life's page, if the disk is as that left it, and otherwise zeros.
 	earlier [size]byte
+
+	file vfs.File
+	fail func(error)
 }
 
-// Begin reads what the last life left at path, and begins that of a new one, which is a random number. The log must
-// have just been opened. fail must stop the machine.
-func Begin(memory vfs.FS, path string, dir *store.Directory, log *wal.Log, life uint64, fail func(error)) (*Word, error) {
-	w := &Word{files: memory, path: path, fail: fail, life: life}
-	if !w.inherit(dir, log.Recovered()) {
-		clear(w.earlier[:])
+// Read takes what the last life left at path, if anything. The log must have just been opened.
+func Read(memory vfs.FS, path string, dir *store.Directory, log *wal.Log) *Word {
+	w := &Word{files: memory, path: path, dir: dir, log: log}
+	var page [size]byte
+	if dir.Load(lifeFile, &w.id) != nil || w.read(page[:]) != nil || le.Uint64(page[:]) != w.id.Line {
+		return w
 	}
-	var err error
-	if w.file, err = memory.Create(path, vfs.WriteCategoryUnspecified); err != nil {
-		return nil, err
+	w.WentBack = log.Recovered().Before(wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))})
+	if !w.WentBack && le.Uint64(page[lifeAt:]) == w.id.Life {
+		w.earlier = page
 	}
-	page := make([]byte, size)
-	le.PutUint64(page, life)
-	if _, err := w.file.Write(page); err != nil {
-		return nil, errors.Join(err, w.Close())
-	}
-	if err := dir.Save(lifeFile, life); err != nil {
-		return nil, errors.Join(err, w.Close())
-	}
-	log.Watch(w.reached)
-	return w, nil
+	return w
 }
 
-func (w *Word) inherit(dir *store.Directory, found wal.Position) bool {
+func (w *Word) read(page []byte) error {
 	f, err := w.files.Open(w.path)
 	if err != nil {
-		return false
+		return err
 	}
 	defer f.Close()
-	var life uint64
-	if _, err := io.ReadFull(f, w.earlier[:]); err != nil || dir.Load(lifeFile, &life) != nil {
-		return false
+	_, err = io.ReadFull(f, page)
+	return err
+}
+
+// Begin replaces that with the word of a new life, which is a random number. fail must stop the machine.
+func (w *Word) Begin(life uint64, fail func(error)) (err error) {
+	w.id, w.fail = identity{cmp.Or(w.id.Line, life), life}, fail
+	if w.file, err = w.files.Create(w.path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
 	}
-	reached := wal.Position{Segment: le.Uint64(w.earlier[reachedAt:]), Offset: int64(le.Uint64(w.earlier[reachedAt+8:]))}
-	return life == le.Uint64(w.earlier[:]) && !found.Before(reached)
+	head := appendPosition(le.AppendUint64(le.AppendUint64(nil, w.id.Line), life), w.log.Recovered())
+	if _, err = w.file.Write(append(head, make([]byte, size-len(head))...)); err == nil {
+		err = w.dir.Save(lifeFile, w.id)
+	}
+	if err != nil {
+		return errors.Join(err, w.Close())
+	}
+	w.log.Watch(func(p wal.Position) { w.write(appendPosition(nil, p), reachedAt) })
+	return nil
+}
+
+func appendPosition(b []byte, p wal.Position) []byte {
+	return le.AppendUint64(le.AppendUint64(b, p.Segment), uint64(p.Offset))
 }
 
 // Life names this run of the process.
-func (w *Word) Life() uint64 { return w.life }
+func (w *Word) Life() uint64 { return w.id.Life }
 
 // Intact returns the last life if it ended in a group's Raft and the disk has all that it flushed, and otherwise zero.
 func (w *Word) Intact(g group.Index) uint64 {
 	if at := groupsAt + int(g); at < size && w.earlier[at] != 0 {
-		return le.Uint64(w.earlier[:])
+		return le.Uint64(w.earlier[lifeAt:])
 	}
 	return 0
 }
@@ -99,22 +117,12 @@ func (w *Word) Note(g group.Index, in bool) {
 	}
 }
 
-func (w *Word) reached(p wal.Position) {
-	w.write(le.AppendUint64(le.AppendUint64(make([]byte, 0, 16), p.Segment), uint64(p.Offset)), reachedAt)
-}
-
+// write takes the word away if it fails, since an old one would vouch for an old disk.
 func (w *Word) write(b []byte, at int) {
 	if _, err := w.file.WriteAt(b, int64(at)); err != nil {
-		w.fail(errors.Join(err, w.remove()))
+		w.fail(errors.Join(err, w.files.Remove(w.path)))
 	}
 }
 
-func (w *Word) remove() error {
-	if err := w.files.Remove(w.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// Close leaves nothing behind. A machine that stops in good order has had a silent one sidelined.
-func (w *Word) Close() error { return errors.Join(w.remove(), w.file.Close()) }
+// Close leaves the word for the next life.
+func (w *Word) Close() error { return w.file.Close() }
