@@ -7,7 +7,10 @@
 **Cause.** Not known. By reading: each of four machines leads about 12 groups, so 65 moves may be only five verdicts, or about one for each machine. A machine's own relapses are already bounded, since its
 probation doubles each time. Nothing stops the machines from being judged slow in turn, each once it has inherited the last one's leads.
 
-**Not fixed, and not reproduced.** The run needs twenty minutes of a host that does nothing else, and the verdicts rest on timings that a shared host spoils. The run's figures were not kept, so
-it is not known which part was judged slow, nor whether the moves hurt. A change to the judge without that would be a guess.
+**Not reproduced,** in a second attempt. `rush.toml` ran for 15 minutes at `--scale 0.04 --load 2.5 --hub-machines 4 --hub-cores 2`, on a busy host, with each round's vitals logged. The hub waited four times
+as long for a core as it ran, 98,515 tries were `busy`, and the p99 was 13.6 s, against the first run's 17 s. No machine called itself slow or took a handicap, no lead moved, and the audit was exact.
 
-**To go on.** Repeat the run with `log_level = "debug"`, which logs each round's vitals, and replay those through `balance.Judge`.
+The four shared their cores, and so were starved alike, where the first run's were not. That run's figures were not kept, so it is not known which part was judged slow, nor whether the moves hurt. One guess from reading: a full
+queue on a link lengthens its round trip, and the judge excuses load only for the processor. A change without a run that shows it would be a guess too.
+
+**To go on.** Repeat it on an idle host, with two cores for each machine and `log_level = "debug"`, which logs the vitals. Replay those through `balance.Judge`.

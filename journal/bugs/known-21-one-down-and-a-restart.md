@@ -11,8 +11,34 @@ stops the hub. A machine that cannot hear is sidelined too ([raft-10](raft-10-a-
 
 **Test.** `TestAMachineThatIsAboutToStopHasASilentOneSidelined`.
 
-**Left, and why.** A crash within 10 s of another's silence, a power cut of all three after which one stays dead, and a second loss beside a sidelined machine.
-[No rule gives both](../one-down-another-restarts.md#no-rule-gives-both) while one disk may be old. Three ways round that were weighed:
+## A second reading
+
+[No rule gives both](../one-down-another-restarts.md#no-rule-gives-both) has the returning machine remember only what its disk does. That holds of a host that has rebooted. It does not hold of a process that
+crashes on a host that stays up, which is the case that was reproduced, and a likely one: a failover doubles the survivors' load.
+
+**Fix for that case** (`replica/lastword`, `core/intact.go`). A machine writes each flush's position, and the groups whose Raft it is in, to a page of shared memory. The next process compares its disk with that. If nothing is missing,
+and one running member says that it has heard no life of this machine since that one, it goes on without a third that has been gone for 10 s. Any doubt leaves the old rule in force.
+
+**Tests.** `TestAProcessThatCrashesBesideASilentMachineGoesOn`, `TestAProcessThatCrashesWhileAnotherMachineIsGoneNeedsNoOperator` on the real programs, and the script, which now passes.
+`TestNothingReleasedIsLostWhileProcessesCrash` passed 400 seeds, with 958 such starts among 1,558 rollbacks and 892 returns to an earlier host. Each check was taken out alone:
+
+| Without | Seeds that fail, of 60 | `TestALastWordVouchesForNoOldDisk` |
+| --- | --- | --- |
+| The log's position | 7 | Fails |
+| The other member's word on lives | 10 | Fails |
+| The group's being in Raft | 1 | Fails |
+| The life's number on the disk | 0 | Fails |
+| An unchanged membership | 0 | Passes. The check stays, since the argument uses it |
+
+**Wrong first.** The simulator's crash closed the Core, which told the page that it had left every group. So the first 200 seeds passed without one such start, and only the directed test showed that.
+
+**Cost.** A write to memory for each flush, a record for each join, and a file of 4 kB in `/dev/shm`. Only Linux has it. The test of a node's whole life killed two processes to make the hub wait; it now also removes the page, as a reboot does.
+
+## Given up
+
+A *host* that restarts within 10 s of another's silence, a power cut of all three after which one stays dead, and a second loss beside a sidelined machine. For those the argument stands: in each, the two that meet
+cannot tell their scene from one in which the third has confirmed records that both lack. Two processes that crash together also wait, since neither has heard the other's last life, and so does one that crashes during a move.
+`TestOpenBugTwoIntactDisksWaitForAThirdMachine` shows the first three. Three ways round were weighed:
 
 | Way | Why not |
 | --- | --- |

@@ -11,5 +11,14 @@ On Bitcoin a crowd can then blind a hub only in the part of a gap that is past 5
 
 **Cost.** A stalled server is found out by peers after about 5 blocks, and not 3. A forward has at least 34 in hand.
 
-**Still open.** In such a gap, and on a test chain whose blocks come on command, a crowd's lie looks exactly like a stalled server. Only headers with their work would tell, which needs a new message, and on a test chain work is free.
-Weighing peers by capacity would not help a hub that sells it.
+## Given up
+
+In such a gap, and on a test chain whose blocks come on command, a node has the same inputs from a crowd that lies as from a server that has stalled. It must refuse in both or in neither, and forwarding on a stalled
+server has [cost 200,000 sat](../seeing-the-chain.md#the-problem), where the lie costs retries. `TestOpenBugACrowdBlindsASoundServerInALongGap` shows it. A second reading tried four ways to tell them apart:
+
+| Way | Why not |
+| --- | --- |
+| Ask for headers with their work | On regtest, the only network that a node accepts, work is free |
+| Let two of our own servers outvote the crowd | Servers stall together, when a block is one that their software rejects |
+| Weigh peers by capacity | A hub sells it |
+| Stop believing a peer once a block that it claimed turns out to be dated later | Dates may be 2 h ahead, so honest peers are safe only with that margin, and a sound clock. The lie works for those hours, and again with new channels |

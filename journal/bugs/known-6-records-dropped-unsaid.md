@@ -34,5 +34,10 @@ the group warns, and begins a new era as after an override. Its channels are the
 
 **Test.** `TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies`, which fails without the new era.
 
-**Still open.** The records are lost all the same, and a snapshot of a whole volume leaves no sign, for which the argument above stands: `TestOpenBugTwoSlightlyOldDisksAreNotNoticed`. Treating every start of two machines
-as such a sign would make each upgrade and power cut cost what an override does.
+**A third reading** found one more witness. A volume is often rolled back while its host stays up, and the host's memory does not go back with it. A machine whose log is short of its
+[last word](known-21-one-down-and-a-restart.md#a-second-reading) warns, and counts as a copy. `TestAGroupDoubtsItsRecordsIfItsHostsRememberMore` fails without that.
+
+## Given up
+
+The records are lost all the same, since no disk has them. And two snapshots that are restored with a reboot leave no sign in any disk or memory, for which the argument above stands: `TestOpenBugTwoSlightlyOldDisksAreNotNoticed`.
+Treating every start of two machines as such a sign would make each upgrade and power cut cost what an override does.
