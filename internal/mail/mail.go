@@ -57,8 +57,8 @@ func (b *bundle) Walk(w *codec.Walker) {
 // Box is one group's end of all its links.
 type Box struct {
 	env group.Env
-	// era is the group's count of overrides, once its links have been loaded.
-	era uint32
+	// overrides is the group's count of them, once its links have been loaded.
+	overrides uint32
 	// links is by group, and nil for one that there has been no mail with.
 	links []*link
 	// busy lists the links that have something to do, now or later.
@@ -103,9 +103,9 @@ func Open(env group.Env) *Box {
 		l.missing = true
 		return true
 	})
-	b.era = env.Overrides()
+	b.overrides = env.Overrides()
 	for _, e := range b.busy {
-		e.link.past.begin(b.era, e.link.end())
+		e.link.past.begin(b.overrides, e.link.end(), env.Now())
 	}
 	return b
 }
@@ -117,7 +117,7 @@ func (b *Box) touch(peer group.Index) *link {
 	l := b.links[peer]
 	if l == nil {
 		l = newLink(b.env.Self(), peer, b.env.Now())
-		l.past.begin(b.era, 0)
+		l.past.begin(b.overrides, 0, b.env.Now())
 		b.links[peer] = l
 	}
 	prefetch.Value(l)

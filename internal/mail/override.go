@@ -1,23 +1,30 @@
 package mail
 
-import "harborlane.example/spliced/internal/codec"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+)
 
 // An override can take one group back and leave the others. It then waits for letters that their sender has
 // deleted, and uses numbers again that their receiver has seen. What was lost stays lost, but the link must go on.
 //
-// A group's era is its count of overrides. Numbers and acknowledgements mean something only within one.
+// Each override begins an era of the link, and numbers and acknowledgements mean something only within one. Eras are
+// named by the time, since the count of overrides can be lost with the disks.
 
 // cut says that the letters from a number on were written in that era or later.
 type cut struct {
-	Era  uint32
+	Era  uint64
 	From uint64
 }
 
 // overrides is what a link stores of them.
 type overrides struct {
-	Cuts []cut
+	// Count is the group's, at the last cut.
+	Count uint32
+	Cuts  []cut
 	// Theirs is the peer's era that the expected number belongs to.
-	Theirs uint32
+	Theirs uint64
 }
 
 // past is a link's knowledge of overrides.
@@ -25,12 +32,12 @@ type past struct {
 	stored  overrides
 	unsaved bool
 	// heard is the era that the peer last took us to be in.
-	heard uint32
+	heard uint64
 }
 
 // eras is that part of a packet.
 type eras struct {
-	Mine, Yours uint32
+	Mine, Yours uint64
 	// Cuts is left out once the receiver is known to have them.
 	Cuts []cut
 }
@@ -44,17 +51,18 @@ func (e *eras) Walk(w *codec.Walker) {
 	})
 }
 
-func (p *past) era() uint32 {
+func (p *past) era() uint64 {
 	if n := len(p.stored.Cuts); n > 0 {
 		return p.stored.Cuts[n-1].Era
 	}
 	return 0
 }
 
-// begin notes the group's era, and the number of its next letter.
-func (p *past) begin(era uint32, next uint64) {
-	if era > p.era() {
-		p.stored.Cuts, p.unsaved = append(p.stored.Cuts, cut{era, next}), true
+// begin notes the group's count of overrides, and the number of its next letter.
+func (p *past) begin(count uint32, next uint64, now time.Time) {
+	if count > p.stored.Count {
+		era := max(p.era()+1, uint64(max(now.UnixMilli(), 0))+uint64(count))
+		p.stored.Count, p.stored.Cuts, p.unsaved = count, append(p.stored.Cuts, cut{era, next}), true
 	}
 }
 

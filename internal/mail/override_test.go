@@ -37,6 +37,19 @@ func (d *diarist) Step(events []any) time.Time {
 }
 
 func TestMailGoesOnAfterOverridesThatTakeSomeGroupsBack(t *testing.T) {
+	mailAfterOverrides(t, func(_ *grouptest.World, g *grouptest.Group) { g.Overrides++ })
+}
+
+// The count is in the term, and so is lost with the last disk that had it.
+func TestMailGoesOnAfterAnOverrideThatForgetsAnEarlierOne(t *testing.T) {
+	mailAfterOverrides(t, func(w *grouptest.World, g *grouptest.Group) {
+		w.Skip(time.Second)
+		g.Overrides = 1
+		g.SetDisk(grouptest.Disk{})
+	})
+}
+
+func mailAfterOverrides(t *testing.T, override func(*grouptest.World, *grouptest.Group)) {
 	for seed := range uint64(300) {
 		w := grouptest.New(seed)
 		node, groups, copies := w.NewNode(), make([]*grouptest.Group, 3), make([]grouptest.Disk, 3)
@@ -66,8 +79,8 @@ func TestMailGoesOnAfterOverridesThatTakeSomeGroupsBack(t *testing.T) {
 				copies[i] = groups[i].Disk()
 			case n < 56 && turn < 1000:
 				groups[i].Stop()
-				groups[i].Overrides++
 				groups[i].SetDisk(copies[i])
+				override(w, groups[i])
 				groups[i].Restart()
 				due = nil
 			case n < 65 && len(replays) > 0:

@@ -23,6 +23,8 @@ The first fix left this, and it is the usual shape of a firewall's mistake: the 
 phone, so earlier releases gain too, and it also serves a single phone behind a firewall of its own. A relay takes three sockets, so a large hub cannot serve a machine's whole share that way:
 a machine with 64 such links and no direct one is unfit until a peer reaches it.
 
+Strangers can make up those 64, but only for a machine that has no direct link at all, and so no peer to disturb.
+
 **A wrong first version** counted redirects alone. A phone that doubts a slow leader also keeps asking the others, and would have been moved to a relay in the middle of an overload.
 The leader refuses the relay while the peer has a direct link.
 
