@@ -147,7 +147,7 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 			c.resolver.startCloser(nil)
 		case closerKind:
 			c.resolver.startCloser(slices.Clone(value))
-			c.resolver.outdated = c.Closing.provedOld()
+			c.resolver.outdated = c.provedOld()
 		default:
 			c.commits.Read(key[9:], value)
 		}

@@ -93,15 +93,17 @@ func (c *Channel) noteInherited() {
 	}
 }
 
-// provedOld takes only what a peer cannot bring about on a current disk. A close that lacks HTLCs is not that.
-func (cl *closing) provedOld() bool {
-	kind := cl.Progress.Kind
-	return cl.Behind || kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
+// provedOld takes only what a peer cannot bring about on a current disk. A close that lacks HTLCs is not that,
+// nor the spend of a funding that was never seen to need our signature.
+func (c *Channel) provedOld() bool {
+	cl, kind := &c.Closing, c.Closing.Progress.Kind
+	unrecorded := kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
+	return cl.Behind || unrecorded && c.Opening.Height != 0
 }
 
 // noteOutdated follows each Act.
 func (r *resolver) noteOutdated() {
-	if c := r.c; !r.outdated && c.Closing.provedOld() && !c.Recovers() {
+	if c := r.c; !r.outdated && c.provedOld() && !c.Recovers() {
 		r.outdated = true
 		c.raise(&Outdated{})
 	}

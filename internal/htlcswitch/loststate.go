@@ -85,9 +85,9 @@ func (sw *Switch) reviewSome() {
 	sw.env.Put([]byte(reviewKey), codec.Marshal(r))
 }
 
-// mayBeRepeated reports whether a lost state may have repeated a payment that has failed here.
+// mayBeRepeated reports whether a lost state may have repeated a payment that has failed here, under its key or another.
 func (sw *Switch) mayBeRepeated(p *payment) bool {
-	return sw.review != nil && p.Status == op.PaymentFailed && !p.final() && !p.Created.After(sw.review.At)
+	return sw.review != nil && p.Status == op.PaymentFailed && !p.Created.After(sw.review.At)
 }
 
 func (sw *Switch) reviewPayment(row *op.Payment) {

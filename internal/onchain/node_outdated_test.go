@@ -135,3 +135,37 @@ func TestOneChannelsProofOfASnapshotIsASignForTheOthers(t *testing.T) {
 	}
 	require.Empty(t, published(w.payee.Node, funding))
 }
+
+func TestAFinalFailureThatALostStateMayHavePaidUnderAnotherKeyIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p := w.payer.Hold(w.payee, 1000)
+	w.Run()
+	p.Cancel()
+	require.False(t, p.Failure().Code.Retryable())
+	disk := w.payer.Backup()
+	w.payer.Pay(w.payee, 1000).Succeeds()
+	w.payer.Restore(disk)
+	w.Heal()
+	require.Equal(t, op.PaymentUnknown, w.status(w.payer, p))
+}
+
+func TestAYoungerChannelProvesTheDiskOld(t *testing.T) {
+	t.Parallel()
+	for name, ownClose := range map[string]bool{"its peer closes it": false, "the lost state had closed it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newPhoneTown(t)
+			hash, old := w.invoice(w.payee, 0, 24*time.Hour), w.payee.Backup()
+			young := w.Open(w.payee.Node, rig.Capacity/2, 0, w.hub)[0]
+			if ownClose {
+				w.closeUnheard(young)
+			}
+			w.payee.Restore(old)
+			w.Heal()
+			w.Mine(2)
+			require.Len(t, recovered(w.payee.Node), 1)
+			require.Equal(t, op.InvoiceUnknown, rig.Ask[op.Invoice](w.payee.Node, &op.GetInvoice{Hash: hash}).Status)
+		})
+	}
+}

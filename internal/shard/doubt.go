@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -40,6 +41,20 @@ func (s *shard) enterEpoch() (old bool) {
 		s.env.Put(epochKey, epoch)
 	}
 	return old
+}
+
+// noteYounger takes a stand-in that a backup of our own has identified. If this disk never had that channel, the disk is old.
+// A peer can pay us in the shape of one that it did have.
+func (s *shard) noteYounger(e *entry) {
+	if !s.Alone || s.Birth > 0 {
+		return
+	}
+	for closed := range channel.Closed(s.env, 0) {
+		if closed.ID == e.ID {
+			return
+		}
+	}
+	s.htlcSwitch.Outdated()
 }
 
 // doubt reports whether one of the channels has taken the offer into its care.

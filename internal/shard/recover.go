@@ -216,7 +216,9 @@ func (s *shard) claim(c *stray.Commitment) {
 	}
 	for _, lost := range leads.byHint[c.Number.Hint()] {
 		if found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c); found != nil {
-			s.standIn(c, found).Identify(lost.peer, lost.Backup.ID) // this backup is certain
+			e := s.standIn(c, found)
+			e.Identify(lost.peer, lost.Backup.ID) // this backup is certain
+			s.noteYounger(e)
 			return
 		}
 	}
@@ -252,6 +254,7 @@ func (s *shard) identify(e *entry, lost *lostChannel) {
 	s.tidy(from)
 	s.touch(e)
 	s.nameUnexplained(e)
+	s.noteYounger(e)
 }
 
 // learnOfLost takes the channels in a backup of ours that a peer has given back.

@@ -12,16 +12,18 @@ It then fails. If the disk is proved old it becomes `unknown`.
 A hold invoice that was held on the disk, and settled later, ended `cancelled`. It becomes `unknown`: see [ops-2](ops-2-settled-on-an-old-disk-stays-paid.md).
 
 **What was begun after the copy** (`htlcswitch/loststate.go`). A payment that had failed on the disk, and was retried later, read `failed`, and its key could pay again. An invoice that was paid later read `open`, and then `expired`.
-Once a channel of a lone node proves the disk old, each shard goes through its rows from before this start, 128 in a step. A retryable failure becomes `unknown`, and so does an invoice that was open at the start.
+Once a channel of a lone node proves the disk old, each shard goes through its rows from before this start, 128 in a step. A failed payment becomes `unknown`, and so does an invoice that was open at the start.
 The proof is one that a peer cannot make on a current disk: a later secret of ours, or a mined close that we have no record of. A close that only lacks HTLCs is none, or a stranger could end a hub's open invoices.
 
 **Its tests.** `TestAFailedPaymentThatALostStateMayHaveRepeatedIsUnknown` and `TestAnOpenInvoiceThatALostStateMayHaveBeenPaidIsUnknown`, which fail without it, and `TestARestartAndACloseLeaveAFailedPaymentFailed`.
 
-**Its cost.** The disk does not say when it was copied, so every retryable failure of its life becomes unknown. Its open invoices can no longer be paid. A channel that gives its proof only after a later start does the same to what is open then.
+The model that probed this found three holes: [probe-1](probe-1-a-false-funding-passes-for-proof.md), [probe-3](probe-3-a-younger-channel-proves-nothing.md) and [probe-5](probe-5-a-final-failure-paid-under-another-key.md).
+
+**Its cost.** The disk does not say when it was copied, so every failure of its life becomes unknown. Its open invoices can no longer be paid. A channel that gives its proof only after a later start does the same to what is open then.
 Every expired invoice could have been made unknown too. That would bury the few that matter, so it goes by the earliest expiry that was still to come on the disk.
 
 ## Given up
 
 Until a channel gives that proof the answer is the disk's: `TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailedUntilTheDiskIsProvedOld`. A snapshot that has reached no peer has the same bytes and the same input as a node that has restarted,
 so any other answer would be given after every restart as well, and no failed payment could be repeated. An invoice that expires in a run which ends before the proof stays `expired`. A payment that was first made after the copy is `not_found`:
-neither the peer nor the chain keeps a finished HTLC. After an override nothing is reviewed, since one group's loss says nothing of another's records.
+neither the peer nor the chain keeps a finished HTLC. A younger channel whose peer keeps no backup is no proof. After an override nothing is reviewed, since one group's loss says nothing of another's records.
