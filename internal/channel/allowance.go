@@ -103,6 +103,9 @@ func (c *Channel) muchAtStake() bool {
 
 // checkOutputs judges the peer's newest HTLC. A peer that was given no allowance is refused only when the harm is real.
 func (c *Channel) checkOutputs() error {
+	if c.overLapsedAllowance() {
+		return errors.New("more HTLCs than the market has left of its allowance")
+	}
 	// BOLT 2's own limit has been checked, and leaves out the HTLCs whose removal the peer has seen.
 	if c.Allowed >= c.Local.MaxHTLCs || len(c.commits.HTLCs()) <= max(int(c.Allowed), fewOutputs) {
 		return nil
@@ -207,6 +210,7 @@ func (c *Channel) receiveAllowanceAck() error {
 	a.asking, a.firm = false, true
 	c.Allowed = cmp.Or(c.Allowed, maxHTLCs)
 	c.shrinkAllowed()
+	c.noteRise()
 	// The peer's HTLCs have crossed ours. Only a new session takes back those that we have not signed.
 	if c.commits.HasUnsignedOffer() && c.holdsUpClose(c.outputs(), c.lowestRate()) && c.muchAtStake() {
 		c.restart("too many payments have crossed a rise in fees")

@@ -117,6 +117,7 @@ func (c *Channel) forgetRetired(height int32) {
 
 func (c *Channel) checkExpiries() {
 	c.noteSpell()
+	c.noteRise()
 	c.expireDoubted()
 	for _, h := range c.commits.HTLCs() {
 		if c.due(h) {
@@ -148,6 +149,8 @@ func (c *Channel) blocksLeft(h *commitments.HTLC) int64 { return int64(h.Expiry)
 func (c *Channel) overdue(h *commitments.HTLC) bool {
 	left := c.blocksLeft(h)
 	switch {
+	case c.bloatedTooLong():
+		return true
 	case !h.Incoming:
 		return h.Preimage == nil && left <= -timeoutGrace
 	case h.Preimage == nil || c.Local.Trims(h.Amount):

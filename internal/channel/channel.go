@@ -134,6 +134,7 @@ type Channel struct {
 	// looking says that the mempool has yet to show whether we had closed the channel.
 	looking bool
 	asking  asking
+	rise    rise
 	// resolver is set from the stage onChain.
 	resolver *resolver
 	// ungreeted is a connection on which it waits for the peer to speak first.

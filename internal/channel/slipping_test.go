@@ -139,3 +139,36 @@ func TestAChannelIsClosedBeforeARisingMarketLeavesItsSpliceTooFarBehind(t *testi
 	record, _ := w.Chain.Lookup(cheat.Far.View().ClosingTx)
 	w.Must(record.Height != 0, "the close is mined", cheat.Far.View())
 }
+
+// The cheat keeps the allowance of a calm day by answering no cut, and uses it when fees have long been high.
+func TestAnAllowanceThatTheMarketHasOutgrownLapses(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	hub := cheat.Far
+	paid := holdMany(w, cheat, 1, 800_000)[0]
+	rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+	w.Chain.SetFeeRate(ln.SatPerVByte(50))
+	pass(w, 4)
+	for range 480 {
+		cheat.Hold(hub, 600_000)
+	}
+	w.Run()
+	w.Must(lackOf(hub, 50) <= 200_000, "the hub's commitment lacks 200,000 sat at most", lackOf(hub, 50))
+	w.Must(!robs(w, cheat, paid), "the payment can be enforced", hub.View())
+}
+
+// Nothing is settled until the close would be too dear.
+func TestHeldPaymentsDoNotKeepABloatedChannelOpenThroughARise(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	hub := cheat.Far
+	holdMany(w, hub, 1, 800_000)
+	rig.Equal(w, "small payments", len(holdMany(w, cheat, 480, 600)), 480)
+	for _, rate := range []float64{5, 9, 12, 14} {
+		rig.Equal(w, "status", hub.View().Status, op.ChannelOpen)
+		w.Chain.SetFeeRate(ln.SatPerVByte(rate))
+		pass(w, 4)
+	}
+	record, _ := w.Chain.Lookup(hub.View().ClosingTx)
+	w.Must(record.Height != 0, "the close is mined while it can be paid for", hub.View())
+}
