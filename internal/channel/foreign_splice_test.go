@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -200,4 +201,23 @@ func TestASpliceOutOfEverythingLeavesCoreLightningAbleToPayUs(t *testing.T) {
 	w.Run()
 	rig.Equal(w, "HTLCs", ours.View().HTLCs, 5)
 	openerKeeps(w, ours, 10_000)
+}
+
+func TestOurOpenSpliceOutKeepsThePresentReserveWithCoreLightning(t *testing.T) {
+	t.Parallel()
+	w, ours := withForeign(t, likeCLN, false, market, 500_000)
+	spliceNow(w, ours, 3_000_000)
+	w.Mine(3)
+	spliceNow(w, ours, -3_000_000)
+	kept := func() ln.Sat {
+		v := ours.View()
+		left := v.Local - v.Spendable
+		if len(v.Candidates) > 0 {
+			left -= (v.Capacity - v.Candidates[0].Capacity).Msat()
+		}
+		return left.Sat()
+	}
+	rig.Equal(w, "what we keep while it is open", kept(), 40_000)
+	w.Mine(3)
+	rig.Equal(w, "what we keep after its lock", kept(), 10_000)
 }

@@ -133,6 +133,11 @@ func (s *State) count(r *Room, h *HTLC) {
 
 // fit narrows r to what one funding allows.
 func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
+	if s.terms.Foreign && stake.LocalReserve < s.funding.Stake.LocalReserve {
+		held := *stake // Core Lightning holds us to the present reserve on every candidate
+		held.LocalReserve = s.funding.Stake.LocalReserve
+		stake = &held
+	}
 	// The opener keeps enough to take one more HTLC at twice the rate.
 	buffer := bolt3.Cost(2*rate, r.outputs+2).Msat()
 	send := r.ours + (stake.LocalDelta - stake.LocalReserve).Msat()

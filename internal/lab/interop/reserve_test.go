@@ -123,3 +123,16 @@ func TestCLNPaysAfterWeSpliceOutEverything(t *testing.T) {
 	s.check()
 	require.NoError(t, s.them.pay(invoiceOf(s.hub, unit).Text))
 }
+
+func TestCLNHoldsOurSpliceOutToThePresentReserve(t *testing.T) {
+	s := newScene(t, coreLightning(t))
+	b := s.open(byPeer, 1_000_000, 500_000)
+	s.peerResizes(b, 3_000_000)
+	s.reconnect()
+	s.check()
+	s.hub.Text("splice", "out", b.id, "400000sat")
+	s.hub.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING)
+	s.check()
+	s.hub.Text("pay", s.theirInvoice(s.hub.Channel(b.id).SpendableMsat))
+	s.noWarnings()
+}
