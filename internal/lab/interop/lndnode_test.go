@@ -35,6 +35,24 @@ type lnd struct {
 	pid        int
 }
 
+// knownWallet draws a root, and derives its node key. lnd strays from BIP 32 at a key that begins with a zero, so such roots are passed over.
+func knownWallet(w *clitest.World) (*hdkeychain.ExtendedKey, curve.Scalar) {
+	root, err := hdkeychain.NewMaster([]byte(rand.Text()), &chaincfg.RegressionNetParams)
+	require.NoError(w, err)
+	node, strays := root, false
+	for _, step := range []uint32{hdkeychain.HardenedKeyStart + 1017, hdkeychain.HardenedKeyStart + 1, hdkeychain.HardenedKeyStart + 6, 0, 0} {
+		strays = strays || node.IsAffectedByIssue172()
+		node, err = node.Derive(step)
+		require.NoError(w, err)
+	}
+	if strays {
+		return knownWallet(w)
+	}
+	key, err := node.ECPrivKey()
+	require.NoError(w, err)
+	return root, curve.Scalar(key.Serialize())
+}
+
 func lightningDaemon(t *testing.T, flags ...string) implementation {
 	return lightningDaemonIn(t, nil, flags...)
 }
@@ -53,17 +71,8 @@ func lightningDaemonIn(t *testing.T, env []string, flags ...string) implementati
 				"--accept-keysend", "--maxpendingchannels=3", "--trickledelay=50", "--debuglevel=info,PEER=debug",
 			}, flags...)
 		}, env...)
-		// A wallet made from a known root has a known node key.
-		root, err := hdkeychain.NewMaster([]byte(rand.Text()), &chaincfg.RegressionNetParams)
-		require.NoError(w, err)
-		node := root
-		for _, step := range []uint32{hdkeychain.HardenedKeyStart + 1017, hdkeychain.HardenedKeyStart + 1, hdkeychain.HardenedKeyStart + 6, 0, 0} {
-			node, err = node.Derive(step)
-			require.NoError(w, err)
-		}
-		key, err := node.ECPrivKey()
-		require.NoError(w, err)
-		l.key = curve.Scalar(key.Serialize())
+		var root *hdkeychain.ExtendedKey
+		root, l.key = knownWallet(w)
 		w.Until("lnd has a wallet", func() bool {
 			return l.try(nil, "POST /v1/initwallet", object{"wallet_password": []byte("password"), "extended_master_key": root.String()}) == nil
 		})
