@@ -131,9 +131,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	now := c.commits.Rate()
 	if !c.selfPaid() {
 		rate = c.env.commitRate()
-		// Core Lightning refuses even a cut from an opener that a splice has left under its reserve.
-		needsRoom := rate > now || c.Foreign && c.Splices
-		if 4*max(rate-now, now-rate) <= now || needsRoom && c.room(rate).Send < 0 || rate < now && !c.mayLowerTo(rate) {
+		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 || rate < now && (!c.mayLowerTo(rate) || c.shortAt(rate)) {
 			return now, false
 		}
 		return rate, rate > 2*now || now > maxCommitRate

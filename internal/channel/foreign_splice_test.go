@@ -31,7 +31,7 @@ func TestCoreLightningsSpliceMayNotLeaveUsUnderOurReserveAsTheOpener(t *testing.
 
 func TestAnOpenerUnderItsReserveCutsNoFeeWithCoreLightning(t *testing.T) {
 	t.Parallel()
-	w, ours := withForeign(t, likeCLN, true, 2500, 987_000)
+	w, ours := withForeign(t, likeCLN, true, 2500, 988_000)
 	w.Chain.SetFeeRate(1800)
 	w.Mine(1)
 	ours.Far.Pay(ours, 1000).Succeeds()

@@ -61,5 +61,10 @@ func (c *Channel) checkOpenerStays(f *funding) error {
 	return nil
 }
 
+// shortAt reports whether Core Lightning would refuse even a cut to that rate, since the fee would still take our reserve.
+func (c *Channel) shortAt(rate ln.FeeRate) bool {
+	return c.Foreign && c.Splices && c.commits.Newest().Ours.Sat() < c.Funding.Stake.LocalReserve+bolt3.Cost(rate, len(c.commits.HTLCs()))
+}
+
 // spareHTLCs is how many more an opener must be able to pay for above its reserve, so that it can still be paid.
 const spareHTLCs = 5

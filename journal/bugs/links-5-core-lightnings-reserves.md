@@ -13,7 +13,7 @@ We had taken any peer that splices to bear that, as eclair does.
 | It paid from the reserve of its own open splice-out, and we refused what it had signed (edges-7) | That HTLC is taken, and failed | `TestAPaymentFromTheReserveOfCoreLightningsSpliceOutOnlyFails` | `TestCLNPaysFromTheReserveOfItsSpliceOut` |
 | After our splice-out of everything it could pay nothing, since we could not pay for one more HTLC (edges-10) | As the opener we keep the fee for five | `TestASpliceOutOfEverythingLeavesCoreLightningAbleToPayUs` | `TestCLNPaysAfterWeSpliceOutEverything` |
 | During our splice-out we spent down to the candidate's reserve, and it held us to the present one (edges-11) | We keep the higher until the lock | `TestOurOpenSpliceOutKeepsThePresentReserveWithCoreLightning` | `TestCLNHoldsOurSpliceOutToThePresentReserve` |
-| By its source, it refuses even a cut of the fee from an opener that is short | No `update_fee` while we cannot send | `TestAnOpenerUnderItsReserveCutsNoFeeWithCoreLightning` | |
+| By its source, it refuses even a cut of the fee from an opener that is short | No cut while the fee would still take our reserve | `TestAnOpenerUnderItsReserveCutsNoFeeWithCoreLightning` | |
 
 **Telling it apart.** The brief wants that splice-in to succeed with other nodes. No feature bit marks Core Lightning, but it keeps its funding key in a splice, where eclair and spliced change theirs.
 Another node that does so only has such a splice refused.
