@@ -132,6 +132,9 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 		from.peerGain, from.hubGain = from.peerGain-amount-fee, from.hubGain+amount+fee
 		to.peerGain, to.hubGain = to.peerGain+amount, to.hubGain-amount
 		a.result.HubForwardingIncome += int64(fee)
+		if a.run.Unfinished != "" && last.End > a.run.Drained { // An end may have been read before it.
+			a.doubt(from, to, -amount, -fee)
+		}
 	} else if last.Code == record.Undecided {
 		a.doubt(from, to, amount, fee)
 	}

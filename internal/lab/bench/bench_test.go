@@ -114,6 +114,13 @@ func checkUndrained(t *testing.T, judge func(func(*record.Run)) *audit.Result) {
 		r.Unfinished, lastAttempt(s).Code = "1 payment", record.Undecided
 		return &find(r.Finals, func(f record.Snapshot) bool { return !f.Hub && f.Channel.ID == r.Channels[r.Scheduled[s.Number].To].ID }).Channel
 	}
+	// readEarly has a payee's end read before a payment that ended at some time after the drain.
+	readEarly := func(r *record.Run, after time.Duration) {
+		s := paid(r)
+		end, amount := unanswer(r), r.Scheduled[s.Number].Amount.Msat()
+		lastAttempt(s).Code, lastAttempt(s).End = "", r.Drained+after
+		end.Local, end.Remote = end.Local-amount, end.Remote+amount
+	}
 	unlock := func(r *record.Run) {
 		r.Unfinished, r.Splices[0].Changes, r.Splices[0].Stored.Status = "1 splice", nil, op.SpliceQueued
 	}
@@ -123,6 +130,8 @@ func checkUndrained(t *testing.T, judge func(func(*record.Run)) *audit.Result) {
 	}{
 		{audit.Unfinished, func(r *record.Run) { unanswer(r) }},
 		{audit.Unfinished, unlock},
+		{audit.Unfinished, func(r *record.Run) { readEarly(r, time.Second) }},
+		{audit.Wrong, func(r *record.Run) { readEarly(r, 0) }},
 		{audit.Wrong, func(r *record.Run) { unanswer(r).Local++ }},
 		{audit.Wrong, func(r *record.Run) { unanswer(r); r.HubWallet.Spendable-- }},
 		{audit.Wrong, func(r *record.Run) { unanswer(r); r.Unfinished = "" }},
