@@ -5,6 +5,19 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 
 | Bug | What happened |
 | --- | --- |
+| [answers-1](answers-1-a-stream-stalls-unsaid.md) | an event stream goes silent at a machine that is cut off, and never ends |
+| [answers-2](answers-2-a-lesser-token-uses-up-keys.md) | the `channels` token can use up the admin's idempotency keys |
+| [answers-3](answers-3-busy-after-money-has-moved.md) | calls without a key, and calls that name a channel by its id, can say `busy` after money has moved |
+| [answers-4](answers-4-pruning-by-the-wrong-time.md) | pruning deletes an invoice that expired yesterday, and keeps old deposit events |
+| [answers-5](answers-5-a-restored-wallet-repeats-an-address.md) | a restored wallet that starts offline gives out an address that has been paid |
+| [answers-6](answers-6-a-splice-counts-before-its-lock.md) | the export counts a splice from its first block |
+| [answers-7](answers-7-a-stolen-balance-is-booked-as-a-fee.md) | a balance that a close gives the peer is booked as a fee, with no alarm |
+| [answers-8](answers-8-a-long-export-gives-up.md) | `spliced export` gives up on a long history, and a repeat does no better |
+| [answers-9](answers-9-a-refused-withdrawal-looks-sent.md) | a withdrawal or an opening that the chain server refuses looks as if it had been sent |
+| [answers-10](answers-10-small-ones-of-the-command-line.md) | `spliced channels` hides alarms, and four smaller faults of the command line |
+| [answers-11](answers-11-a-lost-payment-raises-no-alarm.md) | most `loss` rows raise no alarm |
+| [answers-12](answers-12-a-close-row-changes-in-a-closed-period.md) | a `close` row changes after its period is over |
+| [answers-13](answers-13-zero-and-unwritten-answers.md) | a zero that means the default, and two wrong exit statuses |
 | [apps-1](apps-1-unneeded-while-the-hub-calls.md) | `WaitUnneeded` returns while the hub's roll call is unread |
 | [apps-2](apps-2-slow-greeting.md) | a woken wallet refuses its payment if its server takes over 1 s to greet |
 | [apps-3](apps-3-withdrawal-of-spent-coins.md) | a blind node answers `Withdraw` with coins that are long gone, and its key repeats that |
@@ -40,6 +53,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [closes-8](closes-8-past-1020-signatures.md) | a phone with no coin loses paid invoices once its commitment needs over 1,020 signatures |
 | [closes-9](closes-9-a-closing-commitment-keeps-its-rate.md) | once a close is asked for, the commitment stops following the market |
 | [closes-10](closes-10-closed-channel-reopens.md) | a `closed` channel becomes `force_closing` again |
+| [cluster-1](cluster-1-a-phone-never-tells-of-a-rise.md) | after a rise in fees, a phone refuses payments until it reconnects |
+| [cluster-2](cluster-2-a-move-is-reported-done-too-soon.md) | a move is reported done before any other member knows |
 | [connectors-1](connectors-1-core-lightning-never-closes.md) | a restored hub never gets Core Lightning to close |
 | [connectors-2](connectors-2-crossing-payments-with-other-nodes.md) | crossing payments force-close a channel with lnd, and stop one with Core Lightning |
 | [connectors-3](connectors-3-lnds-restart-closes-the-channel.md) | a clean restart of lnd makes the hub force-close |
@@ -60,6 +75,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
 | [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
+| [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
+| [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
+| [edges-9](edges-9-lnd-after-a-reorg-of-its-opening.md) | after a reorg of one block under the hub's opening, lnd cannot pay over the channel |
+| [edges-12](edges-12-core-lightning-locks-at-one-block.md) | a reorg of one block that swaps a splice for its replacement has Core Lightning fail the channel |
 | [faults-1](faults-1-a-copy-refunds-a-forward-not-yet-locked-in.md) | a restored hub refunds a forward that was not yet locked in when the copy was made |
 | [faults-2](faults-2-a-quick-rollback-refunds-a-parked-forward.md) | a quick rollback refunds a parked forward, though the payee has proved the disk old |
 | [faults-3](faults-3-a-doubted-forward-wakes-nobody.md) | after a plain restart, a doubted forward holds the payer's money and wakes nobody |
@@ -75,9 +94,19 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [field-8](field-8-one-wrong-clock.md) | one machine's wrong clock kills a third of the invoices |
 | [field-9](field-9-fast-clock-blinds.md) | a phone with a fast clock is blind for good |
 | [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
+| [guile-2](guile-2-a-bloated-revoked-commitment.md) | a payer parks a bloated revoked commitment, and takes back a forward |
+| [guile-3](guile-3-a-cheap-unrevoked-commitment.md) | a peer robs a phone with a cheap commitment that it has not revoked |
+| [guile-4](guile-4-each-side-gets-the-whole-limit.md) | the peer's outputs and ours each get the whole limit on fees |
+| [guile-5](guile-5-a-cheat-names-the-price-of-its-penalties.md) | a cheat names the price of its penalties |
+| [guile-6](guile-6-a-new-channel-allows-483-outputs.md) | a new channel allows 483 outputs until its first allowance is answered |
+| [guile-7](guile-7-an-unanswered-cut.md) | a peer answers no cut of its allowance, and bloats the commitment after a rise |
+| [guile-8](guile-8-a-parked-cheat-on-a-cheap-splice.md) | a revoked commitment that is parked on a cheap splice takes back a forward |
+| [guile-9](guile-9-a-small-payment-hurries-the-balance.md) | a small payment has the hub spend half of its balance on a close |
+| [guile](guile-leads-a-floor-and-a-held-coin.md) | Two leads on what protects a phone with no coin |
 | [harbor-1](harbor-1-busy-in-a-fee-spike.md) | in the main job's fee spike some payments are `busy` for 24 s |
 | [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
+| [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
 | [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
 | [known-3](known-3-small-forward-booked-as-a-fee.md) | a forward that the hub pays for itself is booked as a close's fee |
@@ -105,6 +134,14 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-24](known-24-many-closes-at-once.md) | a hub pays for only as many closes at once as it has coins |
 | [known-25](known-25-a-crowd-lies-about-the-height.md) | a crowd that holds most connected channels blinds a hub by lying about the height |
 | [known-26](known-26-tests-of-replication-fail-on-a-busy-host.md) | three tests of replication fail now and then under the race detector on a busy host |
+| [lead](lead-a-burst-freezes-lnds-balance.md) | A burst of payments from lnd leaves it a bond that only a close frees |
+| [lead](lead-a-hanging-estimate.md) | a server that hangs on its fee estimate alone holds up every block |
+| [lead](lead-a-lagging-server-hides-a-spend.md) | a look-up on a lagging server hides a double spend |
+| [lead](lead-a-link-that-trickles.md) | a link between machines that only trickles holds their messages for minutes |
+| [lead](lead-a-penalty-on-a-long-history.md) | a penalty on a channel with a long history stalls its shard |
+| [lead](lead-an-interrupted-add.md) | `cluster add`, repeated after an interruption, ignores a corrected address |
+| [lead](lead-btcd-catching-up.md) | a btcd that is catching up passes for current |
+| [lead](lead-many-expiries-take-a-coin-each.md) | many timeouts of one close wait for a coin each |
 | [lead](lead-one-broadcast-holds-the-rest.md) | one broadcast that fails at the HTTP level holds all later ones |
 | [leads-1](leads-1-abandoned-lists.md) | the invoice token stops the hub with lists that it abandons |
 | [leads-2](leads-2-small-payments-have-no-limit.md) | payments just above dust count toward no limit |
@@ -120,6 +157,19 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [leads-12](leads-12-keys-and-guards.md) | `--key ""` pays twice, a failed key pays after a pruning, and capacity is sold without the token |
 | [leads-13](leads-13-six-small-leads.md) | three errors in the export, a payment that stays `unknown`, a child that is never bumped, and a muster that skips a shard |
 | [leads-stay-uneven](leads-stay-uneven.md) | the adviser can leave one machine with two leads and another with none |
+| [ledger-1](ledger-1-early-copy-misses-deposits.md) | a copy from before the wallet's first address looks only 20 addresses ahead |
+| [ledger-2](ledger-2-a-pause-waits-for-the-chain.md) | a standard splice waits for the chain server inside its pause |
+| [ledger-3](ledger-3-an-override-stops-the-mail.md) | after an override that lost records, a shard never exchanges another letter |
+| [ledger-4](ledger-4-a-first-pruning-forgets-a-final-failure.md) | a shard's first pruning forgets a final failure, and its key then pays |
+| [ledger-5](ledger-5-a-ghost-of-the-lost-history.md) | after an override, a machine stays sidelined by a history that was lost |
+| [links-2](links-2-a-blind-start-hangs-payments.md) | a phone that starts without its chain server goes online and drops the hub's signature |
+| [links-3](links-3-first-payment-priced-out.md) | in a spike an invoice that buys a channel gets none, and is busy at every try |
+| [links-4](links-4-a-mined-splice-never-locks.md) | a splice that is mined and never locked raises no alarm |
+| [links-5](links-5-core-lightnings-reserves.md) | after a splice, Core Lightning holds us to other reserves |
+| [links-6](links-6-a-close-on-a-slow-splice.md) | a force-close on an unmined splice is never mined, and ends the alarm that advised it |
+| [links-7](links-7-a-slow-cooperative-close.md) | forcing a slow cooperative close cannot replace it, and ends its alarm |
+| [links-8](links-8-core-lightning-disowns-a-splice.md) | a splice that Core Lightning disowns stops or closes the channel |
+| [links-9](links-9-a-reader-that-goes-away.md) | the program dies of SIGPIPE when the reader of its output or log goes away |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
 | [money-2](money-2-abort-ends-a-bond.md) | a replacement that is aborted and made again has no bond |
 | [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
@@ -162,6 +212,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [power-4](power-4-parents-not-flushed.md) | `init` does not flush the parents that it makes |
 | [power-5](power-5-zeros-pass-for-a-frame.md) | zeros pass for a frame at one offset, and a torn write is refused as corruption |
 | [power-6](power-6-first-start-of-an-old-directory.md) | an interrupted first start of a directory of c30e0fd is refused for good |
+| [probe-1](probe-1-a-false-funding-passes-for-proof.md) | a stranger turns all of a lone hub's open invoices `unknown`, on a current disk |
+| [probe-3](probe-3-a-younger-channel-proves-nothing.md) | after a restore, what was paid over a younger channel reads `open` and `failed` for good |
+| [probe-5](probe-5-a-final-failure-paid-under-another-key.md) | on a disk that is proved old, a payment that was made under a second key reads `failed` |
 | [raft-1](raft-1-override-outvotes-the-survivor.md) | an override lets two empty machines outvote the survivor, and the hub comes up with nothing |
 | [raft-2](raft-2-one-cut-link.md) | one cut link between two machines hangs payments, and then loses them |
 | [raft-3](raft-3-copies-flood-a-narrow-link.md) | on links of 100 or 200 Mbit/s a machine that is behind never catches up |
@@ -177,6 +230,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
 | [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
 | [record-9](record-9-standard-splice-never-fits-its-pause.md) | a standard splice-in of a few coins is accepted and never fits its pause |
+| [restore-1](restore-1-a-pruned-keysend-is-taken-again.md) | a keysend whose invoice has been pruned is taken a second time |
+| [restore-2](restore-2-an-override-leaves-a-payment-pending.md) | after an override that lost records, a payment of the hub's stays pending for good |
 | [review-1](review-1-payments-over-a-signed-close.md) | a restored node takes payments over a close that it had signed |
 | [review-2](review-2-short-spells-never-enforce-a-claim.md) | a phone that runs only in short spells never enforces a claim |
 | [review-3](review-3-a-cheap-close-loses-its-alarm.md) | a close at 1 sat/vB loses its alarm with the connection |
@@ -184,7 +239,16 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [review-7](review-7-each-close-pays-the-settlement.md) | each close on an unmined settlement pays all its arrears again |
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
+| [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
+| [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
+| [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
+| [sim-207](sim-answer-to-an-earlier-roll-call.md) | a hub takes the answer to one roll call for that to the next |
 | [simulator-closes-a-store-under-a-copy](simulator-closes-a-store-under-a-copy.md) | the simulator panics in about one seed of 500 |
+| [spike-1](spike-1-a-member-signs-after-letting-go.md) | a member signs an old draft after letting its part go, and its hub takes its whole balance |
+| [spike-2](spike-2-parked-commitment-robs-a-phone.md) | a hub parks a revoked commitment, and robs a phone that has no coin |
+| [spike-3](spike-3-a-pinned-commitment.md) | a payer pins its own commitment with 24 descendants, and takes back a forward |
+| [spike-5](spike-5-a-peer-names-a-replacements-fee.md) | a peer invents the fee of a replacement that the node makes unasked |
+| [spike-6, guile-1](spike-6-a-cheap-splice-robs-a-phone.md) | a cheap splice lets a peer rob a phone that has no coin |
 | [splices-1](splices-1-vanished-peer-holds-our-coin.md) | a phone that vanishes before it signs holds a whole coin of the hub's for good |
 | [splices-2](splices-2-beaten-candidate-never-dies.md) | a beaten candidate never dies at the hub |
 | [splices-3](splices-3-failover-drops-the-waiting-members.md) | a failover while one sleeper is awaited drops every member that is awake |
@@ -205,6 +269,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [stress-5](stress-5-unread-streams.md) | sixteen unread streams hold 1.5 GB |
 | [stress-7](stress-7-long-address.md) | an address of 1 MB is refused only after 6 s |
 | [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
+| [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
+| [tally-2](tally-2-every-failover-doubts-after-one-override.md) | after one override, every later failover holds a payment to a sleeping phone until it expires |
+| [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
 | [wallet-1](wallet-1-each-branch-pays-for-the-parent.md) | each branch of a stuck transaction's change pays for it again |
 | [wallet-2](wallet-2-server-on-another-network.md) | a chain server that returns on another network is followed |
 | [wallet-3](wallet-3-peers-commitments-hold-every-coin.md) | peers' commitments that wait in the mempool hold every coin |
