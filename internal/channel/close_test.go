@@ -3,6 +3,7 @@ package channel_test
 import (
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -150,4 +151,33 @@ func TestTheLeastClosingFeeRelays(t *testing.T) {
 	w.Run()
 	// Two P2WPKH outputs and two signatures of 72 bytes weigh 674.
 	rig.Equal(w, "the least fee", rig.Last[*lnwire.ClosingSigned](alice.Out).FeeRange.Min, 169)
+}
+
+func TestAPeerThatSignsACloseAgainAndAgainPutsOffNoBump(t *testing.T) {
+	t.Parallel()
+	for _, step := range []ln.Sat{-1, 1, 300} {
+		w, alice, bob := standardPair(t)
+		alice.Mute = true
+		alice.Call(&op.Close{Channel: alice.Alias})
+		w.Run()
+		fee := rig.Last[*lnwire.ClosingSigned](alice.Out).Fee
+		outputs := []*wire.TxOut{payout(alice, 0), payout(bob, rig.Half)}
+		w.Chain.SetFeeRate(4 * market)
+		for range 2 {
+			w.Mine(70)
+			fee += step
+			outputs[0].Value = int64(rig.Half - fee)
+			offer := signedClose(alice, fee, outputs...)
+			offer.FeeRange = &lnwire.FeeRange{Min: fee, Max: fee}
+			alice.Wire.Reconnect()
+			alice.Out.HoldAt(lnwire.TypeClosingSigned)
+			bob.Out.HoldAt(lnwire.TypeClosingSigned)
+			w.Run()
+			alice.Out.Slip(offer)
+			w.Run()
+			rig.Equal(w, "the fee that Bob has signed", rig.Last[*lnwire.ClosingSigned](bob.Out).Fee, fee)
+		}
+		w.Mine(20)
+		w.Must(bob.View().Status == op.ChannelClosed, "his child has got it mined", step, bob.View())
+	}
 }

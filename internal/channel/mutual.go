@@ -240,8 +240,11 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 	}
 	tx.TxIn[0].Witness = bolt3.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, sig, m.Signature)
 	n.phase, n.alarm = feeAgreed, ""
-	// The peer can sign another on each connection, so the wallet keeps only the last.
+	// The peer can sign another on each connection. The wallet keeps only one: that which a mempool would.
 	if last := c.Closing.TxID; last != (chainhash.Hash{}) && last != tx.TxHash() {
+		if m.Fee < c.Closing.Fee+n.leastFee() {
+			return
+		}
 		c.raise(&Lost{TxIDs: []chainhash.Hash{last}})
 	}
 	c.Closing.TxID, c.Closing.Fee = tx.TxHash(), m.Fee
@@ -249,5 +252,5 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 	for _, out := range tx.TxOut {
 		paid -= ln.Sat(out.Value)
 	}
-	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener}})
+	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener, FirstAt: c.Closing.SignedAt}})
 }

@@ -1,7 +1,7 @@
 package wallet
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -21,6 +21,8 @@ const (
 type Close struct {
 	Fee    ln.Sat
 	Opener bool `cbor:",omitzero"`
+	// FirstAt, if set, is when an earlier one was signed, which this replaces.
+	FirstAt int32 `cbor:",omitzero"`
 	// ChildFee is that of our last child.
 	ChildFee ln.Sat `cbor:",omitzero"`
 }
@@ -35,12 +37,17 @@ func (w *Wallet) liftCloses() (lifted bool) {
 }
 
 func (w *Wallet) lift(p *published) bool {
-	waited := w.state.Height - p.Since - liftAfter
+	waited := w.state.Height - cmp.Or(p.Close.FirstAt, p.Since) - liftAfter
 	if !p.Close.Opener {
 		waited -= openerLead
 	}
 	w.lookAhead()
-	n := slices.IndexFunc(p.tx.TxOut, func(out *wire.TxOut) bool { return w.scripts[string(out.PkScript)] != nil })
+	n := -1 // the largest of ours, since the peer may have named an address of ours too
+	for i, out := range p.tx.TxOut {
+		if w.scripts[string(out.PkScript)] != nil && (n < 0 || out.Value > p.tx.TxOut[n].Value) {
+			n = i
+		}
+	}
 	if waited < 0 || n < 0 {
 		return false
 	}
