@@ -19,15 +19,28 @@ type clock struct {
 	// sound is the last of this machine's readings that was near theirs.
 	sound atomic.Pointer[time.Time]
 	wrong atomic.Bool
+	// earned is the credit that the last comparisons have left it.
+	earned atomic.Uint32
 	// met has, by machine, this one's age at its first packet, and then a negative number once their clocks are compared.
 	met [MaxMachines]atomic.Int64
 }
 
 // reading is the date by other clocks, at a moment of this machine's monotonic one.
 type reading struct {
-	date, at  time.Time
-	confirmed bool
+	date, at time.Time
+	credit   credit
 }
+
+// credit is how far a clock is to be believed against one other.
+type credit uint32
+
+const (
+	// unproven is a clock that no other has agreed with since it started, jumped or was outvoted.
+	unproven credit = iota
+	confirmed
+	// contested is one that was confirmed, and has since differed from another that was. It neither outvotes nor gives way.
+	contested
+)
 
 // ahead is by how much a time from this machine's clock is later than the reading has it.
 func (r reading) ahead(t time.Time) time.Duration { return t.Round(0).Sub(r.date) - t.Sub(r.at) }
@@ -50,33 +63,40 @@ func (c *clock) steady(now time.Time) time.Time {
 	return now
 }
 
-// confirmed reports whether others have agreed with this clock, and it has not jumped since.
-func (c *clock) confirmed(now time.Time) bool {
-	sound := c.sound.Load()
-	return sound != nil && reading{date: sound.Round(0), at: *sound}.ahead(now).Abs() <= clockTolerance/2
+func (c *clock) credit(now time.Time) credit {
+	if sound := c.sound.Load(); sound == nil || (reading{date: sound.Round(0), at: *sound}).ahead(now).Abs() > clockTolerance/2 {
+		return unproven
+	}
+	return credit(c.earned.Load())
 }
 
-// compare takes the other machines' readings. They count if most of all the clocks, this one included, are near their median.
-// Of two clocks that differ, one that is confirmed outvotes one that is not.
+// compare takes the other machines' readings. The median of them counts if most of all the clocks are near it, and else one that
+// is near this clock on the same terms. Of just two clocks that differ, a confirmed one outvotes an unproven one.
 func (c *clock) compare(now time.Time, others []reading) {
+	slices.SortFunc(others, func(a, b reading) int { return cmp.Compare(a.ahead(now), b.ahead(now)) })
+	near := func(ahead time.Duration) []reading {
+		return slices.DeleteFunc(slices.Clone(others), func(r reading) bool { return (r.ahead(now) - ahead).Abs() > clockTolerance/2 })
+	}
 	var agreed *reading
-	if len(others) > 0 {
-		slices.SortFunc(others, func(a, b reading) int { return cmp.Compare(a.ahead(now), b.ahead(now)) })
-		median, near := others[len(others)/2], 0
-		for _, r := range others {
-			if (r.ahead(now) - median.ahead(now)).Abs() <= clockTolerance/2 {
-				near++
-			}
-		}
-		alone := len(others) == 1 && (median.ahead(now).Abs() <= clockTolerance/2 || median.confirmed && !c.confirmed(now))
-		if alone || 2*near > len(others)+1 {
-			agreed = &median
-		}
+	switch mine, allies, all := c.credit(now), near(0), len(others)+1; {
+	case len(others) == 0:
+	case 2*len(near(others[len(others)/2].ahead(now))) > all:
+		agreed = &others[len(others)/2]
+	case 2*(len(allies)+1) > all:
+		agreed = &allies[0]
+	case len(others) > 1:
+	case mine == unproven && others[0].credit == confirmed:
+		agreed = &others[0]
+	case mine != unproven && others[0].credit != unproven:
+		c.earned.Store(uint32(contested))
 	}
 	c.agreed.Store(agreed)
 	wrong := c.skew(now) != 0
-	if c.wrong.Store(wrong); !wrong && agreed != nil {
+	if c.wrong.Store(wrong); wrong {
+		c.earned.Store(uint32(unproven))
+	} else if agreed != nil {
 		c.sound.Store(&now)
+		c.earned.Store(uint32(confirmed))
 	}
 }
 
@@ -115,7 +135,7 @@ func (h *Host) compareClocks() {
 	for _, theirs := range h.recentReports() {
 		// One that waited in a socket while this process was frozen shows that in its round trip.
 		if theirs.roundTrip > 0 && theirs.roundTrip < clockTolerance/2 {
-			others = append(others, reading{theirs.Date, theirs.at, theirs.DateConfirmed})
+			others = append(others, reading{theirs.Date, theirs.at, theirs.DateCredit})
 		}
 	}
 	was, now := h.clock.wrong.Load(), time.Now()

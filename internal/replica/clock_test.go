@@ -52,7 +52,7 @@ func TestReportsThatWaitedOutAFreezeOutvoteNoClock(t *testing.T) {
 func TestOfTwoClocksTheOneThatWasConfirmedIsBelieved(t *testing.T) {
 	const far = 2 * time.Hour
 	now := time.Now()
-	other := []reading{{date: now.Round(0).Add(-far), at: now, confirmed: true}}
+	other := []reading{{date: now.Round(0).Add(-far), at: now, credit: confirmed}}
 
 	fresh := new(clock)
 	fresh.compare(now, other)
@@ -61,7 +61,7 @@ func TestOfTwoClocksTheOneThatWasConfirmedIsBelieved(t *testing.T) {
 
 	steady := new(clock)
 	steady.compare(now, []reading{{date: now.Round(0), at: now}})
-	require.True(t, steady.confirmed(now), "two that agree confirm each other")
+	require.Equal(t, confirmed, steady.credit(now), "two that agree confirm each other")
 	steady.compare(now, other)
 	require.Zero(t, steady.skew(now), "neither has jumped")
 }
@@ -79,4 +79,22 @@ func TestAStartingMachineComparesClocksBeforeItHearsOfGroups(t *testing.T) {
 		h.gossip.heard[machine] = heard
 	}
 	require.True(t, h.clock.wrong.Load())
+}
+
+// A pause of a virtual machine stops both of its clocks, so it shows no jump.
+func TestAClockThatFellBehindOutvotesNoRightOne(t *testing.T) {
+	now := time.Now()
+	agreeing := reading{date: now.Round(0), at: now, credit: confirmed}
+	ahead := reading{date: now.Round(0).Add(time.Hour), at: now, credit: confirmed}
+	for _, witnesses := range [][]reading{{ahead, ahead}, {ahead}} {
+		paused, restarted := new(clock), new(clock)
+		paused.compare(now, []reading{agreeing, agreeing})
+		paused.compare(now, witnesses)
+		behind := reading{date: now.Round(0).Add(-time.Hour), at: now, credit: paused.credit(now)}
+		restarted.compare(now, []reading{behind})
+		require.False(t, restarted.wrong.Load())
+
+		restarted.compare(now, []reading{behind, agreeing})
+		require.Equal(t, confirmed, restarted.credit(now), "two of three agree")
+	}
 }

@@ -62,9 +62,9 @@ type report struct {
 	// Referred and Deserted are as in arrivals.go.
 	Referred []int
 	Deserted bool
-	// Date is by the sender's own clock, and DateConfirmed as in clock.go.
-	Date          time.Time
-	DateConfirmed bool
+	// Date is by the sender's own clock, and DateCredit as in clock.go.
+	Date       time.Time
+	DateCredit credit
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
 	Sent   time.Duration
@@ -234,7 +234,7 @@ func (h *Host) report() report {
 	mine.Sent, mine.Echoes = h.echoes()
 	mine.Referred, mine.Deserted = h.arrivals.referrals(), h.arrivals.deserted.Load() > 0
 	mine.Date, mine.Estimate = time.Now(), ln.FeeRate(h.gossip.estimate.Load())
-	mine.DateConfirmed = h.clock.confirmed(mine.Date)
+	mine.DateCredit = h.clock.credit(mine.Date)
 	return mine
 }
 

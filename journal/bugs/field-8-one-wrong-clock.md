@@ -20,3 +20,5 @@ one machine down. A starting machine drops another's packets for groups until th
 
 Two machines start with clocks that differ, while the third is down. Each sees the same of the other, so no rule can choose: `TestOpenBugAWrongClockIsNotNoticedWithOneMachineDown`. Block dates are no judge,
 since a test chain may be idle for any time.
+
+A confirmed clock that falls behind while it hears no other stays confirmed, and the first machine to return believes it, until the third is back. That machine sees just what it would had it started with a wrong clock itself.
