@@ -90,6 +90,9 @@ func (c *clock) compare(now time.Time, others []reading) {
 	case mine != unproven && others[0].credit != unproven:
 		c.earned.Store(uint32(contested))
 	}
+	if agreed == nil && c.wrong.Load() && c.skew(now) != 0 {
+		return // It is no less wrong for the others' absence.
+	}
 	c.agreed.Store(agreed)
 	wrong := c.skew(now) != 0
 	if c.wrong.Store(wrong); wrong {

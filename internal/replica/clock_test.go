@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group/grouptest"
 )
 
 func TestOnlyAClockThatIsOutvotedIsWrong(t *testing.T) {
@@ -97,4 +98,14 @@ func TestAClockThatFellBehindOutvotesNoRightOne(t *testing.T) {
 		restarted.compare(now, []reading{behind, agreeing})
 		require.Equal(t, confirmed, restarted.credit(now), "two of three agree")
 	}
+}
+
+func TestAnOutvotedClockStaysWrongUntilItIsSetOrAgreedWith(t *testing.T) {
+	now, c := time.Now(), new(clock)
+	ahead := reading{date: now.Round(0).Add(time.Hour), at: now}
+	c.compare(now, []reading{ahead, ahead})
+	c.compare(now, []reading{ahead}) // One is down, and the other has restarted.
+	require.Equal(t, -time.Hour, c.skew(now))
+	c.compare(grouptest.Slept(t, now, time.Hour), nil)
+	require.False(t, c.wrong.Load())
 }

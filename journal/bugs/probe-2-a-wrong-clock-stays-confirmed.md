@@ -6,8 +6,9 @@
 
 **Cause.** Only a jump cost a clock its confirmation, and a pause or a drift shows none. A machine that started beside one right and one wrong clock was never confirmed.
 
-**Fix** (`credit` in `replica/clock.go`). A clock that is outvoted is unproven until others agree with it. Two confirmed ones that differ are *contested*, and outvote nobody. A machine's own clock counts toward a majority.
+**Fix** (`credit` in `replica/clock.go`). A clock that is outvoted is unproven until others agree with it. Two confirmed ones that differ are *contested*, and outvote nobody. A machine's own clock counts toward a majority,
+and one that was outvoted stays wrong while the others are away.
 
 **Not chosen.** Making both of those two unproven. The first to notice would then give way to the other.
 
-**Test.** `TestAClockThatFellBehindOutvotesNoRightOne`, which fails without each of the three. **Cost.** None.
+**Tests,** which fail without each part: `TestAClockThatFellBehindOutvotesNoRightOne` and `TestAnOutvotedClockStaysWrongUntilItIsSetOrAgreedWith`. The finder's script passes. **Cost.** None.
