@@ -60,10 +60,21 @@ func (c *Channel) spliceWeight(id chainhash.Hash) ln.Weight {
 	return ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
 }
 
-// mayBeClogged reports whether the open splice could lack more than maxLack, whatever the peer has done.
-func (c *Channel) mayBeClogged() bool {
+func (c *Channel) hasDeadline(incoming bool) bool { return incoming || !c.env.unreserved() }
+
+// clogged reports whether the newest HTLC is too much beside the open splice. One with no deadline of ours is judged as a hub would.
+func (e *exposure) clogged(incoming bool) bool {
+	c := e.c
+	if !c.hasDeadline(incoming) {
+		return e.staked > cloggedStake.Msat() && c.mayBeClogged(cloggedStake/2)
+	}
+	return e.urgent > cloggedStake.Msat() && (c.mayBeClogged(c.maxLack()) || as[*memberSplice](c).lags())
+}
+
+// mayBeClogged reports whether the open splice could lack more than a sum, whatever the peer has done.
+func (c *Channel) mayBeClogged(most ln.Sat) bool {
 	for k := range as[*standardSplice](c).unmined {
-		if k.unvouched() || c.mayLack(k) > c.maxLack() {
+		if k.unvouched() || c.mayLack(k) > most {
 			return true
 		}
 	}

@@ -160,6 +160,20 @@ func TestAPhoneWithNoCoinIsNotRobbedByACheapSplice(t *testing.T) {
 	}
 }
 
+func TestAPhonesOwnPaymentsLeaveItRoomToReceiveBesideACheapSplice(t *testing.T) {
+	for name, splice := range cheapSplices {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, hub := coinlessPhone(t)
+			hub.Pay(hub.Far, 600_000_000).Succeeds()
+			splice(w, hub)
+			hub.Agree(1)
+			rig.Equal(w, "payments sent", len(holdMany(w, hub.Far, 2, 100_000)), 2)
+			rig.Equal(w, "payments received", len(holdMany(w, hub, 2, 100_000)), 1)
+		})
+	}
+}
+
 // Its hub may have bumped the settlement by a child, which the member cannot see.
 func TestAMemberTrustsASettlementThatTheMarketHasLeftOnlyForSomeHours(t *testing.T) {
 	t.Parallel()

@@ -46,8 +46,8 @@ type exposure struct {
 	outputs outputs
 	// allowed is how many outputs the peer could have before we can object.
 	allowed int
-	// staked is the sum of them all.
-	staked ln.Msat
+	// staked is the sum of them all, and urgent that of those which a late close loses. A phone does not forward, so its own are not.
+	staked, urgent ln.Msat
 	// spare is what the peer may yet pay while much is at stake. See commitments.State.ParkingSpare.
 	spare ln.Msat
 }
@@ -58,7 +58,7 @@ func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
 	e.spare = c.commits.ParkingSpare(match, e.market, maxHeldUp)
 	for _, h := range c.commits.HTLCs() {
 		if match(h) {
-			e.add(h.Amount, h.Fees, !h.Sound && c.isSmall(h.Amount, h.Fees, h.Incoming))
+			e.add(h.Amount, h.Fees, h.Incoming, !h.Sound && c.isSmall(h.Amount, h.Fees, h.Incoming))
 		}
 	}
 	return e
@@ -76,8 +76,10 @@ func (c *Channel) isSmall(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) 
 // it, and one that is held would shut every small payment out.
 func (c *Channel) noteWorth(h *commitments.HTLC) { h.Sound = !c.isSmall(h.Amount, h.Fees, h.Incoming) }
 
-func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, small bool) {
-	e.staked += amount
+func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, incoming, small bool) {
+	if e.staked += amount; e.c.hasDeadline(incoming) {
+		e.urgent += amount
+	}
 	if small {
 		e.small += amount
 	} else {
@@ -89,7 +91,7 @@ func (e *exposure) add(amount ln.Msat, fees lnwire.ClaimFees, small bool) {
 // market, a channel has room for one payment.
 func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) error {
 	c, next := e.c, *e
-	next.add(amount, fees, c.isSmall(amount, fees, incoming))
+	next.add(amount, fees, incoming, c.isSmall(amount, fees, incoming))
 	if next.small > e.small && next.small > max(maxSmall, 2*onchain.ClaimFee(e.market)).Msat() {
 		return errTooManySmall
 	}
@@ -106,8 +108,7 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) e
 	if c.HasOutput(amount) {
 		// A commitment that pays less than the market leaves the rest to its child.
 		cost, arrears, limit := bolt3.Cost(max(c.commits.HighestRate(), e.market), e.paidFor()), c.arrears(), c.feeLimit()
-		hasDeadline := incoming || !c.env.unreserved() // a phone does not forward
-		if arrears > limit || next.staked > cloggedStake.Msat() && (c.mayBeClogged() || hasDeadline && as[*memberSplice](c).lags()) {
+		if arrears > limit || next.clogged(incoming) {
 			return errCheapSplice
 		}
 		if e.outputs.all() > 1 && cost+arrears+next.prepaid > limit || next.prepaid > max(limit, onchain.ClaimFee(e.market)) {

@@ -64,7 +64,7 @@ func (s *memberSplice) admitDraft() error {
 	if s == nil || len(s.Candidates) > 0 && s.draftRate >= cmp.Or(s.Pace.Lowest, s.Rate) {
 		return nil
 	}
-	if s.lagsAt(s.Draft, s.draftRate) && s.c.exposure(atStake).staked > cloggedStake.Msat() {
+	if s.lagsAt(s.Draft, s.draftRate) && s.c.exposure(atStake).urgent > cloggedStake.Msat() {
 		return errLags
 	}
 	s.Pace.Lowest = s.draftRate

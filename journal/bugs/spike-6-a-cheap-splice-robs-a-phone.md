@@ -11,6 +11,9 @@ A member prices each draft by its inputs, and applies the same rule to a settlem
 
 **Tests.** `TestAPhoneWithNoCoinIsNotRobbedByACheapSplice` plays the theft with both kinds, before and after the payment. `TestAPhoneWithNoCoinRestsNoLargePaymentOnASpliceThatItCannotLift`, `TestAMemberTrustsASettlementThatTheMarketHasLeftOnlyForSomeHours`.
 
+**Wrong first.** A phone's own payments counted too, though a late close loses none of them. The outside check then failed in about one run of three: a member that was sending 100,000 sat refused to receive any.
+`TestAPhonesOwnPaymentsLeaveItRoomToReceiveBesideACheapSplice` shows that.
+
 **Cost.** Large payments to a phone are `busy` until a cheap splice is mined. A settlement that the operator prices at under half the market leaves out the members that have over 100,000 sat in flight.
 
 ## Given up
