@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -67,7 +68,7 @@ func (sw *Switch) seekOrphans() {
 	sw.saveOrphans()
 }
 
-// giveUpOrphans makes them unknown. A preimage, or the chain's word, that comes after all still counts.
+// giveUpOrphans makes them unknown. A result that comes after all still counts.
 func (sw *Switch) giveUpOrphans(height int32) {
 	all := sw.orphanage.Orphans
 	sw.orphanage.Orphans = slices.DeleteFunc(all, func(o orphan) bool {
@@ -75,7 +76,7 @@ func (sw *Switch) giveUpOrphans(height int32) {
 			return false
 		}
 		if p := load[payment](sw.env, hashKey(paymentPrefix, o.Attempt.Hash)); p != nil && p.Flight != nil && p.attempt() == o.Attempt {
-			p.Failure = errOrphaned
+			p.Failure, p.Orphaned = errOrphaned, p.Flight
 			sw.finish(p, op.PaymentUnknown)
 		}
 		return true
@@ -83,4 +84,17 @@ func (sw *Switch) giveUpOrphans(height int32) {
 	if len(sw.orphanage.Orphans) < len(all) {
 		sw.saveOrphans()
 	}
+}
+
+// orphanFailed takes the late failure of a flight that was given up. No other route is tried: the payee may have been paid otherwise by now.
+func (sw *Switch) orphanFailed(p payment, a attemptID, o htlc.Outcome) bool {
+	p.Flight, p.Orphaned = p.Orphaned, nil
+	if p.Status != op.PaymentUnknown || p.Flight == nil || p.attempt() != a {
+		return false
+	}
+	if p.Failure = o.Local; o.Local == nil {
+		p.Failure, _ = p.explain(sw.routes(p.Flight.Request)[a.Route], o)
+	}
+	sw.tryRoutes(&p, nil)
+	return true
 }

@@ -35,6 +35,8 @@ type payment struct {
 	Created, Ended time.Time
 	// Flight is nil unless the payment is pending.
 	Flight *flight
+	// Orphaned is the flight whose result was long overdue. It counts only while the payment is unknown.
+	Orphaned *flight
 }
 
 // flight is what it takes to read a failure and go on to the next route.
@@ -245,6 +247,9 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 			status = op.PaymentUnknown
 		}
 		sw.finish(p, status)
+		return
+	}
+	if p != nil && sw.orphanFailed(*p, a, o) {
 		return
 	}
 	if p == nil || p.Flight == nil || p.attempt() != a {

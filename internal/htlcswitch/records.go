@@ -31,6 +31,9 @@ func (p *payment) Walk(w *codec.Walker) {
 	}
 	if w.More(!p.Ended.IsZero()) {
 		w.Time(&p.Ended)
+		if w.More(p.Orphaned != nil) && codec.Present(w, &p.Orphaned) {
+			p.Orphaned.Walk(w)
+		}
 	}
 }
 

@@ -155,3 +155,19 @@ func TestAPaymentOfTheHubsThatAnOverrideHasCutInTwoEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverduePaymentFailsWhenItsPayeeGivesItBackAfterAnOverride(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	hub := w.payee.Far
+	p := hub.Hold(w.payee, 500_000_000)
+	w.Advance(time.Minute)
+	w.payee.Stop()
+	w.hub.OverrideOne(hub.Shard(), w.hub.Backup())
+	w.Mine(350)
+	require.Equal(t, op.PaymentUnknown, w.status(hub, p))
+	w.payee.Restart()
+	w.Heal()
+	w.Mine(10)
+	require.Equal(t, op.PaymentFailed, w.status(hub, p))
+}

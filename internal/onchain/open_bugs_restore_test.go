@@ -65,3 +65,12 @@ func TestOpenBugAPhoneThatFirstWakesLateNeedsAThirdSpellToEnforceItsClaim(t *tes
 	require.NotEmpty(t, published(w.payee.Node, funding))
 	openbugs.Expect(t, "review-2", inTheFirst, "the first of two spells publishes, so that the second can claim")
 }
+
+func TestOpenBugAPaymentToASleepingPhoneOutlastsItsHoldWhenALoneHubRestarts(t *testing.T) {
+	t.Parallel()
+	w, p, _, _ := copiedMidway(t, rig.Options{Alone: true}, "parked")
+	w.hub.Crash()
+	w.payer.Wire.Connect()
+	w.Advance(10 * time.Minute)
+	openbugs.Expect(t, "probe-4", w.status(w.payer, p) == op.PaymentFailed, "the payment fails once its hold is over")
+}

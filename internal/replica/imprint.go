@@ -23,10 +23,10 @@ func (h *Host) Imprint() uint64 {
 func (h *Host) tracksCopies() bool { return h.cfg.clustered() && h.disk.FS == vfs.Default }
 
 // wasCopied reports whether the directory may be a copy of the one that the machine last ran on. It comes before any write.
-// Earlier releases stored no imprint, so nothing tells their directories from their backups.
+// Earlier releases stored no imprint, so their directories need another proof.
 func (h *Host) wasCopied() bool {
 	var last uint64
-	if err := h.dir.Load(imprintFile, &last); errors.Is(err, fs.ErrNotExist) && h.dir.Unused {
+	if err := h.dir.Load(imprintFile, &last); errors.Is(err, fs.ErrNotExist) && (h.dir.Unused || h.dir.LeftByEarlierRelease()) {
 		return false
 	}
 	return h.tracksCopies() && last != h.dir.Imprint()

@@ -152,6 +152,12 @@ func Labelled(files vfs.FS, path string) (bool, error) {
 // Imprint is that of the label, which only a first start, an upgrade or a log that was put back changes.
 func (d *Directory) Imprint() uint64 { return Imprint(d.files.PathJoin(d.path, labelName)) }
 
+// LeftByEarlierRelease reports whether these are provably the very files on which an earlier release last ran, and no copy.
+// It is false after Upgrade, since a run of ours on a copy would leave the same proof.
+func (d *Directory) LeftByEarlierRelease() bool {
+	return d.Version < FormatVersion && writtenInPlace(d.files.PathJoin(d.path, labelName), d.Log, d.State)
+}
+
 // HoldsRecords reports whether a directory has a log or a state, whatever its label.
 func HoldsRecords(files vfs.FS, path string) bool {
 	held, _ := files.List(path)

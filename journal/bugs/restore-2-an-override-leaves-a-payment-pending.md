@@ -8,6 +8,6 @@
 
 **Test.** `TestAPaymentOfTheHubsThatAnOverrideHasCutInTwoEnds`, which fails without the fix in both directions.
 
-**Cost.** Each shard reads its payments' rows once after an override or the upgrade, 1,000 in a step.
+**Cost.** Each shard reads its payments' rows once after an override, 1,000 in a step.
 
 **Not taken.** Asking the channel's shard whether it has the offer would be sooner, but an offer can wait in six places and travel by way of a third shard. The export of such a hub still shows a difference, rightly: the records of what moved are gone.

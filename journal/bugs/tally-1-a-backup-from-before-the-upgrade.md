@@ -8,8 +8,6 @@
 
 **Test.** The last step of `TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies`, which fails without the fix.
 
-**Cost.** The upgrade of a cluster begins a new era, once, with a warning. Each channel is wary until its peer has confirmed it, and a forward that was waiting fails as retryable once its payee is back.
-If the payee stays away, the payer waits until 12 blocks after the expiry, and a force-close of its channel waits for 144 blocks. The model that probed the fix showed both (probe-4).
-That is the price of the doubt itself: had the disk been a backup, a refund would be [leads-7](leads-7-restored-hub-refunds-a-held-forward.md).
+**Cost.** At first every upgrade of a cluster began a new era. That was [probe-4](probe-4-an-upgrade-counts-as-an-override.md), whose fix spares a directory that is provably no copy.
 
-**Not taken.** Going by the log's times, which would spare a plain upgrade. They tell `cp -a` and `rsync -a`, but not a copy that keeps no dates.
+**A wrong guess.** That the files' times cannot tell a copy which keeps no dates. Their times of birth can.

@@ -200,7 +200,7 @@ func (s *raftGroup) decide() {
 		term += overrideLeap
 		s.waive()
 	} else if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) {
-		s.core.Log.Warn("several machines have started on copied or empty disks, or were just upgraded; if the disks are from an old backup, confirmed records are lost",
+		s.core.Log.Warn("several machines have started on copied or empty disks, or on files that an upgrade cannot tell from a copy; if those are old, confirmed records are lost",
 			"group", s.id, "machines", doubtful)
 		term += overrideLeap
 	}

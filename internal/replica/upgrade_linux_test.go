@@ -1,0 +1,57 @@
+package replica_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestAnUpgradeInPlaceBeginsNoEra(t *testing.T) {
+	t.Parallel()
+	var file unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &file) != nil || file.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("this file system keeps no times of birth")
+	}
+	c := newCluster(t, 3, 1, nil)
+	upgrade := func(copying bool) (era uint64) {
+		c.fill(0, 0, 1)
+		c.allSettled()
+		time.Sleep(1100 * time.Millisecond) // no copy of a small file takes so long
+		for m := range c.hosts {
+			c.stop(m)
+		}
+		for m := range c.hosts {
+			asFormat5(t, c.configs[m].Dir)
+			if copying {
+				copied := t.TempDir()
+				require.NoError(t, os.CopyFS(copied, os.DirFS(c.configs[m].Dir)))
+				c.configs[m].Dir = copied
+			}
+			c.start(m)
+		}
+		c.fill(0, 0, 1)
+		return c.settled(0)[0].Term >> 32
+	}
+	require.Zero(t, upgrade(false))
+	require.Positive(t, upgrade(true))
+}
+
+// asFormat5 gives a directory that format's label, and no imprint.
+func asFormat5(t *testing.T, dir string) {
+	path := filepath.Join(dir, "FORMAT")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var label map[string]any
+	require.NoError(t, json.Unmarshal(text, &label))
+	label["version"] = 5
+	text, err = json.Marshal(label)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	require.NoError(t, os.Remove(filepath.Join(dir, "IMPRINT")))
+}
