@@ -12,6 +12,16 @@ func (c *Channel) room(rate ln.FeeRate) commitments.Room {
 	return c.commits.Room(rate, inPart, queued)
 }
 
+// parkingLimits are the most that each end takes from the other, in view of the commitments that it could park.
+func (c *Channel) parkingLimits(r *commitments.Room) (send, receive ln.Msat) {
+	e := c.exposure(atStake)
+	free := max(0, maxHeldUp.Msat()-e.staked)
+	if send = ln.MaxMoney.Msat(); c.SharesFee { // only a spliced peer has this rule
+		send = c.commits.OurParkingSpare(r, e.market, maxHeldUp)
+	}
+	return max(send, free), max(e.spare, free)
+}
+
 // plannedStakes returns those of a settlement's part and of a queued request. Either may be nil.
 func (c *Channel) plannedStakes() (inPart, queued *stake) {
 	if p := c.part(); p != nil {

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 )
 
 // paysAtMost checks the fee of both ends' commitments.
@@ -169,4 +170,20 @@ func TestHTLCsFromBeforeAnUpgradeAreTakenPastTheFirstAllowance(t *testing.T) {
 	w.Must(len(rig.Sent[*lnwire.UpdateAddHTLC](peer.Out)) > 50, "they are repeated")
 	peer.Wire.Civil()
 	peer.Agree(0)
+}
+
+func TestWhatCanBeSentAllowsForACommitmentThatCouldBeParked(t *testing.T) {
+	t.Parallel()
+	w, hub, phone := reserved(t, 500)
+	ours := w.Open(hub, 16_000_000, 600_000_000, phone)[0]
+	for _, p := range holdMany(w, ours, 140, 2000) {
+		p.Cancel()
+	}
+	moveMarket(w, 60)
+	theirs := ours.Far
+	most := theirs.View().Spendable
+	w.Must(most > 400_000_000, "most of the balance can be sent", most)
+	rig.Equal(w, "what the hub can receive", ours.View().Receivable, most)
+	theirs.Pay(ours, most+1_000_000).Fails(op.Busy)
+	theirs.Pay(ours, most).Succeeds()
 }

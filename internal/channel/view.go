@@ -36,6 +36,8 @@ func (c *Channel) View() *op.Channel {
 		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
 		most, alarm := c.coinlessLimit()
 		v.Receivable, v.Alarm = min(v.Receivable, most, max(0, c.commits.PeerSpare(atStake, c.env.market()))), cmp.Or(v.Alarm, alarm)
+		send, receive := c.parkingLimits(&r)
+		v.Spendable, v.Receivable = min(v.Spendable, send), min(v.Receivable, receive)
 		if c.Unpaid() {
 			v.Spendable, v.Arriving = 0, 0
 		}

@@ -19,7 +19,7 @@ const (
 	punishPrice ln.Sat = 1500
 	// bondStep keeps a bond from being stored anew at each small rise.
 	bondStep ln.Sat = 1000
-	// peakStep does the same for a RemotePeak.
+	// peakStep does the same for a peak.
 	peakStep = 8
 )
 
@@ -27,8 +27,8 @@ const (
 type Past struct {
 	// LocalBond and RemoteBond are what each side must keep because of its own.
 	LocalBond, RemoteBond ln.Sat `cbor:",omitzero"`
-	// RemotePeak is about the most HTLC outputs that one of the peer's has had.
-	RemotePeak int `cbor:",omitzero"`
+	// LocalPeak and RemotePeak are about the most HTLC outputs that one of each side's has had.
+	LocalPeak, RemotePeak int `cbor:",omitzero"`
 	// RemoteOffered is the same for those that the peer offered, and that a penalty could spend more than punishPrice on.
 	RemoteOffered int `cbor:",omitzero"`
 	// LocalReach and RemoteReach are the least reach of each side's, or zero for no limit.
@@ -38,7 +38,8 @@ type Past struct {
 // Join takes in what else has been signed.
 func (p *Past) Join(other Past) {
 	p.LocalBond, p.RemoteBond = max(p.LocalBond, other.LocalBond), max(p.RemoteBond, other.RemoteBond)
-	p.RemotePeak, p.RemoteOffered = max(p.RemotePeak, other.RemotePeak), max(p.RemoteOffered, other.RemoteOffered)
+	p.LocalPeak, p.RemotePeak = max(p.LocalPeak, other.LocalPeak), max(p.RemotePeak, other.RemotePeak)
+	p.RemoteOffered = max(p.RemoteOffered, other.RemoteOffered)
 	p.LocalReach, p.RemoteReach = shorter(p.LocalReach, other.LocalReach), shorter(p.RemoteReach, other.RemoteReach)
 }
 
@@ -77,7 +78,10 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 	v := s.view(at)
 	for _, f := range fundings {
 		if local {
-			f.Join(Past{LocalBond: bond, LocalReach: reach(v.Rate, v.Ours.Sat()+f.Stake.LocalDelta-owner.DustLimit, all, s.terms.Opener)})
+			f.Join(Past{
+				LocalBond: bond, LocalPeak: all / peakStep * peakStep,
+				LocalReach: reach(v.Rate, v.Ours.Sat()+f.Stake.LocalDelta-owner.DustLimit, all, s.terms.Opener),
+			})
 			continue
 		}
 		f.Join(Past{

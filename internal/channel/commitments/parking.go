@@ -58,9 +58,24 @@ func (s *State) OutOfReach(rate ln.FeeRate) (outputs int, is bool) {
 func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, but ln.Sat) ln.Msat {
 	spare := ln.MaxMoney.Msat()
 	for f := range s.fundings {
-		if lack := (market - ln.MinFeeRate).Fee(ln.Weight(f.RemotePeak) * bolt3.FundingOutputWeight); lack > but {
-			spare = min(spare, s.peerKeeps(match)+(f.Stake.RemoteDelta-lack+but).Msat())
+		if keeps := parkingBond(f.RemotePeak, market, but); keeps > 0 {
+			spare = min(spare, s.peerKeeps(match)+(f.Stake.RemoteDelta-keeps).Msat())
 		}
 	}
 	return spare
+}
+
+// OurParkingSpare is the peer's ParkingSpare, if it sees the same market.
+func (s *State) OurParkingSpare(r *Room, market ln.FeeRate, but ln.Sat) ln.Msat {
+	spare := ln.MaxMoney.Msat()
+	for f := range s.fundings {
+		if keeps := parkingBond(f.LocalPeak, market, but); keeps > 0 {
+			spare = min(spare, r.ours+(f.Stake.LocalDelta-keeps).Msat())
+		}
+	}
+	return spare
+}
+
+func parkingBond(outputs int, market ln.FeeRate, but ln.Sat) ln.Sat {
+	return (market - ln.MinFeeRate).Fee(ln.Weight(outputs)*bolt3.FundingOutputWeight) - but
 }
