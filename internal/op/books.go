@@ -31,7 +31,7 @@ type WalletTx struct {
 	Script []byte
 	// Change says that Script is a change address, which no payer is given. The rows of format 5 do not say.
 	Change bool `cbor:",omitzero"`
-	// Deposits is what each address from NewAddress got, if Fee is not known. The rows of format 5 have none.
+	// Deposits is what each address from NewAddress got, from us too. The rows of format 5 have none.
 	Deposits []Paid `cbor:",omitempty"`
 	// To is that of the first other output, if Fee is known.
 	To []byte `cbor:",omitempty"`

@@ -54,7 +54,7 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 			if a.path.Change || row.Script == nil {
 				row.Script, row.Change = out.PkScript, a.path.Change
 			}
-			if !a.path.Change && !own {
+			if !a.path.Change {
 				if places[a] == 0 {
 					row.Deposits = append(row.Deposits, op.Paid{Script: out.PkScript})
 					places[a] = len(row.Deposits)

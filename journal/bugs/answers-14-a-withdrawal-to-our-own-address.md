@@ -1,0 +1,13 @@
+# answers-14: a withdrawal to one of the node's own addresses is in the export only as a fee
+
+**Found by** the second model that read every method, and repeated on the real program.
+
+**How it showed.** A provider's customer withdraws to another's deposit address. The `deposit` event came, but the export had only a `chain_fee`: no `withdrawal` with the key, and no `deposit` for the address.
+
+**Cause.** The wallet listed what its addresses got only for transactions with a stranger's input.
+
+**Fix.** It lists that for all. The wallet never pays an address from `NewAddress` unasked.
+
+**Cost.** None. Transactions that an earlier release read keep their one row, since their periods are over.
+
+**Test.** `TestAWithdrawalToAnAddressOfOursIsAlsoADeposit`, which fails without it.
