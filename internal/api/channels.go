@@ -15,7 +15,7 @@ import (
 func (s *service) ConnectPeer(ctx context.Context, r *pb.ConnectPeerRequest) (*pb.ConnectPeerResponse, error) {
 	p := s.parser()
 	addrs := each(r.Addresses, func(addr *string) string { return strings.TrimSpace(*addr) })
-	request := &op.Connect{Peer: p.nodeID("node_id", r.NodeId), Addrs: addrs, Wait: r.Wait}
+	request := &op.Connect{Peer: p.nodeID("node_id", r.NodeId), Addrs: addrs, Wait: r.Wait, Scoped: visitOf(ctx).grant.scope != config.Admin}
 	if p.err != nil {
 		return nil, p.err
 	}

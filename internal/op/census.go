@@ -6,7 +6,7 @@ type GetCensus struct{}
 // Census is what monitoring wants to know of channels and peers.
 type Census struct {
 	Totals
-	// Channels counts those that are not closed. Alarmed counts those of them that have an Alarm.
+	// Channels counts those that are not closed. Alarmed counts those with an Alarm, closed too until they are archived.
 	Channels       map[ChannelStatus]int
 	Alarmed        int
 	ConnectedPeers int

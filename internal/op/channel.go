@@ -16,6 +16,8 @@ type Connect struct {
 	Peer  ln.NodeID
 	Addrs []string
 	Wait  bool
+	// Scoped says that the caller may not have the node dial any number of peers.
+	Scoped bool `cbor:",omitzero"`
 }
 
 // Disconnect closes the connection and stops dialling. It answers Done.

@@ -18,6 +18,10 @@ func (s *shard) call(call *group.Call) {
 	}
 	switch r := call.Request.(type) {
 	case *op.Connect:
+		if err := s.checkDialled(r); err != nil {
+			call.Reply(err)
+			return
+		}
 		s.connect(r, call)
 	case *op.Disconnect:
 		s.disconnect(r.Peer)
@@ -84,6 +88,25 @@ func (s *shard) call(call *group.Call) {
 	default:
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for a shard", r))
 	}
+}
+
+// A node dials so many peers that have no channel for a lesser token, and each shard at least minIdleDialled. Each is stored, and dialled for ever.
+const maxIdleDialled, minIdleDialled = 2048, 64
+
+func (s *shard) checkDialled(c *op.Connect) *op.Error {
+	if r := s.peers[c.Peer]; !c.Scoped || r != nil && (len(r.addrs) > 0 || len(r.channels) > 0) {
+		return nil
+	}
+	idle := 0
+	for _, r := range s.peers {
+		if len(r.addrs) > 0 && len(r.channels) == 0 {
+			idle++
+		}
+	}
+	if idle >= max(minIdleDialled, maxIdleDialled/s.Shards) {
+		return op.Errorf(op.Rejected, "this peer's shard dials %d peers that have no channel; open theirs, or have the admin disconnect some", idle)
+	}
+	return nil
 }
 
 // begun is for the ledger of refusals.
