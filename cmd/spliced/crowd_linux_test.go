@@ -3,9 +3,7 @@ package main
 import (
 	"bytes"
 	"compress/gzip"
-	"crypto/rand"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"net"
 	"net/http"
@@ -21,9 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/noise"
 )
 
 // crowd opens connections to a machine's API, which each send the same bytes and then neither read nor hang up.
@@ -164,16 +159,7 @@ func TestAFullMachineKeepsDescriptorsForItsDisk(t *testing.T) {
 	hub := clitest.NewWorld(t).InitNode("hub", 1, "--hub", "--shards", "2", "--listen", addr)[0]
 	hub.Files = files
 	clitest.Start(hub)
-	id, err := hex.DecodeString(hub.ID)
-	require.NoError(t, err)
-	for range files {
-		conn, err := net.Dial("tcp", addr)
-		require.NoError(t, err)
-		defer conn.Close()
-		if link, err := noise.NewIdentity(curve.NewSecret(rand.Reader)).Initiate(conn, curve.Point(id)); err == nil {
-			_ = link.Write([][]byte{lnwire.Encode(nil, &lnwire.Init{Features: lnwire.Offered()})})
-		}
-	}
+	crowdIn(t, hub, addr, files)
 	require.Contains(t, hub.Logged(), "refusing peers")
 	crowd(hub, files/4, postHead(strings.TrimSpace(hub.Text("token", "read-only")), "GetInfo", 2, ""))
 	for range 10 {

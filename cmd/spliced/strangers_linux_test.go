@@ -30,19 +30,24 @@ func TestStrangersKeepNobodyFromAFullMachine(t *testing.T) {
 	w.Until("the hub has its customer", func() bool { return strings.Count(hub.Text("peers"), " yes ") == 1 })
 	hub.Text("open", customer.ID, "0.01btc")
 
-	id, err := hex.DecodeString(hub.ID)
+	crowdIn(t, hub, addr, files)
+	newcomer.Text("connect", hub.ID+"@"+addr)
+	w.Until("the newcomer is in", func() bool { return strings.Count(newcomer.Text("peers"), " yes ") == 1 })
+	require.Contains(t, hub.Logged(), "the peer has no channel")
+	require.NotRegexp(t, customer.ID+`.*the peer has no channel`, hub.Logged())
+}
+
+// crowdIn has strangers call a node, and stay for as long as it lets them.
+func crowdIn(t *testing.T, m *clitest.Machine, addr string, strangers int) {
+	id, err := hex.DecodeString(m.ID)
 	require.NoError(t, err)
-	for range files {
+	for range strangers {
 		conn, err := net.Dial("tcp", addr)
 		require.NoError(t, err)
-		defer conn.Close()
+		t.Cleanup(func() { conn.Close() })
 		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 		if link, err := noise.NewIdentity(curve.NewSecret(rand.Reader)).Initiate(conn, curve.Point(id)); err == nil {
 			_ = link.Write([][]byte{lnwire.Encode(nil, &lnwire.Init{Features: lnwire.Offered()})}) // It may be closed at any time.
 		}
 	}
-	newcomer.Text("connect", hub.ID+"@"+addr)
-	w.Until("the newcomer is in", func() bool { return strings.Count(newcomer.Text("peers"), " yes ") == 1 })
-	require.Contains(t, hub.Logged(), "the peer has no channel")
-	require.NotRegexp(t, customer.ID+`.*the peer has no channel`, hub.Logged())
 }
