@@ -249,3 +249,9 @@ It fails with the fix taken out. It runs no wallet; `TestARestoredNodeThatCannot
 | known-2's open test | It shows what is left. The money has `TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce` |
 | The scripts of known-5, known-11 and known-22 | Two are open tests in the rig, and known-11 passes on the real programs |
 | `copyNode` leaves out `IMPRINT`; the rig's `Lag`, `OverrideOne` and `Init`; `missTheWinner`; the fakes' new methods | Set-up only. No pinned directory has that file |
+
+### The round's last changes
+
+| Test | Verdict |
+| --- | --- |
+| `TestAHubThatCannotSeeTheChainForwardsNothing`, whose server now begins to sync only once the channels are online | As strict, with `TestAHubThatStartsOnASyncingServerForwardsNothing`. The old scene needed idle channels online before a look into the mempool, which is links-2. The first keeps the refusal on online channels, and the second the start |

@@ -36,7 +36,7 @@ const (
 	EntryKind_ENTRY_KIND_SETTLEMENT_FEE EntryKind = 6
 	// A transaction of a close.
 	EntryKind_ENTRY_KIND_SWEEP EntryKind = 7
-	// What a finished close has cost in all.
+	// What a finished close has cost. A later change in that is a further entry.
 	EntryKind_ENTRY_KIND_CLOSE   EntryKind = 8
 	EntryKind_ENTRY_KIND_PAYMENT EntryKind = 9
 	EntryKind_ENTRY_KIND_RECEIPT EntryKind = 10
