@@ -112,6 +112,9 @@ func (c *onChain) withdrawals() {
 // deposits enters what each address got.
 func (c *onChain) deposits() {
 	for _, tx := range c.txs {
+		if tx.Fee > 0 && tx.key == "" {
+			continue // It spends only our coins and is no withdrawal: another wallet with our seed has moved them.
+		}
 		for _, paid := range tx.Deposits {
 			if paid.Amount > 0 {
 				e := tx.deposit(paid)

@@ -6,7 +6,9 @@
 
 **Cause.** The wallet listed what its addresses got only for transactions with a stranger's input.
 
-**Fix.** It lists that for all. The wallet never pays an address from `NewAddress` unasked.
+**Fix.** It lists that for all, and the export enters it for a withdrawal that has a key.
+
+**Tried first.** Entering it for every transaction. The simulator's seed 225 then failed: coins that were moved to an old address of ours from outside the node passed for a deposit.
 
 **Cost.** None. Transactions that an earlier release read keep their one row, since their periods are over.
 
