@@ -255,3 +255,21 @@ It fails with the fix taken out. It runs no wallet; `TestARestoredNodeThatCannot
 | Test | Verdict |
 | --- | --- |
 | `TestAHubThatCannotSeeTheChainForwardsNothing`, whose server now begins to sync only once the channels are online | As strict, with `TestAHubThatStartsOnASyncingServerForwardsNothing`. The old scene needed idle channels online before a look into the mempool, which is links-2. The first keeps the refusal on online channels, and the second the start |
+| `TestSpendableIsExact`, `TestNobodyIsSentMoreThanTheOpenerCanPayFeesFor`, moved to peers of our last release | **Had lost** the peer of another implementation, with which they still pass. They try both |
+| The tests on `rig.Options.Roomy` channels, which an earlier release opened | The same assertions, on the channels that still allow their scenes. **But crossing payments were then tried on no new channel:** `TestCrossingPaymentsComeToRestOnANewChannel` does that. With `Roomy` off, the channel's tests fail only on how many payments fit, and the other tests of lnd and Core Lightning pass |
+| `TestADoubledMarketGivesUpNoPileOfPayments`, for money-5's open test | It counts mined claims, which is stricter, but **in another scene**. `TestAMarketThatDoublesAtOnceGivesUpNoPileOfPayments` has the old one |
+| leads-11's script of a close that waits | Wrong now. It was run: the close is mined by links-7's children, and it takes their fees for money that vanished. Its stand-in, `TestACooperativeCloseThatWaitsCountsOnce`, **looked only at the phone,** and now at the hub too |
+| guile-5's two pinned scenes, by `TestAPenaltyWaitsOutAClaimThatIsDearToReplace` | The script cannot pass, since evicting its pins costs more than it allows. The stand-in is **looser on time** and stricter on fees, 20,000 sat for 100,000, and has one pin for 20. A copy of the script whose 20 pins can be mined was run, and brings in all the money. The wait is an open bug with its own test, so this is no full fix |
+| `TestAPeerThatIsAlwaysTooSlowFailsTheRequest`; record-9's open test | It asserted record-9. Its successors count the pauses, free the coins, and cover slow links from 20 to 800 ms |
+| `TestCLNTheirSpliceIsCut`, at `commitment_signed` (read, not run) | Stricter: the channel must live, and the splice lock |
+| The two tests of bonds, at 20,000,000 sat for 10,000,000 | The same absolute limits. The smaller channel's allowance no longer lets the cheat build its commitment |
+| The audit, for a payment that ends after an unfinished drain | Looser by that payment's amount, in a run that fails anyway. A doctored record just inside the drain is still `wrong` |
+| `TestAHungDiskCostsItsMachineItsLeads` | As strict. That peers are sent away is asserted where the shard's own read hangs, which is when the manual promises it. Any read must still move the leads |
+| `TestChannelsFromOpenToClose` removes the last word before its override | Set-up only: without that the machine rightly does not wait |
+| The rig allows a pause the time passed to `World.Starve` | Only one helper calls it, for known-8. Everywhere else the limit is 2 s |
+| `TestAHubWithNoEstimatePaysAPhoneAfterARise`; the scripts of known-21 and field-5 | The first is new, and allows one `busy`. Both bugs keep an open test in the repository |
+| review-7's open test | As strict: the same limit for phones that close in turn, and now for servers that close at once |
+| The open tests of ops-2, operator-4, leads-7 and payments-4 | Each became a stricter plain test, with an open one for what is left |
+| `listedFailures`; `TestCrossingPaymentsLeaveTheOpenerWhatOtherNodesDemand` | Stricter |
+
+This part was read up to d9661a7.

@@ -60,6 +60,14 @@ func unsignedPile(t *testing.T) (w *rig.World, hub *rig.End, left uint32) {
 	return w, theirs.Far, left
 }
 
+func TestAMarketThatDoublesAtOnceGivesUpNoPileOfPayments(t *testing.T) {
+	t.Parallel()
+	w, hub, left := unsignedPile(t)
+	w.Chain.SetFeeRate(ln.SatPerVByte(10))
+	pass(w, left-1)
+	rig.Equal(w, "payments claimed", claimed(w, hub), pile)
+}
+
 func TestADoubledMarketGivesUpNoPileOfPayments(t *testing.T) {
 	t.Parallel()
 	w, hub, left := unsignedPile(t)

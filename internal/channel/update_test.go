@@ -45,8 +45,14 @@ func TestFractionsOfASatoshiAreKeptAndRoundedDownOnChain(t *testing.T) {
 }
 
 func TestSpendableIsExact(t *testing.T) {
+	spendableIsExact(t, rig.Released())
+	spendableIsExact(t, rig.Standard())
+}
+
+func spendableIsExact(t *testing.T, features lnwire.Features) {
+	t.Helper()
 	for _, opener := range []bool{true, false} {
-		w, payer, payee := rig.Pair(t, rig.Options{Features: rig.Released()})
+		w, payer, payee := rig.Pair(t, rig.Options{Features: features})
 		if !opener {
 			payer, payee = payee, payer
 		}
@@ -301,7 +307,13 @@ func TestAnUnreadableOnionIsFailedAsMalformed(t *testing.T) {
 }
 
 func TestNobodyIsSentMoreThanTheOpenerCanPayFeesFor(t *testing.T) {
-	w, alice, bob := rig.Pair(t, rig.Options{Features: rig.Released()})
+	openerCanPayFees(t, rig.Released())
+	openerCanPayFees(t, rig.Standard())
+}
+
+func openerCanPayFees(t *testing.T, features lnwire.Features) {
+	t.Helper()
+	w, alice, bob := rig.Pair(t, rig.Options{Features: features})
 	alice.Pay(bob, alice.View().Spendable).Succeeds()
 	for range 30 {
 		bob.Hold(alice, some)

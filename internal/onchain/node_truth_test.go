@@ -156,8 +156,10 @@ func TestACooperativeCloseThatWaitsCountsOnce(t *testing.T) {
 			w.Chain.Hold(w.payee.View().Funding)
 			w.payee.Call(&op.Close{Channel: w.payee.Alias})
 			w.Run()
+			hubHad := w.shown(w.payee.Far)
 			wait(w)
 			require.Equal(t, w.opening[w.payee.Node], w.shown(w.payee))
+			require.Equal(t, hubHad, w.shown(w.payee.Far))
 		})
 	}
 }

@@ -22,6 +22,6 @@ func TestALesserTokenCannotHaveANodeDialWithoutBound(t *testing.T) {
 	}
 	require.IsType(t, &op.Error{}, connect(ln.NodeID{3}, true))
 	require.IsType(t, &op.Done{}, connect(ln.NodeID{2}, true), "a repeat")
-	require.IsType(t, &op.Done{}, connect(bob.Node.ID, true), "a peer with a channel")
+	require.IsType(t, &op.Done{}, connect(bob.ID, true), "a peer with a channel")
 	require.IsType(t, &op.Done{}, connect(ln.NodeID{3}, false), "the admin")
 }
