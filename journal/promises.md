@@ -38,4 +38,4 @@ The figures were not measured again for this page.
 ## The known limits
 
 Each in docs/guarantees.md was held against the fixes since ad1507f. The exception for the end of a lone node's log was out of date ([known-17](bugs/known-17-damaged-last-frame.md)), and is gone.
-The late claim gained its repayment. Every test that the manual names exists, and every link leads somewhere.
+The late claim gained its repayment. Seven promises that an open bug of the README breaks now name that case. Every test that the manual names exists, and every link leads somewhere.
