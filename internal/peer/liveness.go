@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/socket"
 )
 
 var (
@@ -46,7 +47,8 @@ func (s *session) Silence() time.Duration {
 	if s.life.paused {
 		return 0
 	}
-	return time.Since(s.life.heard)
+	// The last input may have waited to be read.
+	return max(time.Since(s.life.heard), socket.Quiet(s.socket))
 }
 
 func (s *session) Probe() {

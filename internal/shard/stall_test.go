@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -29,12 +28,29 @@ func TestInputThatWaitedOutAStallDoesNotVouchForAPhone(t *testing.T) {
 	}
 }
 
-func TestOpenBugInputThatWaitedOutAShortStallVouchesForAPhone(t *testing.T) {
-	w, _, _, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor, Watchful: true})
-	b.Wire.Suspend()
-	w.Sim.Skip(1900 * time.Millisecond) // too short for the lookout
-	b.Out.Slip(&lnwire.Ping{})
-	b.Far.Pay(b, some)
-	w.Advance(time.Second)
-	openbugs.Expect(t, "known-18", adds(b) == 0, "nothing is signed to a phone that has been silent for over 1.5 s")
+func TestInputThatWaitedOutAShortStallDoesNotVouchForAPhone(t *testing.T) {
+	const stall = 1900 * time.Millisecond // too short for the lookout
+	for name, stale := range map[string]lnwire.Message{"a ping": &lnwire.Ping{}, "a message": &lnwire.AskHeight{}} {
+		for when, afterTheProbe := range map[string]bool{" is read first": false, " is read after the probe": true} {
+			t.Run(name+when, func(t *testing.T) {
+				w, hub, _, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor, Watchful: true})
+				b.Wire.Suspend()
+				w.Sim.Skip(stall)
+				if !afterTheProbe {
+					b.Out.SlipOld(stall, stale)
+				}
+				p := b.Far.Pay(b, some)
+				w.Run()
+				if afterTheProbe {
+					b.Out.SlipOld(stall, stale)
+				}
+				w.Advance(time.Second)
+				rig.Equal(w, "HTLCs sent to the phone", adds(b), 0)
+				rig.Equal(w, "wakes", wakes(hub, b, op.WakePayment), 1)
+				b.Wire.Resume()
+				w.Advance(time.Second)
+				p.Succeeds()
+			})
+		}
+	}
 }

@@ -13,6 +13,8 @@ const (
 	heardWithin = 1500 * time.Millisecond
 	// answerWithin is how long a probe may take before the peer counts as asleep.
 	answerWithin = time.Second
+	// datedAfter is the pause in a peer's input after which its link is asked when the next arrived. A longer stall makes one.
+	datedAfter = 100 * time.Millisecond
 	// gapShadow is how long after a gap in our running a link may still be dating old input by when it was read.
 	gapShadow = 5 * time.Second
 )
@@ -61,18 +63,26 @@ func (s *shard) silent(r *remote) bool {
 }
 
 func (s *shard) hear(r *remote) {
+	now, arrived := s.shared.Now, s.shared.Now
+	if s.holding || !r.probed.IsZero() || now.Sub(r.heard).Abs() >= datedAfter {
+		// This input may have waited for the chain or through a stall, and its sender been suspended since.
+		arrived = now.Add(-r.link.Silence())
+	}
 	if !r.probed.IsZero() {
 		if r.probedIn == s.steps {
 			return // the ping has yet to leave
+		}
+		if now.Sub(arrived) >= heardWithin && arrived.Before(r.probed) {
+			s.env.After(r.link.Probe) // it is older than the ping, whose answer the link would now keep to itself
+			return
 		}
 		r.answeredAfter = s.blocks.Awake()
 		for _, e := range r.channels {
 			s.touch(e)
 		}
+		if !s.holding {
+			arrived = now // or a hub that is behind would find every answer stale
+		}
 	}
-	r.heard, r.probed = s.shared.Now, time.Time{}
-	if s.holding {
-		// This input has waited for the chain, and its sender may have been suspended since.
-		r.heard = r.heard.Add(-r.link.Silence())
-	}
+	r.heard, r.probed = arrived, time.Time{}
 }

@@ -11,16 +11,27 @@ import (
 const longestTick = 10 * time.Millisecond
 
 // Quiet returns a time for which the kernel has surely had all that a connection has brought, read or not.
-func Quiet(conn *net.TCPConn) (quiet time.Duration) {
-	raw, err := conn.SyscallConn()
+func Quiet(conn net.Conn) (quiet time.Duration) {
+	switch c := conn.(type) {
+	case *net.TCPConn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { quiet = quietOf(int(fd)) }) // fails only on a connection that is over
+		}
+	case *Driven:
+		if t, ok := c.Wire.(*tcp); ok {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			quiet = quietOf(t.fd)
+		}
+	}
+	return quiet
+}
+
+func quietOf(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
 	}
-	_ = raw.Control(func(fd uintptr) { // fails only on a connection that is over
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			// Twice, since a tick can itself be late.
-			quiet = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-2*longestTick)
-		}
-	})
-	return quiet
+	// Twice, since a tick can itself be late.
+	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-2*longestTick)
 }

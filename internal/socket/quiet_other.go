@@ -8,4 +8,4 @@ import (
 )
 
 // Quiet is unknown on this system.
-func Quiet(*net.TCPConn) time.Duration { return 0 }
+func Quiet(net.Conn) time.Duration { return 0 }

@@ -11,6 +11,9 @@ read in the Step that asks for a probe is no answer to it, since the ping has no
 
 **Cost.** One round trip for each payee in the 5 s after a stall.
 
-**Still open.** A stall too short for the lookout, about 2 s, adds its length to the 1.5 s: `TestOpenBugInputThatWaitedOutAShortStallVouchesForAPhone`. Old input that is read only after the probe has left passes for its answer.
-The payment then waits for the woken phone, as it does for one that is suspended just after its last ping. The kernel's time of arrival would mend both, as in [payments-4](payments-4-held-call-pays-after-a-failure.md).
-It was not tried: a hub that is 1.5 s behind would find every answer stale, and needs another rule for that.
+**A second fix.** A stall too short for the lookout added its length to the 1.5 s, and old input that was read after the probe had left passed for its answer. A link's silence now goes by the kernel's time of arrival,
+as in [payments-4](payments-4-held-call-pays-after-a-failure.md). The shard asks for it whenever a peer's input follows a pause of 100 ms, which any longer stall makes. Input that is stale and older than the probe is no answer.
+An answer that came after the probe counts however long it has waited, or a hub that is behind would sign nothing. That phone ran after its payment came, like one that is suspended just after it is signed to.
+
+`TestInputThatWaitedOutAShortStallDoesNotVouchForAPhone` and `TestInputThatWaitedToBeReadIsAsOldAsTheKernelSays` fail without it. On the real programs, after a freeze of 1.1 s, 3 of 3 such payments were signed before and none after. It costs a system call for the first input after each pause.
+Other systems than Linux have only the first fix, and so has input that waited in a relay, which is to the hub a slow network.

@@ -205,6 +205,12 @@ func (l *Lane) Inject(messages ...lnwire.Message) {
 // Slip hands messages to the receiver's shard at once, and runs nothing.
 func (l *Lane) Slip(messages ...lnwire.Message) { l.deliver(messages) }
 
+// SlipOld is Slip for messages that have waited in the receiver's socket.
+func (l *Lane) SlipOld(age time.Duration, messages ...lnwire.Message) {
+	l.deliver(messages)
+	l.back.link.heard = l.wire.world.Now().Add(-age)
+}
+
 // Take removes and returns the messages that are on their way.
 func (l *Lane) Take() (messages []lnwire.Message) {
 	for _, p := range l.queue {
