@@ -58,6 +58,7 @@ func (c *Channel) Quote(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 // Admit is Quote for a request that is about to be made.
 func (c *Channel) Admit(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 	p, _, err := c.admitWithDefault(r)
+	p.At = c.env.Now
 	return p, err
 }
 

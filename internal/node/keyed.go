@@ -76,11 +76,18 @@ func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.Bind
 // callKeyed is call for a request with a key, whose call arrived at the given time. obstacle is what went wrong in
 // preparing it, if anything. The group has the last word even then: the key may be done, or another call under way.
 func callKeyed[A any](ctx context.Context, n *Node, arrived time.Time, to group.Index, request any, obstacle error) (*A, error) {
+	return callKeyedUntil[A](ctx, n, arrived, time.Time{}, to, request, obstacle)
+}
+
+// callKeyedUntil is for a request that must begin by a time on its group's clock.
+func callKeyedUntil[A any](ctx context.Context, n *Node, arrived, until time.Time, to group.Index, request any, obstacle error) (*A, error) {
 	why, ok := errors.AsType[*op.Error](obstacle)
 	if obstacle != nil && !ok {
 		return nil, obstacle
 	}
-	for c := n.refusals.Begin(request, arrived, why); ; {
+	c := n.refusals.Begin(request, arrived, why)
+	c.Expire(until)
+	for {
 		answer, err := n.send(ctx, to, c.Next(time.Now()))
 		if err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
@@ -21,7 +22,8 @@ func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*o
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
-	return callKeyed[op.Splice](ctx, n, arrived, to, &r, n.checkCoins(ctx, &r))
+	until, refusal := n.checkCoins(ctx, &r)
+	return callKeyedUntil[op.Splice](ctx, n, arrived, until, to, &r, refusal)
 }
 
 // QuoteSplice says what a request would cost now, and changes nothing.
@@ -30,26 +32,29 @@ func (n *Node) QuoteSplice(ctx context.Context, request *op.RequestSplice) (*op.
 	if err := cmp.Or(checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
-	return n.price(ctx, &op.QuoteSplice{Request: r})
+	quote, _, err := n.price(ctx, &op.QuoteSplice{Request: r})
+	return quote, err
 }
 
-func (n *Node) price(ctx context.Context, q *op.QuoteSplice) (*op.SpliceQuote, error) {
+// price also returns when the channel admitted the request, if it was asked to.
+func (n *Node) price(ctx context.Context, q *op.QuoteSplice) (*op.SpliceQuote, time.Time, error) {
 	price, err := callChannel[op.PriceSplice](ctx, n, q.Request.Channel, q)
 	if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
 	priced := *price
 	priced.Admit = q.Admit
-	return call[op.SpliceQuote](ctx, n, group.Control, &priced)
+	quote, err := call[op.SpliceQuote](ctx, n, group.Control, &priced)
+	return quote, price.At, err
 }
 
-// checkCoins refuses a new splice-in that the wallet cannot fund, which its channel cannot know.
-func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) error {
+// checkCoins refuses a new splice-in that the wallet cannot fund, which its channel cannot know. Its yes holds only until the time that it returns.
+func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) (until time.Time, refusal error) {
 	if r.Amount <= 0 {
-		return nil
+		return time.Time{}, nil
 	}
-	_, refusal := n.price(ctx, &op.QuoteSplice{Request: *r, Admit: true})
-	return refusal
+	_, admitted, refusal := n.price(ctx, &op.QuoteSplice{Request: *r, Admit: true})
+	return admitted.Add(op.AdmittedFor), refusal
 }
 
 func checkSplice(r *op.RequestSplice) error {

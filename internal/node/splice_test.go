@@ -12,35 +12,52 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// secondSpliceIn is the answer to one that needs the coins of another, which the wallet has admitted before a mishap.
-func (s *stage) secondSpliceIn(mishap func()) (answer error) {
+// secondSpliceIn returns the answers to one that the wallet has admitted before a mishap, and to another that needs its coins.
+func (s *stage) secondSpliceIn(mishap func()) (first, answer error) {
 	second := s.Open(s.hub, rig.Capacity, 0, s.Node("second", rig.Options{}))[0]
 	amount, m := s.hub.Wallet().Spendable*2/3, s.machine()
 	m.skip, m.meanwhile = 3, func() { // after its binding, its channel's word and the wallet's
 		mishap()
 		_, answer = s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "b", Channel: second.Alias, Amount: amount})
 	}
-	_, err := m.RequestSplice(s.t.Context(), &op.RequestSplice{Key: "a", Channel: s.phone.Far.Alias, Amount: amount})
-	require.NoError(s.t, err)
-	return answer
+	_, first = m.RequestSplice(s.t.Context(), &op.RequestSplice{Key: "a", Channel: s.phone.Far.Alias, Amount: amount})
+	return first, answer
 }
 
 func TestTwoSpliceInsAtOnceDoNotShareCoins(t *testing.T) {
 	onStage(t, func(s *stage) {
-		other := s.secondSpliceIn(func() {})
+		first, other := s.secondSpliceIn(func() {})
+		require.NoError(s.t, first)
 		require.True(s.t, hasCode(other, op.Busy), other)
 	})
 }
 
 func TestTwoSpliceInsDoNotShareCoinsAcrossAFailover(t *testing.T) {
 	onStage(t, func(s *stage) {
-		other := s.secondSpliceIn(func() { s.hub.Failover(s.hub.Groups[group.Control]) })
+		first, other := s.secondSpliceIn(func() { s.hub.Failover(s.hub.Groups[group.Control]) })
+		require.NoError(s.t, first)
 		require.True(s.t, hasCode(other, op.Busy), other)
 	})
 }
 
-func TestOpenBugASpliceInThatIsHeldUpSharesItsCoins(t *testing.T) {
+func TestASpliceInThatIsHeldUpDoesNotShareItsCoins(t *testing.T) {
+	onStage(t, func(s *stage) {
+		first, other := s.secondSpliceIn(func() { s.wait(20 * time.Second) })
+		require.NoError(s.t, other)
+		require.True(s.t, hasCode(first, op.Busy), first)
+	})
+}
+
+func TestOpenBugASpliceInWhoseEarmarkIsHeldUpSharesItsCoins(t *testing.T) {
 	var other error
-	onStage(t, func(s *stage) { other = s.secondSpliceIn(func() { s.wait(20 * time.Second) }) })
+	onStage(t, func(s *stage) {
+		second := s.Open(s.hub, rig.Capacity, 0, s.Node("second", rig.Options{}))[0]
+		amount := s.hub.Wallet().Spendable * 2 / 3
+		s.hub.Mail.Drop = func(_, to group.Index, _ any) bool { return to == group.Control }
+		_, err := s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "a", Channel: s.phone.Far.Alias, Amount: amount})
+		require.NoError(s.t, err)
+		s.wait(20 * time.Second)
+		_, other = s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "b", Channel: second.Alias, Amount: amount})
+	})
 	openbugs.Expect(t, "known-20", other != nil, "only one of them is accepted")
 }

@@ -14,6 +14,8 @@ type Keyed struct {
 	Refusals uint64
 	// Refusal, if set, is the answer unless the key is already at work or done.
 	Refusal *Error
+	// Until, if set, is the last moment by the group's own clock at which the request may begin.
+	Until time.Time
 }
 
 // Overtaken says that a Keyed named the wrong number of refusals, and did nothing.
@@ -40,6 +42,9 @@ func (k *Keyed) Walk(w *codec.Walker) {
 	if codec.Present(w, &k.Refusal) {
 		k.Refusal.Walk(w)
 		codec.Number(w, &k.Refusal.RetryAfter)
+	}
+	if w.More(!k.Until.IsZero()) {
+		w.Time(&k.Until)
 	}
 }
 

@@ -63,7 +63,16 @@ type PriceSplice struct {
 	// FeeLimit, if set, refuses a higher fee.
 	FeeLimit ln.Sat     `cbor:",omitzero"`
 	Channel  ln.ShortID `cbor:",omitzero"`
+	// At is when the channel admitted the request, by its shard's clock.
+	At time.Time `cbor:",omitzero"`
 }
+
+// A wallet that admits a splice-in keeps the money for PromiseFor. The channel takes the request only for AdmittedFor
+// from just before that, which leaves time for its earmark to arrive.
+const (
+	PromiseFor  = 15 * time.Second
+	AdmittedFor = 10 * time.Second
+)
 
 // SpliceQuote is what a request would cost now.
 type SpliceQuote struct {

@@ -42,6 +42,9 @@ func (f *Front) Begin(request any, arrived time.Time, refusal *op.Error) *Call {
 	return c
 }
 
+// Expire has the request refused if it would begin after a time by its group's clock.
+func (c *Call) Expire(at time.Time) { c.next.Until = at }
+
 // Next returns what to send to the request's group.
 func (c *Call) Next(now time.Time) *op.Keyed {
 	c.sent = now

@@ -121,11 +121,15 @@ func (l *Ledger) Admit(call *group.Call, begun func(request any) bool) *group.Ca
 		}
 		call.Reply(answer)
 	}}
+	refusal := k.Refusal
+	if refusal == nil && !k.Until.IsZero() && l.env.Now().After(k.Until) {
+		refusal = op.Errorf(op.Busy, "the request was held up for too long after it was checked; repeat it")
+	}
 	switch count := l.count(name); {
-	case k.Refusal == nil && k.Refusals == count, begun(k.Request):
+	case refusal == nil && k.Refusals == count, begun(k.Request):
 		return inner
-	case k.Refusal != nil:
-		inner.Reply(k.Refusal)
+	case refusal != nil:
+		inner.Reply(refusal)
 	default:
 		call.Reply(l.overtaken(name, count))
 	}

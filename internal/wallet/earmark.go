@@ -35,9 +35,6 @@ type promise struct {
 	Until  time.Time
 }
 
-// promiseFor is how long, if the request never gets to its channel.
-const promiseFor = 15 * time.Second
-
 // Promise keeps an amount for owner until its Earmark.
 func (w *Wallet) Promise(owner string, amount ln.Sat) {
 	if w.state.Earmarks[owner] != 0 {
@@ -46,14 +43,14 @@ func (w *Wallet) Promise(owner string, amount ln.Sat) {
 	if w.state.Promises == nil {
 		w.state.Promises = map[string]promise{}
 	}
-	w.state.Promises[owner] = promise{amount, w.env.Now().Add(promiseFor)}
+	w.state.Promises[owner] = promise{amount, w.env.Now().Add(op.PromiseFor)}
 	w.saveState()
 }
 
 func (w *Wallet) promisedBesides(owner string) (sum ln.Sat) {
 	maps.DeleteFunc(w.state.Promises, func(_ string, p promise) bool {
 		left := p.Until.Sub(w.env.Now())
-		return left <= 0 || left > 2*promiseFor // the last leader's clock may have been far ahead
+		return left <= 0 || left > 2*op.PromiseFor // the last leader's clock may have been far ahead
 	})
 	for other, p := range w.state.Promises {
 		if other != owner {

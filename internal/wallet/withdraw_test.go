@@ -132,6 +132,6 @@ func TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes(t *testing.T) {
 	r.do(func() { r.w.Promise("a", 900_000) })
 	require.Equal(t, op.Busy, r.refusal("k", 900_000))
 	require.Equal(t, op.Busy, r.refusal("all", 0))
-	r.world.Advance(promiseFor + time.Second)
+	r.world.Advance(op.PromiseFor + time.Second)
 	r.withdraw("k", 900_000, 0)
 }

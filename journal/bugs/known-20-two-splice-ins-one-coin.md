@@ -8,7 +8,10 @@
 
 **A second fix.** The promise was in memory, so a failover of the control group opened the gap again. It is stored, for one more write with each splice-in. `TestTwoSpliceInsDoNotShareCoinsAcrossAFailover` fails without that.
 
-**Still open.** A call that is held up for over 15 s between the wallet's yes and its channel: `TestOpenBugASpliceInThatIsHeldUpSharesItsCoins`. The second splice then waits, and fails with its reason. A promise with no end would keep
-the coins of every call whose machine died. The channel could refuse a late call only by another machine's clock, or by asking the wallet before it answers, which was not built.
+**A third fix.** A call that was held up for over 15 s between the wallet's yes and its channel outlived the promise. The channel's shard dates its own admission, which comes before the wallet's, and refuses the request as `busy` 10 s later.
+So no other machine's clock is needed, short of a failover. `TestASpliceInThatIsHeldUpDoesNotShareItsCoins` fails without that. A splice-in that waits out a failover of over 10 s must be repeated.
+
+**Still open.** The channel has accepted in time, and its earmark is held up past the promise's end, at least 5 s later, while the wallet answers another call: `TestOpenBugASpliceInWhoseEarmarkIsHeldUpSharesItsCoins`.
+One splice then waits, and fails with its reason. A promise with no end would keep the coins of every call whose machine died. The wallet could ask the channel before it lets one lapse, which was not built.
 
 **Tests.** `TestTwoSpliceInsAtOnceDoNotShareCoins`, `TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes`.
