@@ -26,6 +26,8 @@ type account struct {
 	unfunded bool
 	// late has the sweeps that were mined after it closed.
 	late []revision
+	// swept adds up the earlier ones, and windfall is what they brought beyond Expected, which has its rows.
+	swept, windfall ln.Msat
 }
 
 // onChain matches the wallet's transactions with what the channels and settlements say that they did.

@@ -48,8 +48,21 @@ func (c *onChain) sweeps() {
 		a.Balance, tx.left = a.Balance-tx.left, 0
 		if len(a.Closures) > 0 && tx.Height > a.Closures[0].Height {
 			a.late = append(a.late, revision{at: tx.At, change: a.Balance - before})
+		} else {
+			c.enterWindfall(a, tx.At, sums.Wallet)
 		}
 		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
+	}
+}
+
+// enterWindfall brings into a channel what a sweep takes out of it beyond its balance.
+func (c *onChain) enterWindfall(a *account, at time.Time, swept ln.Msat) {
+	if a.swept += swept; a.Expected == nil || recovered(a) {
+		return
+	}
+	if more := a.swept - *a.Expected - a.windfall; more > 0 {
+		a.windfall += more
+		c.enterClose(a, at, Close, Sums{Channels: more, Amount: more})
 	}
 }
 
@@ -69,7 +82,7 @@ type revision struct {
 func (c *onChain) finish(a *account) {
 	// A wallet that is behind the shard has yet to see the sweeps.
 	if a.ClosedAt.IsZero() || len(a.Closures) > 0 && chain.Depth(c.summary.Height, a.Closures[0].Height) > chain.FinalDepth {
-		c.summary.Channels += a.Balance
+		c.summary.Channels += a.Balance + a.windfall
 		return
 	}
 	stood := op.Closure{At: a.ClosedAt, Taken: a.Taken, Unrecorded: a.Unrecorded}
@@ -87,8 +100,10 @@ func (c *onChain) finish(a *account) {
 	}
 	loss, rest := a.writeOff(left, &stood)
 	c.enterLoss(a, stood.At, loss)
-	if !recovered(a) || left != 0 {
-		c.enterClose(a, stood.At, Close, rest)
+	unexplained := rest
+	unexplained.Add(Sums{Channels: -a.windfall, Amount: -a.windfall})
+	if unexplained != (Sums{}) || a.windfall == 0 && (!recovered(a) || left != 0) {
+		c.enterClose(a, stood.At, Close, unexplained)
 	}
 	for _, r := range a.late {
 		left, stood = left+r.change, *cmp.Or(r.closure, &stood)

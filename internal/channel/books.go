@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -127,6 +128,14 @@ func (c *Channel) booked() ln.Msat {
 	return balance
 }
 
+// noteExpected is for a close that has just been mined. Only a commitment that we know pays no more than our books have.
+func (c *Channel) noteExpected() {
+	cl := &c.Closing
+	if cl.Expected = nil; cl.Progress.Kind != onchain.Ours && cl.Progress.Kind != onchain.Theirs {
+		cl.Expected = new(c.booked() - c.SplicedIn.Msat())
+	}
+}
+
 // noteClosure dates the end of a close, and each later change in what it has cost.
 func (c *Channel) noteClosure() {
 	cl := &c.Closing
@@ -157,6 +166,9 @@ func (c *Channel) Books() *op.ChannelBooks {
 	}
 	if len(b.Closures) > 0 {
 		b.ClosedAt = b.Closures[0].At
+	}
+	if expected := c.Closing.Expected; expected != nil {
+		b.Expected = new(*expected + c.SplicedIn.Msat())
 	}
 	if c.resolver != nil {
 		b.Claimed, b.Lost = c.resolver.closer.Claimed(), c.resolver.closer.LostSplices()

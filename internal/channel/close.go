@@ -41,6 +41,8 @@ type closing struct {
 	WrittenOff []uint64 `cbor:",omitempty"`
 	// Shortfalls are in the order of their blocks.
 	Shortfalls []shortfall `cbor:",omitempty"`
+	// Expected is our share, less all splices, from when a close was mined that may pay more. It stays as it was, and so do the rows that rest on it.
+	Expected *ln.Msat `cbor:",omitempty"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status
 	// SettledAt is zero unless that is Settled.

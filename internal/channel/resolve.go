@@ -245,6 +245,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 			cl.Agreed = chainhash.Hash{}
 		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
+		c.noteExpected()
 		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
 	}
 	if c.void() {

@@ -13,7 +13,7 @@ A row's lack of `Deposits` would not do as the sign: no row of format 5 has any,
 
 **Test.** `TestTheSweepOfALostStateBelongsToItsClose`.
 
-**What an upgrade cannot mend.** A row that format 5 stored does not say, and stays a deposit.
+**What an upgrade cannot mend.** A row that format 5 stored does not say, and stays a deposit: `TestOpenBugASweepThatAReleaseHasBookedAsADepositStaysOne`.
 
 ## A recovered channel is overdrawn
 
@@ -27,8 +27,9 @@ A row's lack of `Deposits` would not do as the sign: no row of format 5 has any,
 
 **Cost.** The `close` row of a channel that was recovered earlier moves back to its sweep's time.
 
-**Still open.** A penalty, or a close that pays more than an old disk knew of, overdraws its channel from the sweep until the `close` row: `TestOpenBugAPenaltyOverdrawsItsChannel`. The same rule was not applied to those:
-their balances can still change, so an early row might have to be taken back from a closed period.
+**A second fix.** A penalty, or a close that paid more than an old disk knew of, overdrew its channel in the same way. The present balance will not do as the measure, since it can change and would rewrite a closed period.
+So the channel stores its balance when such a close is mined. What a sweep brings beyond that has a `close` row at once, and the last row has only the rest. Closes that were mined before the upgrade keep their rows.
+`TestAPenaltyNeverOverdrawsItsChannel` and `TestACloseThatPaysMoreThanAnOldDiskKnewOfNeverOverdrawsItsChannel` fail without it. A payment of ours whose preimage comes between the sweep and the last row can still take the sum below zero by its own amount, by reading.
 
 ## An export across a reorg
 
@@ -52,7 +53,7 @@ their balances can still change, so an early row might have to be taken back fro
 
 **Test.** `TestATrimmedPaymentOfFormat4TakesThePeersWord`.
 
-**What an upgrade cannot mend.** A close that was archived before it has no record left.
+**What an upgrade cannot mend.** A close that was archived before it has no record left. That has no test.
 
 ## A child is never bumped
 

@@ -1,0 +1,43 @@
+package books_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+// neverOverdrawn mines until a close has settled, and returns the sums of its close rows.
+func (h *harbor) neverOverdrawn(t *testing.T, n *rig.Node) books.Sums {
+	for range 10 {
+		h.Mine(1)
+		require.GreaterOrEqual(t, int64(h.export(n).Channels), int64(0))
+	}
+	x := h.export(n)
+	require.Zero(t, x.Channels)
+	return x.by[books.Close]
+}
+
+func TestAPenaltyNeverOverdrawsItsChannel(t *testing.T) {
+	h, phone := halfOwner(t)
+	revoked := phone.Commitments()[0].Tx
+	phone.Pay(phone.Far, moved).Succeeds()
+	phone.Stop()
+	require.NoError(t, h.Chain.Submit(revoked))
+	require.InDelta(t, int64(rig.Half.Msat()-moved), int64(h.neverOverdrawn(t, h.hub).Amount), someFees)
+}
+
+func TestACloseThatPaysMoreThanAnOldDiskKnewOfNeverOverdrawsItsChannel(t *testing.T) {
+	for _, force := range []bool{false, true} {
+		h, phone := halfOwner(t)
+		old := phone.Backup()
+		phone.Far.Pay(phone, moved).Succeeds()
+		h.order(h.hub, &op.Close{Channel: phone.Far.Alias, Force: force})
+		phone.Wire.Cut()
+		phone.Restore(old)
+		require.InDelta(t, int64(moved), int64(h.neverOverdrawn(t, phone.Node).Amount), someFees)
+	}
+}
