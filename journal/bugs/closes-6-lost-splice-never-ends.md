@@ -9,6 +9,6 @@ books its payout as the channel's. If the key is not found, it waits as before.
 
 **Test.** `TestAnOldDiskFollowsLostSplicesToTheirClose`.
 
-**What an upgrade cannot mend.** A node that has read past the close does not read those blocks again.
+**What an upgrade cannot mend.** A node that has read past the close does not read those blocks again: `TestOpenBugALostSplicesCloseThatAReleaseHasReadPastNeverEnds`.
 
 **Rejected.** Watching every P2WSH output of the splice: a settlement has 300, and their splices lead to every channel of the hub.

@@ -15,4 +15,4 @@ And `lost+found` no longer passes for records.
 
 **A second fix.** A copy of an earlier release's need not have kept that date. With no `made.toml`, a first start reads the whole chain: `TestAnEarlierReleasesCopyFromBeforeTheFirstStartFindsItsCoins`.
 
-**What an upgrade cannot mend.** A node that has already started from such a copy looks like any other, and needs `init --restore`. So does one on a test chain whose new blocks are dated before `init`.
+**What an upgrade cannot mend.** A node that has already started from such a copy looks like any other, and needs `init --restore` (`TestOpenBugACopyThatAReleaseHasStartedEmptyStaysEmpty`). So does one on a test chain whose new blocks are dated before `init`.
