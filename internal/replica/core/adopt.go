@@ -42,6 +42,9 @@ func (s *raftGroup) adopt() {
 	if s.membership.Sidelined() == Nobody {
 		s.waiver = noWaiver
 	}
+	if !s.trusted || !s.member() { // Another lineage may have joined in between, without asking both others.
+		s.withdrawWord()
+	}
 	s.core.countReplicas()
 	s.storeMembership()
 	switch {

@@ -199,8 +199,10 @@ func (c *Core) Add(id GroupID, start group.Start) {
 	}
 	r.raft.retiring, r.raft.written = false, 0
 	c.countReplicas()
+	if c.Copied {
+		r.raft.withdrawWord()
+	}
 	if r.raft.member() {
-		r.raft.inherit()
 		r.raft.poll()
 	}
 }

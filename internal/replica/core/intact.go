@@ -1,85 +1,93 @@
 package core
 
-import (
-	"slices"
+import "harborlane.example/spliced/internal/group"
 
-	"harborlane.example/spliced/internal/group"
-)
+// A process leaves word on its host of how far its log had got. If the next finds all that on the disk, it is of the same
+// lineage, and has forgotten nothing, unless a process of another lineage has joined in between, on some other host or disk.
+// While nobody is sidelined such a one has had to ask both others, so either can rule it out. The restart rule can then
+// do without the third. The argument is in journal/bugs/quorum-1-any-start-wipes-the-last-word.md.
 
-// A process that crashes on a host that stays up leaves word of how far its log had got. If the next finds all that
-// on the disk, it has forgotten nothing, unless the machine has had another life in between, on some other host.
-// While nobody is sidelined such a life has had to ask both others, so either can rule it out. The restart rule can then
-// do without the third.
-
-// livesKept is how many of another machine's lives are remembered, so that a late packet does not pass for a new one.
-const livesKept = 16
+// spareTicks is how long an intact replica waits for the third, if that is not known to be gone.
+const spareTicks = int(SidelineAfter / tickEvery)
 
 // LastWord is memory that outlasts the process, and does not go back with the disk. No method may block.
 type LastWord interface {
-	// Life names this run of the process, and is not zero.
-	Life() uint64
-	// Intact returns the last life if it ended in a group's Raft and the disk has all that it flushed, and otherwise zero.
-	Intact(group.Index) uint64
-	// Note says whether this life is in a group's Raft.
-	Note(g group.Index, in bool)
+	// Lineage names a series of processes of which each found all that the last had flushed. It is not zero.
+	Lineage() uint64
+	// Intact returns what this lineage last noted of a group, or false.
+	Intact(group.Index) bool
+	// Note says whether the lineage has met the restart rule in the membership that it has, and its log shows all that it has stored since.
+	Note(g group.Index, intact bool)
 }
 
 // SetLastWord must come before any group is added.
 func (c *Core) SetLastWord(w LastWord) { c.lastWord = w }
 
-func (c *Core) lifeName() uint64 {
+func (c *Core) lineage() uint64 {
 	if c.lastWord == nil {
 		return 0
 	}
-	return c.lastWord.Life()
+	return c.lastWord.Lineage()
 }
 
-// legacy is an earlier life that the replica has forgotten nothing of, and the membership in which that ended.
-type legacy struct {
-	life       uint64
-	membership Membership
-}
-
-func (s *raftGroup) inherit() {
-	if w := s.core.lastWord; w != nil && !s.core.Copied {
-		s.legacy = legacy{w.Intact(s.id.Index), s.membership}
-	}
-}
-
-// noteJoined waits for a flush, since a copied state does not show in the log.
-func (s *raftGroup) noteJoined() {
+// giveWord waits for a flush, since a copied state does not show in the log.
+func (s *raftGroup) giveWord() {
 	if w := s.core.lastWord; w != nil {
 		s.append(s.log.lastIndex(), nil, s.applied)
 		s.whenFlushed(s.still(func() { w.Note(s.id.Index, true) }))
 	}
 }
 
-func (s *raftGroup) noteLeft() {
+func (s *raftGroup) withdrawWord() {
 	if w := s.core.lastWord; w != nil {
 		w.Note(s.id.Index, false)
 	}
 }
 
-// meet takes the life that a machine has spoken in, which is zero if it leaves no word. It returns the one before, if that is its newest.
-func (c *contact) meet(life uint64) (before uint64) {
-	if n := len(c.lives); !slices.Contains(c.lives, life) || life == 0 && c.lives[n-1] != 0 {
-		c.lives = append(c.lives[max(0, n+1-livesKept):], life)
-	}
-	if n := len(c.lives); n > 1 && c.lives[n-1] == life {
-		return c.lives[n-2]
-	}
-	return 0
+// witness is what a replica can say of another machine's processes.
+type witness struct {
+	// lineage is the last that was heard, or zero for a process that leaves no word. changes counts those before it.
+	lineage, changes uint64
+	// proved says that a process of it had joined when it answered a question from after the last change. A late packet proves nothing.
+	proved bool
 }
 
-// spared returns a member that is gone, and whose report an intact replica can do without, or Nobody.
+func (w *witness) meet(lineage uint64) {
+	if lineage != w.lineage {
+		*w = witness{lineage: lineage, changes: w.changes + 1}
+	}
+}
+
+// challenge is the nonce of a question that asks for proof.
+func (s *raftGroup) challenge(w *witness) uint64 { return s.core.life + w.changes }
+
+func (s *raftGroup) witnessReport(from int, r *report) {
+	w := &s.contact(from).witness
+	w.meet(r.Lineage)
+	w.proved = w.proved || r.Joined && r.Nonce == s.challenge(w)
+}
+
+// seekProof runs at each tick in Raft, so that this replica can vouch for a member by the time that it crashes.
+func (s *raftGroup) seekProof() {
+	if s.ticks%noticeTicks != 0 {
+		return
+	}
+	for _, machine := range s.membership.Voters {
+		if w := &s.contact(machine).witness; machine != s.core.Self && !w.proved && (w.lineage != 0 || s.core.lastWord != nil) {
+			s.question(machine, s.challenge(w))
+		}
+	}
+}
+
+// spared returns a silent member whose report an intact replica can do without, or Nobody.
 func (s *raftGroup) spared() int {
-	m := s.membership
-	if s.legacy.life == 0 || s.legacy.membership != m || m.Moving() || !m.Has(s.core.Self) {
+	m, p := s.membership, s.polling
+	if w := s.core.lastWord; w == nil || !w.Intact(s.id.Index) || m.Moving() || !m.Has(s.core.Self) {
 		return Nobody
 	}
 	for _, machine := range m.Voters {
-		if r := s.polling.reports[machine]; r != nil && machine != s.core.Self && r.Joined && r.YourLastLife == s.legacy.life {
-			if third := s.partner(machine); s.polling.reports[third] == nil && s.core.reach[third] == Gone {
+		if r := p.reports[machine]; r != nil && machine != s.core.Self && r.Joined && r.Vouches {
+			if third := s.partner(machine); p.reports[third] == nil && (s.core.reach[third] == Gone || p.ticks >= spareTicks) {
 				return third
 			}
 		}

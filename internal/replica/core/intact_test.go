@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica/core"
 )
 
 // onHostsThatStayUp makes every crash that of a process alone.
@@ -40,6 +42,69 @@ func TestAProcessThatCrashesBesideASilentMachineGoesOn(t *testing.T) {
 				w.recover()
 			})
 		}
+	}
+}
+
+// In each scene machine 2 falls silent, and machine 1 is left with an intact disk and no process.
+func TestALastWordOutlastsWhatForgetsNothing(t *testing.T) {
+	for name, scene := range map[string]func(w *world, m *machine){
+		"starts that end at once": func(w *world, m *machine) {
+			w.isolate(2)
+			for range 20 {
+				m.restartOn(m.copyDisk())
+			}
+		},
+		"starts that end while they wait": func(w *world, m *machine) {
+			w.cut[[2]int{2, 0}], w.cut[[2]int{2, 1}] = true, true
+			for range 20 {
+				m.restartOn(m.copyDisk())
+				w.run(time.Second, nil)
+			}
+		},
+		"crashes at each step of joining": func(w *world, m *machine) {
+			w.isolate(2)
+			for i := range 60 {
+				m.restartOn(m.copyDisk())
+				w.run(time.Duration(i)*2*time.Millisecond, nil)
+			}
+		},
+		"a third that can be reached, and sends nothing": func(w *world, _ *machine) {
+			w.cut[[2]int{2, 0}], w.cut[[2]int{2, 1}] = true, true
+		},
+		"a stop in good order": func(w *world, m *machine) {
+			w.isolate(2)
+			m.stop()
+		},
+		"a witness that restarted while it was sidelined": func(w *world, _ *machine) {
+			w.isolate(1)
+			w.sideline(1)
+			w.machines[0].restartOn(w.machines[0].copyDisk())
+			require.True(w.t, w.reads(0, 10*time.Second))
+			clear(w.cut)
+			w.recover()
+			w.run(2*time.Second, nil)
+			w.isolate(2)
+		},
+		"a witness that went on without it": func(w *world, _ *machine) {
+			w.isolate(1)
+			w.machines[0].restartOn(w.machines[0].copyDisk())
+			require.True(w.t, w.reads(0, 5*time.Second))
+			clear(w.cut)
+			w.recover()
+			w.run(2*time.Second, nil)
+			w.isolate(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := runningOnHostsThatStayUp(t)
+			m := w.machines[1]
+			scene(w, m)
+			m.restartOn(m.copyDisk())
+			require.True(t, w.reads(0, 15*time.Second), m.status().Reason)
+			w.put(1)
+			clear(w.cut)
+			w.recover()
+		})
 	}
 }
 
@@ -93,6 +158,37 @@ func TestALastWordVouchesForNoOldDisk(t *testing.T) {
 	}
 }
 
+// Machine 0 never hears the life on another host, since it is sidelined then. Only the membership shows that there was one.
+func TestALastWordDoesNotOutlastAMembership(t *testing.T) {
+	w := runningOnHostsThatStayUp(t)
+	m := w.machines[1]
+	w.isolate(0)
+	w.sideline(0)
+	w.run(time.Second, nil)
+	old, host := m.copyDisk(), m.memory
+	m.memory = vfs.NewMem()
+	m.restartOn(m.copyDisk())
+	require.True(t, w.reads(1, 10*time.Second))
+	clear(w.cut)
+	w.cut[[2]int{0, 1}], w.cut[[2]int{1, 0}] = true, true
+	w.machines[2].life.Resume(core.Do(func(c *core.Core) {
+		c.Steer(core.Wish{Group: w.groups[0].id, Epoch: w.groups[0].membership.Epoch, Kind: core.MoveLead, To: 2})
+	}))
+	require.True(t, w.run(20*time.Second, func() bool { return w.machines[0].status().Membership.Epoch >= 2 }), "machine 0 hears of its recall")
+	w.isolate(0)
+	w.put(1)
+	m.crash()
+	clear(w.cut)
+	w.isolate(2)
+	m.disk, m.memory = old, host
+	for range 3 {
+		m.restartOn(m.copyDisk())
+		require.False(t, w.reads(0, 20*time.Second))
+	}
+	clear(w.cut)
+	w.recover()
+}
+
 // desert has two machines go on alone. One then crashes, on any disk or host that it has had, and only the third is there to meet it.
 func (u *upheaval) desert() {
 	order, lasts := u.rand.Perm(len(u.machines)), u.upTo(3*time.Second)
@@ -126,5 +222,60 @@ func TestNothingReleasedIsLostWhileProcessesCrash(t *testing.T) {
 		w := newWorld(t, seed, 3, 2).onHostsThatStayUp()
 		w.hasty = seed%2 == 1
 		return upheave(w, (*upheaval).desert, (*upheaval).betray, seed%3 == 2)
+	})
+}
+
+// stumble is desert with a longer aftermath: the third may only be mute, and the one that is back ends again and again, on either of two hosts.
+func (u *upheaval) stumble() {
+	order, lasts := u.rand.Perm(len(u.machines)), u.upTo(3*time.Second)
+	unaware, m, absent := order[0], u.machines[order[1]], order[2]
+	if u.rand.IntN(6) == 0 || m.memory == nil {
+		u.desert()
+		return
+	}
+	u.backUp(m)
+	back := []func(*machine){u.forget, u.powerCut, u.powerCut}[u.rand.IntN(3)]
+	u.split([]int{unaware}, u.upTo(2*time.Second))
+	if u.rand.IntN(2) == 0 {
+		u.after(u.upTo(2*time.Second), func() {
+			disk, host := m.copyDisk(), m.memory
+			m.memory = vfs.NewMem()
+			m.restartOn(m.copyDisk())
+			back = func(m *machine) {
+				u.spoil(m, disk, "returns to a host")
+				m.memory = host
+			}
+		})
+	}
+	if u.rand.IntN(4) == 0 {
+		u.after(u.upTo(2*time.Second), func() { u.powerCut(u.machines[unaware]) })
+	}
+	u.after(3*time.Second, func() { u.split([]int{unaware}, lasts) })
+	u.after(3*time.Second+lasts, func() {
+		if !u.raging {
+			return
+		}
+		back(m)
+		if u.rand.IntN(4) == 0 {
+			u.sever(absent, m.number, 15*time.Second)
+			u.sever(absent, unaware, 15*time.Second)
+		} else {
+			u.split([]int{absent}, u.upTo(6*time.Second))
+		}
+		for range u.rand.IntN(5) {
+			u.after(u.upTo(3*time.Second), func() {
+				[]func(){m.stop, m.crash}[u.rand.IntN(2)]()
+				m.start()
+				u.seen["starts again"]++
+			})
+		}
+	})
+}
+
+func TestNothingReleasedIsLostWhileProcessesCrashAgainAndAgain(t *testing.T) {
+	sweep(t, func(t *testing.T, seed uint64) *world {
+		w := newWorld(t, seed, 3, 2).onHostsThatStayUp()
+		w.hasty = seed%2 == 1
+		return upheave(w, (*upheaval).stumble, (*upheaval).betray, seed%3 == 2)
 	})
 }

@@ -102,6 +102,14 @@ func (m *machine) crash() {
 	}
 }
 
+// stop ends the process in good order, as it does itself when a flush fails.
+func (m *machine) stop() {
+	if l := m.life; l != nil {
+		l.core.Close()
+		m.crash()
+	}
+}
+
 // after runs f later, if the process is alive by then, and not before it thaws.
 func (l *life) after(d time.Duration, f func()) {
 	l.world.after(d, func() {

@@ -48,7 +48,6 @@ type raftGroup struct {
 	override    *override
 	// trusted says that the restart rule has been met since this process started.
 	trusted bool
-	legacy  legacy
 	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
 	replacing bool
 	erasing   bool
@@ -91,8 +90,7 @@ type contact struct {
 	// missedFrom is missTicks after its last packet that counts, and reported the tick of its last report.
 	missedFrom, reported int
 	report               *report
-	// lives are those that it has been heard in, the newest last.
-	lives []uint64
+	witness              witness
 	// predatesSideline says that it runs a release which could not read a membership that has one.
 	predatesSideline bool
 }
@@ -119,7 +117,7 @@ func (s *raftGroup) join(eager bool) {
 	s.state, s.vote, s.trusted, s.waited = following, s.core.Self, true, 0
 	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
 	s.rewind(electionTicks)
-	s.noteJoined()
+	s.giveWord()
 	if eager && s.mayLead() {
 		s.campaign()
 	}
@@ -128,7 +126,6 @@ func (s *raftGroup) join(eager bool) {
 // leave stops taking part in Raft, polling or copying.
 func (s *raftGroup) leave() {
 	s.turn++
-	s.noteLeft()
 	s.state, s.polling = outside, nil
 	s.endCopy()
 	s.depose()
@@ -158,6 +155,9 @@ func (s *raftGroup) tick() {
 	s.measure()
 	s.tickSources()
 	s.confess()
+	if s.state != outside {
+		s.seekProof()
+	}
 	switch {
 	case s.state == outside:
 		s.tickOutside()

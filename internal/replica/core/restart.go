@@ -6,7 +6,7 @@ import "fmt"
 // whether its own has. But whatever it once acknowledged or voted for, it did to another member of
 // the membership, who still knows. So it stays out of Raft until all have reported, takes the best log and
 // the highest term, and counts that term's vote as spent. If a report shows a newer membership, it asks
-// that one instead. It need not wait for a member that is sidelined, nor for one that is gone if it is intact: see intact.go.
+// that one instead. It need not wait for a member that is sidelined, nor for one that is silent if it is intact: see intact.go.
 //
 // A newcomer cannot wait for all, since it may be there to replace a dead machine. It need only be
 // sure that it has not had a vote yet, which a settled leader with a majority behind it can say.
@@ -22,8 +22,8 @@ type question struct {
 	Nonce uint64
 	// KnowsSideline is always set, except by a release from before there was one.
 	KnowsSideline bool
-	// Life is as in LastWord, or zero.
-	Life uint64
+	// Lineage is as in LastWord, or zero.
+	Lineage uint64
 }
 
 type report struct {
@@ -48,8 +48,9 @@ type report struct {
 	Heard []int
 	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
 	DoubtsSideline, KnowsSideline bool
-	// Life is as in a question. YourLastLife is the one in which the asker was heard before its present, or zero.
-	Life, YourLastLife uint64
+	// Lineage is as in a question. Vouches says that the sender has heard no other lineage of the asker's machine since the asker's was in Raft.
+	Lineage uint64
+	Vouches bool
 }
 
 type polling struct {
@@ -77,23 +78,29 @@ func (s *raftGroup) poll() {
 func (s *raftGroup) ask() {
 	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self {
-			s.tell(machine, pollPacket, &question{Nonce: s.polling.nonce, KnowsSideline: true, Life: s.core.lifeName()})
+			s.question(machine, s.polling.nonce)
 		}
 	}
+}
+
+func (s *raftGroup) question(machine int, nonce uint64) {
+	s.tell(machine, pollPacket, &question{Nonce: nonce, KnowsSideline: true, Lineage: s.core.lineage()})
 }
 
 func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
 		Copied: s.core.Copied, Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
-		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true, Life: s.core.lifeName(),
+		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true, Lineage: s.core.lineage(),
 	}
 }
 
 func (s *raftGroup) onQuestion(from int, q *question) error {
-	s.contact(from).predatesSideline = !q.KnowsSideline
 	r := s.report(q.Nonce)
-	r.YourLastLife = s.contact(from).meet(q.Life)
+	c := s.contact(from)
+	c.predatesSideline = !q.KnowsSideline
+	c.witness.meet(q.Lineage)
+	r.Vouches = c.witness.proved
 	s.tell(from, reportPacket, r)
 	return nil
 }
@@ -101,7 +108,7 @@ func (s *raftGroup) onQuestion(from int, q *question) error {
 func (s *raftGroup) onReport(from int, r *report) error {
 	c := s.contact(from)
 	c.report, c.reported, c.predatesSideline = r, s.ticks, !r.KnowsSideline
-	c.meet(r.Life)
+	s.witnessReport(from, r)
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
 		p.reports[from] = r
 		s.override.reported(from)

@@ -189,7 +189,7 @@ func (s *raftGroup) partner(other int) int {
 // enquire keeps asking a member for its report, and returns the last one while that is fresh.
 func (s *raftGroup) enquire(machine int) *report {
 	if s.ticks%noticeTicks == 0 {
-		s.tell(machine, pollPacket, &question{KnowsSideline: true, Life: s.core.lifeName()})
+		s.question(machine, 0)
 	}
 	return s.lastReport(machine, 2*noticeTicks)
 }

@@ -232,6 +232,7 @@ func (s *raftGroup) install(final *piece) {
 
 // replaceState switches to a state that has been written in full, and calls then once that is durable.
 func (s *raftGroup) replaceState(state *store.Replacement, applied position, entries []entry, then func()) {
+	s.withdrawWord()
 	s.reset(applied, entries)
 	s.replacing = true
 	s.core.background(s.data.Adopt(state, s.mark()), func() {

@@ -17,25 +17,25 @@ import (
 
 // The file is one page, so that no write can lack room:
 //
-//	line u64, life u64, segment u64, offset u64, and for each group a byte that says whether it is in Raft
+//	line u64, lineage u64, segment u64, offset u64, and for each group a byte that says whether it is intact
 const (
 	size      = 4096
-	lifeAt    = 8
+	lineageAt = 8
 	reachedAt = 16
 	groupsAt  = 32
 )
 
-// lifeFile, in the data directory, has the identity of the last run there.
+// lifeFile, in the data directory, has the identity of the last lineage there.
 const lifeFile = "LIFE"
 
 // identity is two random numbers. Line is drawn once for a directory, so positions of its log compare only within one.
-type identity struct{ Line, Life uint64 }
+type identity struct{ Line, Lineage uint64 }
 
 var le = binary.LittleEndian
 
-// Word is one life's. It implements core.LastWord.
+// Word is one process's. It implements core.LastWord.
 type Word struct {
-	// WentBack says that the disk lacks what an earlier life flushed to it.
+	// WentBack says that the disk lacks what an earlier process flushed to it.
 	WentBack bool
 
 	files vfs.FS
@@ -43,14 +43,16 @@ type Word struct {
 	dir   *store.Directory
 	log   *wal.Log
 	id    identity
-	// earlier is the last life's page, if the disk is as that left it, and otherwise zeros.
-	earlier [size]byte
+	// heir says that the disk is as the last process left it, so that its word stands.
+	heir bool
+	// intact has the page's byte for each group. Only that group's Core uses it.
+	intact [size - groupsAt]byte
 
 	file vfs.File
 	fail func(error)
 }
 
-// Read takes what the last life left at path, if anything. The log must have just been opened.
+// Read takes what the last process left at path, if anything. The log must have just been opened.
 func Read(memory vfs.FS, path string, dir *store.Directory, log *wal.Log) *Word {
 	w := &Word{files: memory, path: path, dir: dir, log: log}
 	var page [size]byte
@@ -58,8 +60,8 @@ func Read(memory vfs.FS, path string, dir *store.Directory, log *wal.Log) *Word 
 		return w
 	}
 	w.WentBack = log.Recovered().Before(wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))})
-	if !w.WentBack && le.Uint64(page[lifeAt:]) == w.id.Life {
-		w.earlier = page
+	if w.heir = !w.WentBack && le.Uint64(page[lineageAt:]) == w.id.Lineage; w.heir {
+		copy(w.intact[:], page[groupsAt:])
 	}
 	return w
 }
@@ -74,20 +76,33 @@ func (w *Word) read(page []byte) error {
 	return err
 }
 
-// Begin replaces that with the word of a new life, which is a random number. fail must stop the machine.
-func (w *Word) Begin(life uint64, fail func(error)) (err error) {
-	w.id, w.fail = identity{cmp.Or(w.id.Line, life), life}, fail
+// Begin carries that word on, untouched, if the disk is as it says. Otherwise it begins a lineage with a new name, which
+// is a random number. fail must stop the machine.
+func (w *Word) Begin(name uint64, fail func(error)) (err error) {
+	if w.heir {
+		w.file, err = w.files.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
+	} else {
+		err = w.found(name)
+	}
+	if err == nil {
+		w.fail = fail
+		w.log.Watch(func(p wal.Position) { w.write(appendPosition(nil, p), reachedAt) })
+	}
+	return err
+}
+
+func (w *Word) found(lineage uint64) (err error) {
+	w.id = identity{cmp.Or(w.id.Line, lineage), lineage}
 	if w.file, err = w.files.Create(w.path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	head := appendPosition(le.AppendUint64(le.AppendUint64(nil, w.id.Line), life), w.log.Recovered())
+	head := appendPosition(le.AppendUint64(le.AppendUint64(nil, w.id.Line), lineage), w.log.Recovered())
 	if _, err = w.file.Write(append(head, make([]byte, size-len(head))...)); err == nil {
 		err = w.dir.Save(lifeFile, w.id)
 	}
 	if err != nil {
 		return errors.Join(err, w.Close())
 	}
-	w.log.Watch(func(p wal.Position) { w.write(appendPosition(nil, p), reachedAt) })
 	return nil
 }
 
@@ -95,26 +110,22 @@ func appendPosition(b []byte, p wal.Position) []byte {
 	return le.AppendUint64(le.AppendUint64(b, p.Segment), uint64(p.Offset))
 }
 
-// Life names this run of the process.
-func (w *Word) Life() uint64 { return w.id.Life }
+// Lineage names the series of processes of which each found all that the last had flushed.
+func (w *Word) Lineage() uint64 { return w.id.Lineage }
 
-// Intact returns the last life if it ended in a group's Raft and the disk has all that it flushed, and otherwise zero.
-func (w *Word) Intact(g group.Index) uint64 {
-	if at := groupsAt + int(g); at < size && w.earlier[at] != 0 {
-		return le.Uint64(w.earlier[lifeAt:])
-	}
-	return 0
-}
+// Intact returns what this lineage last noted of a group, or false.
+func (w *Word) Intact(g group.Index) bool { return int(g) < len(w.intact) && w.intact[g] != 0 }
 
-// Note says whether this life is in a group's Raft.
-func (w *Word) Note(g group.Index, in bool) {
-	b := []byte{0}
-	if in {
-		b[0] = 1
+// Note says whether a group is intact.
+func (w *Word) Note(g group.Index, intact bool) {
+	if int(g) >= len(w.intact) {
+		return
 	}
-	if at := groupsAt + int(g); at < size {
-		w.write(b, at)
+	w.intact[g] = 0
+	if intact {
+		w.intact[g] = 1
 	}
+	w.write([]byte{w.intact[g]}, groupsAt+int(g))
 }
 
 // write takes the word away if it fails, since an old one would vouch for an old disk.
@@ -124,5 +135,5 @@ func (w *Word) write(b []byte, at int) {
 	}
 }
 
-// Close leaves the word for the next life.
+// Close leaves the word for the next process.
 func (w *Word) Close() error { return w.file.Close() }
