@@ -86,14 +86,23 @@ func TestAGroupDoubtsItsRecordsIfItsHostsRememberMore(t *testing.T) {
 		c.fill(0, 0, 1)
 		return c.settled(0)[0].Term >> 32
 	}
-	snapshots := []string{t.TempDir(), t.TempDir(), t.TempDir()}
-	require.Zero(t, restart(func(m int) { require.NoError(t, os.CopyFS(snapshots[m], os.DirFS(c.configs[m].Dir))) }))
-	require.Positive(t, restart(func(m int) {
-		// A snapshot of a volume comes back with the imprint that it had.
-		c.configs[m].Dir = snapshots[m]
-		dir, err := store.Claim(vfs.Default, snapshots[m], store.Label{Machine: m, Machines: 3})
-		require.NoError(t, err)
-		require.NoError(t, dir.Save("IMPRINT", dir.Imprint()))
-		require.NoError(t, dir.Close())
-	}))
+	snapshot := func() (take, restore func(m int)) {
+		kept := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		take = func(m int) { require.NoError(t, os.CopyFS(kept[m], os.DirFS(c.configs[m].Dir))) }
+		return take, func(m int) {
+			// A snapshot of a volume comes back with the imprint that it had.
+			c.configs[m].Dir = kept[m]
+			dir, err := store.Claim(vfs.Default, kept[m], store.Label{Machine: m, Machines: 3})
+			require.NoError(t, err)
+			require.NoError(t, dir.Save("IMPRINT", dir.Imprint()))
+			require.NoError(t, dir.Close())
+		}
+	}
+	takeFirst, restoreFirst := snapshot()
+	takeSecond, restoreSecond := snapshot()
+	require.Zero(t, restart(takeFirst))
+	require.Zero(t, restart(func(int) {}))
+	require.Zero(t, restart(takeSecond))
+	require.Positive(t, restart(restoreFirst))
+	require.Positive(t, restart(restoreSecond), "its log is longer than the one that last ran, and still old")
 }

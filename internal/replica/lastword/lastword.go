@@ -3,7 +3,6 @@
 package lastword
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,25 +16,24 @@ import (
 
 // The file is one page, so that no write can lack room:
 //
-//	line u64, lineage u64, segment u64, offset u64, and for each group a byte that says whether it is intact
+//	lineage u64, segment u64, offset u64, and for each group a byte that says whether it is intact
 const (
 	size      = 4096
-	lineageAt = 8
-	reachedAt = 16
-	groupsAt  = 32
+	reachedAt = 8
+	groupsAt  = 24
 )
 
 // lifeFile, in the data directory, has the identity of the last lineage there.
 const lifeFile = "LIFE"
 
-// identity is two random numbers. Line is drawn once for a directory, so positions of its log compare only within one.
-type identity struct{ Line, Lineage uint64 }
+// identity is a random number. Positions of the log compare only within one lineage, since a disk that goes back begins another.
+type identity struct{ Lineage uint64 }
 
 var le = binary.LittleEndian
 
 // Word is one process's. It implements core.LastWord.
 type Word struct {
-	// WentBack says that the disk lacks what an earlier process flushed to it.
+	// WentBack says that the disk has a log, and not the one that the last process on this host left.
 	WentBack bool
 
 	files vfs.FS
@@ -56,11 +54,13 @@ type Word struct {
 func Read(memory vfs.FS, path string, dir *store.Directory, log *wal.Log) *Word {
 	w := &Word{files: memory, path: path, dir: dir, log: log}
 	var page [size]byte
-	if dir.Load(lifeFile, &w.id) != nil || w.read(page[:]) != nil || le.Uint64(page[:]) != w.id.Line {
+	if w.read(page[:]) != nil {
 		return w
 	}
-	w.WentBack = log.Recovered().Before(wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))})
-	if w.heir = !w.WentBack && le.Uint64(page[lineageAt:]) == w.id.Lineage; w.heir {
+	reached := wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))}
+	w.heir = dir.Load(lifeFile, &w.id) == nil && w.id.Lineage == le.Uint64(page[:]) && !log.Recovered().Before(reached)
+	w.WentBack = !w.heir && log.Recovered() != wal.Position{}
+	if w.heir {
 		copy(w.intact[:], page[groupsAt:])
 	}
 	return w
@@ -76,7 +76,7 @@ func (w *Word) read(page []byte) error {
 	return err
 }
 
-// Begin carries that word on, untouched, if the disk is as it says. Otherwise it begins a lineage with a new name, which
+// Begin carries that word on if the disk is as it says. Otherwise it begins a lineage with a new name, which
 // is a random number. fail must stop the machine.
 func (w *Word) Begin(name uint64, fail func(error)) (err error) {
 	if w.heir {
@@ -91,16 +91,18 @@ func (w *Word) Begin(name uint64, fail func(error)) (err error) {
 	return err
 }
 
+// found writes to the disk first, so that a crash leaves no page that the disk seems to have gone back from.
 func (w *Word) found(lineage uint64) (err error) {
-	w.id = identity{cmp.Or(w.id.Line, lineage), lineage}
+	w.id = identity{lineage}
+	if err := w.dir.Save(lifeFile, w.id); err != nil {
+		return err
+	}
 	if w.file, err = w.files.Create(w.path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	head := appendPosition(le.AppendUint64(le.AppendUint64(nil, w.id.Line), lineage), w.log.Recovered())
-	if _, err = w.file.Write(append(head, make([]byte, size-len(head))...)); err == nil {
-		err = w.dir.Save(lifeFile, w.id)
-	}
-	if err != nil {
+	page := make([]byte, size)
+	le.PutUint64(page, lineage)
+	if _, err := w.file.Write(page); err != nil {
 		return errors.Join(err, w.Close())
 	}
 	return nil

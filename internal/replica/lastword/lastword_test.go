@@ -1,0 +1,102 @@
+package lastword_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/replica/lastword"
+	"harborlane.example/spliced/internal/store"
+	"harborlane.example/spliced/internal/wal"
+)
+
+type host struct {
+	t            *testing.T
+	disk, memory *vfs.MemFS
+	names        uint64
+}
+
+type finding struct{ wentBack, intact bool }
+
+// run is one process, which flushes some records. Without memory it leaves no word, like an earlier release.
+func (h *host) run(records int) (found finding) {
+	dir, err := store.Claim(h.disk, "/data", store.Label{Machines: 3})
+	require.NoError(h.t, err)
+	log, err := wal.Open(h.disk, dir.Log, 1<<20, func([]byte) error { return nil })
+	require.NoError(h.t, err)
+	if h.memory != nil {
+		word := lastword.Read(h.memory, "/word", dir, log)
+		h.names++
+		require.NoError(h.t, word.Begin(h.names, func(err error) { h.t.Fatal(err) }))
+		found = finding{word.WentBack, word.Intact(0)}
+		word.Note(0, true)
+	}
+	for range records {
+		log.Append([][]byte{[]byte("record")}, func() {})
+		require.NoError(h.t, log.Flush())
+	}
+	h.disk = h.snapshot()
+	return found
+}
+
+func (h *host) snapshot() *vfs.MemFS { return h.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// runs makes the log longer than any that one process has, and returns a snapshot.
+func (h *host) runs() *vfs.MemFS {
+	for range 3 {
+		h.run(1)
+	}
+	return h.snapshot()
+}
+
+func TestEveryDiskButTheLastHasGoneBack(t *testing.T) {
+	for name, scene := range map[string]func(h *host) (old *vfs.MemFS){
+		"after an earlier snapshot": func(h *host) *vfs.MemFS {
+			first, second := h.runs(), h.runs()
+			h.disk = first
+			require.True(h.t, h.run(1).wentBack)
+			return second
+		},
+		"after an earlier snapshot, both from before a reboot": func(h *host) *vfs.MemFS {
+			first := h.runs()
+			h.memory = vfs.NewMem()
+			second := h.runs()
+			h.memory = vfs.NewMem()
+			require.Zero(h.t, h.run(1))
+			h.disk = first
+			h.run(1)
+			return second
+		},
+		"after a snapshot from before starts that flushed nothing": func(h *host) *vfs.MemFS {
+			first := h.runs()
+			for range 3 {
+				require.Equal(h.t, finding{intact: true}, h.run(0))
+			}
+			second := h.snapshot()
+			h.disk = first
+			h.run(1)
+			return second
+		},
+		"after an empty disk": func(h *host) *vfs.MemFS {
+			old := h.runs()
+			h.disk = vfs.NewCrashableMem()
+			require.Zero(h.t, h.run(1), "an empty disk says so itself")
+			return old
+		},
+		"from before an upgrade": func(h *host) *vfs.MemFS {
+			h.memory = nil
+			old := h.runs()
+			h.memory = vfs.NewMem()
+			require.Zero(h.t, h.run(1))
+			return old
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &host{t: t, disk: vfs.NewCrashableMem(), memory: vfs.NewMem()}
+			h.disk = scene(h)
+			require.Equal(t, finding{wentBack: true}, h.run(1))
+			require.Equal(t, finding{intact: true}, h.run(1))
+		})
+	}
+}
