@@ -34,6 +34,8 @@ and one running member says that it has heard no life of this machine since that
 
 **Cost.** A write to memory for each flush, a record for each join, and a file of 4 kB in `/dev/shm`. Only Linux has it. The test of a node's whole life killed two processes to make the hub wait; it now also removes the page, as a reboot does.
 
+The model that tested this fix found five gaps, and the rule about lives has been replaced: see [quorum-1](quorum-1-any-start-wipes-the-last-word.md).
+
 ## Given up
 
 A *host* that restarts within 10 s of another's silence, a power cut of all three after which one stays dead, and a second loss beside a sidelined machine. For those the argument stands: in each, the two that meet
