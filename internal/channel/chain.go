@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"fmt"
 	"slices"
 
 	"harborlane.example/spliced/internal/chain"
@@ -121,7 +120,7 @@ func (c *Channel) checkExpiries() {
 	c.expireDoubted()
 	for _, h := range c.commits.HTLCs() {
 		if c.due(h) {
-			c.fail(fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry))
+			c.fail(c.closeReason(h))
 			return
 		}
 		// Its forward is stuck on chain. The sender can now take the money back whatever we do, and

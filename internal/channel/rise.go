@@ -1,5 +1,11 @@
 package channel
 
+import (
+	"fmt"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+)
+
 // A peer can keep much in flight for days, and wait for fees to rise. What was within the limits on its outputs then is not.
 
 // lapseBlocks is how long an honest peer's HTLCs can go on crossing a rise.
@@ -23,9 +29,14 @@ func (c *Channel) noteRise() {
 			*since = c.env.Tip
 		}
 	}
-	o := c.outputs()
-	note(&c.rise.outgrown, c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(o.theirs, c.lapsedAllowance()))
-	note(&c.rise.bloated, c.holdsUpClose(o, c.commits.HeldRate()))
+	note(&c.rise.outgrown, c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(c.outputs().theirs, c.lapsedAllowance()))
+	saved := func(h *commitments.HTLC) bool { return atStake(h) && c.claimable(h.Amount) }
+	note(&c.rise.bloated, c.bloated() && c.exposure(saved).staked > maxHeldUp.Msat())
+}
+
+// bloated reports whether the outputs of our commitment, or of one that the peer could park, lack more than they may.
+func (c *Channel) bloated() bool {
+	return c.holdsUpClose(c.outputs(), c.commits.HeldRate()) || c.commits.ParkingSpare(atStake, c.env.market(), maxHeldUp) < 0
 }
 
 func (c *Channel) lasted(since, blocks int32) bool { return since != 0 && c.env.Height >= since+blocks }
@@ -42,4 +53,21 @@ func (c *Channel) overLapsedAllowance() bool {
 // forward too, and settle it when that is too late.
 func (c *Channel) bloatedTooLong() bool {
 	return !c.env.unreserved() && c.lasted(c.rise.bloated, slipGrace)
+}
+
+func (c *Channel) bloatedAlarm() string {
+	if c.Stage != active || c.env.unreserved() || c.rise.bloated == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s; it closes at height %d unless they end or fees fall", outgrownReason, c.rise.bloated+slipGrace)
+}
+
+const outgrownReason = "a rise in fees is making a close too dear for the payments in flight"
+
+// closeReason is for an HTLC that is due.
+func (c *Channel) closeReason(h *commitments.HTLC) string {
+	if c.bloatedTooLong() || h.Incoming && c.blocksLeft(h) > claimAhead+spliceLead {
+		return outgrownReason
+	}
+	return fmt.Sprintf("the peer has not settled an HTLC that expires at height %d", h.Expiry)
 }

@@ -46,7 +46,7 @@ func (c *Channel) slipping(h *commitments.HTLC) bool {
 	case slips(h.Amount):
 		return c.settledPassLimit(slips)
 	}
-	dear := c.holdsUpClose(c.outputs(), c.commits.HeldRate()) && c.muchAtStake() || c.arrears() > cloggedStake/2
+	dear := c.bloated() && c.muchAtStake() || c.arrears() > cloggedStake/2
 	return dear && c.settledPassLimit(c.claimable)
 }
 

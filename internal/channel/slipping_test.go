@@ -1,7 +1,9 @@
 package channel_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,4 +181,53 @@ func TestHeldPaymentsDoNotKeepABloatedChannelOpenThroughARise(t *testing.T) {
 	}
 	record, _ := w.Chain.Lookup(hub.View().ClosingTx)
 	w.Must(record.Height != 0, "the close is mined while it can be paid for", hub.View())
+}
+
+// The cheat revokes a bloated commitment on a calm day, and parks it once the hub wants to close.
+func TestARevokedCommitmentDoesNotOutlastASlowRise(t *testing.T) {
+	for _, parks := range []bool{false, true} {
+		t.Run(fmt.Sprint(parks), func(t *testing.T) {
+			t.Parallel()
+			w, cheat := cheapPair(t, lnwire.Offered(), true)
+			hub := cheat.Far
+			cheat.Pay(hub, cheat.View().Spendable-1_300_000_000).Succeeds()
+			small := holdMany(w, cheat, 480, 600)
+			bloated := cheat.Commitments()[0].Tx
+			for _, p := range small {
+				p.Cancel()
+			}
+			w.Run()
+			paid := holdMany(w, cheat, 1, 1_100_000)[0]
+			expiry := w.Chain.Tip().Height + int32(blocksLeft(w, cheat))
+			cheat.Stop()
+			cheat.Wire.Cut()
+			warned := false
+			for rate := 15.0; w.Chain.Tip().Height < expiry-1; rate = min(1.07*rate, 400) {
+				w.Chain.SetFeeRate(ln.SatPerVByte(rate))
+				if alarm := hub.View().Alarm; !warned && strings.Contains(alarm, "rise in fees") {
+					warned = true
+					w.Must(hub.View().Status == op.ChannelOpen, "the alarm comes before the close")
+					w.Must(!parks || w.Chain.Submit(bloated) == nil, "it is parked")
+				}
+				if pass(w, 1); hub.View().Status != op.ChannelOpen && paid != nil {
+					paid.Settle()
+					paid = nil
+				}
+			}
+			w.Must(warned, "there was an alarm", hub.View())
+			record, _ := w.Chain.Lookup(hub.View().ClosingTx)
+			w.Must(record.Height != 0, "a close is mined before the payment expires", hub.View())
+			w.Must(parks || strings.Contains(hub.View().CloseReason, "rise in fees"), "the reason is the true one", hub.View())
+		})
+	}
+}
+
+func TestARiseClosesNoChannelForPaymentsThatACloseWouldNotSave(t *testing.T) {
+	t.Parallel()
+	w, hub, phone := reserved(t, 500)
+	ours := w.Open(hub, 1_000_000, 100_000_000, phone)[0]
+	rig.Equal(w, "payments", len(holdMany(w, ours, 100, 3000)), 100)
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	pass(w, 10)
+	rig.Equal(w, "status", ours.View().Status, op.ChannelOpen)
 }
