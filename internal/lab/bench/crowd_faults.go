@@ -6,7 +6,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
+	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
@@ -44,25 +47,41 @@ func (c *crowd) countSteps(ctx context.Context, n int, cued <-chan struct{}) err
 		}
 	}
 	delete(asked, nil)
-	hands, posted := slices.Collect(maps.Keys(asked)), 0
 	c.clock.Until(ctx, f.At)
-	return poll(ctx, stepPoll, func() (bool, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	defer stop(nil)
+	var members atomic.Int64
+	more := bell.New()
+	for h := range asked {
+		// A process answers only when it has news. Asking it again and again would starve the step on a small host.
+		since := peers.Since{Step: f.Step, At: f.At}
+		askers.Go(func() {
+			stop(poll(ctx, stepPoll, func() (bool, error) {
+				took, err := peers.Took.Call(ctx, h.child, since)
+				if err == nil {
+					members.Add(int64(took - since.Known))
+					since.Known = took
+					more.Ring()
+				}
+				return false, err
+			}))
+		})
+	}
+	for {
 		select {
 		case <-cued:
-			return true, nil
-		default:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-more:
 		}
-		counts, err := askAll(ctx, hands, peers.Took, peers.Since{Step: f.Step, At: f.At})
-		members := 0
-		for _, n := range counts {
-			members += n
+		now := stepCount{c.index, int(members.Load())}
+		if err := stepsTaken.Of(n).Post(ctx, c.board, fmt.Sprint(now.Host, now.Members), now); err != nil {
+			return err
 		}
-		if err != nil || members == posted {
-			return false, err
-		}
-		posted = members
-		return false, stepsTaken.Of(n).Post(ctx, c.board, fmt.Sprint(c.index, members), stepCount{c.index, members})
-	})
+	}
 }
 
 // drop takes the network from the fault's share of this host's phones that are connected.

@@ -235,7 +235,7 @@ type status struct {
 	Settling bool
 	// Cued counts the faults that it has heard of, and Faulty those that it is still playing.
 	Cued, Faulty int
-	// Behind is why the machine has not caught up. It is worked out only after the last arrival.
+	// Behind is why the machine has not caught up. It is worked out only after the last arrival, and for a host that returns.
 	Behind  string
 	PeakRSS int64
 }

@@ -107,21 +107,36 @@ func TestHubHostsFailedFromOutsideAreRecordedAndAudited(t *testing.T) {
 		boot(n)
 	}
 	lead := f.host(Lead, 0, t.TempDir())
-	released, ending := make(chan struct{}), make(chan struct{})
-	lead.Progress = io.MultiWriter(t.Output(), onLine{"is out", sync.OnceFunc(func() { close(released) })}, onLine{"10 s ", sync.OnceFunc(func() { close(ending) })})
-	result := f.start(t.Context(), lead)
+	running, ended := context.WithCancel(t.Context())
+	// line returns what waits for a line of progress, or for the end of a run that never writes it.
+	line := func(word string) (await func()) {
+		written, see := context.WithCancel(running)
+		lead.Progress = io.MultiWriter(lead.Progress, onLine{word, see})
+		return func() { <-written.Done() }
+	}
+	released, ending := line("is out"), line("10 s ")
+	caughtUp := []func(){line("machine 0 has caught up"), line("machine 1 has caught up"), line("machine 2 has caught up")}
+	var r *audit.Result
+	f.running.Go(func() {
+		defer ended()
+		r = lead.Run(t.Context())
+	})
 
-	<-released
+	released()
 	for _, stop := range stops {
 		stop()
 	}
 	for n := range dirs {
 		boot(n)
 	}
-	<-ending
+	// After a blackout each machine needs both others. One that is lost before then rightly leaves the hub waiting.
+	for _, await := range caughtUp {
+		await()
+	}
+	ending()
 	stops[1]()
 
-	r := result()
+	<-running.Done()
 	require.Empty(t, r.Failures)
 	require.Equal(t, 6, r.Locked)
 	require.Positive(t, r.Reconnections)

@@ -41,6 +41,7 @@ func (m *machine) sendPulses(ctx context.Context) error {
 
 // keepWatch fetches the process's events, so that they outlive it.
 func (m *machine) keepWatch(ctx context.Context) error {
+	returning := m.starts > 0
 	return poll(ctx, pulseEvery, func() (_ bool, err error) {
 		// With the turn, the machine cannot freeze or die in the middle of a call.
 		m.turn.Lock()
@@ -57,8 +58,12 @@ func (m *machine) keepWatch(ctx context.Context) error {
 		m.locked(func() { usable, starting = m.usable(), m.off == 0 && !m.started })
 		if starting {
 			behind.Reason = "it is starting"
-		} else if usable && at >= m.file.Duration && err == nil {
+		} else if usable && (returning || at >= m.file.Duration) && err == nil {
 			behind, err = hub.Behind.Call(ctx, child, proc.None{})
+			if returning && err == nil && behind.Reason == "" {
+				returning = false
+				m.say("hub machine %d has caught up", m.number)
+			}
 		}
 		m.locked(func() { m.unsent.Status.At, m.unsent.Status.Behind = at, behind.Reason })
 		return false, err

@@ -86,6 +86,8 @@ func (p *Progress) Add(o Progress) {
 type Since struct {
 	Step workload.Step
 	At   time.Duration
+	// Known is the count that the caller has already.
+	Known int
 }
 
 // Outage lists phones that have no network until a time. A process skips those that it does not run.
@@ -119,7 +121,7 @@ const (
 	Notify proc.Method[[]ln.NodeID, proc.None] = "notify"
 	// Poll answers at once.
 	Poll proc.Method[proc.None, Progress] = "poll"
-	// Took counts the members that have taken a step.
+	// Took waits until more members have taken a step than are known to have, and counts them.
 	Took proc.Method[Since, int] = "took"
 	// Phones answers with the phones that are connected, and Drop takes the network from some.
 	Phones proc.Method[proc.None, []int]  = "phones"
@@ -174,9 +176,11 @@ type process struct {
 
 	paid, unpaid, connections, joining atomic.Int64
 
-	mu    sync.Mutex
-	log   record.Clients
-	pages map[int]*record.Packed
+	mu  sync.Mutex
+	log record.Clients
+	// stepped, unless it is nil, is closed when the log gets its next step.
+	stepped chan struct{}
+	pages   map[int]*record.Packed
 }
 
 // Register sets up the process.

@@ -205,7 +205,7 @@ func (t *tapped) passed(from side, data []byte) {
 	})
 	t.peer.note(func() {
 		if step.Step != "" {
-			t.peer.log.Steps = append(t.peer.log.Steps, step)
+			t.peer.logStep(step)
 		}
 		if recount != nil {
 			t.peer.log.Recounts = append(t.peer.log.Recounts, *recount)
@@ -228,18 +228,41 @@ func (p *process) noteDraft(raw []byte) {
 	})
 }
 
+// logStep needs mu.
+func (p *process) logStep(s record.Step) {
+	p.log.Steps = append(p.log.Steps, s)
+	if p.stepped != nil {
+		close(p.stepped)
+		p.stepped = nil
+	}
+}
+
 func (p *process) took(_ context.Context, since Since) (int, error) {
-	members := map[ln.ChannelID]bool{}
-	p.note(func() {
-		for _, s := range slices.Backward(p.log.Steps) {
-			// The log is in order of time but for the wait for its lock.
-			if s.At < since.At-time.Second {
-				break
-			}
-			if s.At >= since.At && !s.Reconnecting && covers(s.Step, since.Step) {
-				members[s.Channel] = true
-			}
+	for {
+		members, stepped := p.countTakers(since)
+		if members > since.Known {
+			return members, nil
 		}
-	})
-	return len(members), nil
+		<-stepped
+	}
+}
+
+// countTakers also returns a channel that is closed when the count may have changed.
+func (p *process) countTakers(since Since) (int, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	members := map[ln.ChannelID]bool{}
+	for _, s := range slices.Backward(p.log.Steps) {
+		// The log is in order of time but for the wait for its lock.
+		if s.At < since.At-time.Second {
+			break
+		}
+		if s.At >= since.At && !s.Reconnecting && covers(s.Step, since.Step) {
+			members[s.Channel] = true
+		}
+	}
+	if p.stepped == nil {
+		p.stepped = make(chan struct{})
+	}
+	return len(members), p.stepped
 }
