@@ -21,6 +21,8 @@ type machine struct {
 	number int
 	disk   *vfs.MemFS
 	backup *vfs.MemFS
+	// copied says that each start finds the disk to be a copy.
+	copied bool
 	// memory, if set, is the host's. It outlasts a crash, which is then the process's alone.
 	memory *vfs.MemFS
 	flush  time.Duration // the longest that a flush takes
@@ -61,7 +63,7 @@ func (m *machine) start() {
 	l.db, err = store.Open(m.disk, l.dir.State, 8<<20)
 	require.NoError(m.t, err)
 	cfg := core.Config{
-		Self: m.number, Machines: m.founders, Founder: l.dir.Founder,
+		Self: m.number, Machines: m.founders, Founder: l.dir.Founder, Copied: m.copied,
 		RetainBytes: m.retain, DB: l.db, Outside: l, Log: slog.New(m.world),
 	}
 	for i := range cfg.Seed {

@@ -63,7 +63,10 @@ func (o *override) reported(machine int) {
 // hindrance says what keeps a polling replica out, if anything does: the rule's obstacle, or after an override what is left of it.
 func (s *raftGroup) hindrance() string {
 	obstacle := s.obstacle()
-	if obstacle == "" || s.override == nil || !s.membership.votes(s.core.Self) {
+	if obstacle == "" {
+		return s.hesitation()
+	}
+	if s.override == nil || !s.membership.votes(s.core.Self) {
 		return obstacle
 	}
 	var silent, awaited, lost []int

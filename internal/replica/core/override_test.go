@@ -210,3 +210,39 @@ func TestAnOverrideThatIsNeverUsedKeepsNobodyOut(t *testing.T) {
 	}
 	require.Zero(t, w.seen["recalled a machine"])
 }
+
+func TestRestoredFoundersDoNotOverruleMachinesThatWereAddedSince(t *testing.T) {
+	for added := 1; added <= 3; added++ {
+		t.Run(fmt.Sprint(added, " added"), func(t *testing.T) {
+			w := running(t, 1, 1)
+			w.put(0)
+			founders := w.machines[:3]
+			for _, m := range founders {
+				m.backup = m.copyDisk()
+			}
+			for out := range added {
+				w.move(out, w.add().number)
+			}
+			w.put(3)
+			w.run(time.Second, nil)
+			for _, m := range founders {
+				m.crash()
+			}
+			w.run(4*time.Second, nil)
+			for _, m := range founders {
+				m.copied = true
+				m.restartOn(m.backup)
+			}
+			if added == 1 {
+				require.False(t, w.reads(3, 10*time.Second))
+				for _, m := range founders[1:] {
+					require.Contains(t, m.status().Reason, "old or empty disks")
+					require.True(t, m.life.core.Override(w.groups[0].id))
+				}
+			}
+			w.run(5*time.Second, nil)
+			w.put(3) // The world checks that it follows every confirmed record.
+			w.recover()
+		})
+	}
+}

@@ -158,6 +158,15 @@ func (s *raftGroup) doubtful() (machines []int) {
 	return machines
 }
 
+// hesitation keeps doubtful disks from a new era for a moment. The group may since have moved to machines that none of them knows
+// of, and which that era would overrule. Any packet from those corrects the membership.
+func (s *raftGroup) hesitation() string {
+	if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) && s.polling.ticks < sidelineGraceTicks {
+		return fmt.Sprintf("machines %v started on copied disks, and listen for a machine that has newer records", doubtful)
+	}
+	return ""
+}
+
 func (s *raftGroup) newcomersObstacle() string {
 	var heard int
 	var highest, led uint64
