@@ -14,6 +14,16 @@ type bump struct {
 	// limit is for a replacement that holds no request of ours, since one has its own.
 	limit ln.Sat
 	tries int
+	// clears says that no operator has ordered it: it is to end a withdrawn candidate.
+	clears bool
+}
+
+// outrun reports whether the peer has made a candidate that the order does not replace.
+func (b *bump) outrun(last *standardCandidate) bool {
+	if b.clears {
+		return !last.Withdrawn
+	}
+	return b.rate < splice.ReplacingFeeRate(last.Tx.FeeRate)
 }
 
 // Bump orders a replacement, and Bumped follows. It returns done if one at that rate is signed already.
@@ -67,6 +77,9 @@ func (s *standardSplice) endBump(err *op.Error) {
 	if s.bump != nil {
 		if err != nil && err.Code.Retryable() && s.unfinished() != nil {
 			err = errUnfinished()
+		}
+		if k := s.last(); err != nil && err.Code == op.Rejected && s.bump.clears && k != nil && k.Withdrawn {
+			s.notCleared(err.Message)
 		}
 		s.bump = nil
 		s.c.raise(&Bumped{Err: err})

@@ -274,3 +274,41 @@ func TestLNDMayCloseToAnOlderKindOfAddress(t *testing.T) {
 		rig.Equal(w, "closing transactions", len(w.Chain.Mempool()), 1)
 	}
 }
+
+func TestACloseThatWouldPayLNDDustIsForced(t *testing.T) {
+	p2sh := slices.Concat([]byte{txscript.OP_HASH160, 20}, make([]byte, 20), []byte{txscript.OP_EQUAL})
+	for _, weOpen := range []bool{true, false} {
+		const left = 450 // over its dust limit, and under that of the address
+		push := ln.Sat(left)
+		if !weOpen {
+			push = 980_000
+		}
+		w, ours := withForeign(t, likeLND, weOpen, market, push)
+		rig.Edit(ours.Far.Out, func(m *lnwire.Shutdown) { m.Script = p2sh })
+		ours.Far.Out.HoldAt(lnwire.TypeClosingSigned)
+		ours.Far.Call(&op.Close{Channel: ours.Far.Alias})
+		w.Run()
+		if !weOpen {
+			ours.Far.Out.Slip(signedClose(ours.Far, 20_000-left, wire.NewTxOut(left, p2sh), payout(ours, push)))
+			w.Run()
+		}
+		rig.Equal(w, "status", ours.View().Status, op.ChannelForceClosing)
+		rig.Equal(w, "signatures", len(rig.Sent[*lnwire.ClosingSigned](ours.Out)), 0)
+	}
+}
+
+func TestAnLNDThatHangsUpOnEveryClosingOfferIsLeftAloneWithAnAlarm(t *testing.T) {
+	w, ours := withForeign(t, likeLND, true, market, 500_000)
+	ours.Call(&op.Close{Channel: ours.Alias})
+	ours.Out.HoldAt(lnwire.TypeClosingSigned)
+	w.Advance(5 * time.Second)
+	for range 4 {
+		ours.Wire.Reconnect()
+		ours.Out.HoldAt(lnwire.TypeClosingSigned)
+		w.Advance(4 * time.Second)
+	}
+	w.Must(ours.View().Alarm != "" && !ours.View().Online, "the channel sits out, so that the connection can last", ours.View())
+	ours.Wire.Reconnect()
+	w.Advance(time.Minute)
+	rig.Equal(w, "closing transactions", len(w.Chain.Mempool()), 1)
+}

@@ -6,7 +6,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -113,22 +112,6 @@ func (s *standardSplice) withdraw(k *standardCandidate) {
 	if len(k.Coins) > 0 {
 		s.spendBack(k.Coins)
 	}
-}
-
-// clearWithdrawn replaces a withdrawn candidate that the peer has signed after all, since nothing else ends it in BOLT 2.
-func (s *standardSplice) clearWithdrawn() {
-	c, k := s.c, s.last()
-	if k == nil || !k.Withdrawn || s.unfinished() != nil || k.Phase != inputsUnsigned && !c.env.conflicted(&k.candidate) ||
-		s.bumping() || k.clearedAt == c.env.Height || !c.Online() {
-		return
-	}
-	if k.Tx.Fee > k.FeeLimit { // the peer may have chosen that, and never pays it
-		return
-	}
-	k.clearedAt = c.env.Height
-	// It has none of our coins, and must still pay as much in all.
-	sameFee := ln.FeeRate(k.Tx.Fee*1000/ln.Sat(initiatorWeight)) + 1
-	s.bump = &bump{rate: max(c.env.FeeRate, splice.ReplacingFeeRate(k.Tx.FeeRate), sameFee), limit: k.FeeLimit}
 }
 
 // release frees a request that is to be cancelled from its candidates, as far as it can.

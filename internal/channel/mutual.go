@@ -3,6 +3,7 @@ package channel
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -170,7 +171,7 @@ func (n *mutualClose) tx(fee, dust ln.Sat, withoutPeer bool) *wire.MsgTx {
 	if ours >= dust {
 		outputs = append(outputs, wire.NewTxOut(int64(ours), c.Closing.LocalScript))
 	}
-	if theirs >= max(dust, bolt3.DustLimit(c.Closing.RemoteScript)) && !withoutPeer {
+	if theirs >= dust && !withoutPeer {
 		outputs = append(outputs, wire.NewTxOut(int64(theirs), c.Closing.RemoteScript))
 	}
 	return bolt3.ClosingTx(c.Funding.OutPoint, outputs...)
@@ -185,9 +186,30 @@ func (n *mutualClose) sign(tx *wire.MsgTx) curve.Signature {
 }
 
 func (n *mutualClose) offer(fee ln.Sat, limits *lnwire.FeeRange) {
-	c := n.c
+	c, tx := n.c, n.tx(fee, n.dust(), false)
+	if n.failOnDust(tx) {
+		return
+	}
 	n.phase, n.fee = feeOffered, fee
-	c.send(&lnwire.ClosingSigned{On: c.on(), Fee: fee, Signature: n.sign(n.tx(fee, n.dust(), false)), FeeRange: limits})
+	c.send(&lnwire.ClosingSigned{On: c.on(), Fee: fee, Signature: n.sign(tx), FeeRange: limits})
+}
+
+// failOnDust fails the channel, as BOLT 2 asks, if an output is too small for its kind of address. Such a transaction
+// would not relay, and lnd signs no other. A close that is signed already stands.
+func (n *mutualClose) failOnDust(tx *wire.MsgTx) (dusty bool) {
+	dusty = slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return ln.Sat(out.Value) < bolt3.DustLimit(out.PkScript) })
+	if c := n.c; dusty && !c.closeSigned() {
+		c.leaveToPeer()
+		c.fail("the peer's balance is too small for its closing address")
+	}
+	return dusty
+}
+
+// hungUp counts a connection that ends with our offer unanswered as a refusal, since lnd gives no other sign of one.
+func (n *mutualClose) hungUp() {
+	if c := n.c; c.Foreign && n.phase == feeOffered && n.alarm == "" && !c.closeSigned() {
+		c.noteDispute("the peer hangs up on our closing offer; force-close if that lasts").theirs++
+	}
 }
 
 func (n *mutualClose) offered(fee ln.Sat) bool { return n.phase == feeOffered && n.fee == fee }
@@ -234,6 +256,9 @@ func (n *mutualClose) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 
 // agree takes the peer's offer, and publishes the transaction.
 func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnwire.FeeRange) {
+	if n.failOnDust(tx) {
+		return
+	}
 	c, sig := n.c, n.sign(tx)
 	if !n.offered(m.Fee) {
 		c.send(&lnwire.ClosingSigned{On: c.on(), Fee: m.Fee, Signature: sig, FeeRange: limits})

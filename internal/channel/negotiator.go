@@ -67,7 +67,7 @@ func (g *negotiator) plan() *negotiation {
 	switch {
 	case s.bumping() && s.unfinished() == nil:
 		rate, err = s.bump.rate, g.obstacle(true)
-		if err == nil && rate < splice.ReplacingFeeRate(s.last().Tx.FeeRate) {
+		if err == nil && s.bump.outrun(s.last()) {
 			err = errors.New("the peer has replaced the splice first")
 		}
 	case r != nil && r.Mode == op.SpliceNow && !r.rest.pending(c.env) && g.obstacle(false) == nil:
@@ -84,6 +84,9 @@ func (g *negotiator) plan() *negotiation {
 	}
 	if err == nil {
 		err = n.contribute(r, initiatorWeight)
+		if err != nil && !errors.Is(err, errWaiting) && s.bumping() && s.bump.clears && !r.carried() {
+			err = n.contribute(nil, initiatorWeight) // a new request can wait for its own splice
+		}
 	}
 	if err == nil && s.bumping() && n.request == 0 {
 		if over := CheckFee(n.share.Fee, s.bump.limit); over != nil {

@@ -87,6 +87,7 @@ func (c *Channel) Disconnect() {
 	if c.Stage < confirming {
 		c.forget(op.Errorf(op.PeerOffline, "the peer disconnected"))
 	} else if c.session != nil {
+		c.session.close.hungUp()
 		c.resume()
 		c.session, c.unsaved.view = nil, true
 		c.forgetSession()

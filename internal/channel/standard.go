@@ -51,6 +51,8 @@ type standardCandidate struct {
 	Withdrawn bool
 	clearedAt int32
 	FeeLimit  ln.Sat
+	// uncleared says why the last try at that failed.
+	uncleared string
 	// Aborted says that one end will not sign its inputs, though the peer keeps it. Commitments are still signed on it, but no pause waits for it.
 	Aborted bool
 	// disowned says that the wallet has been told that it is dead.

@@ -24,7 +24,9 @@ func (c *Channel) stuck() string {
 		alive = alive || !c.env.conflicted(k)
 		old = old || is.binding && !is.dead && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks
 	}
-	switch {
+	switch withdrawn := as[*standardSplice](c).clearingAlarm(); {
+	case withdrawn != "":
+		return withdrawn
 	case !alive:
 		return "an input of the open splice was spent elsewhere; only a replacement or a force-close ends it"
 	case old:

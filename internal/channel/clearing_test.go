@@ -1,0 +1,93 @@
+package channel_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// cancelHalfSigned has alice cancel a splice-out that her peer has signed. They are left apart.
+func cancelHalfSigned(w *rig.World, alice *rig.End, limit ln.Sat) {
+	alice.Far.Out.HoldAt(lnwire.TypeTxSignatures)
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: -300_000, Mode: op.SpliceNow, FeeLimit: limit})
+	w.Run()
+	alice.Wire.Cut()
+	w.Mine(36)
+	rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
+}
+
+func reunite(w *rig.World) {
+	w.Heal()
+	for range 6 {
+		w.Advance(rest)
+		w.Mine(1)
+	}
+}
+
+func TestACancelledSpliceIsReplacedWithinItsFeeLimit(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []ln.FeeRate{ln.MinFeeRate, 1250, 2501} {
+		for _, rise := range []ln.FeeRate{1, 24} {
+			w, alice, _ := rig.Pair(t, rig.Options{})
+			w.Chain.SetFeeRate(rate)
+			w.Mine(1)
+			limit := rate.Fee(724) // to the satoshi what it pays
+			cancelHalfSigned(w, alice, limit)
+			w.Chain.SetFeeRate(rise * rate)
+			w.Mine(1)
+			reunite(w)
+			if rise > 1 {
+				w.Must(len(w.Chain.Mempool()) == 1 && alice.View().Alarm != "", "it waits for the market or a bump, and says so", alice.View())
+				w.Chain.SetFeeRate(rate)
+				reunite(w)
+			}
+			alice.Agree(0)
+			rig.Equal(w, "capacity", alice.View().Capacity, rig.Capacity-limit)
+		}
+	}
+}
+
+func TestANewRequestDoesNotHoldUpTheEndOfACancelledSplice(t *testing.T) {
+	t.Parallel()
+	w, alice, _ := rig.Pair(t, rig.Options{})
+	cancelHalfSigned(w, alice, 0)
+	// That is enough for the market's rate, but not for a replacement's.
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: -50_000, Mode: op.SpliceNow, FeeLimit: market.Fee(724)})
+	reunite(w)
+	reunite(w)
+	alice.Agree(0)
+	rig.Equal(w, "the new request", alice.Splice().Status, op.SpliceLocked)
+}
+
+func TestACancelledSpliceThatThePeerJoinedIsReplaced(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	bob.Request(-200_000, op.SpliceJoin)
+	limit := market.Fee(724)
+	cancelHalfSigned(w, alice, limit)
+	reunite(w)
+	alice.Agree(0)
+	rig.Equal(w, "Bob's request", bob.Splice().Status, op.SpliceLocked)
+	rig.Equal(w, "capacity", alice.View().Capacity, rig.Capacity-200_000-bob.Splice().Fee-limit)
+}
+
+func TestACancelledSpliceThatCannotBeReplacedHasAnAlarmAtOnce(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	cancelHalfSigned(w, alice, 0)
+	w.Heal()
+	rig.Replace(bob.Out, func(m *lnwire.TxAckRBF) []lnwire.Message {
+		return []lnwire.Message{&lnwire.TxAbort{On: m.On, Data: []byte("never")}}
+	})
+	w.Advance(rest)
+	w.Mine(1)
+	w.Advance(rest)
+	w.Must(strings.Contains(alice.View().Alarm, "never"), "the alarm has the reason", alice.View())
+	reunite(w)
+	alice.Agree(0)
+	rig.Equal(w, "alarm", alice.View().Alarm, "")
+}
