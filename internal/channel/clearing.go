@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -23,16 +26,46 @@ func (s *standardSplice) clearWithdrawn() {
 		owed = k.Fee // the peer has signed for its own request, and carries that over
 	}
 	// No mempool holds the withdrawn one, so only BOLT 2's step applies.
-	least, most := max(splice.NextFeeRate(k.Tx.FeeRate), rateThatPays(owed)), rateThatPays(k.FeeLimit)
+	next := splice.NextFeeRate(k.Tx.FeeRate)
+	least, most := max(next, rateThatPays(owed, initiatorWeight)), rateThatPays(k.FeeLimit, initiatorWeight)
+	rate, weight := min(max(c.env.FeeRate, least), most), initiatorWeight
+	if c.checkOwnDelta(-rate.Fee(weight), c.commits.Newest(), false) != nil && s.bringCoin(k) {
+		weight += bolt3.KeyInputWeight
+		least = max(next, rateThatPays(owed, weight)+1)
+		most = rateThatPays(c.Request.FeeLimit, weight+bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{})))
+	}
 	if least > most { // the peer may have chosen that fee, and never pays it
-		s.notCleared(fmt.Sprintf("a replacement would pay %d sat, over its fee limit of %d", least.Fee(initiatorWeight), k.FeeLimit))
+		s.notCleared(fmt.Sprintf("a replacement would pay %d sat, which is over the fee limit", least.Fee(weight)))
 		return
 	}
 	s.bump = &bump{rate: min(max(c.env.FeeRate, least), most), limit: k.FeeLimit, clears: true}
 }
 
-// rateThatPays is the highest at which a splice with nothing in it pays that fee.
-func rateThatPays(fee ln.Sat) ln.FeeRate { return ln.FeeRate(fee * 1000 / ln.Sat(initiatorWeight)) }
+// rateThatPays is the highest at which that weight pays no more than the fee.
+func rateThatPays(fee ln.Sat, weight ln.Weight) ln.FeeRate {
+	return ln.FeeRate(fee * 1000 / ln.Sat(weight))
+}
+
+// bringCoin has the wallet pay for a replacement that our balance cannot. That takes a splice-in: the user's if one
+// is waiting, or else, once, the least that there can be.
+func (s *standardSplice) bringCoin(k *standardCandidate) bool {
+	c, key := s.c, fmt.Sprintf("replace %v", k.OutPoint.Hash)
+	if c.Request == nil && FinishedSplice(c.env.Store, c.Alias, key) == nil {
+		c.returnCoins()
+		c.Request = &request{
+			Splice: op.Splice{Key: key, Channel: c.Alias, Amount: splice.MinOutput, FeeLimit: k.FeeLimit, Created: c.env.Now},
+			ID:     c.serial(), Mode: op.SpliceJoin, Clears: true, c: c,
+		}
+	}
+	r := c.Request
+	if r == nil || r.Amount <= 0 || r.Inbound != 0 || r.Sale != nil {
+		return false
+	}
+	if r.settling() != nil { // no settlement can take the channel before this is over
+		r.Mode = op.SpliceNow
+	}
+	return true
+}
 
 func (s *standardSplice) notCleared(why string) {
 	s.last().uncleared, s.c.unsaved.view = why, true

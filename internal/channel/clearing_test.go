@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // cancelHalfSigned has alice cancel a splice-out that her peer has signed. They are left apart.
@@ -90,4 +91,44 @@ func TestACancelledSpliceThatCannotBeReplacedHasAnAlarmAtOnce(t *testing.T) {
 	reunite(w)
 	alice.Agree(0)
 	rig.Equal(w, "alarm", alice.View().Alarm, "")
+}
+
+func TestAnEndWithNoBalancePaysForTheReplacementWithACoin(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"nothing", "asks for a settlement", "closes", "restarts"} {
+		t.Run(then, func(t *testing.T) {
+			w := rig.New(t, 1)
+			hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
+			w.Fund([]*rig.Node{hub}, 4*rig.Coin, 4*rig.Coin)
+			w.Fund([]*rig.Node{phone}, 900_000, 900_000)
+			e := w.Open(hub, rig.Capacity, 0, phone)[0].Far
+			e.Far.Out.HoldAt(lnwire.TypeTxSignatures)
+			e.Request(300_000, op.SpliceNow)
+			w.Run()
+			e.Wire.Cut()
+			w.Mine(150)
+			rig.Equal(w, "status", e.Splice().Status, op.SpliceFailed)
+			added := splice.MinOutput
+			switch then {
+			case "asks for a settlement":
+				added = 200_000
+				e.Request(added, op.SpliceAuto)
+			case "closes":
+				e.Call(&op.Close{Channel: e.Alias})
+			case "restarts":
+				w.Heal()
+				w.Advance(rest)
+				e.Crash()
+			}
+			reunite(w)
+			reunite(w)
+			if then == "closes" {
+				rig.Equal(w, "status", e.View().Status, op.ChannelClosed)
+				return
+			}
+			e.Agree(0)
+			rig.Equal(w, "balance", e.View().Local.Sat(), added)
+			w.Must(e.Wallet().Spendable > 1_800_000-added-6000, "it has cost two fees", e.Wallet())
+		})
+	}
 }

@@ -79,7 +79,7 @@ func (c *Channel) advanceClosing() (wake time.Time) {
 	if c.closeSigned() && c.Closing.SignedAt == 0 {
 		c.Closing.SignedAt = c.env.Height
 	}
-	if r := c.Request; r != nil && !r.carried() {
+	if r := c.Request; r != nil && !r.carried() && !r.Clears {
 		as[*standardSplice](c).abortNegotiation("the channel is closing")
 		r.finish(op.SpliceFailed, "the channel is closing")
 	}

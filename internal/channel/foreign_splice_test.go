@@ -158,6 +158,30 @@ func TestCommitmentsIncludeASpliceThatCoreLightningDisownsAndKeeps(t *testing.T)
 	rig.Equal(w, "signatures for its inputs", len(rig.Sent[*lnwire.TxSignatures](ours.Out)), 0)
 }
 
+func TestASpliceThatCoreLightningDisownsIsKeptWithoutOurRequest(t *testing.T) {
+	t.Parallel()
+	for _, amount := range []ln.Sat{-100_000, 100_000} {
+		w, ours := withForeign(t, likeCLN, true, market, 500_000)
+		ours.Request(amount, op.SpliceJoin)
+		ours.Far.Out.HoldAt(lnwire.TypeCommitmentSigned)
+		ours.Far.Mute = true
+		ours.Far.Request(300_000, op.SpliceNow)
+		w.Run()
+		candidate := ours.View().Candidates[0]
+		w.Must(candidate.LocalDelta != 0, "we have joined")
+		ours.Wire.Reconnect()
+		disownAsCLN(ours)
+		rig.Edit(ours.Far.Out, func(m *lnwire.ChannelReestablish) { m.NextFunding = nil })
+		w.Run()
+		rig.Equal(w, "candidates", len(ours.View().Candidates), 1)
+		rig.Equal(w, "status", rig.Ask[op.Splice](ours.Node, &op.CancelSplice{Channel: ours.Alias}).Status, op.SpliceCancelled)
+		ours.Pay(ours.Far, some)
+		w.Run()
+		rig.Equal(w, "what the last signature is for", *rig.Last[*lnwire.CommitmentSigned](ours.Out).FundingTxID, candidate.Funding.Hash)
+		rig.Equal(w, "signatures for its inputs", len(rig.Sent[*lnwire.TxSignatures](ours.Out)), 0)
+	}
+}
+
 // An earlier release has left such channels with payments under way.
 func TestAnAbortThatMayHaveSwallowedAnUpdateEndsTheConnection(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -265,12 +264,9 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 	}
 	tx.TxIn[0].Witness = bolt3.FundingWitness(c.Funding.LocalKey, c.Funding.RemoteKey, sig, m.Signature)
 	n.phase, n.alarm = feeAgreed, ""
-	// The peer can sign another on each connection. The wallet keeps only one: that which a mempool would.
-	if last := c.Closing.TxID; last != (chainhash.Hash{}) && last != tx.TxHash() {
-		if m.Fee < c.Closing.Fee+n.leastFee() {
-			return
-		}
-		c.raise(&Lost{TxIDs: []chainhash.Hash{last}})
+	// The peer can sign another on each connection. The wallet is given only one that could replace the last.
+	if c.closeSigned() && c.Closing.TxID != tx.TxHash() && m.Fee < c.Closing.Fee+n.leastFee() {
+		return
 	}
 	c.Closing.TxID, c.Closing.Fee = tx.TxHash(), m.Fee
 	paid := c.Funding.Capacity // which counts what is too small for an output

@@ -66,6 +66,8 @@ func (r *request) review() (wake time.Time) {
 	c := r.c
 	if r.Sale.withdrawn(c) {
 		r.finish(op.SpliceCancelled, "the member no longer wants it")
+	} else if r.Clears && c.splice.candidateCount() == 0 {
+		r.finish(op.SpliceCancelled, "the withdrawn splice has ended without it")
 	} else if why := c.stuck(); why != "" {
 		r.hinder(why)
 	} else if r.Amount < 0 {

@@ -25,6 +25,8 @@ type request struct {
 	Hindered int32 `cbor:",omitzero"`
 	// Sale is set on a hub's request that adds what the member has bought.
 	Sale *sale `cbor:",omitzero"`
+	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
+	Clears bool `cbor:",omitzero"`
 
 	c     *Channel
 	retry retry

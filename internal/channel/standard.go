@@ -233,9 +233,11 @@ const disowned = "next_funding_txid not recognized."
 
 // peerAborts drops the unfinished candidate, if both ends can. Once our input signatures are out, the peer can publish it whatever it says.
 func (s *standardSplice) peerAborts(k *standardCandidate, why string) {
-	keeps := why == disowned && k.Sent && k.Request == 0 && slices.ContainsFunc(k.Tx.Inputs, isPeerCoin)
+	keeps := why == disowned && k.Sent && slices.ContainsFunc(k.Tx.Inputs, isPeerCoin)
 	if k.Aborted = keeps || k.Phase != inputsUnsigned; !k.Aborted {
 		s.dropUnsigned(k)
+	} else if k.Phase == inputsUnsigned {
+		k.Request = 0 // we never sign it now
 	}
 }
 

@@ -74,6 +74,33 @@ func TestACooperativeCloseThatTheMarketLeavesBehindGetsOneChild(t *testing.T) {
 	}
 }
 
+func TestACloseThatIsSignedAgainInVainStillGetsItsChild(t *testing.T) {
+	t.Parallel()
+	for _, reconnections := range []int{1, 7} {
+		w := newTown(t)
+		w.closeSlowly(ln.SatPerVByte(30))
+		w.Mine(143)
+		w.Chain.Hold(w.payee.View().Funding)
+		w.Mine(2)
+		require.Len(t, w.Chain.Mempool(), 2, "the close and its child")
+		first := w.payee.View().ClosingTx
+		for n := range reconnections {
+			w.Chain.SetFeeRate(ln.SatPerVByte(35) + ln.FeeRate(n)*ln.SatPerVByte(2))
+			w.payee.Crash()
+			w.Heal()
+			w.Run()
+		}
+		require.NotEqual(t, first, w.payee.View().ClosingTx)
+		w.Chain.Release(w.payee.View().Funding)
+		w.Mine(200)
+		require.Empty(t, w.Chain.Mempool())
+		require.Equal(t, op.ChannelClosed, w.payee.View().Status)
+		w.balance(gains{})
+		w.exported(w.payee)
+		w.exported(w.payee.Far)
+	}
+}
+
 func TestForcingACloseThatStaysUnminedKeepsItsAlarm(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)

@@ -11,6 +11,8 @@ const (
 	quickTrip = 400 * time.Millisecond
 	// leastSamples keeps a few slow answers from passing for a slow link.
 	leastSamples = 3
+	// A slow link is timed again after waits that double, so that a slow spell is not held against it.
+	firstRetime, lastRetime = time.Second, 30 * time.Second
 	// timedPong is the size by which the answer to a timed ping is told from others.
 	timedPong = echoSizes + 1
 )
@@ -21,6 +23,9 @@ type stopwatch struct {
 	since   time.Time
 	least   time.Duration
 	samples int
+	// retime, if set, sends the next ping after wait.
+	retime *time.Timer
+	wait   time.Duration
 }
 
 // newStopwatch takes a quick handshake for a sample. That of a relayed link shows only the way to another of our machines.
@@ -64,5 +69,15 @@ func (s *session) takeTimedPong() {
 	w.since, w.samples = time.Time{}, w.samples+1
 	if w.samples < leastSamples {
 		s.timeTrip()
+	} else if !w.quick() && w.retime == nil {
+		w.wait = min(max(2*w.wait, firstRetime), lastRetime)
+		w.retime = time.AfterFunc(w.wait, s.timeAgain)
 	}
+}
+
+func (s *session) timeAgain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trips.retime = nil
+	s.timeTrip()
 }

@@ -34,3 +34,18 @@ func TestALinkIsSlowOnlyAfterSeveralSlowAnswersAndUntilAQuickerOne(t *testing.T)
 	answer(0)
 	require.Less(t, link.RoundTrip(), time.Hour)
 }
+
+func TestASlowLinkIsTimedAgainUnasked(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey)
+	standard := hub.visit(phoneKey)
+	link := next[Up](hub).Link.(*session)
+	link.mu.Lock()
+	link.trips = stopwatch{least: time.Hour, samples: leastSamples - 1, since: time.Now().Add(-time.Hour)}
+	link.mu.Unlock()
+	standard.say(&lnwire.Pong{Ignored: make([]byte, timedPong)})
+	ping := hear[*lnwire.Ping](standard)
+	standard.say(&lnwire.Pong{Ignored: make([]byte, ping.PongBytes)}, &lnwire.Stfu{})
+	next[Received](hub).Done()
+	require.Less(t, link.RoundTrip(), time.Hour)
+}

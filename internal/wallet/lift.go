@@ -2,10 +2,12 @@ package wallet
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -15,6 +17,8 @@ const (
 	liftAfter = patientBumpAfter
 	// openerLead keeps both ends from paying at once.
 	openerLead = 6
+	// keptCloses bounds those of one channel, since its peer can sign another on each connection.
+	keptCloses = 4
 )
 
 // Close describes a cooperative close.
@@ -25,12 +29,45 @@ type Close struct {
 	FirstAt int32 `cbor:",omitzero"`
 	// ChildFee is that of our last child.
 	ChildFee ln.Sat `cbor:",omitzero"`
+	// Refused is the mempool's last answer.
+	Refused bool `cbor:",omitzero"`
+}
+
+// earlierCloses returns those that p was signed to replace, oldest first. A child of either end's may keep one in the mempool.
+func (w *Wallet) earlierCloses(p *published) (earlier []*published) {
+	for _, other := range w.published {
+		if other.Close != nil && other.Order < p.Order && slices.Equal(other.Signed, p.Signed) {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier
+}
+
+// trimCloses forgets, once there are too many, the close that is least likely to be in the mempool.
+func (w *Wallet) trimCloses(p *published) {
+	if earlier := w.earlierCloses(p); len(earlier) >= keptCloses {
+		refused := slices.IndexFunc(earlier, func(other *published) bool { return other.Close.Refused })
+		w.Forget(earlier[max(0, refused)].id)
+	}
+}
+
+func (w *Wallet) closeRelayed(p *published, refused bool) {
+	if p.Close.Refused != refused && w.find(p.id) == p {
+		p.Close.Refused = refused
+		w.savePublished(p)
+	}
 }
 
 func (w *Wallet) liftCloses() (lifted bool) {
 	for _, p := range w.live() {
-		if p.Close != nil && w.lift(p) {
-			lifted = true
+		if p.Close == nil {
+			continue
+		}
+		lifted = w.lift(p) || lifted
+		if p.Close.Refused {
+			for _, earlier := range w.earlierCloses(p) {
+				lifted = earlier.Fate == (chain.Fate{}) && w.lift(earlier) || lifted
+			}
 		}
 	}
 	return lifted

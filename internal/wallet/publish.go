@@ -266,14 +266,14 @@ func (w *Wallet) rebroadcast() {
 type Refused struct{ TxID chainhash.Hash }
 
 func (w *Wallet) broadcast(p *published) {
-	env, source, log, tx, id, own := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil
+	env, source, log, tx, id, followed := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil || p.Close != nil
 	w.env.After(func() {
 		source.Broadcast(tx, func(err error) {
 			if err != nil {
 				log.Warn("transaction refused; trying again after the next block", "txid", id, "error", err)
 				env.Post(&Refused{id})
 			}
-			if own {
+			if followed {
 				env.Post(&relayed{p, err})
 			}
 		})

@@ -37,6 +37,10 @@ func (w *Wallet) Hear(event any) {
 	if !ok {
 		return
 	}
+	if e.p.Close != nil {
+		w.closeRelayed(e.p, e.err != nil)
+		return
+	}
 	if e.p.heard = e; e.err == nil {
 		w.tellBumps(e.p, nil)
 		w.taken(e.p)

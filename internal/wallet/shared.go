@@ -15,7 +15,10 @@ type Shared struct {
 
 // PublishShared is Publish for the spend of a channel's funding. shared is set for a splice, and closes for a cooperative close.
 func (w *Wallet) PublishShared(tx *wire.MsgTx, funding wire.OutPoint, shared *Shared, closes *Close) {
-	w.publish(&published{Signed: []wire.OutPoint{funding}, Shared: shared, Close: closes}, tx)
+	p := &published{Signed: []wire.OutPoint{funding}, Shared: shared, Close: closes}
+	if w.publish(p, tx); closes != nil {
+		w.trimCloses(p)
+	}
 }
 
 // trusted returns the transaction's outputs, with those that may be a peer's emptied.
