@@ -22,7 +22,7 @@ func (s *standardSplice) clearWithdrawn() {
 	k.clearedAt = c.env.Height
 	// It has none of our coins or outputs, and must still pay as much in all.
 	owed := k.Tx.Fee
-	if len(k.Coins) == 0 && k.Phase == inputsUnsigned && k.Stake.RemoteDelta != 0 {
+	if len(k.Coins) == 0 && k.Phase == inputsUnsigned && k.Stake.RemoteDelta != 0 && !c.env.conflicted(&k.candidate) {
 		owed = k.Fee // the peer has signed for its own request, and carries that over
 	}
 	// No mempool holds the withdrawn one, so only BOLT 2's step applies.

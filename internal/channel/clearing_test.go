@@ -132,3 +132,52 @@ func TestAnEndWithNoBalancePaysForTheReplacementWithACoin(t *testing.T) {
 		})
 	}
 }
+
+// halfSignedSpliceIn leaves alice without her peer's tx_signatures, and apart from him.
+func halfSignedSpliceIn(t *testing.T, o rig.Options) (w *rig.World, alice *rig.End) {
+	t.Helper()
+	w, alice, bob := rig.Pair(t, o)
+	bob.Out.HoldAt(lnwire.TypeTxSignatures)
+	alice.Request(300_000, op.SpliceNow)
+	w.Run()
+	alice.Wire.Cut()
+	w.Run()
+	return w, alice
+}
+
+func TestAWithdrawnSpliceInHoldsUpNoPayment(t *testing.T) {
+	everywhere(t, 10, func(t *testing.T, strike func(*rig.World, *rig.End)) {
+		w, alice := halfSignedSpliceIn(t, rig.Options{})
+		withdrawn := alice.View().Candidates[0].Funding.Hash
+		w.Mine(144)
+		wallet := alice.Wallet()
+		w.Must(alice.Splice().Status == op.SpliceFailed && wallet.Reserved+wallet.Pending == 0 && len(w.Chain.Mempool()) == 0, "her coin is free, at no cost", wallet)
+		strike(w, alice)
+		w.Heal()
+		calm(w)
+		paysBothWays(alice)
+		reunite(w)
+		alice.Agree(0)
+		rig.Equal(w, "what her wallet can spend", alice.Wallet().Spendable, wallet.Spendable)
+		for _, m := range rig.Sent[*lnwire.TxSignatures](alice.Out) {
+			w.Must(m.TxID != withdrawn, "Alice has never signed it")
+		}
+	})
+}
+
+func TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws(t *testing.T) {
+	t.Parallel()
+	for peerIsThere, want := range map[bool]op.SpliceStatus{true: op.SpliceLocked, false: op.SpliceFailed} {
+		w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
+		alice.Stop()
+		w.Mine(150)
+		alice.Restart()
+		w.Run()
+		if peerIsThere {
+			w.Heal()
+			paysBothWays(alice)
+		}
+		w.Mine(3)
+		rig.Equal(w, "status", alice.Splice().Status, want)
+	}
+}

@@ -57,11 +57,19 @@ func (s *standardSplice) letGo() {
 		}
 	}
 	s.recall()
-	if k := s.withdrawable(); k != nil && k.Height != 0 && c.env.Height >= k.Height+stuckBlocks {
+	if k := s.withdrawable(); k != nil && k.overdue(c.env) {
 		s.withdraw(k)
 		c.Request.finish(op.SpliceFailed, "the peer never finished signing it")
 	}
 	s.clearWithdrawn()
+}
+
+// overdue reports whether the peer has had its time to finish signing. If we were the ones away, it has until the next block.
+func (k *standardCandidate) overdue(env *Env) bool {
+	if k.loaded && env.Height < env.Tip {
+		k.loaded, k.awayUntil = false, env.Tip
+	}
+	return k.Height != 0 && env.Height >= k.Height+stuckBlocks && env.Height > k.awayUntil
 }
 
 // recall spends our coins back from a splice that we have signed, once the peer has long kept it from being mined: by
@@ -105,11 +113,13 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 	return k
 }
 
-// withdraw spends the candidate's coins back to the wallet. To drop it is no way out: the peer may have signed its
-// inputs, and then cannot. So we sign too if it returns, once the transaction can never confirm. With no coins we never do.
+// withdraw frees our request from the candidate. To drop that is no way out: the peer may have signed its inputs, and then
+// cannot. If it lets us refuse, we never sign. Otherwise we spend our coins back, and sign once the transaction can never confirm.
 func (s *standardSplice) withdraw(k *standardCandidate) {
 	k.Withdrawn, k.Request, k.FeeLimit = true, 0, s.c.Request.FeeLimit
-	if len(k.Coins) > 0 {
+	if s.c.Withdraws {
+		k.Coins = nil
+	} else {
 		s.spendBack(k.Coins)
 	}
 }

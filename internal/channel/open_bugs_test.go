@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -35,4 +36,24 @@ func TestOpenBugAPeerKeepsASignedSpliceOpen(t *testing.T) {
 	w.Run()
 	w.Mine(300)
 	openbugs.Expect(t, "known-14", len(alice.View().Candidates) == 0, "a splice that the peer withholds ends without a force-close", alice.View().Alarm)
+}
+
+func TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation(t *testing.T) {
+	t.Parallel()
+	w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
+	w.Mine(144)
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceFailed)
+	w.Heal()
+	w.Advance(rest)
+	v := alice.View()
+	openbugs.Expect(t, "seams-7", v.Online && !v.Paused, "the channel carries payments before the coin's return is final", v.Paused)
+}
+
+func TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit(t *testing.T) {
+	t.Parallel()
+	w, alice, _ := rig.Pair(t, rig.Options{})
+	cancelHalfSigned(w, alice, 0)
+	w.Chain.SetFeeRate(ln.SatPerVByte(150))
+	reunite(w)
+	openbugs.Expect(t, "seams-1", len(alice.View().Candidates) == 0, "a cancel frees the money in any market", alice.View().Alarm)
 }

@@ -46,13 +46,16 @@ type standardCandidate struct {
 	Vouched bool
 	askedAt int32
 	looked  bool
-	// Withdrawn says that we sign only once a spend of Coins elsewhere is final. It was last replaced at clearedAt.
+	// Withdrawn says that we sign only once a spend of Coins elsewhere is final, and never if it has none. It was last replaced at clearedAt.
 	// FeeLimit is then that of its request.
 	Withdrawn bool
 	clearedAt int32
 	FeeLimit  ln.Sat
 	// uncleared says why the last try at that failed.
 	uncleared string
+	// loaded says that it came from the store, and awayUntil is the last block that the node then had to catch up with.
+	loaded    bool
+	awayUntil int32
 	// Aborted says that one end will not sign its inputs, though the peer keeps it. Commitments are still signed on it, but no pause waits for it.
 	Aborted bool
 	// disowned says that the wallet has been told that it is dead.

@@ -4,6 +4,6 @@
 
 **Cause.** BOLT 2 now allows only segwit in `shutdown`, and we refused the rest. lnd has stored the address by then, and repeats it on every connection.
 
-**Fix.** P2SH and P2PKH are taken too. The peer's output is left out if it is dust for its kind.
+**Fix.** P2SH and P2PKH are taken too. A balance that is dust for its kind is seams-2.
 
 **Test.** `TestLNDMayCloseToAnOlderKindOfAddress`. **Cost.** None.

@@ -14,6 +14,7 @@ A standard splice did the same.
   too, once that spend is final. That leaves a splice that can never confirm, which BOLT 2 ends only by a replacement. So we make one, with nothing in it.
 - A standard splice-out has no coin to spend, so it can always confirm once we sign. It is withdrawn at the same times, and we never sign. If the peer returns having signed, we abort, both ends keep the candidate without a pause for it,
   and we replace it. That takes a peer with `option_withdrawals`.
+- Later changed by seams-1, seams-3 and seams-7.
 - The alarm for an old splice also covers one that is not fully signed.
 
 **Tests.** `TestADeadCandidateHoldsNothingWhileItsPeerIsAway`, `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`, `TestAHalfSignedSpliceOutIsWithdrawnWithoutThePeer`. Channels that an earlier release left so are freed by the same rules.

@@ -1,0 +1,17 @@
+# seams-1: a cancelled splice-out keeps its money if its replacement is over the fee limit
+
+**Found by** the model that tested the fixes of splices and closes. With a limit equal to the quote, or after a rise in fees, nothing replaced it, and nothing said so. It blocked every splice and the cooperative close.
+
+**Cause.** The replacement's rate was rounded up to 1 sat over the old fee, was at least the market's, and kept a mempool's step over a transaction that no mempool has. Over the limit, it was silently given up in each block.
+
+**Fix** (`channel/clearing.go`). It pays the market, or as near as the limit allows, down to the old fee exactly. Two more of the kind came up by reading. A new request that could not afford the replacement's rate made that fail, and is now left out.
+If the peer had joined, we owed its share of the fee too, though it brings that again. A replacement that fails or is under the market has an alarm at once, which is also the reason of a queued request.
+
+**Tests.** `TestACancelledSpliceIsReplacedWithinItsFeeLimit`, `TestANewRequestDoesNotHoldUpTheEndOfACancelledSplice`, `TestACancelledSpliceThatThePeerJoinedIsReplaced`, `TestACancelledSpliceThatCannotBeReplacedHasAnAlarmAtOnce`.
+
+**Cost.** In a dear market the replacement pays the whole limit.
+
+## Given up
+
+In a market over what the limit pays for, the replacement waits in the mempool, and the money with it (`TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit`, and the script's `rise`). It ends when fees fall, or by `BumpSplice`.
+The peer has signed, so it must keep a commitment on the cancelled splice until the funding is spent, and that commitment cannot pay out money that the splice removes. To get the spend mined we would have to break the user's fee limit.

@@ -1,0 +1,17 @@
+# seams-7: a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing
+
+**Found by** the model that tested the fixes of splices and closes. The hub was in reach, and had signed. In a fee spike the channel stood still for 244 blocks.
+
+**Cause.** The phone read the chain first, and gave up by height alone. A withdrawn splice-in then ignored the peer's signatures, in one pause after another, until the return of its coin was final.
+
+**Fix** (`channel/letgo.go`). A node that has had blocks to catch up with tries the peer until the next one. With a peer that has `option_withdrawals`, a splice-in is withdrawn as a splice-out is: we never sign,
+and abort if the peer has. So there is no pause, and the coin is free at once, with no transaction.
+
+**Tests.** `TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws`, `TestAWithdrawnSpliceInHoldsUpNoPayment`.
+
+**Cost.** A phone that never runs while a block comes keeps the request until it is cancelled.
+
+## Given up
+
+An older or foreign peer that was really away for 144 blocks (36, with a cancel), and returns before the coin's return is final, still finds the channel paused until then (`TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation`).
+It has signed, so BOLT 2 gives it no abort, and it takes no update before our signatures. To give those while the splice can confirm would carry out a request that we have reported as failed.
