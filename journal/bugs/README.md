@@ -18,6 +18,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [answers-11](answers-11-a-lost-payment-raises-no-alarm.md) | most `loss` rows raise no alarm |
 | [answers-12](answers-12-a-close-row-changes-in-a-closed-period.md) | a `close` row changes after its period is over |
 | [answers-13](answers-13-zero-and-unwritten-answers.md) | a zero that means the default, and two wrong exit statuses |
+| [answers-14](answers-14-a-withdrawal-to-our-own-address.md) | a withdrawal to one of the node's own addresses is in the export only as a fee |
+| [answers-15](answers-15-a-lesser-token-has-the-node-dial-without-bound.md) | the `channels` token can have a node store and dial peers without bound |
 | [apps-1](apps-1-unneeded-while-the-hub-calls.md) | `WaitUnneeded` returns while the hub's roll call is unread |
 | [apps-2](apps-2-slow-greeting.md) | a woken wallet refuses its payment if its server takes over 1 s to greet |
 | [apps-3](apps-3-withdrawal-of-spent-coins.md) | a blind node answers `Withdraw` with coins that are long gone, and its key repeats that |
@@ -55,6 +57,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [closes-10](closes-10-closed-channel-reopens.md) | a `closed` channel becomes `force_closing` again |
 | [cluster-1](cluster-1-a-phone-never-tells-of-a-rise.md) | after a rise in fees, a phone refuses payments until it reconnects |
 | [cluster-2](cluster-2-a-move-is-reported-done-too-soon.md) | a move is reported done before any other member knows |
+| [cluster-3](cluster-3-restored-founders-overrule-added-machines.md) | founders that are restored from backups overrule the machines added since |
 | [connectors-1](connectors-1-core-lightning-never-closes.md) | a restored hub never gets Core Lightning to close |
 | [connectors-2](connectors-2-crossing-payments-with-other-nodes.md) | crossing payments force-close a channel with lnd, and stop one with Core Lightning |
 | [connectors-3](connectors-3-lnds-restart-closes-the-channel.md) | a clean restart of lnd makes the hub force-close |
@@ -94,6 +97,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [field-8](field-8-one-wrong-clock.md) | one machine's wrong clock kills a third of the invoices |
 | [field-9](field-9-fast-clock-blinds.md) | a phone with a fast clock is blind for good |
 | [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
+| [flakes-1](flakes-1-a-host-is-lost-before-the-hub-is-back.md) | a test takes a host away before the hub is back from a blackout |
+| [flakes-2](flakes-2-the-wait-for-a-step-starves-it.md) | the lab's wait for a step starves the step, and runs through a blackout |
 | [guile-2](guile-2-a-bloated-revoked-commitment.md) | a payer parks a bloated revoked commitment, and takes back a forward |
 | [guile-3](guile-3-a-cheap-unrevoked-commitment.md) | a peer robs a phone with a cheap commitment that it has not revoked |
 | [guile-4](guile-4-each-side-gets-the-whole-limit.md) | the peer's outputs and ours each get the whole limit on fees |
@@ -134,6 +139,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-24](known-24-many-closes-at-once.md) | a hub pays for only as many closes at once as it has coins |
 | [known-25](known-25-a-crowd-lies-about-the-height.md) | a crowd that holds most connected channels blinds a hub by lying about the height |
 | [known-26](known-26-tests-of-replication-fail-on-a-busy-host.md) | three tests of replication fail now and then under the race detector on a busy host |
+| [lab](lab-audit-after-an-unfinished-drain.md) | the audit says `wrong` after a drain that did not end |
 | [lead](lead-a-burst-freezes-lnds-balance.md) | A burst of payments from lnd leaves it a bond that only a close frees |
 | [lead](lead-a-hanging-estimate.md) | a server that hangs on its fee estimate alone holds up every block |
 | [lead](lead-a-lagging-server-hides-a-spend.md) | a look-up on a lagging server hides a double spend |
@@ -213,8 +219,16 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [power-5](power-5-zeros-pass-for-a-frame.md) | zeros pass for a frame at one offset, and a torn write is refused as corruption |
 | [power-6](power-6-first-start-of-an-old-directory.md) | an interrupted first start of a directory of c30e0fd is refused for good |
 | [probe-1](probe-1-a-false-funding-passes-for-proof.md) | a stranger turns all of a lone hub's open invoices `unknown`, on a current disk |
+| [probe-2](probe-2-a-wrong-clock-stays-confirmed.md) | a wrong clock that was outvoted stays confirmed, and outvotes a right one |
 | [probe-3](probe-3-a-younger-channel-proves-nothing.md) | after a restore, what was paid over a younger channel reads `open` and `failed` for good |
+| [probe-4](probe-4-an-upgrade-counts-as-an-override.md) | a plain upgrade of a cluster holds a payment to a sleeping phone for 162 blocks |
 | [probe-5](probe-5-a-final-failure-paid-under-another-key.md) | on a disk that is proved old, a payment that was made under a second key reads `failed` |
+| [probe-6](probe-6-a-returned-payment-stays-unknown.md) | a hub's payment that came back stays `unknown` |
+| [quorum-1](quorum-1-any-start-wipes-the-last-word.md) | any start wipes the last word |
+| [quorum-2](quorum-2-a-mute-machine-is-never-spared.md) | a machine that can be dialled and sends nothing is never spared |
+| [quorum-3](quorum-3-a-stop-withdraws-the-word.md) | a machine that stops itself withdraws its word |
+| [quorum-4](quorum-4-a-witness-that-never-asked.md) | a machine that restarted while another was away can never vouch for it |
+| [quorum-5](quorum-5-a-second-rollback-leaves-no-sign.md) | a second rollback, to a later snapshot, leaves no sign |
 | [raft-1](raft-1-override-outvotes-the-survivor.md) | an override lets two empty machines outvote the survivor, and the hub comes up with nothing |
 | [raft-2](raft-2-one-cut-link.md) | one cut link between two machines hangs payments, and then loses them |
 | [raft-3](raft-3-copies-flood-a-narrow-link.md) | on links of 100 or 200 Mbit/s a machine that is behind never catches up |
@@ -239,6 +253,13 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [review-7](review-7-each-close-pays-the-settlement.md) | each close on an unmined settlement pays all its arrears again |
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
+| [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
+| [seams-2](seams-2-lnd-closes-to-dust.md) | lnd's close to a P2SH address never ends if it owns 354 to 539 sat |
+| [seams-3](seams-3-no-balance-to-clear-a-splice.md) | an end with nothing in the channel never clears its withdrawn splice-in |
+| [seams-4](seams-4-close-signed-again-is-never-bumped.md) | one reconnection ends the bumping of a cooperative close |
+| [seams-5](seams-5-joined-splice-that-core-lightning-disowns.md) | one cut closes the channel if we have joined Core Lightning's splice-in |
+| [seams-6](seams-6-link-that-was-slow-once.md) | a link that was slow when it connected has its first standard splice refused |
+| [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
@@ -288,3 +309,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [wallet-14](wallet-14-bump-replaces-another-withdrawal.md) | `bump` of one withdrawal replaces another, and keys then answer wrongly |
 | [wallet-15](wallet-15-reorg-leaves-too-long-a-chain.md) | a reorg leaves a chain that is too long to bump |
 | [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
+| [wiles-1](wiles-1-spendable-leaves-out-a-parking-bond.md) | `spendable_msat` shows more than the peer will take, after a burst and a rise in fees |
+| [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md) | a revoked, bloated commitment still robs the hub if fees rise after the payment |
+| [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
