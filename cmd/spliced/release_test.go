@@ -25,12 +25,17 @@ var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5}
 
 func pinnedData(format int) string { return fmt.Sprint("testdata/format", format) }
 
-// eachRelease runs a test with the program of every release.
-func eachRelease(t *testing.T, test func(*testing.T, release)) {
+func releasesDir(t *testing.T) string {
 	dir := os.Getenv("SPLICED_RELEASES")
 	if dir == "" {
 		t.Skip("set SPLICED_RELEASES to a folder that has COMMIT/spliced for each release")
 	}
+	return dir
+}
+
+// eachRelease runs a test with the program of every release.
+func eachRelease(t *testing.T, test func(*testing.T, release)) {
+	dir := releasesDir(t)
 	t.Parallel()
 	for commit, format := range releasedFormats {
 		t.Run(commit, func(t *testing.T) {

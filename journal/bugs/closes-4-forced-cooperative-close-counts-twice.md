@@ -8,6 +8,6 @@
 
 **Test.** `TestACooperativeCloseThatWaitsCountsOnce`.
 
-**Left** by an earlier release, and in the known issues. One that was forced before the upgrade counts twice until either is mined.
+**Left** by an earlier release, and in the known issues. One that was forced before the upgrade counts twice until either is mined (`TestOpenBugACloseThatTheLastReleaseForcedCountsTwice`).
 
 The test was later seen to fail with the fix taken out.

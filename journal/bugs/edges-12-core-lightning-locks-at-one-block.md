@@ -7,4 +7,4 @@
 ## Given up
 
 To name its txid would lock a transaction that is no longer in the chain, and to name none would leave the channel on a funding that is spent. With `--funding-confirms=3` the tester's scene passes, and the manual now asks for that.
-It has no test, since nothing of ours is wrong that one could show.
+`TestOpenBugCLNFailsTheChannelIfAReorgSwapsCandidates` shows it, with Core Lightning.

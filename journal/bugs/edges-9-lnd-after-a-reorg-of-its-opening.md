@@ -7,4 +7,4 @@
 ## Given up
 
 The depth is the accepter's to name, and lnd fixes the place when it reaches that depth, before any message of ours. No message changes it afterwards. The manual lists the fault.
-It has no test, since nothing of ours is wrong that one could show.
+`TestOpenBugLNDCannotPayOverAFundingThatAReorgHasMoved` shows it, with lnd.

@@ -18,4 +18,4 @@
 ## Given up
 
 A cut that loses its last `tx_complete` still closes the channel. It has stored the splice by then, and we have no candidate to sign for: a construction that has not ended may still change. The hub recovers its balance on chain,
-which `TestCLNTheirSpliceIsCut` shows. The fault is in the manual's list for Core Lightning.
+which `TestCLNTheirSpliceIsCut` shows. The fault is in the manual's list for Core Lightning, and has `TestOpenBugCLNFailsTheChannelAfterACutAtItsLastTxComplete`.
