@@ -181,3 +181,23 @@ func TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws(t *testing.T) {
 		rig.Equal(w, "status", alice.Splice().Status, want)
 	}
 }
+
+func TestAnOldDiskDoesNotWithdrawASpliceThatHasBeenMined(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	bob.Out.HoldAt(lnwire.TypeTxSignatures)
+	alice.Request(-300_000, op.SpliceNow)
+	w.Run()
+	disk := alice.Backup()
+	w.Heal()
+	alice.Agree(1)
+	alice.Restore(disk)
+	w.Mine(40)
+	cancel := alice.Call(&op.CancelSplice{Channel: alice.Alias})
+	w.Run()
+	w.Must(isError(cancel.Answer), "it cannot be cancelled", cancel.Answer)
+	w.Mine(110)
+	w.Must(alice.Splice().Status != op.SpliceFailed, "it has not failed", alice.Splice())
+	reunite(w)
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+}

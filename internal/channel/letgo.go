@@ -110,6 +110,9 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 		r.carriedBy(func(is standing) bool { return is.signed }) {
 		return nil
 	}
+	if s.c.env.fate(&k.candidate).ConfirmedAt != 0 { // a state that we have lost has signed it
+		return nil
+	}
 	return k
 }
 

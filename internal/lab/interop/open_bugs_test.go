@@ -12,7 +12,7 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// Each of these waits for the good end or the bad one, so that a slow host decides nothing.
+// Each of these waits for the good end or the bad one, so that a slow host does not fail it.
 
 func isOpen(c *pb.Channel) bool { return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN }
 
@@ -73,6 +73,11 @@ func TestOpenBugLNDCannotPayOverAFundingThatAReorgHasMoved(t *testing.T) {
 	s.Until("the hub can pay over the channel", func() bool {
 		return s.hub.Try("keysend", s.theirID.String(), "1000sat", "--channel", b.id).Status == 0
 	})
+	// It needs a moment to put any new channel in its graph.
 	err := s.them.pay(invoiceOf(s.hub, unit).Text)
+	for tries := 0; err != nil && tries < 10; tries++ {
+		time.Sleep(time.Second)
+		err = s.them.pay(invoiceOf(s.hub, unit).Text)
+	}
 	openbugs.Expect(t, "edges-9", err == nil, "a channel works after a reorg of one block", err)
 }
