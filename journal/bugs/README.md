@@ -260,6 +260,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [seams-5](seams-5-joined-splice-that-core-lightning-disowns.md) | one cut closes the channel if we have joined Core Lightning's splice-in |
 | [seams-6](seams-6-link-that-was-slow-once.md) | a link that was slow when it connected has its first standard splice refused |
 | [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
+| [seams-8](seams-8-old-disk-cancels-a-mined-splice.md) | a node on an old disk reports a mined splice as cancelled or failed |
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
