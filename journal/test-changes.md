@@ -273,3 +273,33 @@ It fails with the fix taken out. It runs no wallet; `TestARestoredNodeThatCannot
 | `listedFailures`; `TestCrossingPaymentsLeaveTheOpenerWhatOtherNodesDemand` | Stricter |
 
 This part was read up to d9661a7.
+
+### After 2c51f0d
+
+Read up to 2698167, by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestHubHostsFailedFromOutsideAreRecordedAndAudited` takes host 1 only once all three machines have caught up | The old one was wrong on a slow host, where it strayed into the given-up part of known-21. The assertions are the same, and so is the scene if the hub is back by 10 s. It no longer needs the hub back by then, which was a speed |
+| `TestAGroupDoubtsItsRecordsIfItsHostsRememberMore` | Stricter: both old assertions, more plain restarts, and a second rollback |
+| known-18's open test | It was right, and is now a plain test with the same stall and limit, in four cases that go on to the payment. Its ping is dated by arrival, as a socket does on Linux alone |
+| known-20's open test | Stricter: exactly one call is accepted, and the other is `busy`. The two plain tests still demand that their first succeeds. What is left has an open test |
+| leads-13's open test | Stricter: the same scene and bound, and then the sums |
+| seams-2's script | Wrong now: it wants `closed` in 7 blocks, of a close that BOLT 2 has us force. **Its stand-in stopped at `force_closing`.** `TestACloseThatWouldPayLNDDustIsForced` now mines the delay and wants `closed`. No test pays over the script's second channel |
+| The lab's `Took` waits for news; `SlipOld`; the simulated machine's `stop` and `copied` | Set-up only |
+| **Refused:** not counting blackouts against the 20 s in which a fault's step must come ([flakes-2](bugs/flakes-2-the-wait-for-a-step-starves-it.md)) | Its tests pass, but it is looser. It stops the clock until the hub is back, so it excuses the hub's own recovery as well as the planned outage. Nor was it seen to save a failing run of the test that it was for |
+
+### Scripts that no longer set their scene
+
+Each stand-in here was seen to fail with its fix taken out.
+
+| Script | Why | Stand-in |
+| --- | --- | --- |
+| peer-2, `long_failure_reasons_stop_a_shard.py` | It needs 483 HTLCs on a new channel, which takes 30. A copy with 80 channels of 30, watched for 30 s, passes | `TestALongReasonIsNotPassedOn`, `TestALongReasonIsCutWhenItIsLoaded`, `TestSignaturesInOneWriteDoNotMakeOneRecord`. They bound the record, where the script waits for a stall |
+| power-1, `failed_flush_then_signatures_leave.py` | The second and third flushes of a splice-in now come before the request is stored. The call has no answer, and no splice follows, also in the control. A copy that repeats the call passes at 12 flushes | `TestWhatAStartReadsAfterAFailedFlushOutlastsAReboot`, for any record |
+| leads-4, `cut_link_stops_a_penalty.py` | Its cheat is our own program, which on a restored disk now waits for its peer's word. With 5e3de31 as the cheat, a copy passes | `TestACloseNeedsNoAnswerFromTheControlGroup`, whose penalty fails without the fallback address |
+| leads-9, `bump_says_offline_and_pays.py` | It ends in BROKEN since it takes any error for a refusal. The answer is `no_answer`, and says that the replacement may still be made | `TestABumpThatIsCutShortDoesNotSayThatNothingMoved` |
+| leads-9, `busy_after_the_payment_was_made.py` | Its flood of abandoned calls no longer fills the inbox, probably by leads-1's fix | `TestAFullQueueIsNoRefusal`, for every keyed call, on a queue that is made full |
+| peer-4, `reconnects_make_the_hub_sign_again.py` | It too needs 483 HTLCs on a new channel (from reading) | `TestAPeerThatHasUsSignAgainAndAgainWaits`, which counts the repeats |
+
+peer-4's `refused_opens_slow_the_hub.py` times payments, and ended in BROKEN once on a busy host, where 22 of 35 failed before its flood began. One further run passed, with a median of 62 ms against the control's 53. Load is the likely cause, and is not proved.

@@ -294,6 +294,8 @@ func TestACloseThatWouldPayLNDDustIsForced(t *testing.T) {
 		}
 		rig.Equal(w, "status", ours.View().Status, op.ChannelForceClosing)
 		rig.Equal(w, "signatures", len(rig.Sent[*lnwire.ClosingSigned](ours.Out)), 0)
+		w.Mine(800)
+		rig.Equal(w, "status after the delay", ours.View().Status, op.ChannelClosed)
 	}
 }
 
