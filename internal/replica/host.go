@@ -152,10 +152,15 @@ func (h *Host) open() (err error) {
 		w.core = core.New(c)
 		h.workers = append(h.workers, w)
 	}
-	if err := h.openLog(); err != nil || !cfg.clustered() {
+	var word *lastword.Word
+	judge := func(end wal.Position) (err error) {
+		word, err = h.readLastWord(end)
 		return err
 	}
-	if err := h.beginLastWord(); err != nil {
+	if err := h.openLog(judge); err != nil || !cfg.clustered() {
+		return err
+	}
+	if err := h.beginLastWord(word); err != nil {
 		return err
 	}
 	if !h.copied {

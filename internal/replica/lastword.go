@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/replica/core"
 	"harborlane.example/spliced/internal/replica/lastword"
+	"harborlane.example/spliced/internal/wal"
 )
 
 // LastWordPath returns where the machine leaves word for its next process on this host.
@@ -19,25 +20,38 @@ func (c *Config) LastWordPath() (string, error) {
 	return filepath.Join(folder, fmt.Sprintf("%x-%d", name[:16], c.Self)), err
 }
 
-// beginLastWord goes without where it must. Every start is then as one after a reboot.
-func (h *Host) beginLastWord() error {
+// readLastWord goes without where it must. Every start is then as one after a reboot.
+func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
 	if h.cfg.Memory == nil || !h.tracksCopies() {
-		return nil
+		return nil, nil
 	}
 	path, err := h.cfg.LastWordPath()
-	if err == nil {
-		word := lastword.Read(vfs.Default, path, h.dir, h.log)
-		if word.WentBack {
-			if err := h.disown(); err != nil {
-				return err
-			}
-		}
-		if err = word.Begin(rand.Uint64()|1, h.stop); err == nil {
-			h.lastWord = word
-			h.tellCores(func(c *core.Core) { c.SetLastWord(word) })
-			return nil
+	if err != nil {
+		h.lacksMemory(err)
+		return nil, nil
+	}
+	return lastword.Read(vfs.Default, path, h.dir, end)
+}
+
+// beginLastWord takes a nil word.
+func (h *Host) beginLastWord(word *lastword.Word) error {
+	if word == nil {
+		return nil
+	}
+	if word.WentBack {
+		if err := h.disown(); err != nil {
+			return err
 		}
 	}
-	h.cfg.Log.Info("no shared memory, so a restart after a crash needs both other machines", "error", err)
+	if err := word.Begin(h.log, rand.Uint64()|1, h.stop); err != nil {
+		h.lacksMemory(err)
+		return nil
+	}
+	h.lastWord = word
+	h.tellCores(func(c *core.Core) { c.SetLastWord(word) })
 	return nil
+}
+
+func (h *Host) lacksMemory(err error) {
+	h.cfg.Log.Info("no shared memory, so a restart after a crash needs both other machines", "error", err)
 }

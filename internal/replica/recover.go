@@ -26,14 +26,14 @@ func (h *Host) explain(err error) error {
 }
 
 // openLog replays the log into the Cores, and readies it for more.
-func (h *Host) openLog() (err error) {
-	h.log, err = wal.Open(h.cfg.FS, h.dir.Log, h.cfg.SegmentBytes, func(record []byte) error {
+func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
+	h.log, err = wal.OpenAfter(h.cfg.FS, h.dir.Log, h.cfg.SegmentBytes, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		if err != nil {
 			return err
 		}
 		return h.worker(change.Group()).core.Replay(change)
-	})
+	}, judge)
 	if err != nil {
 		return err
 	}

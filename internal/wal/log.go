@@ -46,8 +46,7 @@ type Log struct {
 	offset int64
 	failed error
 
-	recovered Position
-	reached   func(Position)
+	reached func(Position)
 
 	receipts   vfs.File
 	receipt    [receiptSize]byte
@@ -70,11 +69,18 @@ type batch struct {
 // Open passes every stored record to visit, oldest first, and then begins a new segment. visit
 // must copy what it keeps. A segment is closed once it holds segmentBytes.
 func Open(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) error) (*Log, error) {
+	return OpenAfter(fs, dir, segmentBytes, visit, func(Position) error { return nil })
+}
+
+// OpenAfter is Open for a caller that must judge where the log ends, before a new segment hides that.
+func OpenAfter(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) error, judge func(end Position) error) (*Log, error) {
 	l := &Log{fs: fs, dir: dir, segmentBytes: segmentBytes, oldest: 1}
 	if err := l.recover(visit); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	l.recovered = l.position()
+	if err := judge(l.position()); err != nil {
+		return nil, err
+	}
 	err := l.removeSpare()
 	if err == nil {
 		err = l.beginSegment()

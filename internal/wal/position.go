@@ -13,9 +13,6 @@ func (p Position) Before(q Position) bool {
 
 func (l *Log) position() Position { return Position{l.current.Load(), l.offset} }
 
-// Recovered returns where the log ended when it was opened.
-func (l *Log) Recovered() Position { return l.recovered }
-
 // Watch tells how far the log has got, at once and then at each flush, before those who wait for that are told. It must come before the first.
 func (l *Log) Watch(reached func(Position)) {
 	l.reached = reached

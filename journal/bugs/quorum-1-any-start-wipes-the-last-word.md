@@ -14,7 +14,7 @@ A group's byte is set after a join. It is cleared only by a snapshot, by leaving
 This covers [quorum-2](quorum-2-a-mute-machine-is-never-spared.md), [3](quorum-3-a-stop-withdraws-the-word.md) and [4](quorum-4-a-witness-that-never-asked.md) too. Raft is safe if no voter forgets what it has acknowledged or voted for.
 So it is enough that a process P which spares the third has forgotten nothing. As everywhere, two processes of one machine do not run at once.
 
-1. **P has all that its lineage promised.** A promise leaves only after its flush, and the flush writes its position to the page first. Each process of the lineage checked its log against that, and wrote its own new segment there.
+1. **P has all that its lineage promised.** A promise leaves only after its flush, and the flush writes its position to the page first. Each process checks its log against that before it begins a segment, and voids the page if it falls short ([heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md)).
    A snapshot is not in the log, so it clears the byte until a later flush. How a process ended, and how many did, plays no part.
 2. **No other lineage has joined since P's last did.** The witness W vouches only if a process of P's lineage said that it had joined, in answer to a nonce that W drew after it last heard any other lineage.
    Suppose that others joined after that answer. The first of them either had W's report, and then W heard it and does not vouch, or it spared W.

@@ -77,15 +77,20 @@ func (m *machine) start() {
 	for other := range 8 {
 		l.core.SetStopped(other, m.hasty)
 	}
-	l.log, err = wal.Open(m.disk, l.dir.Log, 16<<10, func(record []byte) error {
+	var word *lastword.Word
+	l.log, err = wal.OpenAfter(m.disk, l.dir.Log, 16<<10, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		require.NoError(m.t, err)
 		return l.core.Replay(change)
+	}, func(end wal.Position) (err error) {
+		if m.memory != nil {
+			word, err = lastword.Read(m.memory, "/word", l.dir, end)
+		}
+		return err
 	})
 	require.NoError(m.t, err)
-	if m.memory != nil {
-		word := lastword.Read(m.memory, "/word", l.dir, l.log)
-		require.NoError(m.t, word.Begin(m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) }))
+	if word != nil {
+		require.NoError(m.t, word.Begin(l.log, m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) }))
 		l.core.SetLastWord(word)
 	}
 	for _, truth := range m.groups {

@@ -39,7 +39,6 @@ type Word struct {
 	files vfs.FS
 	path  string
 	dir   *store.Directory
-	log   *wal.Log
 	id    identity
 	// heir says that the disk is as the last process left it, so that its word stands.
 	heir bool
@@ -50,35 +49,47 @@ type Word struct {
 	fail func(error)
 }
 
-// Read takes what the last process left at path, if anything. The log must have just been opened.
-func Read(memory vfs.FS, path string, dir *store.Directory, log *wal.Log) *Word {
-	w := &Word{files: memory, path: path, dir: dir, log: log}
+// Read takes what the last process left at path, if anything. end is the log's, which must not have begun a new segment:
+// that would pass for progress at the next start, if this one were to die.
+func Read(memory vfs.FS, path string, dir *store.Directory, end wal.Position) (*Word, error) {
+	w := &Word{files: memory, path: path, dir: dir}
 	var page [size]byte
-	if w.read(page[:]) != nil {
-		return w
+	if !w.read(page[:]) {
+		return w, nil
 	}
 	reached := wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))}
-	w.heir = dir.Load(lifeFile, &w.id) == nil && w.id.Lineage == le.Uint64(page[:]) && !log.Recovered().Before(reached)
-	w.WentBack = !w.heir && log.Recovered() != wal.Position{}
-	if w.heir {
-		copy(w.intact[:], page[groupsAt:])
+	w.heir = dir.Load(lifeFile, &w.id) == nil && w.id.Lineage == le.Uint64(page[:]) && !end.Before(reached)
+	w.WentBack = !w.heir && end != wal.Position{}
+	if !w.heir {
+		return w, w.void()
 	}
-	return w
+	copy(w.intact[:], page[groupsAt:])
+	return w, nil
 }
 
-func (w *Word) read(page []byte) error {
-	f, err := w.files.Open(w.path)
+// void leaves a page that names no lineage, so that no disk is its heir.
+func (w *Word) void() error {
+	f, err := w.files.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	_, err = f.WriteAt(make([]byte, reachedAt), 0)
+	return errors.Join(err, f.Close())
+}
+
+func (w *Word) read(page []byte) (found bool) {
+	f, err := w.files.Open(w.path)
+	if err != nil {
+		return false
+	}
 	defer f.Close()
 	_, err = io.ReadFull(f, page)
-	return err
+	return err == nil
 }
 
 // Begin carries that word on if the disk is as it says. Otherwise it begins a lineage with a new name, which
-// is a random number. fail must stop the machine.
-func (w *Word) Begin(name uint64, fail func(error)) (err error) {
+// is a random number other than zero. fail must stop the machine.
+func (w *Word) Begin(log *wal.Log, name uint64, fail func(error)) (err error) {
 	if w.heir {
 		w.file, err = w.files.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
 	} else {
@@ -86,7 +97,7 @@ func (w *Word) Begin(name uint64, fail func(error)) (err error) {
 	}
 	if err == nil {
 		w.fail = fail
-		w.log.Watch(func(p wal.Position) { w.write(appendPosition(nil, p), reachedAt) })
+		log.Watch(func(p wal.Position) { w.write(appendPosition(nil, p), reachedAt) })
 	}
 	return err
 }

@@ -19,16 +19,24 @@ type host struct {
 
 type finding struct{ wentBack, intact bool }
 
+// diesAtOnce is for a process that gets no further than to open its log.
+const diesAtOnce = -1
+
 // run is one process, which flushes some records. Without memory it leaves no word, like an earlier release.
 func (h *host) run(records int) (found finding) {
 	dir, err := store.Claim(h.disk, "/data", store.Label{Machines: 3})
 	require.NoError(h.t, err)
-	log, err := wal.Open(h.disk, dir.Log, 1<<20, func([]byte) error { return nil })
+	var word *lastword.Word
+	log, err := wal.OpenAfter(h.disk, dir.Log, 1<<20, func([]byte) error { return nil }, func(end wal.Position) (err error) {
+		if h.memory != nil {
+			word, err = lastword.Read(h.memory, "/word", dir, end)
+		}
+		return err
+	})
 	require.NoError(h.t, err)
-	if h.memory != nil {
-		word := lastword.Read(h.memory, "/word", dir, log)
+	if word != nil && records != diesAtOnce {
 		h.names++
-		require.NoError(h.t, word.Begin(h.names, func(err error) { h.t.Fatal(err) }))
+		require.NoError(h.t, word.Begin(log, h.names, func(err error) { h.t.Fatal(err) }))
 		found = finding{word.WentBack, word.Intact(0)}
 		word.Note(0, true)
 	}
@@ -78,6 +86,15 @@ func TestEveryDiskButTheLastHasGoneBack(t *testing.T) {
 			h.run(1)
 			return second
 		},
+		"after starts on it that died": func(h *host) *vfs.MemFS {
+			old := h.runs()
+			h.runs()
+			h.disk = old
+			for range 5 {
+				h.run(diesAtOnce)
+			}
+			return h.disk
+		},
 		"after an empty disk": func(h *host) *vfs.MemFS {
 			old := h.runs()
 			h.disk = vfs.NewCrashableMem()
@@ -99,4 +116,11 @@ func TestEveryDiskButTheLastHasGoneBack(t *testing.T) {
 			require.Equal(t, finding{intact: true}, h.run(1))
 		})
 	}
+}
+
+func TestAStartThatDiesLeavesACurrentDiskIntact(t *testing.T) {
+	h := &host{t: t, disk: vfs.NewCrashableMem(), memory: vfs.NewMem()}
+	h.runs()
+	h.run(diesAtOnce)
+	require.Equal(t, finding{intact: true}, h.run(1))
 }
