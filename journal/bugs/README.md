@@ -112,6 +112,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md) | a start that dies makes a rolled-back disk pass for intact |
+| [heirs-2](heirs-2-restored-founders-become-a-second-hub.md) | drained founders that are restored become a second hub |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
 | [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
