@@ -1,6 +1,8 @@
 package books
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/group"
@@ -28,6 +30,8 @@ type account struct {
 	late []revision
 	// swept adds up the earlier ones, and windfall is what they brought beyond Expected, which has its rows.
 	swept, windfall ln.Msat
+	// sweptAt is when the wallet read the last of those.
+	sweptAt time.Time
 }
 
 // onChain matches the wallet's transactions with what the channels and settlements say that they did.
@@ -147,16 +151,17 @@ func (c *onChain) open(b *op.ChannelBooks) {
 	}
 	a := &account{ChannelBooks: *b}
 	c.accounts, c.byAlias[b.Channel], c.peers[b.Channel] = append(c.accounts, a), a, b.Peer
-	if !b.Funded && c.byID[b.Start.TxID] == nil {
+	// The wallet and the shard read a block at different times. Only one of them may date the row, or it would move.
+	e := Entry{At: b.Start.At, Kind: Open, Channel: b.Channel, Reference: b.Start.TxID.String(), Sums: Sums{Channels: b.Start.Share, Amount: b.Start.Share}}
+	switch {
+	case b.Opener && c.byID[b.Start.TxID] != nil:
+		e.Add(Sums{Wallet: -b.Start.Capacity.Msat(), Amount: -b.Start.Capacity.Msat()})
+		c.fund(b.Start.TxID, e)
+	case !b.Opener && b.Funded:
+		c.enter(e)
+	default:
 		a.Balance, a.unfunded = a.Balance-b.Start.Share, !recovered(a)
-		return
 	}
-	sums := Sums{Channels: b.Start.Share}
-	if b.Opener {
-		sums.Wallet = -b.Start.Capacity.Msat()
-	}
-	sums.Amount = sums.Wallet + sums.Channels
-	c.fund(b.Start.TxID, Entry{At: b.Start.At, Kind: Open, Channel: b.Channel, Sums: sums})
 }
 
 func (c *onChain) settlements() {

@@ -49,6 +49,9 @@ func (c *onChain) sweeps() {
 		if len(a.Closures) > 0 && tx.Height > a.Closures[0].Height {
 			a.late = append(a.late, revision{at: tx.At, change: a.Balance - before})
 		} else {
+			if len(a.Closures) > 0 { // Formats 4 and 5 have none, and their rows keep their dates.
+				a.sweptAt = later(a.sweptAt, tx.At)
+			}
 			c.enterWindfall(a, tx.At, sums.Wallet)
 		}
 		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
@@ -134,7 +137,7 @@ func (c *onChain) enterLoss(a *account, at time.Time, lost ln.Msat) {
 }
 
 func (c *onChain) enterClose(a *account, at time.Time, kind Kind, sums Sums) {
-	c.enter(Entry{At: at, Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
+	c.enter(Entry{At: later(at, a.sweptAt), Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
 }
 
 func lossOrGain(lost ln.Msat) Kind {
@@ -142,4 +145,12 @@ func lossOrGain(lost ln.Msat) Kind {
 		return Gain
 	}
 	return Loss
+}
+
+// later dates a row that needs both a shard and the wallet, either of which may be behind.
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }

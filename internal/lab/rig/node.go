@@ -102,6 +102,9 @@ type Node struct {
 	view     *view
 	shard    shard.Config
 	wires    map[ln.NodeID]*Wire
+
+	walletAt     *chain.Cursor
+	walletMissed []func()
 }
 
 // Node starts a node whose seed follows from its name.
@@ -128,7 +131,7 @@ func (w *World) Node(name string, o Options) *Node {
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
-			Ring: ring, Shards: o.Shards, Chain: n.view, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
+			Ring: ring, Shards: o.Shards, Chain: walletView{n.view}, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
 			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
 		})(env)
 	}))
