@@ -25,9 +25,13 @@ func (sw *Switch) bind(b *op.BindKey) *op.Error {
 	if stored == nil {
 		sw.env.Put(bindingKey(b.Key), slices.Concat(b.Digest[:], b.Salt))
 	} else if digest := [sha256.Size]byte(stored); digest != b.Digest && digest != b.Former {
-		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for a different request"}
+		return keyReused()
 	}
 	return nil
+}
+
+func keyReused() *op.Error {
+	return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for a different request"}
 }
 
 func (sw *Switch) bound(key string) *op.Bound {

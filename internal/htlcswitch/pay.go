@@ -104,6 +104,8 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 	}
 	p, rival := sw.paymentFor(pay)
 	switch {
+	case p.Payee != pay.Payee || p.Amount != pay.Amount: // A call with an expired invoice comes with no binding.
+		c.Reply(keyReused())
 	case p.final():
 		c.Reply(p.view())
 	case p.Status == op.PaymentPending:

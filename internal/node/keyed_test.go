@@ -369,3 +369,14 @@ func TestAFinalFailureOutlastsAPruning(t *testing.T) {
 		require.NoError(s.t, paid(m.Keysend(s.t.Context(), r)))
 	})
 }
+
+func TestAKeyRefusesAnotherAmountAlsoOnceItsInvoiceHasExpired(t *testing.T) {
+	onStage(t, func(s *stage) {
+		m, r := s.machine(), &PayInvoice{Key: "k", Invoice: s.invoice(0, time.Minute), Amount: 1000}
+		require.NoError(s.t, paid(m.PayInvoice(s.t.Context(), r)))
+		s.wait(2 * time.Minute)
+		require.NoError(s.t, paid(m.PayInvoice(s.t.Context(), r)))
+		r.Amount = 9000
+		require.True(s.t, hasCode(paid(m.PayInvoice(s.t.Context(), r)), op.Conflict))
+	})
+}
