@@ -3,11 +3,13 @@ package channel
 import (
 	"cmp"
 	"errors"
+	"math"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // Each output that the peer adds makes a close dearer, even if we fail its payment. Once we have revoked the commitment
@@ -16,8 +18,8 @@ import (
 // max_accepted_htlcs that follows the market, and we neither sign nor raise the rate until it has taken note of a cut.
 // Any other peer's allowance is the real max_accepted_htlcs, which is low. Only an earlier release gave such a peer more.
 const (
-	// A close that lacks more of the market's rate than its HTLCs are worth is not made, and the peer can take them. So
-	// one of those two sums stays within maxHeldUp, whatever the capacity. Each side's outputs may lack half of it.
+	// A close whose child costs more than its HTLCs are worth is not made, and the peer can take them. So
+	// one of those two sums stays within maxHeldUp, whatever the capacity.
 	maxHeldUp ln.Sat = 200_000
 	// fewOutputs are never refused, since a peer that takes no allowance cannot know how dear we think the market.
 	// They are also the allowance of a new channel.
@@ -60,21 +62,36 @@ func (c *Channel) lowestRate() ln.FeeRate {
 	return min(c.commits.LowestRate(), max(c.FeeFloor/2, ln.MinFeeRate))
 }
 
-// lackRoom is how many outputs one side may have in a commitment that pays a rate.
-func (c *Channel) lackRoom(rate ln.FeeRate) int {
-	each := max(0, c.env.market()-rate).Fee(bolt3.FundingOutputWeight)
-	return max(1, int(maxHeldUp/2/max(1, each)))
+// closeRoom is how many outputs a commitment that pays a rate may have, for its child to cost no more than maxHeldUp.
+// However dear the market, that is the peer's few and one of ours.
+func (e *Env) closeRoom(rate ln.FeeRate) int {
+	if rate >= e.market() {
+		return math.MaxUint16
+	}
+	lacks := e.market() - rate
+	left := maxHeldUp - lacks.Fee(bolt3.CommitmentWeight) - onchain.ChildFee(e.market())
+	return max(fewOutputs+1, int(1000*int64(left)/(int64(lacks)*int64(bolt3.FundingOutputWeight))))
 }
+
+// parkedRoom is closeRoom for a revoked commitment, which may pay any rate.
+func (e *Env) parkedRoom() int { return e.closeRoom(ln.MinFeeRate) }
+
+// lackRoom is one side's share of closeRoom.
+func (c *Channel) lackRoom(rate ln.FeeRate) int { return c.env.closeRoom(rate) / 2 }
 
 // feeRoom is how many outputs keep to the limit on fees at a rate.
 func (c *Channel) feeRoom(rate ln.FeeRate) int {
 	return max(1, int((c.feeLimit()-bolt3.Cost(rate, 0))/rate.Fee(bolt3.FundingOutputWeight)))
 }
 
-// holdsUpClose reports whether a commitment that pays a rate would lack more than both sides' outputs may.
+// holdsUpClose reports whether a commitment that pays a rate would be too dear to get mined.
 func (c *Channel) holdsUpClose(o outputs, rate ln.FeeRate) bool {
-	room := c.lackRoom(rate)
-	return o.all() > room+max(room, fewOutputs)
+	return o.all() > c.env.closeRoom(rate)
+}
+
+// mayHoldUpClose also counts all that the peer could add.
+func (c *Channel) mayHoldUpClose(o outputs, allowed int, rate ln.FeeRate) bool {
+	return c.holdsUpClose(o.withAllowed(allowed).withAllowed(fewOutputs), rate)
 }
 
 // withAllowed adds the outputs that the peer could yet add, and we could not refuse. One with no allowance is left room

@@ -17,7 +17,7 @@ func (c *Channel) parkingLimits(r *commitments.Room) (send, receive ln.Msat) {
 	e := c.exposure(atStake)
 	free := max(0, maxHeldUp.Msat()-e.staked)
 	if send = ln.MaxMoney.Msat(); c.SharesFee { // only a spliced peer has this rule
-		send = c.commits.OurParkingSpare(r, e.market, maxHeldUp)
+		send = c.commits.OurParkingSpare(r, e.market, c.env.parkedRoom())
 	}
 	return max(send, free), max(e.spare, free)
 }

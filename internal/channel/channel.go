@@ -60,6 +60,7 @@ type slowState struct {
 	// Allowed is the most outputs that the peer may have on offer by an allowance of ours, on any connection.
 	// It is zero only on a channel of an earlier release, until its peer takes one.
 	Allowed uint16 `cbor:",omitzero"`
+	Rise    rise   `cbor:",omitzero"`
 	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
 	SplicedIn ln.Sat `cbor:",omitzero"`
 
@@ -134,7 +135,6 @@ type Channel struct {
 	// looking says that the mempool has yet to show whether we had closed the channel.
 	looking bool
 	asking  asking
-	rise    rise
 	// resolver is set from the stage onChain.
 	resolver *resolver
 	// ungreeted is a connection on which it waits for the peer to speak first.

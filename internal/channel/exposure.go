@@ -55,7 +55,7 @@ type exposure struct {
 // exposure counts the output of every HTLC, and the amount of those that match.
 func (c *Channel) exposure(match func(*commitments.HTLC) bool) exposure {
 	e := exposure{c: c, market: c.env.market(), outputs: c.outputs(), allowed: int(c.Allowed)}
-	e.spare = c.commits.ParkingSpare(match, e.market, maxHeldUp)
+	e.spare = c.commits.ParkingSpare(match, e.market, c.env.parkedRoom())
 	for _, h := range c.commits.HTLCs() {
 		if match(h) {
 			e.add(h.Amount, h.Fees, h.Incoming, !h.Sound && c.isSmall(h.Amount, h.Fees, h.Incoming))
@@ -100,7 +100,7 @@ func (e *exposure) admit(amount ln.Msat, fees lnwire.ClaimFees, incoming bool) e
 	}
 	switch {
 	case next.staked <= maxHeldUp.Msat():
-	case c.holdsUpClose(e.outputs.withAllowed(e.allowed), c.lowestRate()):
+	case c.mayHoldUpClose(e.outputs, e.allowed, c.lowestRate()):
 		return errTooManyFees
 	case next.spare < 0:
 		return errMayPark

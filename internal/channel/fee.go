@@ -152,7 +152,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 
 // mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.
 func (c *Channel) mayLowerTo(rate ln.FeeRate) bool {
-	return !c.holdsUpClose(c.outputs().withAllowed(int(c.Allowed)), rate) || !c.muchAtStake()
+	return !c.mayHoldUpClose(c.outputs(), int(c.Allowed), rate) || !c.muchAtStake()
 }
 
 // affordable is the rate to rise to. That is aim if the opener can then still send. Otherwise it is as much of least as

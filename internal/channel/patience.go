@@ -166,7 +166,7 @@ func (c *Channel) urgent(h *commitments.HTLC) bool {
 	case c.env.watched < askBriefly:
 		return false
 	case h.Incoming:
-		return left > 0 && (c.atLastCall(h) || !c.Restored() && c.claimsAreLarge())
+		return left > 0 && (c.atLastCall(h) || !c.Restored() && (c.claimsAreLarge() || c.risesPast(h)))
 	case !htlc.IsForward(h.Origin):
 		return false
 	case left+int64(c.env.Policy.ExpiryDelta) <= 0:

@@ -11,15 +11,15 @@ import (
 // lapseBlocks is how long an honest peer's HTLCs can go on crossing a rise.
 const lapseBlocks = 2
 
-// rise has the heights since which that has been so, or zeros. It is not stored.
+// rise has the heights since which that has been so, or zeros.
 type rise struct {
-	// outgrown is for an allowance whose cut the peer has not answered, and bloated for the outputs that there are.
-	outgrown, bloated int32
+	// Outgrown is for an allowance whose cut the peer has not answered, and Bloated for the outputs that there are.
+	Outgrown, Bloated int32
 }
 
 func (c *Channel) noteRise() {
 	if len(c.commits.HTLCs()) == 0 || !c.muchAtStake() {
-		c.rise = rise{}
+		c.Rise = rise{}
 		return
 	}
 	note := func(since *int32, holds bool) {
@@ -29,14 +29,14 @@ func (c *Channel) noteRise() {
 			*since = c.env.Tip
 		}
 	}
-	note(&c.rise.outgrown, c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(c.outputs().theirs, c.lapsedAllowance()))
+	note(&c.Rise.Outgrown, c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(c.outputs().theirs, c.lapsedAllowance()))
 	saved := func(h *commitments.HTLC) bool { return atStake(h) && c.claimable(h.Amount) }
-	note(&c.rise.bloated, c.bloated() && c.exposure(saved).staked > maxHeldUp.Msat())
+	note(&c.Rise.Bloated, c.bloated() && c.exposure(saved).staked > maxHeldUp.Msat())
 }
 
 // bloated reports whether the outputs of our commitment, or of one that the peer could park, lack more than they may.
 func (c *Channel) bloated() bool {
-	return c.holdsUpClose(c.outputs(), c.commits.HeldRate()) || c.commits.ParkingSpare(atStake, c.env.market(), maxHeldUp) < 0
+	return c.holdsUpClose(c.outputs(), c.commits.HeldRate()) || c.commits.ParkingSpare(atStake, c.env.market(), c.env.parkedRoom()) < 0
 }
 
 func (c *Channel) lasted(since, blocks int32) bool { return since != 0 && c.env.Height >= since+blocks }
@@ -46,20 +46,25 @@ func (c *Channel) lapsedAllowance() int { return max(2*c.lackRoom(c.lowestRate()
 
 // overLapsedAllowance judges the peer's newest HTLC.
 func (c *Channel) overLapsedAllowance() bool {
-	return c.lasted(c.rise.outgrown, lapseBlocks) && c.outputs().theirs > c.lapsedAllowance() && c.muchAtStake()
+	return c.lasted(c.Rise.Outgrown, lapseBlocks) && c.outputs().theirs > c.lapsedAllowance() && c.muchAtStake()
 }
 
 // bloatedTooLong reports whether a node that forwards must close while it still can. The peer may hold the other end of a
 // forward too, and settle it when that is too late.
 func (c *Channel) bloatedTooLong() bool {
-	return !c.env.unreserved() && c.lasted(c.rise.bloated, slipGrace)
+	return !c.env.unreserved() && c.lasted(c.Rise.Bloated, slipGrace)
+}
+
+// risesPast reports whether a node that keeps a reserve would lose an HTLC to the market by waiting for its last blocks.
+func (c *Channel) risesPast(h *commitments.HTLC) bool {
+	return c.bloatedTooLong() || !c.env.unreserved() && h.Preimage != nil && c.slipping(h)
 }
 
 func (c *Channel) bloatedAlarm() string {
-	if c.Stage != active || c.env.unreserved() || c.rise.bloated == 0 {
+	if c.Stage != active || c.env.unreserved() || c.Rise.Bloated == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s; it closes at height %d unless they end or fees fall", outgrownReason, c.rise.bloated+slipGrace)
+	return fmt.Sprintf("%s; it closes at height %d unless they end or fees fall", outgrownReason, c.Rise.Bloated+slipGrace)
 }
 
 const outgrownReason = "a rise in fees is making a close too dear for the payments in flight"

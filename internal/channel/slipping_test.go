@@ -231,3 +231,31 @@ func TestARiseClosesNoChannelForPaymentsThatACloseWouldNotSave(t *testing.T) {
 	pass(w, 10)
 	rig.Equal(w, "status", ours.View().Status, op.ChannelOpen)
 }
+
+// The cheat is silent, so it never tells a hub of one machine that its disk is current.
+func TestRestartsDoNotPutOffTheCloseOfABloatedChannel(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		for _, settled := range []bool{false, true} {
+			t.Run(fmt.Sprint("alone=", alone, ",settled=", settled), func(t *testing.T) {
+				t.Parallel()
+				w, cheat := cheapPair(t, lnwire.Offered(), true)
+				hub := cheat.Far
+				hub.SetAlone(alone)
+				paid := holdMany(w, cheat, 1, 800_000)[0]
+				rig.Equal(w, "small payments", len(holdMany(w, cheat, 480, 600)), 480)
+				cheat.Stop()
+				cheat.Wire.Cut()
+				if settled {
+					paid.Settle()
+				}
+				w.Chain.SetFeeRate(ln.SatPerVByte(14))
+				for range 3 {
+					pass(w, 4)
+					hub.Crash()
+				}
+				record, _ := w.Chain.Lookup(hub.View().ClosingTx)
+				w.Must(record.Height != 0, "the close is mined while it can be paid for", hub.View())
+			})
+		}
+	}
+}

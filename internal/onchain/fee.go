@@ -47,7 +47,12 @@ const (
 	htlcWeight = bolt3.SuccessWeight - bolt3.TxBaseWeight
 	// claimWeight is the most that it takes to claim one HTLC: a success on our own commitment, with a coin.
 	claimWeight = batchWeight + htlcWeight + bolt3.KeyInputWeight
+	// childWeight is the most that the child of a commitment weighs with one coin. An anchor's script has 40 bytes.
+	childWeight = bolt3.TxBaseWeight + bolt3.InputWeight + 1 + bolt3.SignatureWeight + 1 + 40 + bolt3.KeyInputWeight + bolt3.FundingOutputWeight
 )
+
+// ChildFee is what the child of a commitment pays for its own weight.
+func ChildFee(market ln.FeeRate) ln.Sat { return market.Fee(childWeight) }
 
 // ClaimFee prices the claim of one HTLC, in either direction and on whichever commitment confirms.
 func ClaimFee(market ln.FeeRate) ln.Sat { return market.Fee(claimWeight) }

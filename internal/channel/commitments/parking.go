@@ -53,12 +53,12 @@ func (s *State) OutOfReach(rate ln.FeeRate) (outputs int, is bool) {
 	return outputs, is
 }
 
-// ParkingSpare is how much more the peer may pay us, besides the HTLCs that match, and still forfeit all but a sum of what
-// its largest commitment could lack of the market's rate.
-func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, but ln.Sat) ln.Msat {
+// ParkingSpare is how much more the peer may pay us, besides the HTLCs that match, and still forfeit what
+// the outputs of its largest commitment could lack of the market's rate, but for the first free ones.
+func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, free int) ln.Msat {
 	spare := ln.MaxMoney.Msat()
 	for f := range s.fundings {
-		if keeps := parkingBond(f.RemotePeak, market, but); keeps > 0 {
+		if keeps := parkingBond(f.RemotePeak, market, free); keeps > 0 {
 			spare = min(spare, s.peerKeeps(match)+(f.Stake.RemoteDelta-keeps).Msat())
 		}
 	}
@@ -66,16 +66,16 @@ func (s *State) ParkingSpare(match func(*HTLC) bool, market ln.FeeRate, but ln.S
 }
 
 // OurParkingSpare is the peer's ParkingSpare, if it sees the same market.
-func (s *State) OurParkingSpare(r *Room, market ln.FeeRate, but ln.Sat) ln.Msat {
+func (s *State) OurParkingSpare(r *Room, market ln.FeeRate, free int) ln.Msat {
 	spare := ln.MaxMoney.Msat()
 	for f := range s.fundings {
-		if keeps := parkingBond(f.LocalPeak, market, but); keeps > 0 {
+		if keeps := parkingBond(f.LocalPeak, market, free); keeps > 0 {
 			spare = min(spare, r.ours+(f.Stake.LocalDelta-keeps).Msat())
 		}
 	}
 	return spare
 }
 
-func parkingBond(outputs int, market ln.FeeRate, but ln.Sat) ln.Sat {
-	return (market - ln.MinFeeRate).Fee(ln.Weight(outputs)*bolt3.FundingOutputWeight) - but
+func parkingBond(outputs int, market ln.FeeRate, free int) ln.Sat {
+	return (market - ln.MinFeeRate).Fee(ln.Weight(max(0, outputs-free)) * bolt3.FundingOutputWeight)
 }

@@ -62,3 +62,6 @@ func (n *Node) Override(d Disk) {
 	}
 	n.Restore(d)
 }
+
+// SetAlone changes Options.Alone, as of the node's next start.
+func (n *Node) SetAlone(alone bool) { n.Alone, n.shard.Alone = alone, alone }
