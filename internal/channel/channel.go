@@ -133,8 +133,9 @@ type Channel struct {
 	// dormant says that, besides, we have revoked nothing since the restart.
 	dormant bool
 	// looking says that the mempool has yet to show whether we had closed the channel.
-	looking bool
-	asking  asking
+	looking    bool
+	asking     asking
+	staleWatch staleWatch
 	// resolver is set from the stage onChain.
 	resolver *resolver
 	// ungreeted is a connection on which it waits for the peer to speak first.
@@ -336,6 +337,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Stage == onChain {
 		wake = c.resolver.advance()
 	}
+	wake = group.Sooner(wake, c.watchForStaleClose())
 	c.returnCoins()
 	if c.Request != nil {
 		c.Request.noteStatus()

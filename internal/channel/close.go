@@ -19,6 +19,8 @@ type closing struct {
 	// Wanted says that one side has asked to close. No new HTLC is offered from then on.
 	Wanted                    bool
 	LocalScript, RemoteScript []byte
+	// Guarded says that no payment has been taken since LocalScript was set. Earlier releases did not see to that.
+	Guarded bool `cbor:",omitzero"`
 	// Forced says that a commitment is closing the channel.
 	Forced bool
 	// Behind says that the peer has proved our state old, so that publishing it would forfeit everything.
@@ -122,7 +124,7 @@ func (c *Channel) haveScript() bool {
 			c.askWallet(wallet.Need{})
 			return false
 		}
-		c.Closing.LocalScript = c.Purse.Script
+		c.Closing.LocalScript, c.Closing.Guarded = c.Purse.Script, true
 	}
 	return true
 }

@@ -191,6 +191,9 @@ func (r *resolver) unseen() bool {
 
 // Overheard answers Peek.
 func (c *Channel) Overheard(txs []*wire.MsgTx) {
+	if c.contestStaleClose(txs) {
+		return
+	}
 	if c.resolver == nil {
 		c.stopIfClosing(txs)
 		return

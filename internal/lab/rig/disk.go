@@ -3,6 +3,7 @@ package rig
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/group/grouptest"
 )
 
@@ -61,6 +62,18 @@ func (n *Node) Override(d Disk) {
 		g.Overrides++
 	}
 	n.Restore(d)
+}
+
+// Tamper rewrites the records of the node's channels, as an earlier release could have left them, and restarts it.
+func (n *Node) Tamper(edit func(*channel.Channel)) {
+	n.shard.Saved = func(c *channel.Channel) {
+		edit(c)
+		c.Save()
+	}
+	n.Restore(n.Backup())
+	n.world.Run()
+	n.shard.Saved = n.checkSaved
+	n.Restore(n.Backup())
 }
 
 // SetAlone changes Options.Alone, as of the node's next start.
