@@ -39,6 +39,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		c.checkFunding(b)
 	} else {
 		c.Opening.findFunding(b)
+		c.Opening.noteRepaid(b)
 		c.Funding.ConfirmedAt = c.Opening.Height
 	}
 	if c.Opening.ZeroConf != nil {

@@ -40,6 +40,8 @@ type opening struct {
 	Aliased bool
 	// GivenUp, if not empty, is why the channel closes as soon as its funding is mined.
 	GivenUp string
+	// Repays is what the peer's push pays back, until the funding is final.
+	Repays []lnwire.Repayment `cbor:",omitempty"`
 
 	c *Channel
 }
@@ -137,7 +139,7 @@ func checkFunds(capacity ln.Sat, push ln.Msat, rate ln.FeeRate) error {
 }
 
 // Propose starts to open a channel. It raises Accepted and then FundingSigned, or OpenFailed.
-func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op.NewChannel) (*Channel, error) {
+func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op.NewChannel, repays []lnwire.Repayment) (*Channel, error) {
 	rate := env.openingRate(conn.Init, n.Capacity, n.Push)
 	switch err := checkFunds(n.Capacity, n.Push, rate); {
 	case err != nil:
@@ -156,7 +158,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	if n.ZeroConf {
 		c.Opening.ZeroConf = new(zeroConf)
 	}
-	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate}
+	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate, Repays: covered(repays, n.Push)}
 	m.ChannelTerms, m.ChannelKeys = c.Opening.terms(c.Opening.channelType())
 	c.send(m)
 	return c, nil
@@ -192,6 +194,7 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 		return nil, err
 	}
 	c.ID, c.Opening.TempID, c.Stage = m.ID, m.ID, accepted
+	c.Opening.Repays = covered(m.Repays, m.Push)
 	answer := &lnwire.AcceptChannel{On: c.on(), MinimumDepth: c.Opening.Depth}
 	answer.ChannelTerms, answer.ChannelKeys = c.Opening.terms(*m.ChannelType)
 	c.send(answer)

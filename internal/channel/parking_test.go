@@ -97,3 +97,54 @@ func TestAnOpenerCannotKeepAPhonesFloorDown(t *testing.T) {
 	w.Run()
 	rig.Equal(w, "refusals", len(rig.Sent[*lnwire.Warning](hub.Far.Out)), 1)
 }
+
+// leavesUnsigned has a hub pay and go silent, in a market that holds for 12 blocks. It returns the blocks that the payment has left.
+func leavesUnsigned(w *rig.World, hub *rig.End) uint32 {
+	paid := holdMany(w, hub, 1, 800_000)[0]
+	hub.Stop()
+	hub.Wire.Cut()
+	paid.Settle()
+	pass(w, 12)
+	rig.Equal(w, "status in a steady market", hub.Far.View().Status, op.ChannelOpen)
+	return blocksLeft(w, hub)
+}
+
+func closeIsMined(w *rig.World, e *rig.End) bool {
+	record, _ := w.Chain.Lookup(e.View().ClosingTx)
+	return record.Height != 0
+}
+
+func TestAPhoneWithNoCoinClosesBeforeARisingMarketPassesItsCommitment(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	for range leavesUnsigned(w, hub) - 1 {
+		w.Chain.SetFeeRate(min(5*w.Chain.FeeRate()/4, ln.SatPerVByte(400)))
+		pass(w, 1)
+	}
+	w.Must(closeIsMined(w, hub.Far), "the payment can be enforced", hub.Far.View())
+}
+
+// The first commitment pays 10 sat/vB and has nothing to punish. The latest pays 14.
+func TestAPhoneWithNoCoinClosesBeforeARisingMarketPassesOneThatCouldBeParked(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	nodes := []*rig.Node{w.Node("hub", rig.Options{Hub: true, Shards: 1}), w.Node("phone", rig.Options{})}
+	w.Fund(nodes[1:], 2_001_000)
+	phone := w.Open(nodes[1], 2_000_000, 0, nodes[0])[0]
+	phone.Pay(phone.Far, 1_500_000_000).Succeeds()
+	moveMarket(w, 7)
+	leavesUnsigned(w, phone.Far)
+	w.Chain.SetFeeRate(ln.SatPerVByte(9))
+	pass(w, 3)
+	w.Must(closeIsMined(w, phone), "the channel is closed in time", phone.View())
+}
+
+// Its commitment would not be mined, and a hub that comes back can still mend that.
+func TestAPhoneWithNoCoinDoesNotCloseEarlyOnceTheMarketHasPassedIt(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	leavesUnsigned(w, hub)
+	w.Chain.SetFeeRate(4 * w.Chain.FeeRate())
+	pass(w, 12)
+	rig.Equal(w, "status", hub.Far.View().Status, op.ChannelOpen)
+}

@@ -25,8 +25,6 @@ type (
 	Peek struct{ Outputs []wire.OutPoint }
 	// Lost names published transactions that another has beaten.
 	Lost struct{ TxIDs []chainhash.Hash }
-	// Owes says that the close has left us money of the peer's.
-	Owes struct{ Amount ln.Msat }
 	// Spent says that a block has closed the channel.
 	Spent struct {
 		Kind onchain.Kind
@@ -118,9 +116,7 @@ func (r *resolver) advance() (wake time.Time) {
 	for _, id := range act.Kept {
 		r.keep(c.commits.Find(false, id))
 	}
-	if act.Owed > 0 {
-		c.raise(&Owes{Amount: act.Owed})
-	}
+	r.owe(act.Owed)
 	for _, id := range act.Forfeited {
 		r.forfeit(c.commits.Find(false, id))
 	}

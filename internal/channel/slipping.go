@@ -37,7 +37,8 @@ func (c *Channel) worthClosingFor(h *commitments.HTLC) bool {
 }
 
 // slipping reports whether a settled payment cannot wait for its deadline, since a further rise would leave nothing of it. Either
-// claims already take over half of many such ones, or the commitment's outputs or a splice under it lack more than they may.
+// claims already take over half of many such ones, or the commitment's outputs or a splice under it lack more than they may,
+// or it will soon need a coin that we may not have.
 func (c *Channel) slipping(h *commitments.HTLC) bool {
 	slips := func(amount ln.Msat) bool { return c.marginal(amount) && !onchain.WorthBatching(amount, c.env.market()) }
 	switch {
@@ -46,8 +47,18 @@ func (c *Channel) slipping(h *commitments.HTLC) bool {
 	case slips(h.Amount):
 		return c.settledPassLimit(slips)
 	}
-	dear := c.bloated() && c.muchAtStake() || c.arrears() > cloggedStake/2
+	dear := c.bloated() && c.muchAtStake() || c.arrears() > cloggedStake/2 || c.nearlyOutrun()
 	return dear && c.settledPassLimit(c.claimable)
+}
+
+// nearlyOutrun reports whether a close that has to pay its own way still does, and would not after a rise of a third.
+func (c *Channel) nearlyOutrun() bool {
+	if !c.needsPrepaid() || c.commits.HeldRate() < c.env.market() || c.backed() {
+		return false
+	}
+	soon := 4 * c.env.market() / 3
+	_, parks := c.commits.OutOfReach(soon)
+	return c.commits.HeldRate() < soon || parks
 }
 
 // slippedAlarm is for a market that has jumped past them between two blocks.

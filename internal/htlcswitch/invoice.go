@@ -161,7 +161,10 @@ func (sw *Switch) Reverse(part *htlc.Reversal) {
 	if inv == nil {
 		return // It has been pruned. The export has the loss all the same.
 	}
-	inv.Reversed += part.Amount
+	if part.Amount < 0 && inv.Reversed == 0 {
+		return // A peer may say of any invoice that it pays it back.
+	}
+	inv.Reversed = max(0, inv.Reversed+part.Amount)
 	if inv.Reversed == 0 {
 		sw.setStatus(inv, op.InvoicePaid)
 	} else {

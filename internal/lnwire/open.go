@@ -64,6 +64,7 @@ type OpenChannel struct {
 	Flags   uint8 // bit 0 asks to announce the channel
 	ChannelTerms
 	ChannelKeys
+	Repays []Repayment
 	Extension
 }
 
@@ -79,6 +80,7 @@ func (m *OpenChannel) layout(c *Coder) {
 	m.codeKeys(c)
 	c.U8(&m.Flags)
 	m.codeRecords(c)
+	codeRepayments(c, &m.Repays)
 }
 
 // AcceptChannel agrees to an OpenChannel.

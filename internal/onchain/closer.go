@@ -153,8 +153,8 @@ type Result struct {
 	Lapsed, Regained []uint64
 	// Kept names the offered HTLCs that were reported as paid, and have come back to us all the same.
 	Kept []uint64
-	// Owed is the sum of the forwards among them. Their payers have paid, so it is the peer's.
-	Owed ln.Msat
+	// Owed names the forwards among them. Their payers have paid, so the money is the peer's.
+	Owed []uint64
 	// Forfeited names those that were reported as failed, and that the peer has claimed all the same.
 	Forfeited []uint64
 	// WrittenOff names the received HTLCs whose preimages we have and whose money the close does not bring us,

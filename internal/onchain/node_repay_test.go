@@ -1,13 +1,16 @@
 package onchain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -35,4 +38,64 @@ func TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce(t *testing.T) {
 		require.Equal(w.t, []ln.Msat{stake.Msat()}, balances)
 		w.balance(gains{payer: -stake, payee: stake})
 	})
+}
+
+// takenBack has the hub collect a forward, and then win its timeout while the payee is out of its reach.
+func takenBack(w *town) *rig.Payment {
+	r := w.startRace(w.payer, w.payee)
+	require.NoError(w.t, w.Chain.Submit(r.timeout))
+	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
+	r.payment.Succeeds()
+	w.payee.Wire.Cut()
+	r.finish(true)
+	require.Equal(w.t, op.InvoiceReversed, invoiceOf(w.payee, r.payment).Status)
+	return r.payment
+}
+
+func TestAnInvoiceIsPaidAgainOnceItsRepaymentIsFinal(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := takenBack(w)
+	w.hub.Crash()
+	w.Heal()
+	w.Advance(2 * time.Minute)
+	for range chain.FinalDepth {
+		require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, p).Status)
+		w.payee.Crash()
+		w.Mine(1)
+	}
+	invoice := invoiceOf(w.payee, p)
+	require.Equal(t, []any{op.InvoicePaid, stake.Msat(), ln.Msat(0)}, []any{invoice.Status, invoice.Received, invoice.Reversed})
+	w.Heal()
+	w.balance(gains{payer: -stake, payee: stake})
+}
+
+func TestAPeerIsBelievedOnlyForWhatItPaysBack(t *testing.T) {
+	t.Parallel()
+	unpaid := ln.Hash{1}
+	for name, c := range map[string]struct {
+		edit     func(*lnwire.OpenChannel)
+		reversed ln.Msat
+	}{
+		"more than the push":    {func(m *lnwire.OpenChannel) { m.Repays[0].Amount++ }, stake.Msat()},
+		"a part":                {func(m *lnwire.OpenChannel) { m.Repays[0].Amount -= 5 }, 5},
+		"an invoice still open": {func(m *lnwire.OpenChannel) { m.Repays[0].Hash = unpaid }, stake.Msat()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			p := takenBack(w)
+			rig.Ask[op.Invoice](w.payee.Node, &op.AddInvoice{Hash: unpaid, Amount: stake.Msat()})
+			w.payee.Out.Release()
+			w.payee.Far.Out.Release()
+			w.payee.Wire.Connect()
+			rig.Edit(w.payee.Far.Out, c.edit)
+			w.Advance(2 * time.Minute)
+			w.Mine(6)
+			require.True(t, slices.ContainsFunc(w.payee.Channels(), func(c op.Channel) bool { return c.Status == op.ChannelOpen }))
+			invoice := invoiceOf(w.payee, p)
+			require.Equal(t, []any{op.InvoiceReversed, c.reversed}, []any{invoice.Status, invoice.Reversed})
+			require.Equal(t, op.InvoiceOpen, rig.Ask[op.Invoice](w.payee.Node, &op.GetInvoice{Hash: unpaid}).Status)
+		})
+	}
 }

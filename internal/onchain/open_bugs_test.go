@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
-	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -25,18 +24,6 @@ func TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks(t *testing.T) {
 		w.Mine(1)
 	}
 	openbugs.Expect(t, "known-4", len(published(w.payee.Node, funding)) == 0, "no revoked commitment is published")
-}
-
-func TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed(t *testing.T) {
-	t.Parallel()
-	w := newTown(t)
-	r := w.startRace(w.payer, w.payee)
-	require.NoError(t, w.Chain.Submit(r.timeout))
-	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
-	r.finish(true)
-	r.payment.Succeeds()
-	status := invoiceOf(w.payee, r.payment).Status
-	openbugs.Expect(t, "known-2", status == op.InvoicePaid, "payer and payee agree that it was paid", status)
 }
 
 func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {

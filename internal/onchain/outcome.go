@@ -51,7 +51,7 @@ func (t *turn) reportKept(index int, o *output) {
 		t.state.Kept.add(index)
 		t.result.Kept = append(t.result.Kept, t.snap.HTLCs[index].ID)
 		if !t.snap.HTLCs[index].Own && !t.state.Behind {
-			t.state.Owed += t.snap.HTLCs[index].Amount
+			t.state.Owing = append(t.state.Owing, t.snap.HTLCs[index].ID)
 		}
 	}
 }
@@ -59,8 +59,8 @@ func (t *turn) reportKept(index int, o *output) {
 // reportOwed waits until no more can be kept, so that one close makes one debt.
 func (t *turn) reportOwed() {
 	open := func(o output) bool { return t.timesOut(&o) && !t.final(o.SpentAt) }
-	if t.state.Owed > 0 && (t.result.Status.Finished || !slices.ContainsFunc(t.state.Outputs, open)) {
-		t.result.Owed, t.state.Owed = t.state.Owed, 0
+	if len(t.state.Owing) > 0 && (t.result.Status.Finished || !slices.ContainsFunc(t.state.Outputs, open)) {
+		t.result.Owed, t.state.Owing = t.state.Owing, nil
 	}
 }
 

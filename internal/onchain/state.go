@@ -70,8 +70,8 @@ type state struct {
 	Kept   htlcSet             `cbor:",omitempty"`
 	// Shown has the preimages in spends of a commitment that the snapshot lacks, for HTLCs that are added later.
 	Shown []ln.Preimage `cbor:",omitempty"`
-	// Owed is what has yet to be reported as Result.Owed.
-	Owed ln.Msat `cbor:",omitzero"`
+	// Owing is what has yet to be reported as Result.Owed.
+	Owing []uint64 `cbor:",omitempty"`
 	// Forfeited has the offered HTLCs reported as that.
 	Forfeited htlcSet `cbor:",omitempty"`
 	// WrittenOff has the received HTLCs reported as that.

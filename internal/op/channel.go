@@ -53,6 +53,8 @@ type NewChannel struct {
 	Push     ln.Msat
 	// ZeroConf proposes a channel for an order, which is used before it confirms.
 	ZeroConf bool `cbor:",omitzero"`
+	// Repays names the lost channel whose debt the push is.
+	Repays ln.ShortID `cbor:",omitzero"`
 }
 
 // Opened lists the channels in the order of the request.

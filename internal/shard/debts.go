@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -25,6 +26,8 @@ type debt struct {
 	Lost   ln.ShortID
 	Peer   ln.NodeID
 	Amount ln.Msat
+	// Parts are the forwards that it is for, if any.
+	Parts []lnwire.Repayment `cbor:",omitempty"`
 	// Asked says that the control group has yet to answer. Channel is then the new one, until its funding is mined.
 	Asked   bool       `cbor:",omitzero"`
 	Channel ln.ShortID `cbor:",omitzero"`
@@ -43,16 +46,23 @@ func (s *shard) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 func (s *shard) channelEnded(e *entry) {
 	s.discharge(e.Alias)
 	if owed := e.OwedToPeer(); owed > 0 {
-		s.owe(e, owed)
+		s.owe(e, owed, nil)
 	}
 }
 
 // owe enters a channel's one debt.
-func (s *shard) owe(e *entry, amount ln.Msat) {
-	d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: amount}
+func (s *shard) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
+	d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: amount, Parts: parts}
 	s.orders.debts = append(s.orders.debts, d)
 	s.orders.repayAt = s.shared.Now
 	s.saveDebt(d)
+}
+
+func (s *shard) partsOwed(lost ln.ShortID) []lnwire.Repayment {
+	if i := slices.IndexFunc(s.orders.debts, func(d *debt) bool { return d.Lost == lost }); i >= 0 {
+		return s.orders.debts[i].Parts
+	}
+	return nil
 }
 
 // discharge ends the debt that a channel has paid, if any.
@@ -81,7 +91,7 @@ func (s *shard) tickDebts() {
 			if s.Sell != nil {
 				size += s.Sell.Spare
 			}
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(size), Push: d.Amount}})
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(size), Push: d.Amount, Repays: d.Lost}})
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}

@@ -108,7 +108,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Lost:
 		s.tell(&letters.Forget{TxIDs: ev.TxIDs})
 	case *channel.Owes:
-		s.owe(e, ev.Amount)
+		s.owe(e, ev.Amount(), ev.Parts)
 	case *channel.Spent:
 		s.fundingSpent(e, ev)
 	}

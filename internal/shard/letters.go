@@ -63,7 +63,7 @@ func (s *shard) tell(letter letters.ToControl) { s.box.Send(group.Control, lette
 func (s *shard) propose(m *letters.Propose) {
 	failure := op.Errorf(op.PeerOffline, "peer %v is not connected", m.Channel.Peer)
 	if r := s.peers[m.Channel.Peer]; r != nil && r.conn != nil {
-		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel)
+		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.partsOwed(m.Channel.Repays))
 		if err == nil {
 			s.adopt(c)
 			return
