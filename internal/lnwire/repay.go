@@ -3,7 +3,7 @@ package lnwire
 import "harborlane.example/spliced/internal/ln"
 
 // repaysRecord, in open_channel, lists what its push pays back.
-const repaysRecord = 41113
+const repaysRecord = 41115
 
 // Repayment is an HTLC that the sender collected from its payer, and then took back from the receiver on chain.
 type Repayment struct {

@@ -24,4 +24,16 @@ forms can no longer set their scene. With 5e3de31 as the payer all three do, and
 
 **Cost.** None found.
 
-**Left** by an earlier release, and in the known issues. A payment that an earlier release has already taken over a signed close cannot be undone. Only a force-close that is mined first saves it.
+**A payment that an earlier release has already taken** (`channel/staleclose.go`). That release stored neither its offers nor the balances that they paid, so the disk cannot say whether a closing channel is harmed. The transaction can.
+A channel that such a release sealed looks into the mempool every 15 s. If a close there pays less than its balance, or lacks an HTLC that it has taken, it publishes its commitment at once, and its wallet stops repeating that close.
+It does not wait for the peer to confirm its disk, since a sealed channel's balance cannot have fallen in a lost state.
+
+`TestACloseThatLacksAPaymentOfAnEarlierReleaseIsOutbid` fails in all seven cases without that, and `TestASoundCloseOfAnEarlierReleaseIsLeftAlone` is its control. The script's scene was also played on 5e3de31 up to the theft, and the hub then
+upgraded, as one machine and as three. Both times the commitment replaced the close, and the 400,000 sat were kept.
+
+**Rejected.** Force-closing every channel that is closing at the upgrade. It would put an honest close, and the HTLCs that it waits for, on chain, and a cheat would still have its turn first.
+
+## Given up
+
+A close that is mined before the upgraded node sees it, or that pays more than the commitment. The signature is good for ever, and the commitment's fee is fixed.
+`TestOpenBugACloseThatLacksAPaymentOfAnEarlierReleaseIsMinedUnseen`.

@@ -12,6 +12,8 @@ It counts as the peer's allowance when we take a payment or raise the rate, so t
 **Tests.** `TestABurstFromAPeerThatTakesNoAllowanceIsNeverRefused`, `TestAnHTLCMayTakeThePlaceOfOneWhoseRemovalIsUnderWay`, `TestHTLCsFromBeforeAnUpgradeAreTakenPastTheFirstAllowance`
 and `TestPaymentsThatPileUpOnAnOldChannelAreFailedBeforeOneIsRefused`. The finder's script passes with the released phone, lnd and Core Lightning.
 
+The third test was later run with its fix taken out, so that `raiseAllowed` set a channel's first allowance before its answer. It failed: the hub refused the repeated HTLCs as `more HTLCs than its allowance`.
+
 **Wrong first.** I counted the fixed allowance as a spliced peer's is counted, with the HTLCs whose removal is under way. Every test passed, and both real programs had their channel stopped, since BOLT 2 leaves those out.
 
 **Cost.** Such a peer has 30 payments in flight toward us at most, as with eclair or Core Lightning by default, and for the life of the channel. From about 150 sat/vB the channel carries 200,000 sat at a time.

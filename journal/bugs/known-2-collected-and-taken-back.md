@@ -21,10 +21,14 @@ and a miner that ignores the claim can ignore that spend too.
 
 **Rejected.** Raising the timeout to force a decision: it pays up to half of the HTLC to take money from a payee that has claimed it.
 
+**The invoice** stayed `reversed` after that, though its payer had `succeeded`. The hub's word alone would not do, since it comes before any money, and nor would matching a push by its amount.
+So `open_channel` names the hashes that its push pays back (`channel/repaid.go`). The payee keeps as many as the push covers, and takes them off what was reversed once the funding is 3 deep. Anybody who pushes that money has paid the invoice, so the name needs no proof.
+A negative reversal used to make any invoice `paid`, which would have let a stranger do so to an open one. It now counts only against what was reversed.
+
+`TestAnInvoiceIsPaidAgainOnceItsRepaymentIsFinal` fails without it, and replaces the test that was expected to fail. `TestAPeerIsBelievedOnlyForWhatItPaysBack` plays a hub that lies.
+The cost is one optional record in `open_channel`. The export keeps the `loss` and the new channel's balance, which cancel.
+
 ## Given up
 
 The race itself stays. A second reading, by a model that had not written the above, found no way to take a signed timeout back. The money is made good only by a hub that is honest and can open a channel.
-
-The payee's invoice then stays `reversed`, though its payer has `succeeded`: `TestOpenBugAnInvoiceThatTheHubHasPaidBackStaysReversed`. That is true of the payment, and the export has both its `loss` and the new channel's balance.
-The hub's word that it counts the HTLC as paid comes before any money does, so taking it would make `paid` a lie whenever the push fails. Matching a push by its amount would take a gift for a repayment.
-It could be mended between spliced nodes, by naming the hashes in `open_channel` and keeping them until the funding is final. That is a new extension for a status that errs toward "not paid", and it was not built.
+A payee that is older, or is not spliced, gets the money and not the status, as do the invoices past the 100th of one close.

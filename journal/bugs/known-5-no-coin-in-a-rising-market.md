@@ -30,4 +30,15 @@ A coin deposited in the last 18 blocks still saves the payment, and the alarm as
 **A third reading** agrees. A larger anchor would not end the bug either: it is one more bound, chosen before the market is known, and neither an older peer nor a channel that is open today has it.
 Nothing on the phone's disk enters into it, so a copy and an overwrite make no difference.
 
-So it stays open. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.
+**A market that climbs is now outrun** (`channel/slipping.go`). The third idea of the first table was weighed wrongly: it need not touch an outage, only a peer that has left over 100,000 sat of settled payments unsigned for 6 blocks.
+The phone then closes when the market is within a quarter of its commitment's rate, while that can still be mined. Once the market is past, it waits, since only the peer can then help.
+`TestAPhoneWithNoCoinClosesBeforeARisingMarketPassesItsCommitment` fails without that. `TestAPhoneWithNoCoinDoesNotCloseEarlyOnceTheMarketHasPassedIt` has the other side.
+
+It costs a channel whose honest hub is away for an hour of rising fees just after such a payment. On a channel too small for its commitment to run ahead, the fees need not rise. And a snapshot from just that moment may publish sooner than in [known-4](known-4-an-old-disk-publishes.md).
+A phone that has restarted still waits for its last call, unless the claims are an eighth of its balance or it has run in two spells with no answer.
+
+**The larger anchor was then tried,** in a copy of the tree: anchors of 20,000 sat, and a child with no coin. A payment taken at 5 sat/vB was enforced at 20, 40 and 50 sat/vB, and lost at 60 and 100. So 1% of the channel buys one more bound.
+With both ends off for 16 blocks after a close, a stranger took each anchor whole, and a hub can close whenever its phone is off. That is a loss in plain use, to narrow one that needs a cheat and a jump.
+An anchor with another script, on the phone's own commitment only, would avoid it. That is a new type of channel, with a bond for what a cheat keeps of it, and was not built.
+
+So it stays open for a jump. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.

@@ -19,3 +19,6 @@
 
 A jump between two blocks that lasts until the expiry. Both signatures were given while the splice paid the market, and paying for it afterwards costs more than the payment. Only refusing large payments during every splice would stop it,
 and keeping them going is what the product is for. `TestOpenBugAJumpInFeesPricesOutACloseOnASplice`.
+
+A second model tried to refute this, by reading: replace the splice with our commitment on the old funding and its child, as a package, which costs the splice's old fee and not what it lacks.
+A mempool replaces only a family of two that way, so the payer defeats it with two small descendants of its own change. btcd takes no packages at all.

@@ -17,7 +17,10 @@ Each funding now stores the least *reach* of the peer's commitments: the rate th
 **Cost.** The first commitment of a channel that the phone opened alone has nothing of the hub's. Once the market passes its rate, which was twice that day's, such a phone needs a coin or a splice to receive over 100,000 sat at a time.
 An alarm for that state was tried, and would stand for months on sound channels. It shows only after a refusal.
 
+**A market that climbs toward the reach.** A second model tried to refute what follows, and found that it does not hold for a slow rise. A phone whose settled payments stay unsigned now closes within a quarter of the reach,
+while its own commitment can still be mined. `TestAPhoneWithNoCoinClosesBeforeARisingMarketPassesOneThatCouldBeParked`. Taking the worst for an earlier release's commitments would keep every upgraded phone to 100,000 sat from 5 sat/vB.
+
 ## Given up
 
-A market that passes the reach after the payment was taken, as in [known-5](known-5-no-coin-in-a-rising-market.md), and commitments that an earlier release signed, whose balances were not stored.
+A market that passes the reach after the payment was taken, and before it has been settled for 6 blocks, as in [known-5](known-5-no-coin-in-a-rising-market.md), and commitments that an earlier release signed, whose balances were not stored.
 `TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC` shows that the close then has no way out.

@@ -21,3 +21,6 @@ A member prices each draft by its inputs, and applies the same rule to a settlem
 A settlement that the market has just left, or that pays between half and all of its rate. The strict rule cannot be had together with the main job: in `harbor.toml` the market goes from 5 to 30 sat/vB under an open settlement of the busiest merchants,
 whose large payments must go on. A member cannot tell that hub from a thief, since a child is not shown to it, and a replacement leaves the cheap candidate valid. Nor can it see whether the hub's own inputs allow padded witnesses.
 `TestOpenBugAMemberIsRobbedOverASettlementThatTheMarketHasJustLeft`.
+
+A second model tried to refute this, by reading. An early close, as for [known-5](known-5-no-coin-in-a-rising-market.md), has no moment to act in: a settlement that pays the market is mined, and one that does not already holds the close up.
+Keeping preimages back once the hub leaves some unsigned bounds nothing, since one payment can be the whole sum.
