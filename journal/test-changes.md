@@ -289,6 +289,19 @@ Read up to 2698167, by a model that wrote none of them.
 | The lab's `Took` waits for news; `SlipOld`; the simulated machine's `stop` and `copied` | Set-up only |
 | **Refused:** not counting blackouts against the 20 s in which a fault's step must come ([flakes-2](bugs/flakes-2-the-wait-for-a-step-starves-it.md)) | Its tests pass, but it is looser. It stops the clock until the hub is back, so it excuses the hub's own recovery as well as the planned outage. Nor was it seen to save a failing run of the test that it was for |
 
+### After 2698167
+
+Read up to c4b6893, by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `lastword_test.go` and the simulated machine's start read the word inside `wal.OpenAfter` | As strict. They follow the product's new order, and keep every scene, seed and assertion. With the log's position left unchecked, three cases of the first and two of `TestALastWordVouchesForNoOldDisk` fail. Without the voiding, the new case does |
+| `TestACloseThatWouldPayLNDDustIsForced` | Stricter by one assertion |
+| `eachRelease` | A helper was split from it |
+| Eight new tests, six of them of open bugs | They replace none |
+
+No test had covered withdrawing the last word at a snapshot. `TestALastWordVouchesForNoDiskFromBeforeASnapshot` does, and fails with that line taken out.
+
 ### Scripts that no longer set their scene
 
 Each stand-in here was seen to fail with its fix taken out.

@@ -158,6 +158,41 @@ func TestALastWordVouchesForNoOldDisk(t *testing.T) {
 	}
 }
 
+// A snapshot goes to the store and not to the log, so the log's position cannot tell the disk from the one before it.
+func TestALastWordVouchesForNoDiskFromBeforeASnapshot(t *testing.T) {
+	for _, goesBack := range []bool{true, false} {
+		t.Run(fmt.Sprint("goes back ", goesBack), func(t *testing.T) {
+			w := newWorld(t, 1, 3, 1).onHostsThatStayUp()
+			w.retain = 0
+			require.True(t, w.run(10*time.Second, w.whole))
+			w.run(time.Second, nil)
+			m := w.machines[1]
+			w.isolate(1)
+			for range 20 {
+				w.put(0)
+			}
+			w.run(2*time.Second, nil)
+			clear(w.cut)
+			clear(w.seen)
+			require.True(t, w.run(5*time.Second, func() bool { return w.seen["copied a group's state"] > 0 }))
+			old := m.copyDisk()
+			require.True(t, w.run(time.Second, func() bool { return !outsideRaft(m.status()) }), "it joins, and has yet to flush")
+			if !goesBack {
+				w.run(time.Second, nil)
+				old = m.copyDisk()
+			}
+			w.isolate(2)
+			m.restartOn(old)
+			require.Equal(t, !goesBack, w.reads(0, 20*time.Second))
+			if goesBack {
+				require.Contains(t, m.status().Reason, "cannot tell whether its disk is current")
+			}
+			clear(w.cut)
+			w.recover()
+		})
+	}
+}
+
 // Machine 0 never hears the life on another host, since it is sidelined then. Only the membership shows that there was one.
 func TestALastWordDoesNotOutlastAMembership(t *testing.T) {
 	w := runningOnHostsThatStayUp(t)
