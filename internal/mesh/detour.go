@@ -7,21 +7,35 @@ import (
 )
 
 // Two machines that both reach a third can talk. Each echo lists the machines that its sender has links to. While
-// a link is down or avoided, its messages go through the first machine that lists the far end, and through no other.
+// a link is down or avoided, its messages go through the first machine with the best way to the far end, and through no other.
 
-// appendEcho appends the count of alive frames, the number of links that are up, and their machines.
+// appendEcho appends the count of alive frames, and two lists of machines: those to which a link is up, and those to which it is prompt.
 func (m *Mesh) appendEcho(data []byte, alive uint64) []byte {
+	return m.appendLinks(m.appendLinks(binary.AppendUvarint(data, alive), (*link).isUp), (*link).prompt)
+}
+
+func (m *Mesh) appendLinks(data []byte, which func(*link) bool) []byte {
 	var linked []int
 	for l := range m.allLinks {
-		if l.isUp() {
+		if which(l) {
 			linked = append(linked, l.machine)
 		}
 	}
-	data = binary.AppendUvarint(binary.AppendUvarint(data, alive), uint64(len(linked)))
+	data = binary.AppendUvarint(data, uint64(len(linked)))
 	for _, machine := range linked {
 		data = binary.AppendUvarint(data, uint64(machine))
 	}
 	return data
+}
+
+func readLinks(in *bufio.Reader) (linked []int, err error) {
+	count, err := readMachine(in)
+	for ; count > 0 && err == nil; count-- {
+		var machine int
+		machine, err = readMachine(in)
+		linked = append(linked, machine)
+	}
+	return linked, err
 }
 
 func (l *link) readEcho(in *bufio.Reader) error {
@@ -29,20 +43,19 @@ func (l *link) readEcho(in *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	count, err := readMachine(in)
-	var onward []int
-	for ; count > 0 && err == nil; count-- {
-		var machine int
-		machine, err = readMachine(in)
-		onward = append(onward, machine)
+	onward, err := readLinks(in)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.onward = onward
-		l.lag.acknowledge(alive)
+	promptly, err := readLinks(in)
+	if err != nil {
+		return err
 	}
-	return err
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.onward, l.promptly = onward, promptly
+	l.lag.acknowledge(alive)
+	return nil
 }
 
 func (m *Mesh) allLinks(yield func(*link) bool) {
@@ -59,23 +72,40 @@ func (m *Mesh) path(to int) (*link, route) {
 	if own.prompt() {
 		return own, route{}
 	}
-	best, r := own, route{}
+	best, r, grade := own, route{}, noWay
+	if own.isUp() {
+		grade = lateWay
+	}
 	for l := range m.allLinks {
-		switch {
-		case !l.leadsTo(to):
-		case l.prompt():
-			return l, route{passOn, to}
-		case !best.isUp():
-			best, r = l, route{passOn, to}
+		if g := l.wayTo(to); g > grade {
+			best, r, grade = l, route{passOn, to}, g
 		}
 	}
 	return best, r
 }
 
-func (l *link) leadsTo(machine int) bool {
+// way grades a path by where it is late, worst first.
+type way int
+
+const (
+	noWay way = iota
+	lateWay
+	lateOnward
+	promptWay
+)
+
+func (l *link) wayTo(machine int) way {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.up && slices.Contains(l.onward, machine)
+	switch {
+	case !l.up || !slices.Contains(l.onward, machine):
+		return noWay
+	case l.lag.avoided():
+		return lateWay
+	case !slices.Contains(l.promptly, machine):
+		return lateOnward
+	}
+	return promptWay
 }
 
 // Detour returns the machine through which another is reached, if the link to that is down or avoided, and there is one.

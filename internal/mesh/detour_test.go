@@ -25,16 +25,16 @@ func (m muffled) Write(b []byte) (int, error) {
 	return m.Conn.Write(b)
 }
 
-// trio is three machines. The first one's connections to the last go through spoil.
-type trio struct {
-	machines [3]*Mesh
-	last     [3]atomic.Value
+type crew struct {
+	machines []*Mesh
+	last     []atomic.Value
 }
 
-func newTrio(t *testing.T, spoil func(net.Conn) net.Conn) *trio {
+// newCrew has a machine for each spoil, through which that one's connections to machine 2 go, unless it is nil.
+func newCrew(t *testing.T, spoil ...func(net.Conn) net.Conn) *crew {
 	var (
-		m         trio
-		listeners [3]net.Listener
+		m         = crew{make([]*Mesh, len(spoil)), make([]atomic.Value, len(spoil))}
+		listeners = make([]net.Listener, len(spoil))
 		addrs     []string
 		err       error
 	)
@@ -48,8 +48,8 @@ func newTrio(t *testing.T, spoil func(net.Conn) net.Conn) *trio {
 			Self: i, Machines: addrs, Secret: [32]byte{1}, Listener: listeners[i], Log: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-				if i == 0 && addr == addrs[2] {
-					return spoil(conn), err
+				if spoil[i] != nil && addr == addrs[2] {
+					return spoil[i](conn), err
 				}
 				return conn, err
 			},
@@ -61,7 +61,7 @@ func newTrio(t *testing.T, spoil func(net.Conn) net.Conn) *trio {
 	return &m
 }
 
-func (m *trio) arrives(t *testing.T, text string) {
+func (m *crew) arrives(t *testing.T, text string) {
 	require.Eventually(t, func() bool {
 		m.machines[0].Send(2, [][]byte{[]byte(text)})
 		return m.last[2].Load() == text+" from 0"
@@ -71,7 +71,7 @@ func (m *trio) arrives(t *testing.T, text string) {
 func TestAMessageGoesRoundALinkThatCarriesOnlyEchoes(t *testing.T) {
 	t.Parallel()
 	var cut atomic.Bool
-	m := newTrio(t, func(conn net.Conn) net.Conn { return muffled{conn, &cut} })
+	m := newCrew(t, func(conn net.Conn) net.Conn { return muffled{conn, &cut} }, nil, nil)
 	m.arrives(t, "before")
 	cut.Store(true)
 	m.arrives(t, "during")
@@ -93,8 +93,21 @@ func (c trickling) Write(b []byte) (int, error) {
 
 func TestAMessageGoesRoundALinkThatOnlyTrickles(t *testing.T) {
 	t.Parallel()
-	m := newTrio(t, func(conn net.Conn) net.Conn { return trickling{conn} })
+	m := newCrew(t, func(conn net.Conn) net.Conn { return trickling{conn} }, nil, nil)
 	require.Eventually(t, func() bool { return m.machines[0].Connected(2) }, time.Minute, 10*time.Millisecond)
 	m.machines[0].Send(2, [][]byte{make([]byte, 20<<20)})
+	m.arrives(t, "behind three minutes of others")
+}
+
+func TestADetourWhoseSecondLinkTricklesIsLeftForASoundOne(t *testing.T) {
+	t.Parallel()
+	var cut atomic.Bool
+	m := newCrew(t, func(conn net.Conn) net.Conn { return muffled{conn, &cut} }, func(conn net.Conn) net.Conn { return trickling{conn} }, nil, nil)
+	cut.Store(true)
+	require.Eventually(t, func() bool {
+		through, ok := m.machines[0].Detour(2)
+		return ok && through == 1
+	}, time.Minute, 10*time.Millisecond)
+	m.machines[1].Send(2, [][]byte{make([]byte, 20<<20)})
 	m.arrives(t, "behind three minutes of others")
 }

@@ -33,6 +33,7 @@ type link struct {
 	up         bool
 	upSince    time.Time
 	onward     []int // the machines that the far end has links to
+	promptly   []int // and those of them that it does not avoid
 	lag        lag
 	queued     []byte
 	wrote      time.Time // when the last write began
