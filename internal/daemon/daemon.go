@@ -117,7 +117,7 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 
 	select {
 	case <-ctx.Done():
-		d.log.Info("stopping")
+		d.log.Info("stopping", "cause", context.Cause(ctx))
 		d.giveNotice(context.WithoutCancel(ctx))
 	case <-d.Host.Done():
 		err = fmt.Errorf("the node stopped: %w", cmp.Or(d.Host.Err(), errors.New("its host was closed")))

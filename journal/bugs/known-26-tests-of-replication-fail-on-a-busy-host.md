@@ -26,6 +26,10 @@ secret. A machine of another test that came to listen there was taken for it.
 A panic, a fatal error and a clean stop all write to the log, so the likeliest end is a signal from outside, such as the kernel's for want of memory. Two guesses were wrong: these tests' processes have no
 signal on their parent's death, and their ports stay reserved. A test that fails now prints how each machine's process ended.
 
+A second model ran it 116 more times under the race detector, three at once on one core, and froze its processes at random 2,584 times, for up to 12 s. No API refused a connection. One run failed in its set-up, where an opening was refused as `peer_offline`, as it is if a peer is frozen for long.
+So the cause is still unknown. By reading, a node says why it stops before its API closes, unless that API's own `accept` fails for good, when it says so just after. That leaves a signal, or a disk too full for the log.
+One such signal is now logged: see [the hangup](lead-a-hangup-ends-a-node-unsaid.md). It would have ended the test's own process too.
+
 ## A fifth: `TestAHungDiskCostsItsMachineItsLeads`
 
 Its case of a read failed in 8 of 16 runs under the race detector, eight at once on two cores. The stacks of the reads that hung told why: on a slow host a compaction's comes first. The machine then hands over
