@@ -22,7 +22,7 @@ The longest pause was longer than the longest turn and the longest late timer to
 | The 4,800 peers, on two | 95 s | 0.1 s | 95 s |
 
 So the rest is the queue for a thread, which in the lab holds thousands of phones, and on a real phone one. A paused channel's group has a shorter queue, and that run's longest pause was 1.55 s.
-The run collapsed, as the first two did. Its audit said `wrong` with 14,736 payments unfinished, which it [could say falsely](lab-audit-after-an-unfinished-drain.md) then; I did not trace those channels.
+The run collapsed, as the first two did. Its audit said `wrong` with 14,736 payments unfinished, which it [could say falsely](lab-audit-after-an-unfinished-drain.md) then; I did not trace those channels. That file has a later trace.
 
 **One bug in the pause did turn up,** by reading. A late step takes its calls before its timers, so it refused the payments that had waited as `paused`, however long ago the deadline was. `Offer` now ends an
 overdue pause first, and no end refuses a payment for its own pause after 1.75 s. `TestNoPaymentIsRefusedForAPauseThatIsOverdue` fails without that. It costs one comparison.
@@ -31,3 +31,6 @@ overdue pause first, and no end refuses a payment for its own pause after 1.75 s
 
 The `pause` event and the channel's status still show the time for which the node did not run: `TestOpenBugAPauseLastsWhileItsNodeGetsNoProcessor`. No timer fires in a node that has no processor, and it serves no
 payment meanwhile, paused or not. Dating the end by the deadline would only hide that.
+
+A second model tried to refute this by having the other end, or a thread of higher priority, end the pause. The other end already does so by its own clock, and only the starved node can store its own side.
+A higher priority needs a privilege, and does not help a process that is frozen or throttled.

@@ -10,4 +10,13 @@
 
 **Test.** Two cases of `TestRealRunPassesAndDoctoredOnesDoNot`. One fails without it, and the other holds a payment that ended in time to its exact amount.
 
-**Not shown.** That this explains all the channels of those two runs, whose records were not kept. Two more runs collapsed as far, finished their payments, and were exact.
+## A second cause
+
+The records of those two runs were not kept, so a second model ran `rush.toml --scale 0.1` again, at loads of 2 to 10, with the hub on one core and the peers on one or two. Of five runs, the two that left payments unfinished said `wrong`.
+
+**No money was wrong.** Every channel's balances passed, at both ends. What failed was that the ends had different commitment numbers, on 83 and 1,711 channels. The starved peers had been read about 64 and 114 s after the hub,
+and in each difference that the history has, the peer's end is the one ahead. Most of those channels had carried a payment since, and the others were a commitment or two ahead, as after a fee update.
+
+**Fix** (`numbersAgree` in `lab/audit/unfinished.go`). After such a drain, the end that was read later may be ahead. It may never be behind, and the balances are held as before.
+
+**Test.** Three more cases of the same test. One failed before, and two require `wrong`: for an end that is behind, and in a run that drained. A new run with 90,834 payments unfinished said `unfinished`.

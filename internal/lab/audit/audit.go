@@ -61,6 +61,8 @@ type channel struct {
 	// splices is in order of wave.
 	splices   []*record.Splice
 	peer, hub *op.Channel
+	// peerRead and hubRead are when those were read.
+	peerRead, hubRead span
 
 	// disturbed has the times excused by the peer's own stalls and absences.
 	disturbed []span
@@ -159,9 +161,9 @@ func (a *auditor) sort() {
 	for i := range a.run.Finals {
 		s := &a.run.Finals[i]
 		if c := a.byID[s.Channel.ID]; c != nil && s.Hub {
-			c.hub = &s.Channel
+			c.hub, c.hubRead = &s.Channel, s.Span
 		} else if c != nil {
-			c.peer = &s.Channel
+			c.peer, c.peerRead = &s.Channel, s.Span
 		}
 	}
 	for i := range a.channels {

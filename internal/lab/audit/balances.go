@@ -151,7 +151,7 @@ func (a *auditor) checkChannel(c *channel, b *books) {
 			a.fail("Channel %d has %d sat on chain behind balances of %d msat", c.number, a.ledger.unspent(end.Funding), atPeer+atHub)
 		}
 	}
-	if c.peer.Funding != c.hub.Funding || c.peer.LocalNumber != c.hub.RemoteNumber || c.peer.RemoteNumber != c.hub.LocalNumber {
+	if c.peer.Funding != c.hub.Funding || !a.numbersAgree(c) {
 		a.fail("The ends of channel %d disagree on its funding or its commitment numbers", c.number)
 	}
 }

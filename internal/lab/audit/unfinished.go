@@ -60,6 +60,17 @@ func (a *auditor) isMoving(c *channel) bool {
 	return a.run.Unfinished != "" && (busy(c.peer) || busy(c.hub) || c.peerLeeway != leeway{}) || a.isSplicing(c)
 }
 
+// numbersAgree lets the end that was read later be ahead, in a run that did not drain. A fee update or a payment
+// that fails may come between the readings, and leave both at rest with the same balances.
+func (a *auditor) numbersAgree(c *channel) bool {
+	hasAll := func(end, other *op.Channel) bool {
+		return end.LocalNumber >= other.RemoteNumber && end.RemoteNumber >= other.LocalNumber
+	}
+	peerHasAll, hubHasAll := hasAll(c.peer, c.hub), hasAll(c.hub, c.peer)
+	return peerHasAll && hubHasAll ||
+		a.run.Unfinished != "" && (peerHasAll && c.peerRead.End >= c.hubRead.Start || hubHasAll && c.hubRead.End >= c.peerRead.Start)
+}
+
 // checkMoving holds each end of a channel to the balances, give or take what was under way.
 func (a *auditor) checkMoving(c *channel, atPeer, atHub ln.Msat) {
 	a.result.UnfinishedChannels++

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -49,6 +50,18 @@ splice = [{at_s = 1.5, requests = 6, bumps_s = [2.5], mine_s = 6}]
 chain = {block_s = 0.4}
 limits = {pause_ms = 60_000, extra_txs = 9}
 `
+
+// turns has a place for each core that a hub is given. Every run pins its hub to the same ones.
+var turns = make(chan struct{}, defaultHubCores(runtime.NumCPU()))
+
+// takeTurn is t.Parallel for a test that runs a hub. Under the race detector one needs most of a core to keep to a workload's times.
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	if raceEnabled {
+		turns <- struct{}{}
+		t.Cleanup(func() { <-turns })
+	}
+}
 
 func newBench(t *testing.T, file string, o Options) (*Bench, error) {
 	w, err := workload.Parse([]byte(file))
@@ -124,6 +137,14 @@ func checkUndrained(t *testing.T, judge func(func(*record.Run)) *audit.Result) {
 	unlock := func(r *record.Run) {
 		r.Unfinished, r.Splices[0].Changes, r.Splices[0].Stored.Status = "1 splice", nil, op.SpliceQueued
 	}
+	// signAgain gives a peer's end one more commitment each way, and has it read so long after the hub's.
+	signAgain := func(r *record.Run, after time.Duration, unfinished string) {
+		peer := find(r.Finals, func(f record.Snapshot) bool { return !f.Hub })
+		hub := find(r.Finals, func(f record.Snapshot) bool { return f.Hub && f.Channel.ID == peer.Channel.ID })
+		r.Unfinished, peer.Span = unfinished, workload.Span{Start: hub.Start + after, End: hub.End + after}
+		peer.Channel.LocalNumber++
+		peer.Channel.RemoteNumber++
+	}
 	for i, c := range []struct {
 		want   audit.Balances
 		doctor func(*record.Run)
@@ -131,6 +152,9 @@ func checkUndrained(t *testing.T, judge func(func(*record.Run)) *audit.Result) {
 		{audit.Unfinished, func(r *record.Run) { unanswer(r) }},
 		{audit.Unfinished, unlock},
 		{audit.Unfinished, func(r *record.Run) { readEarly(r, time.Second) }},
+		{audit.Exact, func(r *record.Run) { signAgain(r, time.Hour, "1 payment") }},
+		{audit.Wrong, func(r *record.Run) { signAgain(r, -time.Hour, "1 payment") }},
+		{audit.Wrong, func(r *record.Run) { signAgain(r, time.Hour, "") }},
 		{audit.Wrong, func(r *record.Run) { readEarly(r, 0) }},
 		{audit.Wrong, func(r *record.Run) { unanswer(r).Local++ }},
 		{audit.Wrong, func(r *record.Run) { unanswer(r); r.HubWallet.Spendable-- }},

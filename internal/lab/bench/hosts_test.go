@@ -65,7 +65,7 @@ func (f *farm) start(ctx context.Context, b *Bench) func() *audit.Result {
 }
 
 func TestHostsPlayOneWorkloadAndItsFaults(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	f := newFarm(t, spread+`fault = [
   {at_s = 1.5, step = "input_sig", kind = "kill", target = "settler", for_s = 1},
   {at_s = 8, kind = "kill", target = "all", for_s = 1},
@@ -92,7 +92,7 @@ func TestHostsPlayOneWorkloadAndItsFaults(t *testing.T) {
 }
 
 func TestHubHostsFailedFromOutsideAreRecordedAndAudited(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	f := newFarm(t, spread, Shape{Outside: true})
 	f.start(t.Context(), f.host(Peers, 0, t.TempDir()))
 	var dirs [3]string
@@ -148,7 +148,7 @@ func TestHubHostsFailedFromOutsideAreRecordedAndAudited(t *testing.T) {
 }
 
 func TestHostOfAnotherRunOrWithATakenIndexIsTurnedAway(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	f := newFarm(t, spread, Shape{})
 	lead := f.start(t.Context(), f.host(Lead, 0, t.TempDir()))
 	f.options.Close = 1
@@ -190,7 +190,7 @@ func TestOutagesAreWorkedOutFromBeats(t *testing.T) {
 }
 
 func TestWakesCrossHostsAndOutliveTheMachineThatReadThem(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	f := newFarm(t, `
 seed = 7
 duration_s = 30

@@ -13,7 +13,7 @@ import (
 )
 
 func TestNewUsersArePaidAndDoctoredOnesAreNot(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	file := small + "newcomers = [{count = 6, at_s = 1, over_s = 3}]\n"
 	b, err := newBench(t, file, Options{Shape: Shape{HubShards: 3, PeerProcesses: 2}, Keep: true, Dir: t.TempDir()})
 	require.NoError(t, err)

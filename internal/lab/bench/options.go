@@ -92,6 +92,8 @@ type layout struct {
 	hubThreads        int
 }
 
+func defaultHubCores(cores int) int { return max(1, int(float64(cores)/coresPerHubCore)) }
+
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
 // share is the ith of n parts of a total, the larger parts first.
@@ -126,7 +128,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 
 	switch o.Role {
 	case All:
-		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, max(1, int(float64(len(cpus))/coresPerHubCore)))
+		l.Lead, l.HubCores = anyLoopbackPort, cmp.Or(o.HubCores, defaultHubCores(len(cpus)))
 		l.hubCPUs = cpus[:l.HubCores]
 		if l.HubCores < len(cpus) {
 			l.peerCPUs = cpus[l.HubCores:]

@@ -41,7 +41,7 @@ func TestWorkloads(t *testing.T) {
 			if name != "quick.toml" && name != "pocketed.toml" && !*everyWorkload {
 				t.Skip("needs -all")
 			}
-			t.Parallel()
+			takeTurn(t)
 			b, err := newBench(t, file, Options{Shape: Shape{HubCores: runtime.NumCPU(), HubShards: 6, PeerProcesses: 2, Close: 8}})
 			require.NoError(t, err)
 			result := b.Run(t.Context())
@@ -134,7 +134,7 @@ func TestWorkloadsCoverTheFormat(t *testing.T) {
 // No file can roll back every disk at once, and no hub could survive it. To the peers it looks like a hub
 // that sent before it flushed.
 func TestAuditSeesAHubForgetWhatItSent(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	b, err := newBench(t, small, Options{Shape: Shape{HubShards: 3}, Dir: t.TempDir()})
 	require.NoError(t, err)
 	b.Plan.Limits.Converge = 20 * time.Second
@@ -149,7 +149,7 @@ func TestAuditSeesAHubForgetWhatItSent(t *testing.T) {
 
 // A hub that sees that it has lost two disks waits for its operator, and answers nobody.
 func TestRunSaysWhyAHubGaveNoAnswer(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	b, err := newBench(t, small, Options{Shape: Shape{HubShards: 3}, Dir: t.TempDir()})
 	require.NoError(t, err)
 	b.Plan.Limits.Converge = 20 * time.Second
