@@ -15,6 +15,8 @@ const clockTolerance = 30 * time.Second
 
 // clock is what a machine knows of the time beside its own. It is empty while the others do not agree among themselves.
 type clock struct {
+	// passed is a date that this machine's clock showed in an earlier run. It is set before the first comparison.
+	passed time.Time
 	agreed atomic.Pointer[reading]
 	// sound is the last of this machine's readings that was near theirs.
 	sound atomic.Pointer[time.Time]
@@ -70,8 +72,13 @@ func (c *clock) credit(now time.Time) credit {
 	return credit(c.earned.Load())
 }
 
+// wasReset reports whether this clock is behind its own past, as after a power cut with a flat battery, and another is not.
+func (c *clock) wasReset(now time.Time, other reading) bool {
+	return c.passed.Sub(now) > clockTolerance && other.date.After(c.passed)
+}
+
 // compare takes the other machines' readings. The median of them counts if most of all the clocks are near it, and else one that
-// is near this clock on the same terms. Of just two clocks that differ, a confirmed one outvotes an unproven one.
+// is near this clock on the same terms. Of just two clocks that differ, a confirmed one outvotes an unproven one, and any other one that was reset.
 func (c *clock) compare(now time.Time, others []reading) {
 	slices.SortFunc(others, func(a, b reading) int { return cmp.Compare(a.ahead(now), b.ahead(now)) })
 	near := func(ahead time.Duration) []reading {
@@ -85,7 +92,7 @@ func (c *clock) compare(now time.Time, others []reading) {
 	case 2*(len(allies)+1) > all:
 		agreed = &allies[0]
 	case len(others) > 1:
-	case mine == unproven && others[0].credit == confirmed:
+	case mine == unproven && (others[0].credit == confirmed || c.wasReset(now, others[0])):
 		agreed = &others[0]
 	case mine != unproven && others[0].credit != unproven:
 		c.earned.Store(uint32(contested))

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -65,6 +66,29 @@ func TestOfTwoClocksTheOneThatWasConfirmedIsBelieved(t *testing.T) {
 	require.Equal(t, confirmed, steady.credit(now), "two that agree confirm each other")
 	steady.compare(now, other)
 	require.Zero(t, steady.skew(now), "neither has jumped")
+}
+
+func TestAClockThatIsBehindItsOwnDiskGivesWayToOneThatIsNot(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, c := range []struct{ disk, other, skew time.Duration }{ // The first two are ahead of this clock by so much.
+		{day, 2 * day, -2 * day},
+		{-day, 2 * day, 0},
+		{day, -day, 0},
+		{2 * day, day, 0},
+	} {
+		cfg := Config{Dir: t.TempDir()}
+		run := func() *Host {
+			h, err := Open(cfg)
+			require.NoError(t, err)
+			require.NoError(t, h.Close())
+			return h
+		}
+		require.NoError(t, os.Chtimes(run().dir.Log, time.Time{}, time.Now().Add(c.disk)))
+		h, now := run(), time.Now()
+		h.clock.compare(now, []reading{{date: now.Round(0).Add(c.other), at: now}})
+		require.Equal(t, c.skew, h.clock.skew(now), "%+v", c)
+		require.Equal(t, c.skew != 0, h.clock.wrong.Load())
+	}
 }
 
 func TestAStartingMachineComparesClocksBeforeItHearsOfGroups(t *testing.T) {

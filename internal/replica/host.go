@@ -53,7 +53,9 @@ type Host struct {
 	founding bool
 	// copied is true until a copied directory has joined all its groups. From the start on, only steer uses it.
 	copied bool
-	added  atomic.Bool // any group
+	// retirement is steer's too.
+	retirement retirement
+	added      atomic.Bool // any group
 
 	space        atomic.Pointer[Space]
 	shortOfSpace atomic.Bool
@@ -129,7 +131,10 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.copied = h.wasCopied()
-	if err := h.dir.Upgrade(); err != nil {
+	if log, err := cfg.FS.Stat(h.dir.Log); err == nil {
+		h.clock.passed = log.ModTime().Round(0)
+	}
+	if err := h.upgrade(); err != nil {
 		return err
 	}
 	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)

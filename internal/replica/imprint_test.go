@@ -3,6 +3,7 @@
 package replica_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -68,41 +69,61 @@ func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {
 	require.Greater(t, restartCopying(0, 1, 2), three)
 }
 
+// restartAll returns the era that the group goes on in.
+func (c *cluster) restartAll(meanwhile func(m int)) uint64 {
+	c.fill(0, 0, 1)
+	c.allSettled()
+	for m := range c.hosts {
+		c.stop(m)
+	}
+	for m := range c.hosts {
+		meanwhile(m)
+		c.start(m)
+	}
+	c.fill(0, 0, 1)
+	return c.settled(0)[0].Term >> 32
+}
+
+func (c *cluster) snapshot() (take, restore func(m int)) {
+	kept := []string{c.t.TempDir(), c.t.TempDir(), c.t.TempDir()}
+	take = func(m int) { require.NoError(c.t, os.CopyFS(kept[m], os.DirFS(c.configs[m].Dir))) }
+	return take, func(m int) {
+		// A snapshot of a volume comes back with the imprint that it had.
+		c.configs[m].Dir = kept[m]
+		dir, err := store.Claim(vfs.Default, kept[m], store.Label{Machine: m, Machines: 3})
+		require.NoError(c.t, err)
+		require.NoError(c.t, dir.Save("IMPRINT", dir.Imprint()))
+		require.NoError(c.t, dir.Close())
+	}
+}
+
 func TestAGroupDoubtsItsRecordsIfItsHostsRememberMore(t *testing.T) {
 	t.Parallel()
 	memory := t.TempDir()
 	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.Memory = func() (string, error) { return memory, nil } })
-	// restart returns the era that the group goes on in.
-	restart := func(meanwhile func(m int)) uint64 {
-		c.fill(0, 0, 1)
-		c.allSettled()
-		for m := range c.hosts {
+	takeFirst, restoreFirst := c.snapshot()
+	takeSecond, restoreSecond := c.snapshot()
+	require.Zero(t, c.restartAll(takeFirst))
+	require.Zero(t, c.restartAll(func(int) {}))
+	require.Zero(t, c.restartAll(takeSecond))
+	require.Positive(t, c.restartAll(restoreFirst))
+	require.Positive(t, c.restartAll(restoreSecond), "its log is longer than the one that last ran, and still old")
+}
+
+func TestStartsWithoutTheHostsMemoryHideNoOldDisk(t *testing.T) {
+	t.Parallel()
+	memory := t.TempDir()
+	var lacking error
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.Memory = func() (string, error) { return memory, lacking } })
+	take, restore := c.snapshot()
+	require.Zero(t, c.restartAll(take))
+	require.Positive(t, c.restartAll(func(m int) {
+		restore(m)
+		lacking = errors.New("no memory")
+		for range 3 { // Each begins a segment.
+			c.start(m)
 			c.stop(m)
 		}
-		for m := range c.hosts {
-			meanwhile(m)
-			c.start(m)
-		}
-		c.fill(0, 0, 1)
-		return c.settled(0)[0].Term >> 32
-	}
-	snapshot := func() (take, restore func(m int)) {
-		kept := []string{t.TempDir(), t.TempDir(), t.TempDir()}
-		take = func(m int) { require.NoError(t, os.CopyFS(kept[m], os.DirFS(c.configs[m].Dir))) }
-		return take, func(m int) {
-			// A snapshot of a volume comes back with the imprint that it had.
-			c.configs[m].Dir = kept[m]
-			dir, err := store.Claim(vfs.Default, kept[m], store.Label{Machine: m, Machines: 3})
-			require.NoError(t, err)
-			require.NoError(t, dir.Save("IMPRINT", dir.Imprint()))
-			require.NoError(t, dir.Close())
-		}
-	}
-	takeFirst, restoreFirst := snapshot()
-	takeSecond, restoreSecond := snapshot()
-	require.Zero(t, restart(takeFirst))
-	require.Zero(t, restart(func(int) {}))
-	require.Zero(t, restart(takeSecond))
-	require.Positive(t, restart(restoreFirst))
-	require.Positive(t, restart(restoreSecond), "its log is longer than the one that last ran, and still old")
+		lacking = nil
+	}))
 }

@@ -28,9 +28,16 @@ func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
 	path, err := h.cfg.LastWordPath()
 	if err != nil {
 		h.lacksMemory(err)
-		return nil, nil
+		return nil, lastword.Forgo(h.dir)
 	}
-	return lastword.Read(vfs.Default, path, h.dir, end)
+	if word, err = lastword.Read(vfs.Default, path, h.dir, end); err != nil {
+		return nil, err
+	}
+	h.retirement.path = path + ".drained"
+	if word.WentBack {
+		err = h.retirement.refusal()
+	}
+	return word, err
 }
 
 // beginLastWord takes a nil word.

@@ -1,35 +1,17 @@
 package replica_test
 
 import (
-	"os"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
+// These hosts remember nothing, as after a reboot.
 func TestOpenBugDrainedFoundersThatAreRestoredBecomeASecondHub(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, nil)
-	c.fill(0, 0, 1)
-	c.allSettled()
-	backups := []string{t.TempDir(), t.TempDir(), t.TempDir()}
-	for m, backup := range backups {
-		c.stop(m)
-		require.NoError(t, os.CopyFS(backup, os.DirFS(c.configs[m].Dir)))
-		c.start(m)
-		c.allSettled()
-	}
-	for range 3 {
-		c.add(1)
-	}
-	for m := range backups {
-		require.NoError(t, c.hosts[2].DrainMember(t.Context(), m))
-	}
-	c.even(5)
-	c.fill(3, 1, 2)
+	backups := c.replaceFounders()
 	for m := range backups {
 		c.stop(m)
 	}

@@ -18,7 +18,7 @@ func TestAnUpgradeInPlaceBeginsNoEra(t *testing.T) {
 		t.Skip("this file system keeps no times of birth")
 	}
 	c := newCluster(t, 3, 1, nil)
-	upgrade := func(copying bool) (era uint64) {
+	upgrade := func(failing, copying bool) (era uint64) {
 		c.fill(0, 0, 1)
 		c.allSettled()
 		time.Sleep(1100 * time.Millisecond) // no copy of a small file takes so long
@@ -27,6 +27,9 @@ func TestAnUpgradeInPlaceBeginsNoEra(t *testing.T) {
 		}
 		for m := range c.hosts {
 			asFormat5(t, c.configs[m].Dir)
+			if failing {
+				failOnceUpgraded(c, m)
+			}
 			if copying {
 				copied := t.TempDir()
 				require.NoError(t, os.CopyFS(copied, os.DirFS(c.configs[m].Dir)))
@@ -37,8 +40,24 @@ func TestAnUpgradeInPlaceBeginsNoEra(t *testing.T) {
 		c.fill(0, 0, 1)
 		return c.settled(0)[0].Term >> 32
 	}
-	require.Zero(t, upgrade(false))
-	require.Positive(t, upgrade(true))
+	require.Zero(t, upgrade(false, false))
+	require.Zero(t, upgrade(true, false), "after a first start that failed")
+	era := upgrade(true, true)
+	require.Positive(t, era, "on a copy of what such a start left")
+	require.Greater(t, upgrade(false, true), era)
+}
+
+// failOnceUpgraded has a start end after raising the format, on a file that it cannot replace.
+func failOnceUpgraded(c *cluster, m int) {
+	life := filepath.Join(c.configs[m].Dir, "LIFE")
+	require.NoError(c.t, os.Mkdir(life, 0o700))
+	c.configs[m].Memory = func() (string, error) { return "", os.ErrNotExist }
+	require.ErrorContains(c.t, c.tryStart(m), "LIFE")
+	c.configs[m].Memory = nil
+	require.NoError(c.t, os.Remove(life))
+	label, err := os.ReadFile(filepath.Join(c.configs[m].Dir, "FORMAT"))
+	require.NoError(c.t, err)
+	require.NotContains(c.t, string(label), `"version":5`)
 }
 
 // asFormat5 gives a directory that format's label, and no imprint.

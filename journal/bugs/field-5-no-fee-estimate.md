@@ -20,3 +20,6 @@ and its last rate. With no estimate it warns, and prepays a phone's claim by tha
 
 A rise that no server reports and that fills no block is missed. The node then has nothing to read it from but its peers, who gain by lying. On a real chain a block with room takes any transaction, so the
 case needs miners who leave room and refuse low fees, or is over after three blocks. `TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed` shows it.
+
+A second model tried to refute this with the depth of the server's mempool, which would show a rise before three blocks do. A server has no estimate because it has just started or takes no transactions, and then its mempool is as short.
+In the open test the rise is in no mempool either. It built nothing.

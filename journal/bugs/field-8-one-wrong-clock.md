@@ -16,9 +16,14 @@ one machine down. A starting machine drops another's packets for groups until th
 
 **Cost.** One more reading in each report, and a round trip at a start.
 
+**Narrowed** by a second model, which refuted that two starting machines have nothing to choose by. Both are likeliest to start together after a power cut, which is also what resets a clock, and each has the date of its own log.
+A clock that is over 30 s behind that gives way to one that is not. Both cannot give way. `TestAClockThatIsBehindItsOwnDiskGivesWayToOneThatIsNot` fails without it. It costs one `stat` at a start.
+
+Having the earlier clock expire all invoices and the later one date them was weighed too. If the earlier is the wrong one, it would then lead every group.
+
 ## Given up
 
-Two machines start with clocks that differ, while the third is down. Each sees the same of the other, so no rule can choose: `TestOpenBugAWrongClockIsNotNoticedWithOneMachineDown`. Block dates are no judge,
+Two machines start with clocks that differ, while the third is down, and the wrong one is ahead, or not behind its log. A start on the wrong clock dates the log by it. Each sees the same of the other, so no rule can choose: `TestOpenBugAWrongClockIsNotNoticedWithOneMachineDown`. Block dates are no judge,
 since a test chain may be idle for any time.
 
 A confirmed clock that falls behind while it hears no other stays confirmed, and the first machine to return believes it, until the third is back. That machine sees just what it would had it started with a wrong clock itself.

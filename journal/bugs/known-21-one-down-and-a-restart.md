@@ -47,3 +47,6 @@ cannot tell their scene from one in which the third has confirmed records that b
 | Sideline after 2 s | It passes the script and mends nothing. For each second taken from "C is lost, and B restarts", one is added to "C is cut off for a while, and B is lost". Both need one lasting fault and one passing one |
 | Trust a disk whose files have the same inodes | A snapshot of the volume keeps them |
 | A vouches for B if it heard B until B's connection closed | B also closes a connection that it has given up on, and may then commit with C. Telling the two apart by the time rests safety on clocks |
+
+A second model tried to refute this in two ways, and neither holds. That A has led all along proves nothing, since B and C may have had a later term that B's disk has lost.
+Writing the last word to another disk at a shutdown does nothing for a power cut or a panic, and a stop in good order already has the silent machine sidelined.

@@ -22,3 +22,6 @@ server has [cost 200,000 sat](../seeing-the-chain.md#the-problem), where the lie
 | Let two of our own servers outvote the crowd | Servers stall together, when a block is one that their software rejects |
 | Weigh peers by capacity | A hub sells it |
 | Stop believing a peer once a block that it claimed turns out to be dated later | Dates may be 2 h ahead, so honest peers are safe only with that margin, and a sound clock. The lie works for those hours, and again with new channels |
+
+A second model tried to refute this by a third answer, between refusing and trusting: forward, with deadlines counted from the height that the crowd claims. But a stalled server also hides a channel's close,
+and no margin makes a payment over a closed channel safe.

@@ -43,3 +43,6 @@ The records are lost all the same, since no disk has them. And two snapshots tha
 Treating every start of two machines as such a sign would make each upgrade and power cut cost what an override does.
 
 All three founders may also go back to before a group moved to added machines. That was tried, and is [cluster-3](cluster-3-restored-founders-overrule-added-machines.md).
+
+A second model tried to refute this with a third witness: confirm a record only once every machine that is not sidelined has it. Two old disks would then be noticed, but one slow or dead machine would stop all payments until it was sidelined.
+A mark outside the data directory needs a second flush for each, and goes back with a snapshot of the whole host. It built neither.

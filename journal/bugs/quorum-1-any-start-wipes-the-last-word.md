@@ -15,6 +15,7 @@ This covers [quorum-2](quorum-2-a-mute-machine-is-never-spared.md), [3](quorum-3
 So it is enough that a process P which spares the third has forgotten nothing. As everywhere, two processes of one machine do not run at once.
 
 1. **P has all that its lineage promised.** A promise leaves only after its flush, and the flush writes its position to the page first. Each process checks its log against that before it begins a segment, and voids the page if it falls short ([heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md)).
+   One that cannot see the page ends the disk's lineage ([vault-4](vault-4-a-start-without-memory-launders-an-old-disk.md)).
    A snapshot is not in the log, so it clears the byte until a later flush. How a process ended, and how many did, plays no part.
 2. **No other lineage has joined since P's last did.** The witness W vouches only if a process of P's lineage said that it had joined, in answer to a nonce that W drew after it last heard any other lineage.
    Suppose that others joined after that answer. The first of them either had W's report, and then W heard it and does not vouch, or it spared W.
@@ -35,7 +36,7 @@ and a restarted witness to the seeded test. Both seeded tests passed 400 seeds. 
 | The log's position | 0 | The same |
 | Clearing the byte at a new membership | 0 | `TestALastWordDoesNotOutlastAMembership` |
 | The nonce | 0 | `TestALateReportProvesNoLineage` |
-| Clearing the byte at a snapshot | 0 | None. The check stays, since the argument uses it |
+| Clearing the byte at a snapshot | 0 | `TestALastWordVouchesForNoDiskFromBeforeASnapshot`, which came later |
 
 **Wrong first.** The first version left the page untouched at a start. A snapshot from before some starts that flushed nothing then passed for the same disk: see [quorum-5](quorum-5-a-second-rollback-leaves-no-sign.md).
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,7 +27,7 @@ const (
 // lifeFile, in the data directory, has the identity of the last lineage there.
 const lifeFile = "LIFE"
 
-// identity is a random number. Positions of the log compare only within one lineage, since a disk that goes back begins another.
+// identity is a random number, or zero for none. Positions of the log compare only within one lineage, since a disk that goes back begins another.
 type identity struct{ Lineage uint64 }
 
 var le = binary.LittleEndian
@@ -55,16 +56,26 @@ func Read(memory vfs.FS, path string, dir *store.Directory, end wal.Position) (*
 	w := &Word{files: memory, path: path, dir: dir}
 	var page [size]byte
 	if !w.read(page[:]) {
-		return w, nil
+		return w, Forgo(dir)
 	}
 	reached := wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))}
-	w.heir = dir.Load(lifeFile, &w.id) == nil && w.id.Lineage == le.Uint64(page[:]) && !end.Before(reached)
+	w.heir = dir.Load(lifeFile, &w.id) == nil && w.id.Lineage != 0 && w.id.Lineage == le.Uint64(page[:]) && !end.Before(reached)
 	w.WentBack = !w.heir && end != wal.Position{}
 	if !w.heir {
 		return w, w.void()
 	}
 	copy(w.intact[:], page[groupsAt:])
 	return w, nil
+}
+
+// Forgo takes the place of Read for a process that cannot see the page. It ends the disk's lineage, since
+// the segments that it goes on to begin could bring an old log past what the page says.
+func Forgo(dir *store.Directory) error {
+	var id identity
+	if err := dir.Load(lifeFile, &id); errors.Is(err, fs.ErrNotExist) || err == nil && id.Lineage == 0 {
+		return nil
+	}
+	return dir.Save(lifeFile, identity{})
 }
 
 // void leaves a page that names no lineage, so that no disk is its heir.

@@ -22,15 +22,16 @@ type finding struct{ wentBack, intact bool }
 // diesAtOnce is for a process that gets no further than to open its log.
 const diesAtOnce = -1
 
-// run is one process, which flushes some records. Without memory it leaves no word, like an earlier release.
+// run is one process, which flushes some records. Without memory it leaves no word.
 func (h *host) run(records int) (found finding) {
 	dir, err := store.Claim(h.disk, "/data", store.Label{Machines: 3})
 	require.NoError(h.t, err)
 	var word *lastword.Word
 	log, err := wal.OpenAfter(h.disk, dir.Log, 1<<20, func([]byte) error { return nil }, func(end wal.Position) (err error) {
-		if h.memory != nil {
-			word, err = lastword.Read(h.memory, "/word", dir, end)
+		if h.memory == nil {
+			return lastword.Forgo(dir)
 		}
+		word, err = lastword.Read(h.memory, "/word", dir, end)
 		return err
 	})
 	require.NoError(h.t, err)
@@ -93,6 +94,16 @@ func TestEveryDiskButTheLastHasGoneBack(t *testing.T) {
 			for range 5 {
 				h.run(diesAtOnce)
 			}
+			return h.disk
+		},
+		"after starts on it that died, and found no page": func(h *host) *vfs.MemFS {
+			old, memory := h.runs(), h.memory
+			h.runs()
+			h.disk, h.memory = old, vfs.NewMem()
+			for range 5 {
+				h.run(diesAtOnce)
+			}
+			h.memory = memory
 			return h.disk
 		},
 		"after an empty disk": func(h *host) *vfs.MemFS {
