@@ -2,8 +2,10 @@ package main
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,13 +20,21 @@ import (
 
 // copyData copies the data of a machine that is stopped, and returns what stops it again and puts the copy back.
 func copyData(t *testing.T, m *clitest.Machine) (restore func()) {
+	putBack := backUp(t, m)
+	return func() {
+		putBack()
+		clitest.Start(m)
+	}
+}
+
+// backUp is copyData, but leaves the machine stopped.
+func backUp(t *testing.T, m *clitest.Machine) (putBack func()) {
 	data, copied := config.Dir(m.Dir).Data(), t.TempDir()
 	require.NoError(t, os.CopyFS(copied, os.DirFS(data)))
 	return func() {
 		m.Kill()
 		require.NoError(t, os.RemoveAll(data))
 		require.NoError(t, os.CopyFS(data, os.DirFS(copied)))
-		clitest.Start(m)
 	}
 }
 
@@ -39,6 +49,64 @@ func TestACopyFromBeforeTheFirstStartFindsItsCoins(t *testing.T) {
 	restore()
 	w.Mine(1, m)
 	require.EqualValues(t, 700_000, balanceOf(m).Wallet.SpendableSat)
+}
+
+func TestACopyFromBeforeTheFirstStartFindsItsCoinsAfterAStartThatFails(t *testing.T) {
+	t.Parallel()
+	w, addr := clitest.NewWorld(t), clitest.FreeAddrs(1)
+	m := w.InitNode("hub", 1, "--hub", "--shards", "2", "--listen", addr)[0]
+	putBack := backUp(t, m)
+	clitest.Start(m)
+	m.Fund(700_000)
+	w.Mine(20, m)
+	had := balanceOf(m).Wallet
+	putBack()
+	taken, err := net.Listen("tcp", addr)
+	require.NoError(t, err)
+	require.Contains(t, m.Try("run").Stderr, "peer.listen")
+	require.NoError(t, taken.Close())
+	clitest.Start(m)
+	w.Mine(1, m)
+	has := balanceOf(m).Wallet
+	require.Positive(t, had.SpendableSat)
+	require.Equal(t, had.SpendableSat, has.SpendableSat)
+	w.Until("the first start is over", func() bool {
+		_, err := os.Stat(filepath.Join(config.Dir(m.Dir).Data(), "records", "STARTING"))
+		return os.IsNotExist(err)
+	})
+}
+
+func TestAClusterFromBeforeItsFirstStartSweepsItsChannels(t *testing.T) {
+	t.Parallel()
+	w, addrs := clitest.NewWorld(t), clitest.FreeAddrs(3)
+	hubs, phone := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", addrs), w.InitNode("phone", 1)[0]
+	hub := hubs[0]
+	var putBack []func()
+	for _, m := range hubs {
+		putBack = append(putBack, backUp(t, m))
+	}
+	clitest.Start(append(hubs, phone)...)
+	hub.Fund(9_000_000)
+	w.Mine(3, hub)
+	phone.Text("connect", hub.ID+"@"+strings.Split(addrs, ",")[0])
+	opened := clitest.Answer[pb.OpenChannelsResponse](hub, "open", phone.ID, "1000000sat", "--push", "400000sat")
+	w.Broadcast(opened.Txid)
+	w.Mine(3, hub, phone)
+	w.Until("the channel is at rest", func() bool { return clitest.AtRest(hub.Channel(opened.Channels[0])) })
+	phone.Stop(syscall.SIGTERM)
+	for _, restore := range putBack {
+		restore()
+	}
+	clitest.Start(hubs...)
+	for _, m := range hubs { // the search must outlast the first run
+		m.Stop(syscall.SIGTERM)
+	}
+	clitest.Start(append(hubs, phone)...)
+	w.Until("the phone has closed", func() bool { return len(w.Mempool()) > 0 })
+	w.Mine(1, hub)
+	w.Until("the hub has found its balance", func() bool {
+		return len(clitest.Answer[pb.ListChannelsResponse](hub, "channels").Channels) == 1
+	})
 }
 
 func TestAnEarlierReleasesCopyFromBeforeTheFirstStartFindsItsCoins(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,6 +73,8 @@ type Machine struct {
 	Node  *node.Node
 	Host  *replica.Host
 	chain *chain.Client
+	// endWait stops what waits for the first start to be complete.
+	endWait func()
 }
 
 // Start does not wait for the node's groups to have leaders. ctx bounds only the start.
@@ -96,7 +99,32 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		host.Close()
 		return nil, err
 	}
+	m.endWait = m.awaitFirstStart(log)
 	return m, nil
+}
+
+// awaitFirstStart ends the first run once every group has answered, and so has stored where it began to read the chain.
+func (m *Machine) awaitFirstStart(log *slog.Logger) (end func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var waiting sync.WaitGroup
+	if m.Host.FirstRun() {
+		waiting.Go(func() {
+			for m.Node.Ready(ctx) != nil {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(time.Second):
+				}
+			}
+			if err := m.Host.Started(); err != nil {
+				log.Warn("cannot note that the first start is complete", "error", err)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		waiting.Wait()
+	}
 }
 
 // offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain. A
@@ -118,6 +146,7 @@ func (s Setup) offline(host *replica.Host) *chain.Offline {
 
 // Close stops the machine.
 func (m *Machine) Close() error {
+	m.endWait()
 	m.Node.Close()
 	m.chain.Close()
 	return m.Host.Close()

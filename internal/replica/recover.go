@@ -45,8 +45,11 @@ func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
 	return h.dir.Begin()
 }
 
-// FirstRun reports whether no Host had opened the directory before.
-func (h *Host) FirstRun() bool { return h.dir.Unused }
+// FirstRun is true until a Host on this directory has been told that its groups have Started.
+func (h *Host) FirstRun() bool { return h.dir.Starting() }
+
+// Started says that every group has stored its first records.
+func (h *Host) Started() error { return h.dir.Started() }
 
 // Founding reports whether this is a machine of a new cluster, whose control group had yet to begin when it started.
 func (h *Host) Founding() bool { return h.founding }

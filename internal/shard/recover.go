@@ -47,6 +47,8 @@ type progress struct {
 	// LostHTLCs outlasts the stand-in that had some.
 	LostHTLCs   bool          `cbor:",omitzero"`
 	Unexplained []unexplained `cbor:",omitempty"`
+	// Lasting says that the shard began before the tip, on files that may be a copy from before the real first start.
+	Lasting bool `cbor:",omitzero"`
 }
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
@@ -69,13 +71,14 @@ func (s *shard) startSearch() {
 		s.shared.PaymentKeys = s.paymentKeys(s.Coordinator)
 	}
 	stored := s.env.Get(searchKey)
-	if s.Birth == 0 && !s.mayHaveGoneBack() {
+	height := s.blocks.Height()
+	lasting := height < s.FirstHeight || stored != nil && codec.Stored[progress](stored).Lasting
+	if s.Birth == 0 && !s.mayHaveGoneBack() && !lasting {
 		if stored != nil {
 			s.env.Delete(searchKey) // so that a later search reads the blocks that pass meanwhile
 		}
 		return
 	}
-	height := s.blocks.Height()
 	x := &search{strays: stray.Open(s.env, height), leads: loadLeads(s.env, maxHearsay/s.Shards), due: true}
 	s.search = x
 	from := height + 1
@@ -93,7 +96,7 @@ func (s *shard) startSearch() {
 		}
 	}
 	if stored == nil || from < x.From {
-		x.From, x.Behind = from, nil
+		x.From, x.Behind, x.Lasting = from, nil, lasting
 		if from <= height {
 			x.Behind = &chain.Cursor{Height: from - 1}
 		}

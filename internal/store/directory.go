@@ -25,6 +25,8 @@ const (
 	lockName  = "LOCK"
 	logName   = "log"
 	stateName = "state"
+	// startingName is apart from the label, whose imprint would change.
+	startingName = "STARTING"
 )
 
 // Label says whose directory this is.

@@ -110,6 +110,20 @@ func (d *Directory) Begin() error {
 	if err != nil {
 		return err
 	}
+	if d.use.New {
+		if err := d.Save(startingName, true); err != nil {
+			return err
+		}
+	}
 	d.use = use{LogStart: first}
 	return d.saveLabel()
 }
+
+// Starting reports whether the directory's first start has yet to be completed. It outlasts a start that fails.
+func (d *Directory) Starting() bool {
+	_, err := d.files.Stat(d.files.PathJoin(d.path, startingName))
+	return err == nil
+}
+
+// Started ends that.
+func (d *Directory) Started() error { return d.files.Remove(d.files.PathJoin(d.path, startingName)) }
