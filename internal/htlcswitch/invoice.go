@@ -30,6 +30,8 @@ type invoice struct {
 	FinalDelta       uint32
 	Status           op.InvoiceStatus
 	Keysend          bool
+	// Inherited says that it expired in a later run than it was made in, so that it may have been open on a copy.
+	Inherited bool
 	// Expires is zero for never.
 	Created, Expires  time.Time
 	Paid              time.Time
@@ -105,6 +107,7 @@ func (sw *Switch) invoiceText(hash ln.Hash) string {
 func (sw *Switch) invoice(hash ln.Hash) *invoice {
 	inv := load[invoice](sw.env, hashKey(invoicePrefix, hash))
 	if inv != nil && inv.Status == op.InvoiceOpen && !inv.Expires.IsZero() && !inv.Expires.After(sw.env.Now()) {
+		inv.Inherited = inv.Created.Before(sw.outset.At)
 		sw.withdraw(inv, op.InvoiceExpired)
 	}
 	return inv

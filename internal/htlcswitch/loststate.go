@@ -1,6 +1,7 @@
 package htlcswitch
 
 import (
+	"cmp"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -18,8 +19,23 @@ var errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, an
 // outset is what a Switch began with.
 type outset struct {
 	At time.Time
-	// FirstExpiry is that of the invoices which were open then, or zero.
+	// FirstExpiry is the lastCopy's. An invoice that expired before it was no longer open on that copy.
 	FirstExpiry time.Time
+}
+
+// lastCopy is stored under copyKey by the first start on a set of files.
+type lastCopy struct {
+	Imprint     uint64
+	FirstExpiry time.Time
+}
+
+func (sw *Switch) noteOutset() {
+	last := cmp.Or(load[lastCopy](sw.env, []byte(copyKey)), &lastCopy{})
+	if last.Imprint != sw.cfg.Imprint {
+		last = &lastCopy{sw.cfg.Imprint, group.Sooner(sw.nextExpiry, expiryTime(sw.env.Now()))}
+		sw.env.Put([]byte(copyKey), codec.Marshal(last))
+	}
+	sw.outset, sw.review = outset{sw.env.Now(), last.FirstExpiry}, load[review](sw.env, []byte(reviewKey))
 }
 
 // review goes through the payments and invoices from before an outset. It is stored under reviewKey.
@@ -51,8 +67,8 @@ func (sw *Switch) beginReview() {
 		return
 	}
 	next := &review{outset: sw.outset, Table: op.PaymentTable}
-	if sw.reviewing() {
-		next.FirstExpiry = group.Sooner(next.FirstExpiry, sw.review.FirstExpiry)
+	if sw.reviewing() && sw.review.FirstExpiry.Before(next.FirstExpiry) {
+		next.FirstExpiry = sw.review.FirstExpiry
 	}
 	sw.review = next
 	sw.env.Put([]byte(reviewKey), codec.Marshal(next))
@@ -108,12 +124,11 @@ func (sw *Switch) reviewPayment(row *op.Payment) {
 }
 
 func (sw *Switch) reviewInvoice(row *op.Invoice) {
-	first := sw.review.FirstExpiry
-	expiredSince := row.Status == op.InvoiceExpired && !first.IsZero() && !expiryTime(row.Expires).Before(first)
+	expiredSince := row.Status == op.InvoiceExpired && !expiryTime(row.Expires).Before(sw.review.FirstExpiry)
 	if row.Status != op.InvoiceOpen && !expiredSince {
 		return
 	}
-	if inv := sw.invoice(row.Hash); inv.Status == op.InvoiceOpen || inv.Status == op.InvoiceExpired {
+	if inv := sw.invoice(row.Hash); inv.Status == op.InvoiceOpen || inv.Status == op.InvoiceExpired && inv.Inherited {
 		sw.withdraw(inv, op.InvoiceUnknown)
 	}
 }

@@ -21,6 +21,7 @@ const (
 	namePrefix    = "hn" // place in the chain: naming
 	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
 	reviewKey     = "hr" // review
+	copyKey       = "hc" // lastCopy
 	orphansKey    = "ho" // orphanage
 )
 

@@ -77,6 +77,8 @@ type Config struct {
 	Policy ln.Policy
 	// Forwards says that the node is always running, and has coins to enforce what it forwards.
 	Forwards bool
+	// Imprint changes when the node's one disk has been copied.
+	Imprint uint64
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
 	FinalDelta uint32
 	// Refusals, ShortOfSpace, Feed, Meter, Observer and Log may be nil.
@@ -145,7 +147,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.hasPruned = env.Get([]byte(prunedPrefix)) != nil
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
-	sw.outset, sw.review = outset{env.Now(), sw.nextExpiry}, load[review](env, []byte(reviewKey))
+	sw.noteOutset()
 	if stored := load[orphanage](env, []byte(orphansKey)); stored != nil {
 		sw.orphanage = *stored
 	}

@@ -97,6 +97,39 @@ func TestAnOpenInvoiceThatALostStateMayHaveBeenPaidIsUnknown(t *testing.T) {
 	}
 }
 
+func TestAnInvoiceThatExpiredInARunBeforeTheProofIsUnknown(t *testing.T) {
+	t.Parallel()
+	for how, restore := range restores {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			w := newPhoneTown(t)
+			status := func(hash ln.Hash) op.InvoiceStatus {
+				return rig.Ask[op.Invoice](w.payee.Node, &op.GetInvoice{Hash: hash}).Status
+			}
+			ancient := w.invoice(w.payee, 0, time.Minute)
+			w.Advance(time.Second)
+			w.payee.Crash()
+			w.Heal()
+			w.Advance(2 * time.Minute)
+			open, disk := w.invoice(w.payee, 1, time.Hour), w.payee.Backup()
+			w.payer.Pay(w.payee, 1000).Succeeds()
+			w.Advance(time.Second)
+			restore(w.payee.Node, disk)
+			w.Advance(time.Second)
+			later := w.invoice(w.payee, 2, time.Hour)
+			w.Advance(2 * time.Hour)
+			require.Equal(t, op.InvoiceExpired, status(open))
+			w.payee.Crash()
+			w.Heal()
+			require.Equal(t, op.InvoiceUnknown, status(open))
+			require.Equal(t, op.InvoiceExpired, status(later))
+			if how == "copy" { // a snapshot does not say which start was its first
+				require.Equal(t, op.InvoiceExpired, status(ancient))
+			}
+		})
+	}
+}
+
 func TestARestartAndACloseLeaveAFailedPaymentFailed(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)

@@ -20,10 +20,13 @@ The proof is one that a peer cannot make on a current disk: a later secret of ou
 The model that probed this found three holes: [probe-1](probe-1-a-false-funding-passes-for-proof.md), [probe-3](probe-3-a-younger-channel-proves-nothing.md) and [probe-5](probe-5-a-final-failure-paid-under-another-key.md).
 
 **Its cost.** The disk does not say when it was copied, so every failure of its life becomes unknown. Its open invoices can no longer be paid. A channel that gives its proof only after a later start does the same to what is open then.
-Every expired invoice could have been made unknown too. That would bury the few that matter, so it goes by the earliest expiry that was still to come on the disk.
+Every expired invoice could have been made unknown too. That would bury the few that matter, so it takes only those that may have been open on the copy.
+
+**An invoice that expired in a run before the proof** stayed `expired`, since the review went by what was open at this start. An invoice now notes that it expired in a later run than it was made in, and a shard stores the earliest expiry
+at each sign of a copy. `TestAnInvoiceThatExpiredInARunBeforeTheProofIsUnknown` fails without that. After a snapshot, which leaves no sign, every expired invoice that outlived a restart becomes unknown.
 
 ## Given up
 
 Until a channel gives that proof the answer is the disk's: `TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailedUntilTheDiskIsProvedOld`. A snapshot that has reached no peer has the same bytes and the same input as a node that has restarted,
-so any other answer would be given after every restart as well, and no failed payment could be repeated. An invoice that expires in a run which ends before the proof stays `expired`. A payment that was first made after the copy is `not_found`:
+so any other answer would be given after every restart as well, and no failed payment could be repeated. A payment that was first made after the copy is `not_found`:
 neither the peer nor the chain keeps a finished HTLC. A younger channel whose peer keeps no backup is no proof. After an override nothing is reviewed, since one group's loss says nothing of another's records.
