@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -96,4 +97,28 @@ func TestOpenBugASweepThatAReleaseHasBookedAsADepositStaysOne(t *testing.T) {
 		upgrade(v.alice)
 		openbugs.Expect(t, "leads-13", !strings.Contains(v.alice.Text("export"), ",deposit,"), "a phone that had no deposit exports none")
 	})
+}
+
+func TestOpenBugASmallPaymentThatTheFirstReleaseArchivedStaysUnknown(t *testing.T) {
+	old := release{program: filepath.Join(releasesDir(t), "c30e0fd", "spliced")}
+	t.Parallel()
+	v, _ := old.copiedVillage(t)
+	preimage := strings.Repeat("01", 32)
+	invoice := clitest.Answer[pb.CreateInvoiceResponse](v.hub, "invoice", "hold", hashOf(preimage), "200sat").Invoice
+	ended := v.alice.Background("pay", invoice.Text)
+	v.Until("the payment is held", func() bool { return strings.Contains(v.hub.Text("invoice", "show", invoice.PaymentHash), "held") })
+	v.alice.Text("disconnect", v.hub.ID)
+	v.hub.Text("invoice", "settle", preimage)
+	v.hub.Text("close", v.channels[0], "--force")
+	v.Until("the close is published", func() bool { return len(v.Mempool()) > 0 })
+	v.mineUntilClosed()
+	ended()
+	v.alice.Text("connect", v.hub.ID+"@"+v.addr)
+	v.Mine(300, v.hub, v.alice)
+	status := func() pb.PaymentStatus {
+		return clitest.Answer[pb.GetPaymentResponse](v.alice, "payment", invoice.PaymentHash).Payment.Status
+	}
+	require.Equal(t, pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN, status())
+	upgrade(v.alice)
+	openbugs.Expect(t, "leads-13", status() != pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN, "the upgrade decides the payment")
 }

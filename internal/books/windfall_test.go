@@ -41,3 +41,21 @@ func TestACloseThatPaysMoreThanAnOldDiskKnewOfNeverOverdrawsItsChannel(t *testin
 		require.InDelta(t, int64(moved), int64(h.neverOverdrawn(t, phone.Node).Amount), someFees)
 	}
 }
+
+func TestAPaymentThatSucceedsAfterAPenaltysSweepOverdrawsNothing(t *testing.T) {
+	h, phone := halfOwner(t)
+	revoked := phone.Commitments()[0].Tx
+	p := phone.Far.Hold(phone, moved)
+	h.Run()
+	phone.Wire.Cut()
+	p.Settle()
+	phone.Blind() // so that it still claims the payment
+	phone.Mute = true
+	require.NoError(t, h.Chain.Submit(revoked))
+	h.Mine(2)
+	require.Positive(t, int64(h.export(h.hub).by[books.Sweep].Wallet))
+	h.Heal()
+	p.Succeeds()
+	require.GreaterOrEqual(t, int64(h.export(h.hub).Channels), int64(0))
+	require.InDelta(t, int64(rig.Half.Msat()+moved), int64(h.neverOverdrawn(t, h.hub).Amount), someFees)
+}

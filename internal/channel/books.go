@@ -61,6 +61,15 @@ func (r *resolver) forfeit(h *commitments.HTLC) {
 	r.enter(h, h.Amount)
 }
 
+// bookPaid takes an offer of ours out of the balance. A doubted one is in no commitment that could show that.
+func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
+	if h := r.c.commits.Find(false, id); h != nil {
+		r.c.claimed(h, preimage)
+	} else if i := slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.Offered && h.ID == id }); i >= 0 {
+		r.c.Closing.Forfeited += r.frozen.HTLCs[i].Amount
+	}
+}
+
 // writeOff enters the loss of an incoming HTLC that the close does not bring us. Its payer may have paid all the same.
 func (r *resolver) writeOff(h *commitments.HTLC) {
 	r.c.Closing.WrittenOff = append(r.c.Closing.WrittenOff, h.ID)
@@ -132,8 +141,18 @@ func (c *Channel) booked() ln.Msat {
 func (c *Channel) noteExpected() {
 	cl := &c.Closing
 	if cl.Expected = nil; cl.Progress.Kind != onchain.Ours && cl.Progress.Kind != onchain.Theirs {
-		cl.Expected = new(c.booked() - c.SplicedIn.Msat())
+		cl.Expected = new(max(0, c.booked()-c.resolver.mayYetPay()) - c.SplicedIn.Msat())
 	}
+}
+
+// mayYetPay adds up the offers that a late preimage would take out of the balance.
+func (r *resolver) mayYetPay() (sum ln.Msat) {
+	for _, f := range r.frozen.HTLCs {
+		if h := r.c.commits.Find(false, f.ID); f.Offered && (h == nil || h.Preimage == nil) {
+			sum += f.Amount
+		}
+	}
+	return sum
 }
 
 // noteClosure dates the end of a close, and each later change in what it has cost.

@@ -37,13 +37,13 @@ type closing struct {
 	// Fee is that of the last closing transaction that both ends signed, and SignedAt the height of the first.
 	Fee      ln.Sat `cbor:",omitzero"`
 	SignedAt int32  `cbor:",omitzero"`
-	// Forfeited adds up the forwards that we failed, and that the peer has claimed on chain.
+	// Forfeited adds up what the peer has been paid outside our commitments: forwards that we failed, and doubted offers.
 	Forfeited ln.Msat `cbor:",omitzero"`
 	// WrittenOff has the incoming HTLCs that are a loss in the books even if they count as paid.
 	WrittenOff []uint64 `cbor:",omitempty"`
 	// Shortfalls are in the order of their blocks.
 	Shortfalls []shortfall `cbor:",omitempty"`
-	// Expected is our share, less all splices, from when a close was mined that may pay more. It stays as it was, and so do the rows that rest on it.
+	// Expected is our share, less all splices and offers, from when a close was mined that may pay more. It stays as it was, and so do the rows that rest on it.
 	Expected *ln.Msat `cbor:",omitempty"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status

@@ -36,6 +36,7 @@ func (h *host) Removed(list []*commitments.HTLC) {
 		(*Channel)(h).retire(x)
 	}
 	(*Channel)(h).remember(list)
+	(*Channel)(h).keepReceipts(list)
 }
 
 // signNext signs all waiting updates in one commitment. It needs CanSign.

@@ -209,7 +209,9 @@ func (r *resolver) receive(m lnwire.Message) {
 	case *lnwire.PaidHTLCs:
 		r.receivePaid(m)
 	case *lnwire.ChannelReestablish:
-		r.c.weigh(r.c.checkNumbers(m))
+		err := r.c.checkNumbers(m)
+		r.c.weigh(err)
+		r.remind(m, err)
 	}
 }
 

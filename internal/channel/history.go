@@ -17,7 +17,11 @@ import (
 
 // historyKey is where the HTLCs begin that left the peer's commitments by that number.
 func historyKey(alias ln.ShortID, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(aliasKey(historyPrefix, alias), number)
+	return numberKey(historyPrefix, alias, number)
+}
+
+func numberKey(prefix byte, alias ln.ShortID, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(aliasKey(prefix, alias), number)
 }
 
 // The byte after a key's number says who offered the row's HTLCs, and in which format it is. Format 4 had a
@@ -133,7 +137,7 @@ const (
 	allHistory = math.MaxUint64
 )
 
-// Pruner deletes a shard's penalty history that is no longer needed, a little at a time.
+// Pruner deletes a shard's penalty history and receipts that are no longer needed, a little at a time.
 type Pruner struct {
 	store  group.Store
 	chores []*chore
@@ -173,14 +177,19 @@ func (p *Pruner) Tick(now time.Time) (wake time.Time) {
 
 func (p *Pruner) prune(c *chore) {
 	var keys [][]byte
-	end := historyKey(c.Alias, c.Below)
-	p.store.Scan(aliasKey(historyPrefix, c.Alias), c.from, func(key, _ []byte) bool {
-		if bytes.Compare(key, end) >= 0 {
-			return false
+	for _, prefix := range [...]byte{historyPrefix, receiptPrefix} { // in the order of their keys
+		if len(c.from) > 0 && c.from[0] > prefix {
+			continue
 		}
-		keys = append(keys, bytes.Clone(key))
-		return len(keys) < pruneBatch
-	})
+		all, end := aliasKey(prefix, c.Alias), numberKey(prefix, c.Alias, c.Below)
+		p.store.Scan(all, slices.MaxFunc([][]byte{all, c.from}, bytes.Compare), func(key, _ []byte) bool {
+			more := len(keys) < pruneBatch && bytes.Compare(key, end) < 0
+			if more {
+				keys = append(keys, bytes.Clone(key))
+			}
+			return more
+		})
+	}
 	for _, key := range keys {
 		p.store.Delete(key)
 		c.from = key

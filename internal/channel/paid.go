@@ -1,6 +1,9 @@
 package channel
 
 import (
+	"errors"
+	"slices"
+
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -19,22 +22,43 @@ type telling struct {
 	count int
 	// asked says that its own list is unanswered.
 	asked bool
+	// forgotten has what the peer has paid since the state that it now has, once its numbers have been heard.
+	forgotten []lnwire.PaidHTLC
+	heard     bool
+}
+
+// maxForgotten is more than a channel has in flight, and fits in one message with all of those.
+const maxForgotten = 600
+
+// remind takes the peer's numbers and what checkNumbers made of them. On an old disk it may hold the incoming HTLCs of
+// forwards that we have settled. It is told only preimages that it has paid for and been given, so a feigned loss gains nothing.
+func (r *resolver) remind(m *lnwire.ChannelReestablish, err error) {
+	t := &r.telling
+	if !errors.Is(err, errPeerBehind) || m.NextCommitment == 0 || t.heard {
+		return
+	}
+	t.heard = true
+	for paid := range r.c.receiptsSince(&fork{Number: m.NextCommitment - 1}) {
+		if t.forgotten = append(t.forgotten, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage}); len(t.forgotten) == maxForgotten {
+			return
+		}
+	}
 }
 
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
 func (r *resolver) tellPaid() {
-	c := r.c
-	if len(c.commits.HTLCs()) == 0 && !r.telling.asked {
+	c, t := r.c, &r.telling
+	if len(c.commits.HTLCs())+len(t.forgotten) == 0 && !t.asked {
 		return
 	}
-	m := &lnwire.PaidHTLCs{On: c.on(), Reply: r.telling.asked}
+	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked, HTLCs: slices.Clone(t.forgotten)}
 	for _, h := range c.commits.HTLCs() {
 		if preimage := r.proof(h); preimage != nil {
 			m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{Offered: !h.Incoming, ID: h.ID, Preimage: *preimage})
 		}
 	}
-	if now := (telling{sent: true, count: len(m.HTLCs)}); now != r.telling {
-		r.telling = now
+	if !t.sent || t.asked || t.count != len(m.HTLCs) {
+		t.sent, t.asked, t.count = true, false, len(m.HTLCs)
 		c.raise(&Tell{Message: m})
 	}
 }

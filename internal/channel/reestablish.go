@@ -144,12 +144,15 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	err := c.checkNumbers(m)
 	c.weigh(err)
-	if errors.Is(err, errPeerBehind) && c.closeSigned() {
-		c.freeze() // it has seen that close mined, and forgotten the channel
-		return nil
-	}
 	if err != nil {
-		c.failIfFunded(err.Error())
+		if errors.Is(err, errPeerBehind) && c.closeSigned() {
+			c.freeze() // it has seen that close mined, and forgotten the channel
+		} else {
+			c.failIfFunded(err.Error())
+		}
+		if c.resolver != nil {
+			c.resolver.remind(m, err)
+		}
 		return nil
 	}
 	s.live, s.repeating, c.unsaved.view = true, true, true

@@ -96,8 +96,8 @@ func (r *resolver) advance() (wake time.Time) {
 		}
 	}
 	for _, o := range act.Outcomes {
-		if h := c.commits.Find(false, o.ID); h != nil && o.Preimage != nil {
-			c.claimed(h, o.Preimage)
+		if o.Preimage != nil {
+			r.bookPaid(o.ID, o.Preimage)
 		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: r.outcome(o)})
 	}
@@ -252,6 +252,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	}
 	if s.Final {
 		r.endSplices(s)
+		c.reverseUnbacked()
 	}
 	c.noteClosure()
 	if s.Finished && !c.awaitsSwitch() && !c.lostLately() {

@@ -15,6 +15,8 @@ type shortfall struct {
 	Amount ln.Msat
 	// Unrecorded marks a cooperative close from a state that this disk has lost. What it should have paid is unknown.
 	Unrecorded bool `cbor:",omitzero"`
+	// Unbacked is kept until the invoices have been told.
+	Unbacked unbacked `cbor:",omitzero"`
 }
 
 // noteShortfalls follows the Closer's Connect.
@@ -22,10 +24,13 @@ func (c *Channel) noteShortfalls(b *chain.Block) {
 	cl, closer := &c.Closing, c.resolver.closer
 	cl.Shortfalls = slices.DeleteFunc(cl.Shortfalls, func(s shortfall) bool { return s.Height >= b.Height })
 	s := shortfall{Height: b.Height, Amount: closer.TakenIn(b).Msat()}
-	if tx := b.Tx(closer.ClosedBy()); tx != nil && closer.ClosedMutually() {
-		if s.Unrecorded = cl.RemoteScript == nil || cl.Behind || c.HasHTLCs(); !s.Unrecorded {
-			s.Amount = c.withheldBy(tx)
-		}
+	switch tx, kind := b.Tx(closer.ClosedBy()), closer.ClosedAs(); {
+	case tx == nil:
+	case kind == onchain.Mutual:
+		c.weighMutual(tx, &s)
+	case kind == onchain.Unknown || kind == onchain.Lost:
+		s.Unbacked.Surely = c.Wariness.Started
+		s.Amount += c.receivedSince(s.Unbacked.Surely)
 	}
 	if s.Amount > 0 || s.Unrecorded {
 		cl.Shortfalls = append(cl.Shortfalls, s)
@@ -35,11 +40,31 @@ func (c *Channel) noteShortfalls(b *chain.Block) {
 	}
 }
 
-// withheldBy returns how much less than our balance a cooperative close pays us, apart from its fee.
-func (c *Channel) withheldBy(tx *chain.Tx) ln.Msat {
-	short, fee := c.commits.Paid().Ours, c.Funding.Capacity
+func (c *Channel) weighMutual(tx *chain.Tx, s *shortfall) {
+	cl := &c.Closing
+	if cl.RemoteScript == nil || c.withheldBy(tx) > 0 {
+		s.Unbacked = c.unbackedBy(tx)
+	}
+	if s.Unrecorded = cl.RemoteScript == nil || cl.Behind || c.HasHTLCs(); s.Unrecorded {
+		s.Amount = c.receivedSince(s.Unbacked.Surely)
+	} else {
+		s.Amount = c.withheldBy(tx)
+	}
+}
+
+// closingFee counts what was too small for an output.
+func (c *Channel) closingFee(tx *chain.Tx) ln.Sat {
+	fee := c.Funding.Capacity
 	for _, out := range tx.TxOut {
 		fee -= ln.Sat(out.Value)
+	}
+	return fee
+}
+
+// withheldBy returns how much less than our balance a cooperative close pays us, apart from its fee.
+func (c *Channel) withheldBy(tx *chain.Tx) ln.Msat {
+	short, fee := c.commits.Paid().Ours, c.closingFee(tx)
+	for _, out := range tx.TxOut {
 		if bytes.Equal(out.PkScript, c.Closing.LocalScript) {
 			short -= ln.Sat(out.Value).Msat()
 		}

@@ -18,6 +18,7 @@ import (
 const (
 	livePrefix    = 'c' // then one of the kinds below
 	historyPrefix = 'H' // then the last commitment that could hold some HTLCs, and who offered them: pastRow
+	receiptPrefix = 'V' // then the same number: receiptList
 	requestPrefix = 'r' // then the idempotency key: a finished op.Splice
 	closedPrefix  = 'z' // op.Channel
 	chorePrefix   = 'D' // chore
@@ -124,6 +125,7 @@ func Load(env *Env) []*Channel {
 		c.forgetSession()
 		c.doubtUnsigned()
 		c.noteInherited()
+		c.noteFork()
 		c.lookForOwnClose()
 	}
 	return channels

@@ -23,6 +23,8 @@ type wariness struct {
 	Inherited uint64 `cbor:",omitzero"`
 	// Unanswered has the incoming HTLCs that it had not answered. A later state may have, and otherwise than we do.
 	Unanswered []uint64 `cbor:",omitempty"`
+	// Started is the last load from such a disk, and Copied the last with a sign that it was old.
+	Started, Copied *fork `cbor:",omitzero"`
 }
 
 // doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.

@@ -13,15 +13,9 @@ import (
 
 func TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad(t *testing.T) {
 	t.Parallel()
-	w, p, old, release := copiedMidway(t, rig.Options{Alone: true}, "parked")
-	w.payer.Wire.Cut()
-	release()
-	w.Advance(3 * time.Second)
-	p.Settle()
-	w.Advance(time.Minute)
-	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w, p, old := settledAfterACopy(t, rig.Options{Alone: true}, "parked")
 	w.hub.RestoreCopy(old)
-	w.Heal()
+	w.payer.Wire.Connect() // and the payee stays away
 	w.Mine(320)
 	openbugs.Expect(t, "leads-7", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee was paid is not refunded")
 }

@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -29,21 +28,10 @@ func TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks(t *testing.T) {
 func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
-	funding, hub, phone := w.payee.View().Funding, w.hub.Backup(), w.payee.Backup()
-	w.hub.Mute, w.payee.Mute = true, true
-	w.payee.Call(&op.Close{Channel: w.payee.Alias})
-	w.Run()
-	signed := published(w.hub, funding)
-	require.NotEmpty(t, signed)
-	w.hub.Restore(hub) // it cheats
-	w.payee.Restore(phone)
-	w.payee.Mute = false
-	w.Heal()
-	p := w.payee.Far.Pay(w.payee, stake.Msat())
-	w.Run()
-	require.NoError(t, w.Chain.Submit(signed[0]))
-	w.Mine(10)
-	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
+	held := w.holdBackClose((*rig.Node).Restore, nil)
+	p := w.paysPayee(stake)
+	w.payee.Crash()
+	w.publish(held)
 	status := invoiceOf(w.payee, p).Status
 	openbugs.Expect(t, "review-1", status != op.InvoicePaid, "an invoice that the mined close lacks is not paid", status)
 }

@@ -5,8 +5,8 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// ClosedMutually reports whether a block has a cooperative close.
-func (c *Closer) ClosedMutually() bool { return c.state.Close.Kind == Mutual }
+// ClosedAs is the kind of the transaction that ClosedBy names.
+func (c *Closer) ClosedAs() Kind { return c.state.Close.Kind }
 
 // TakenIn adds up the delayed outputs that were ours to claim, and that the peer has spent in a block that Connect has
 // been given: ours by a penalty, or its own on a revoked commitment before we could punish it.

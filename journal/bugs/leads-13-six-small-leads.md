@@ -29,7 +29,9 @@ A row's lack of `Deposits` would not do as the sign: no row of format 5 has any,
 
 **A second fix.** A penalty, or a close that paid more than an old disk knew of, overdrew its channel in the same way. The present balance will not do as the measure, since it can change and would rewrite a closed period.
 So the channel stores its balance when such a close is mined. What a sweep brings beyond that has a `close` row at once, and the last row has only the rest. Closes that were mined before the upgrade keep their rows.
-`TestAPenaltyNeverOverdrawsItsChannel` and `TestACloseThatPaysMoreThanAnOldDiskKnewOfNeverOverdrawsItsChannel` fail without it. A payment of ours whose preimage comes between the sweep and the last row can still take the sum below zero by its own amount, by reading.
+`TestAPenaltyNeverOverdrawsItsChannel` and `TestACloseThatPaysMoreThanAnOldDiskKnewOfNeverOverdrawsItsChannel` fail without it.
+
+A payment of ours whose preimage came between the sweep and the last row still took the sum below zero by its own amount. The stored balance now leaves out our offers in flight: `TestAPaymentThatSucceedsAfterAPenaltysSweepOverdrawsNothing` fails without that.
 
 ## An export across a reorg
 
@@ -53,7 +55,7 @@ So the channel stores its balance when such a close is mined. What a sweep bring
 
 **Test.** `TestATrimmedPaymentOfFormat4TakesThePeersWord`.
 
-**What an upgrade cannot mend.** A close that was archived before it has no record left. That has no test.
+**What an upgrade cannot mend.** A close that was archived before it has no record left, at either end, and `unknown` is true of it: `TestOpenBugASmallPaymentThatTheFirstReleaseArchivedStaysUnknown`.
 
 ## A child is never bumped
 

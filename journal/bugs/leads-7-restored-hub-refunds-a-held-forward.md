@@ -25,10 +25,22 @@ keeps every preimage that a claim in a block shows, for 2,016 blocks. That is on
 **Wrong guesses.** A forward that its payee's numbers had cleared was at first offered again. The same model showed the mirror image (ops-9): the lost state may have refunded it, and the hub then pays alone.
 The first version passed every existing test and still refunded: a loaded unsigned HTLC had an expiry of zero, so the Closer gave it up at once.
 
+## A payee that settled with the lost state
+
+The payee settles off chain while the payer is away, and the hub's disk goes back. The preimage is on no disk of the hub's and never reaches the chain, so the hub refunded the payer.
+
+This had been given up: a payee that answered from its invoices could be robbed of a preimage that was paid another way. That does not hold for [receipts](review-1-payments-over-a-signed-close.md#a-close-that-the-peer-holds-back),
+which have only what this peer has paid on this channel, and has been given already.
+
+**Fix** (`channel/paid.go`). A payee that sees old numbers adds its receipts since those numbers to `paid_htlcs`. The hub already took a preimage from that message. No message has changed.
+
+**Found on the way.** A doubted offer that succeeded stayed in its channel's balance, so the hub's export did not reconcile. `bookPaid` takes it out.
+
+**Tests.** `TestAPayeeGivesARestoredHubThePreimageThatItHasLost` fails without either change. `TestAPeerOnAnOldDiskIsToldOnlyThePreimagesThatItHasPaidFor` guards against the theft.
+
+**Cost.** One read of up to 600 receipts on such a connection.
+
 ## Given up
 
-The payee settles off chain with the state that is then lost, while the payer is away: `TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad`. The preimage is on no disk of the hub's and never reaches the chain.
-Without it the hub cannot collect, whether it refunds the payer or waits for its timeout. Only the payee has it, has been paid, and owes no answer, so no fix is possible.
-
-A spliced payee could be asked for it as a favour. Its channel keeps only a short hash of a finished HTLC, and not whether it was paid, so the answer would have to come from its invoices. A peer that feigned an old disk
-could then draw the preimage of an invoice that was paid by another way, and keep a second payment of it. That trades a restored hub's loss for a new way to rob a payer, and was not built.
+The payee must help: `TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad`, in which it now stays away. So it is also if the payee is older or not spliced, or has closed and is 3 blocks deep before they meet,
+or has had 600 other payments first, or a splice 100 blocks ago has pruned the receipt. Only the payee has the preimage, and it has been paid.

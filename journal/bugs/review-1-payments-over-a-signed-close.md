@@ -14,11 +14,27 @@ it are dropped, and the channel is then re-established so that the peer repeats 
 
 **Considered.** Not greeting the peer until the answer is simpler, but a blind phone could then not even send a preimage. Keeping the messages instead of dropping them lets a peer fill our memory.
 
+## A close that the peer holds back
+
+It is on no disk of ours and in no mempool, so the node takes payments over it. Their invoices stayed `paid` after it was mined.
+
+**Fix** (`channel/receipts.go`). A channel keeps a receipt for each HTLC that pays an invoice, and notes where it stood at each start and at each sign of a copy. A close that this state has not signed lacks all that came since the last start.
+That goes for a newer commitment and a lost splice too. Those invoices are reversed at 3 confirmations, and the sum is a `loss` with an alarm.
+
+A sign of a copy may be that of a move or an upgrade, with a snapshot restored long after. So what came between the sign and the last start is reversed only if a cooperative close pays the balance of the sign's day.
+If it pays the present balance, nothing changes. If neither, those invoices are `unknown`.
+
+**Tests.** `TestInvoicesThatAHeldBackCloseLacksAreReversed` and `TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart` fail without it. `TestAnHonestCloseLeavesAMovedPhonesInvoicesPaid` and `TestAHeldBackCloseThatAReorgUndoesReversesNothing` guard the other side.
+
+**Cost.** About 60 bytes for each paid invoice, pruned with the penalty history. On one machine, a start writes each channel that was paid in the run before.
+
+**Wrong guesses.** Reversing the newest invoices up to what the close lacks: the shard cannot tell which output is ours, since only the lost state knew the address, and an honest lost state that had spent money would look the same.
+The receipts were first rows of the penalty history, where `TestHistoryIsPrunedInSmallRecords` showed that they doubled what a penalty reads.
+
 ## Given up
 
-A close that the peer has signed and holds back is on no disk of ours and in no mempool: `TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`. A second reading found no way round.
-A signature cannot expire, and the one witness is the cheat. Signing last, and so publishing at once, is open only to the end that did not open the channel. Closing every channel at a sign of a restore would close those of
-every phone that is moved or upgraded. The invoices could be reversed afterwards, which brings no money back, but each would have to name its channel, and nothing says which came after the restore.
+The money cannot be saved. A signature cannot expire, and the one witness is the cheat. Signing last, and so publishing at once, is open only to the end that did not open the channel. Closing every channel at a sign of a restore would close those of
+every phone that is moved or upgraded. A splice would void the close, but needs the cheat's signature.
 
-A splice would void the close, but costs a fee at every move and upgrade, needs the cheat's signature, and is not prompted by a snapshot. Once the close is mined it [proves the disk old](operator-4-restored-payer-says-failed.md),
-and the export's `close` row has what it lacks.
+An invoice from before the last start stays `paid` after a snapshot, or if what is mined is a commitment or a splice: `TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`, which now has that restart.
+The node then has the same disk as one that was paid first and copied afterwards, and whose lost state spent the money and closed. There the invoices are rightly paid. The export's `close` row has the difference.

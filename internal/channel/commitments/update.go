@@ -131,6 +131,9 @@ func (s *State) HasSignedOffer() bool {
 	return slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return !h.Incoming && h.addedBy(s.latest.cut) })
 }
 
+// NextIncoming is the id of the peer's next HTLC.
+func (s *State) NextIncoming() uint64 { return s.nextIDs.peer }
+
 // HasUnsignedOffer reports whether an HTLC of ours waits for our signature.
 func (s *State) HasUnsignedOffer() bool { return s.nextIDs.own != s.signedIDs.own }
 
