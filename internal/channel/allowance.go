@@ -20,7 +20,7 @@ import (
 const (
 	// A close whose child costs more than its HTLCs are worth is not made, and the peer can take them. So
 	// one of those two sums stays within maxHeldUp, whatever the capacity.
-	maxHeldUp ln.Sat = 200_000
+	maxHeldUp = onchain.MaxHeldUp
 	// fewOutputs are never refused, since a peer that takes no allowance cannot know how dear we think the market.
 	// They are also the allowance of a new channel.
 	fewOutputs = 8

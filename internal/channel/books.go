@@ -36,9 +36,22 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 // awaitsSwitch reports whether an incoming HTLC has yet to get the switch's word. A forward can outlast
 // the close of this channel by far, and only this channel can enter what its preimage brings or loses.
 func (c *Channel) awaitsSwitch() bool {
-	return len(c.Risks) > 0 || slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {
-		return h.Incoming && c.commits.Committed(h) && h.Outcome() == nil
-	})
+	return len(c.Risks) > 0 || slices.ContainsFunc(c.commits.HTLCs(), c.withSwitch)
+}
+
+func (c *Channel) withSwitch(h *commitments.HTLC) bool {
+	return h.Incoming && c.commits.Committed(h) && h.Outcome() == nil
+}
+
+// heldIDs lists those of them that the peer cannot take back yet.
+func (c *Channel) heldIDs() (ids []uint64) {
+	for _, h := range c.commits.HTLCs() {
+		if c.withSwitch(h) && c.blocksLeft(h) > 0 {
+			ids = append(ids, h.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // lapse takes back what the books and the switch were told of an incoming HTLC that a close has lost.

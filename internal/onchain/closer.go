@@ -136,6 +136,8 @@ type View struct {
 	SharesFunding bool
 	// Stays says that the node will still be running at the next block.
 	Stays bool
+	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
+	Held []uint64
 }
 
 // Result is what the caller must do after an Act.

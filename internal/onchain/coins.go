@@ -159,7 +159,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 
 // need asks for no more coins than the limit can carry at the market's rate.
 func (t *turn) need(q quote, next bid, lacks ln.Sat) wallet.Need {
-	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: 1, ForClose: true, Pressing: q.pressing}
+	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
 	for n.MaxCoins < maxCoinsPerNeed && t.marketFee(q, q.weightWith(n.MaxCoins+1)) <= q.limit {
 		n.MaxCoins++
 	}

@@ -80,6 +80,8 @@ type quote struct {
 	limit, due ln.Sat
 	// pressing says that one of the deadlines is near, on either side.
 	pressing bool
+	// racing says that a rising market may soon outrun it, however far the deadline.
+	racing bool
 	// deadline is the earliest.
 	deadline int32
 	// prepaid is what the same claims would pay with no coin.
@@ -141,6 +143,9 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	rate := max(b.Rate, t.FeeRate, q.parentRate())
 	if b.Rate > 0 && t.Height > b.Height && q.due > 0 {
 		rate = max(rate, min(2*b.Rate, rateOf(q.due+q.parentFee, weight+q.parentWeight)))
+	}
+	if b.Rate > 0 && t.Height > b.Height && q.racing { // or a market that rises in every block would stay ahead of it
+		rate = max(rate, t.FeeRate*5/4)
 	}
 	if rate > b.Rate {
 		b.Rate, b.Height = rate, t.Height

@@ -40,11 +40,22 @@ func (t *turn) bumpParked(funding int) {
 	}
 	d := *t.draft(funding, &s.Ours)
 	d.describe(tx, s.Fundings[funding].Capacity)
-	d.forfeit = (s.Ours.ToThem + s.Fundings[funding].TheirDelta).Sat()
+	d.forfeit = t.forfeit(funding)
 	// What a splice lacks is only an estimate, so a penalty that blocks pass over gets help.
 	if !t.punishParked(funding, &d, secret) || t.passedOver(heldUpAfter) {
 		t.bump(funding, &d)
 	}
+}
+
+// forfeit is what the peer owns now. It can move that into HTLCs that we have not taken, or have paid.
+func (t *turn) forfeit(funding int) ln.Sat {
+	sum := t.snap.Ours.ToThem + t.snap.Fundings[funding].TheirDelta
+	for _, i := range t.snap.Ours.HTLCs {
+		if t.peersOwn(i) {
+			sum += t.snap.HTLCs[i].Amount
+		}
+	}
+	return sum.Sat()
 }
 
 // punishParked makes the penalty on the peer's balance the child, since that needs no confirmation, no anchor and no
@@ -64,7 +75,7 @@ func (t *turn) punishParked(funding int, d *draft, revealed curve.Scalar) (enoug
 	}
 	q := t.stake(quote{id: claimID{Output: o.OutPoint}, weight: p.weightAlone(s.Sweep), parentWeight: d.weight, parentFee: d.fee})
 	// Of that output, the cheat has since paid us all but its forfeit. So more would cost us more than the HTLCs save.
-	q.limit = min(o.Amount-bolt3.DustLimit(s.Sweep), d.forfeit+2*q.limit)
+	q.limit, q.racing = min(o.Amount-bolt3.DustLimit(s.Sweep), d.forfeit+2*q.limit), t.races(q, funding)
 	q.due = min(q.due, budget(o.Amount))
 	q.arrears = t.lacks(funding)
 	enough = t.marketFee(q, q.weight) <= q.limit

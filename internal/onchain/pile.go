@@ -1,6 +1,8 @@
 package onchain
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -21,10 +23,20 @@ func Marginal(amount ln.Msat, offered bool, market ln.FeeRate) bool {
 	return !WorthClaiming(amount, market) && market.Fee(weight+bolt3.FundingOutputWeight) < amount.Sat()
 }
 
-// undecided reports whether the HTLC at an index of the snapshot is ours if we claim it in time, and else the peer's.
+// undecided reports whether the HTLC at an index of the snapshot may be ours if we claim it in time, and is else the peer's.
 func (t *turn) undecided(index int) bool {
-	h := &t.snap.HTLCs[index]
-	return h.Offered == (t.state.HTLCs[index].Preimage == nil) && !t.isDust(h)
+	return !t.peersOwn(index) && !t.isDust(&t.snap.HTLCs[index])
+}
+
+// peersOwn reports whether the peer has a right to an HTLC. It may have the other end of one that is held,
+// and show the preimage only once a close is too dear.
+func (t *turn) peersOwn(index int) bool {
+	h, paid := &t.snap.HTLCs[index], t.state.HTLCs[index].Preimage != nil
+	if h.Offered {
+		return paid
+	}
+	_, held := slices.BinarySearch(t.Held, h.ID)
+	return !paid && !held
 }
 
 func (t *turn) marginal(index int) bool {

@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -86,13 +87,29 @@ func (t *turn) stake(q quote) quote {
 
 // lastResort is all that the close would save of the HTLCs that are about to be lost. The peer chooses what a commitment
 // weighs and pays, and must gain nothing by making it dearer than their budget.
-func (t *turn) lastResort() (saved ln.Sat) {
+func (t *turn) lastResort() ln.Sat { return t.saves(2 * commitmentLead) }
+
+// saves is what the close recovers of the HTLCs whose deadlines are within some blocks.
+func (t *turn) saves(within int32) (saved ln.Sat) {
 	for h := range t.atStake {
-		if left := h.deadline() - t.Height; !h.Own && left <= 2*commitmentLead && left >= -pressingAfter {
+		if left := h.deadline() - t.Height; !h.Own && left <= within && left >= -pressingAfter {
 			saved += max(0, h.Amount.Sat()-ClaimFee(t.FeeRate))
 		}
 	}
 	return saved
+}
+
+// MaxHeldUp is the most that a peer's outputs may make a close cost, while more than that is in flight.
+const MaxHeldUp ln.Sat = 200_000
+
+// races reports whether outputs or a splice have made a close dear. Such a channel is closed to get ahead of a
+// rise, so it cannot wait for its deadline to raise its limit, its rate or its claim to a coin.
+func (t *turn) races(q quote, funding int) bool {
+	added := t.FeeRate.Fee(q.parentWeight-bolt3.CommitmentWeight) - q.parentFee
+	if !t.SharesFunding {
+		added += t.lacks(funding)
+	}
+	return t.KeepsReserve && added > MaxSmall/2 && t.saves(math.MaxInt32) > MaxSmall
 }
 
 func (t *turn) firstOffer(id claimID) bool {
@@ -131,6 +148,9 @@ func (t *turn) bump(funding int, d *draft) {
 		}
 	} else {
 		q.limit = max(q.limit, t.lastResort())
+		if q.racing = t.races(q, funding); q.racing { // Past twice MaxHeldUp, that race is lost.
+			q.limit = max(q.limit, min(t.saves(math.MaxInt32), 2*MaxHeldUp))
+		}
 		if !t.addArrears(&q, funding) {
 			return
 		}
