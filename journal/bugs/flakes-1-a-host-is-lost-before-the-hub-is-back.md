@@ -15,4 +15,4 @@ It also no longer hangs if the run ends without a line that it waits for.
 **Shown by** two runs at once on two cores, in which the power was cut at 24 s. The hub came back, went on without host 1 and locked every splice.
 
 **Not mended.** Those two runs still failed, on another check. With no candidate before `mine_s`, no fault falls in that time, and the audit holds the bump to it. The logs show one round whose steps took up to 10 s each, with nobody left out.
-That limit stays, so the test fails on a host that cannot release a candidate in 9 s.
+That limit stays, so the test fails on a host that cannot release a candidate in 9 s. The tests [no longer starve each other](flakes-2-the-wait-for-a-step-starves-it.md).

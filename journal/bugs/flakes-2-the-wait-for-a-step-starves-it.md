@@ -13,4 +13,15 @@
 **Wrong guesses.** That this was all: two runs at once on two cores of a busy host still failed. And that the bump before the first candidate stalled the settlement: the logs show one round with slow steps.
 
 **Second cause.** A settlement that has not reached the step by 8 s meets the workload's own blackout. The 20 s go on running while the lab keeps the hub off and its door shut, which took 8 to 12 s in those failures.
-This is not mended.
+Not counting that time was [refused](../test-changes.md) as looser.
+
+**Third cause,** found by a second model. The tests starved each other. Under the race detector a small run's hub uses 0.7 of a core, and its profile shows no waste: the detector is about half of it.
+On two cores two tests ran at once, and the lab pinned both hubs to the same core. `TestNewUsersArePaidAndDoctoredOnesAreNot` then missed its bump in 3 of 3 runs.
+
+**Fix** (`takeTurn` in `bench_test.go`). Under the race detector, no more runs go at once than a hub is given cores: 1 of 2, and 12 of 32. No limit, timing, workload or seed changed.
+
+**Shown by** 3 of 3 runs on two cores under the race detector, on a host with a load of over 70. One was of the whole package, and took 9 minutes where it had taken 8. Two were of four tests, beside two of the failing runs.
+
+## Given up
+
+A run that other programs leave too little processor still misses its times. Its processes and their timeouts go by the real clock, so only a longer limit would excuse that. No test shows it, since it would have to assert a speed.

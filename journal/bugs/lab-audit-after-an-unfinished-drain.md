@@ -19,4 +19,4 @@ and in each difference that the history has, the peer's end is the one ahead. Mo
 
 **Fix** (`numbersAgree` in `lab/audit/unfinished.go`). After such a drain, the end that was read later may be ahead. It may never be behind, and the balances are held as before.
 
-**Test.** Three more cases of the same test. One failed before, and two require `wrong`: for an end that is behind, and in a run that drained. A new run with 90,834 payments unfinished said `unfinished`.
+**Test.** Three more cases of the same test. One failed before, and two require `wrong`: for an end that is behind, and in a run that drained. Two new runs, with 90,834 and 279,079 payments unfinished, said `unfinished`.
