@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/config"
 	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/refusal"
-	"harborlane.example/spliced/internal/socket"
 )
 
 // MaxConnections is how many connections a machine's API holds, given enough descriptors.
@@ -118,6 +117,6 @@ func dated(ctx context.Context, conn net.Conn) context.Context {
 		return ctx
 	}
 	// The clock is read second, so that a delay in between cannot make a later call look old.
-	quiet := socket.Quiet(d.socket.TCPConn)
+	quiet := d.socket.quiet()
 	return refusal.ArrivedBy(ctx, time.Now().Add(-quiet))
 }

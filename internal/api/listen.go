@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborlane.example/spliced/internal/socket"
 )
 
 const (
@@ -28,6 +30,7 @@ func Listen(addr string, secure *tls.Config) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	socket.StampArrivals(listener.(*net.TCPListener))
 	return pacedListener{listener.(*net.TCPListener), &intake{parsing: make(chan struct{}, maxParsing)}, secure}, nil
 }
 
@@ -73,6 +76,8 @@ type pacedConn struct {
 	*net.TCPConn
 	input   *bufio.Reader
 	writing sync.Mutex
+	// arrived is when the kernel had all that has been read, in nanoseconds, or zero if it has not said.
+	arrived atomic.Int64
 
 	*intake
 	hasTurn atomic.Bool
@@ -90,10 +95,11 @@ func (c *pacedConn) fill(p []byte) (int, error) {
 	c.endTurn()
 	c.writing.Lock()
 	c.writing.Unlock() //nolint:staticcheck // It only waits.
-	n, err := c.TCPConn.Read(p)
+	n, by, err := socket.ReadStamped(c.TCPConn, p)
 	if n == 0 {
 		return 0, err
 	}
+	c.noteArrival(by)
 	select {
 	case c.parsing <- struct{}{}:
 		c.awaitClearing()
@@ -103,6 +109,25 @@ func (c *pacedConn) fill(p []byte) (int, error) {
 	case <-c.closed:
 		return 0, net.ErrClosed
 	}
+}
+
+func (c *pacedConn) noteArrival(by time.Time) {
+	if by.IsZero() {
+		c.arrived.Store(0)
+	} else {
+		c.arrived.Store(by.UnixNano())
+	}
+}
+
+// quiet returns a time for which the kernel has surely had all that has been read. Its stamps are exact, but
+// go by a clock that can be set, so one counts only if the coarse measure bears it out.
+func (c *pacedConn) quiet() time.Duration {
+	now := time.Now() // first, so that a delay cannot make a later call look old
+	exact, coarse := now.Sub(time.Unix(0, c.arrived.Load())), socket.Quiet(c.TCPConn)
+	if exact > coarse+socket.QuietSlack {
+		return coarse
+	}
+	return max(exact, coarse)
 }
 
 func (c *pacedConn) endTurn() {

@@ -7,5 +7,8 @@ import (
 	"time"
 )
 
+// QuietSlack is of no use here.
+const QuietSlack = 0
+
 // Quiet is unknown on this system.
 func Quiet(net.Conn) time.Duration { return 0 }

@@ -30,8 +30,17 @@ a failover, may be `unavailable` once. A machine of a cluster looks at its clock
 It and its neighbours in `internal/node/keyed_test.go` take the place of the switch's three tests of attempt numbers. The simulator holds a call back for one payment
 in two (`sim/keyed.go`). A wrong guess on the way: the test rig copied an answer when it was given, and not at the gate as a Host does, so every age read zero.
 
+**A call that came under 20 ms before the refusal** hid in that allowance, and a caller that hedges sends just such calls. The API now reads with the kernel's exact stamps (`socket.ReadStamped`). They go by the wall clock, so one counts only
+if the coarse measure bears it out. `TestACallThatCameJustBeforeARefusalIsDatedBeforeIt` fails without them. The kernel then stamps every packet of the host.
+
 ## Given up
 
-A short freeze still hides a call that came under 20 ms before the refusal, or whose connection has brought more since: `TestOpenBugLaterInputOnItsConnectionHidesTheAgeOfACall`. The kernel merges what waits in a stream, and keeps one time for it.
-To the caller that is a request which was still in the network, and no node can tell one of those from a retry: the bytes are the same. A full fix needs the caller to number its attempts, which programs written for the released API do not.
-Dating every call 250 ms back would refuse every prompt retry, and count each of those refusals anew. A lower limit takes a busy machine for a frozen one. A refusal at the API's door reaches no group, and speaks of that one call.
+A short freeze still hides a call whose connection has brought more since: `TestOpenBugLaterInputOnItsConnectionHidesTheAgeOfACall`. To the caller that is a request which was still in the network, and no node can tell one of those from a retry: the bytes are the same.
+
+| Tried | Result |
+| --- | --- |
+| Reading one byte at a time, for the first byte's own stamp | The kernel merges what waits. After 9 more bytes, a byte that had waited 200 ms had their stamp |
+| Dating every call 250 ms back | Every prompt retry was refused: `TestAHeldCallDoesNothingOnceItsKeyHasBeenRefused` failed for each method |
+
+By argument only: a lower limit for a freeze takes a busy machine for a frozen one, and holding a refusal back only moves the gap. A full fix needs the caller to number its attempts, which programs written for the released API do not.
+A refusal at the API's door reaches no group, and speaks of that one call.
