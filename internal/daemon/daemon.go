@@ -118,6 +118,7 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
 		d.log.Info("stopping", "cause", context.Cause(ctx))
+		d.endHolds(context.WithoutCancel(ctx))
 		d.giveNotice(context.WithoutCancel(ctx))
 	case <-d.Host.Done():
 		err = fmt.Errorf("the node stopped: %w", cmp.Or(d.Host.Err(), errors.New("its host was closed")))
@@ -146,6 +147,21 @@ func logEvent(log *slog.Logger, event any) {
 		log.Debug("channel", "channel", e.Alias.String(), "status", e.Status, "online", e.Online, "candidates", len(e.Candidates))
 	}
 }
+
+// endHolds spares payers a wait for their payees. A cluster's holds outlast a restart.
+func (d *Daemon) endHolds(ctx context.Context) {
+	if d.setup.Config.Role != config.Hub || d.Host.Machines() > 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
+	defer cancel()
+	if err := d.Node.EndHolds(ctx); err != nil {
+		d.log.Warn("any payment that waits for its payee will wait until that is back", "error", err)
+	}
+}
+
+// holdsTimeout is short, since a hub that is catching up answers no call.
+const holdsTimeout = 2 * time.Second
 
 // giveNotice keeps the promise of peer.always_on. A node of several machines goes on without this one.
 func (d *Daemon) giveNotice(ctx context.Context) {

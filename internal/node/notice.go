@@ -27,3 +27,9 @@ func (n *Node) GiveNotice(ctx context.Context) error {
 		}
 	}
 }
+
+// EndHolds is for a hub of one machine that is about to stop.
+func (n *Node) EndHolds(ctx context.Context) error {
+	_, err := callShards[op.Done](ctx, n, &op.EndHolds{})
+	return err
+}

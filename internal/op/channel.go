@@ -190,7 +190,11 @@ type Commitment struct {
 // may stay in its channels until the next one. It goes to every shard, and is answered with Done.
 type SetForeground struct{ Foreground bool }
 
+// EndHolds is for a node of one machine that is about to stop. It refuses the payments that wait for their payees, which
+// the next start could not do before each payee was back. It goes to every shard, and is answered with Done.
+type EndHolds struct{}
+
 func init() {
 	codec.Register(110, &Connect{}, &Disconnect{}, &ListPeers{}, &Peers{}, &Open{}, &Opened{}, &Close{},
-		&ListChannels{}, &Channels{}, &Channel{}, &ReadCommitments{}, &Commitments{}, &SetForeground{})
+		&ListChannels{}, &Channels{}, &Channel{}, &ReadCommitments{}, &Commitments{}, &SetForeground{}, &EndHolds{})
 }

@@ -29,6 +29,9 @@ func (s *shard) call(call *group.Call) {
 	case *op.SetForeground:
 		s.setForeground(r.Foreground)
 		call.Reply(&op.Done{})
+	case *op.EndHolds:
+		s.endHolds()
+		call.Reply(&op.Done{})
 	case *op.OrderChannel:
 		s.inquire(r, call)
 	case *op.ListPeers:

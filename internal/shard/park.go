@@ -53,6 +53,8 @@ type lot struct {
 	next          uint64
 	// releasing says that what is offered now has waited for its payee's answer.
 	releasing bool
+	// closed says that the node is about to stop.
+	closed bool
 }
 
 func (s *shard) addParked(p *parked, r *remote) {
@@ -99,7 +101,7 @@ func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
 			most--
 		}
 	}
-	if most <= 0 || s.lot.count >= maxParked {
+	if most <= 0 || s.lot.closed || s.lot.count >= maxParked {
 		return false
 	}
 	p := &parked{serial: s.lot.next, until: until, offer: o}
@@ -215,6 +217,17 @@ func (s *shard) expireParked() {
 			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})
 		}
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+	}
+}
+
+// endHolds refuses all that waits, and parks no more.
+func (s *shard) endHolds() {
+	s.lot.closed = true
+	for _, p := range slices.Concat(s.lot.probing, s.lot.held) {
+		if p.remote != nil {
+			o := s.unpark(p)
+			s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+		}
 	}
 }
 

@@ -21,7 +21,12 @@ On the real programs the tester's script now ends after 20 s, and tally-1's stil
 
 **Not taken.** The order of the times of writing alone: a copy of a large state and then a small log looks like a run. The machines' agreeing on a clean stop: three backups of one stop agree too.
 
+## An orderly stop
+
+A second model tried to refute the argument below, and found that it does not cover a hub that is told to stop. That hub still knows that it has signed nothing, and its next start would fail those payments anyway.
+So it now refuses them before it stops (`endHolds`), and any copy of the disk has that refusal. `TestALoneHubThatIsStoppedRefusesWhatWaitsForASleepingPhone` fails without it. A hub that answers no call stops 2 s later.
+
 ## Given up
 
-After a real override, or a restart of a hub of one machine, a waiting forward is still held until its payee is back or its expiry has passed: `TestOpenBugAPaymentToASleepingPhoneOutlastsItsHoldWhenALoneHubRestarts`.
+After a real override, or a crash of a hub of one machine, a waiting forward is still held until its payee is back or its expiry has passed: `TestOpenBugAPaymentToASleepingPhoneOutlastsItsHoldWhenALoneHubRestarts`.
 A lone hub that restarts cannot tell its disk from a snapshot of it, whose lost state may have signed the forward. Only the payee knows, and a refund without its word is [leads-7](leads-7-restored-hub-refunds-a-held-forward.md), which loses the money.
