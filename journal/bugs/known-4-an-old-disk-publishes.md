@@ -32,3 +32,6 @@ and comes only from the peer, which is absent or lying here. The chain shows not
 
 **A third reading** found the sign above, and nothing for the rest. Never publishing once another channel has given proof would be wrong too: this one may not have changed since the copy, and a silent peer would then keep its claim.
 Keeping a commitment unrevoked until its claims have expired would make publishing it harmless, but BOLT 2 allows no further payment until that revocation.
+
+**A fourth reading,** by another model, looked for a witness outside the disk that needs no new interface. The note in memory that a cluster's machines keep ends with a reboot, and a phone has no place for it. Where it lasted, it would say only that the disk
+is old, which is the sign that a copy already gives, and not whether this channel has changed. Commitment numbers in the backups would come from the very peer that is absent or lying.

@@ -14,3 +14,6 @@
 
 A peer that was itself restored from its seed has no channel with us, and so has no backup to give: `TestOpenBugAForceCloseIsLostWhenBothEndsHaveOnlyTheirSeeds`. The script of our balance needs the peer's revocation basepoint,
 which comes from a salt that was on the two disks and in the two backups. Nothing on the chain has it. The balance says that money may be missing.
+
+A second model tried to refute that in three ways. The commitment's witness shows both funding keys, but they are hashes of the salts too. Salts that a seed could count through would serve only new channels, and would repeat keys after a restore.
+A backup in an output of the close's child needs a coin, which a phone may lack, and most closes have no child.

@@ -20,3 +20,6 @@ before it had dialled, so each spell asks anew.
 A claim needs a mined commitment, so enforcing takes two spells. A phone whose first spell since its claim is short, and has 7 to 18 blocks left, needs a third: `TestOpenBugAPhoneThatFirstWakesLateNeedsAThirdSpellToEnforceItsClaim`.
 That spell cannot know that it will be short, or how many will follow. Up to its end it is the same as the first seconds of a long run with a hub that is slow to answer, or of a snapshot whose claim was settled long ago.
 Publishing there closes the one's channel and forfeits the other's, so no rule serves all three. A force-close by the operator needs 144 blocks found while the phone runs: that delays money, and loses none.
+
+A second model tried to refute that by publishing as the first spell ends, when its length is known. A spell that ends in a kill or a suspension has no such moment. One that ends in `Close` still cannot tell a cheat from a hub that was slow for
+a few seconds, and on a snapshot it would forfeit the channel to save one payment.
