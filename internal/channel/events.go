@@ -107,6 +107,7 @@ func (*CameBack) event()      {}
 func (*Tell) event()          {}
 func (*Broadcast) event()     {}
 func (*Peek) event()          {}
+func (*FindClose) event()     {}
 func (*Lost) event()          {}
 func (*Owes) event()          {}
 func (*Spent) event()         {}

@@ -127,6 +127,7 @@ func Load(env *Env) []*Channel {
 		c.noteInherited()
 		c.noteFork()
 		c.lookForOwnClose()
+		c.findAgreed()
 	}
 	return channels
 }

@@ -192,6 +192,10 @@ func (c *control) letter(from group.Index, body any) {
 		for _, id := range m.TxIDs {
 			c.wallet.Forget(id)
 		}
+	case *letters.FindClose:
+		if id, found := c.wallet.CloseOf(m.Funding); found {
+			c.tell(from, &letters.CloseFound{Channel: m.Channel, TxID: id})
+		}
 	case *letters.Waiting:
 		c.coordinator.Waiting(from, m.Count)
 	case *letters.Mustered:

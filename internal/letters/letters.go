@@ -10,14 +10,15 @@ package letters
 //sumtype:decl
 type ToShard interface{ toShard() }
 
-func (*Propose) toShard()   {}
-func (*Fund) toShard()      {}
-func (*Abandon) toShard()   {}
-func (*CoinSpent) toShard() {}
-func (*Granted) toShard()   {}
-func (*Muster) toShard()    {}
-func (*Forewarn) toShard()  {}
-func (*Order) toShard()     {}
+func (*Propose) toShard()    {}
+func (*Fund) toShard()       {}
+func (*Abandon) toShard()    {}
+func (*CoinSpent) toShard()  {}
+func (*CloseFound) toShard() {}
+func (*Granted) toShard()    {}
+func (*Muster) toShard()     {}
+func (*Forewarn) toShard()   {}
+func (*Order) toShard()      {}
 
 // ToControl is a letter from a shard.
 //
@@ -30,6 +31,7 @@ func (*ReleaseCoins) toControl() {}
 func (*Earmark) toControl()      {}
 func (*Publish) toControl()      {}
 func (*Forget) toControl()       {}
+func (*FindClose) toControl()    {}
 func (*Waiting) toControl()      {}
 func (*Mustered) toControl()     {}
 func (*Report) toControl()       {}

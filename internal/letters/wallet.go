@@ -82,6 +82,16 @@ type (
 	}
 	// Forget names transactions that can never confirm.
 	Forget struct{ TxIDs []chainhash.Hash }
+	// FindClose asks for the wallet's unmined transaction on a funding. CloseFound answers, if there is one.
+	FindClose struct {
+		Channel ln.ShortID
+		Funding wire.OutPoint
+	}
+	// CloseFound names it.
+	CloseFound struct {
+		Channel ln.ShortID
+		TxID    chainhash.Hash
+	}
 )
 
 // Ticket names one channel of a funding transaction that the control group is building.
@@ -116,5 +126,5 @@ type Grant struct {
 }
 
 func init() {
-	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{}, &CoinSpent{})
+	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{}, &CoinSpent{}, &FindClose{}, &CloseFound{})
 }

@@ -107,6 +107,8 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
 	case *channel.Lost:
 		s.tell(&letters.Forget{TxIDs: ev.TxIDs})
+	case *channel.FindClose:
+		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
 	case *channel.Owes:
 		s.owe(e, ev.Amount(), ev.Parts)
 	case *channel.Spent:

@@ -44,6 +44,10 @@ func (s *shard) letter(from group.Index, body any) {
 		if e := s.use(m.Channel); e != nil {
 			e.CoinSpent(m.Coin, m.Height)
 		}
+	case *letters.CloseFound:
+		if e := s.use(m.Channel); e != nil {
+			e.CloseFound(m.TxID)
+		}
 	case *letters.Muster:
 		s.musters = append(s.musters, m)
 	case *letters.Forewarn:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -41,6 +42,16 @@ func (w *Wallet) earlierCloses(p *published) (earlier []*published) {
 		}
 	}
 	return earlier
+}
+
+// CloseOf returns the newest transaction that the wallet broadcasts on a funding.
+func (w *Wallet) CloseOf(funding wire.OutPoint) (id chainhash.Hash, found bool) {
+	for _, p := range slices.Backward(w.published) {
+		if p.Fate == (chain.Fate{}) && slices.Contains(p.Signed, funding) {
+			return p.id, true
+		}
+	}
+	return id, false
 }
 
 // trimCloses forgets, once there are too many, the close that is least likely to be in the mempool.

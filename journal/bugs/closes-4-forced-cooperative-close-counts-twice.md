@@ -8,6 +8,7 @@
 
 **Test.** `TestACooperativeCloseThatWaitsCountsOnce`.
 
-**Left** by an earlier release, and in the known issues. One that was forced before the upgrade counts twice until either is mined (`TestOpenBugACloseThatTheLastReleaseForcedCountsTwice`).
+**One that was forced before the upgrade** has lost that txid, and went on counting twice. Such a channel now asks the wallet for it when it is loaded (`channel/agreed.go`). `TestACloseThatTheLastReleaseForcedCountsOnce` showed the bug before that.
+The mempool would not do as the source: the close may have left it, or be one that only the peer has signed in full.
 
 The test was later seen to fail with the fix taken out.

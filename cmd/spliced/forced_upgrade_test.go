@@ -9,11 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-func TestOpenBugACloseThatTheLastReleaseForcedCountsTwice(t *testing.T) {
+func TestACloseThatTheLastReleaseForcedCountsOnce(t *testing.T) {
 	old := filepath.Join(releasesDir(t), "5e3de31", "spliced")
 	t.Parallel()
 	l := beginMixed(t, old, old)
@@ -29,7 +28,10 @@ func TestOpenBugACloseThatTheLastReleaseForcedCountsTwice(t *testing.T) {
 	clitest.Start(p.Machine)
 	l.Mine(1, p.Machine)
 
-	b := clitest.Answer[pb.GetBalanceResponse](p.Machine, "balance")
-	shown := b.Wallet.SpendableSat + b.Wallet.PendingSat + b.Wallet.ReservedSat + b.Wallet.AnchorReserveSat + (b.Channels.ClosingMsat+b.Channels.LocalMsat)/1000
-	openbugs.Expect(t, "closes-4", shown <= p.wallet+p.local/1000, "the upgraded phone counts its money once", shown, p.wallet, p.local)
+	l.Until("the upgraded phone counts its money once", func() bool {
+		b := clitest.Answer[pb.GetBalanceResponse](p.Machine, "balance")
+		shown := b.Wallet.SpendableSat + b.Wallet.PendingSat + b.Wallet.ReservedSat + b.Wallet.AnchorReserveSat + (b.Channels.ClosingMsat+b.Channels.LocalMsat)/1000
+		had := p.wallet + p.local/1000
+		return had-10_000 < shown && shown <= had
+	})
 }
