@@ -113,9 +113,10 @@ func (c *Channel) fixedAllowance() uint16 {
 }
 
 // muchAtStake reports whether we have let in more than a close that comes too late may lose.
-func (c *Channel) muchAtStake() bool {
-	taken := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || c.commits.Committed(h)) }
-	return c.exposure(taken).staked > maxHeldUp.Msat()
+func (c *Channel) muchAtStake() bool { return c.exposure(c.letIn).staked > maxHeldUp.Msat() }
+
+func (c *Channel) letIn(h *commitments.HTLC) bool {
+	return atStake(h) && (!h.Incoming || c.commits.Committed(h))
 }
 
 // checkOutputs judges the peer's newest HTLC. A peer that was given no allowance is refused only when the harm is real.

@@ -220,6 +220,8 @@ func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
 		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, c.FeeFloor)
 	case m.FeeRate < before && c.FeeFloor != 0 && c.commits.MayClaim():
 		return errors.New("a lower commitment fee rate while we may have to claim an HTLC")
+	case m.FeeRate < before && c.holdsUpClose(c.outputs(), m.FeeRate) && c.muchAtStake():
+		return errors.New("a lower commitment fee rate would make a close too dear for the payments in flight")
 	}
 	return c.commits.ReceiveRate(m.FeeRate)
 }

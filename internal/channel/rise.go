@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // A peer can keep much in flight for days, and wait for fees to rise. What was within the limits on its outputs then is not.
@@ -13,12 +14,12 @@ const lapseBlocks = 2
 
 // rise has the heights since which that has been so, or zeros.
 type rise struct {
-	// Outgrown is for an allowance whose cut the peer has not answered, and Bloated for the outputs that there are.
+	// Outgrown is for an allowance whose cut the peer has not answered, and Bloated for the outputs that there are, or a splice.
 	Outgrown, Bloated int32
 }
 
 func (c *Channel) noteRise() {
-	if len(c.commits.HTLCs()) == 0 || !c.muchAtStake() {
+	if len(c.commits.HTLCs()) == 0 {
 		c.Rise = rise{}
 		return
 	}
@@ -29,14 +30,27 @@ func (c *Channel) noteRise() {
 			*since = c.env.Tip
 		}
 	}
-	note(&c.Rise.Outgrown, c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(c.outputs().theirs, c.lapsedAllowance()))
-	saved := func(h *commitments.HTLC) bool { return atStake(h) && c.claimable(h.Amount) }
-	note(&c.Rise.Bloated, c.bloated() && c.exposure(saved).staked > maxHeldUp.Msat())
+	note(&c.Rise.Outgrown, c.muchAtStake() && c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(c.outputs().theirs, c.lapsedAllowance()))
+	note(&c.Rise.Bloated, c.closeOutgrown())
 }
 
-// bloated reports whether the outputs of our commitment, or of one that the peer could park, lack more than they may.
+// closeOutgrown reports whether a rise has taken a close past its limits, while it still has much to save.
+func (c *Channel) closeOutgrown() bool {
+	return c.bloated() && c.closeSaves(maxHeldUp) || c.spliceLags() && c.closeSaves(cloggedStake)
+}
+
+// closeSaves reports whether the HTLCs that are worth claiming come to more than a sum.
+func (c *Channel) closeSaves(sum ln.Sat) bool {
+	saved := func(h *commitments.HTLC) bool { return c.letIn(h) && c.claimable(h.Amount) }
+	return c.exposure(saved).staked > sum.Msat()
+}
+
+// spliceLags reports whether a standard splice under the commitment lacks more than it may.
+func (c *Channel) spliceLags() bool { return c.arrears() > cloggedStake/2 }
+
+// bloated reports whether the outputs of an unrevoked commitment, or of one that the peer could park, lack more than they may.
 func (c *Channel) bloated() bool {
-	return c.holdsUpClose(c.outputs(), c.commits.HeldRate()) || c.commits.ParkingSpare(atStake, c.env.market(), c.env.parkedRoom()) < 0
+	return c.holdsUpClose(c.outputs(), c.commits.LowestRate()) || c.commits.ParkingSpare(atStake, c.env.market(), c.env.parkedRoom()) < 0
 }
 
 func (c *Channel) lasted(since, blocks int32) bool { return since != 0 && c.env.Height >= since+blocks }

@@ -47,7 +47,7 @@ func (c *Channel) slipping(h *commitments.HTLC) bool {
 	case slips(h.Amount):
 		return c.settledPassLimit(slips)
 	}
-	dear := c.bloated() && c.muchAtStake() || c.arrears() > cloggedStake/2 || c.nearlyOutrun()
+	dear := c.bloated() && c.muchAtStake() || c.spliceLags() || c.nearlyOutrun()
 	return dear && c.settledPassLimit(c.claimable)
 }
 

@@ -46,8 +46,7 @@ func (c *Channel) isStaleClose(tx *wire.MsgTx) bool {
 	if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment || tx.TxIn[0].PreviousOutPoint != c.Funding.OutPoint {
 		return false
 	}
-	taken := func(h *commitments.HTLC) bool { return atStake(h) && c.commits.Committed(h) }
-	return c.withheldBy(&chain.Tx{MsgTx: tx}) > 0 || (c.closeSigned() || !c.unsure) && slices.ContainsFunc(c.commits.HTLCs(), taken)
+	return c.withheldBy(&chain.Tx{MsgTx: tx}) > 0 || (c.closeSigned() || !c.unsure) && slices.ContainsFunc(c.commits.HTLCs(), c.letIn)
 }
 
 // contestStaleClose takes what the mempool has shown, and reports whether that was the answer to this watch.

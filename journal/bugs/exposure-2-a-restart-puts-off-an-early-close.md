@@ -1,6 +1,6 @@
-# exposure-2: a restart puts off the close that a rise in fees calls for
+# exposure-2, ruses-5: a restart puts off the close that a rise in fees calls for
 
-**Found** by a model that read the fix of [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md), and shown in the rig.
+**Found** by a model that read the fix of [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md), and shown in the rig. The model that played a dishonest peer found the second cause by itself, on the real programs.
 
 **How it showed.** A silent payer left 800,000 sat in flight beside 480 small outputs, and fees rose. A hub that restarted or failed over every 4 blocks never closed.
 

@@ -1,0 +1,79 @@
+package channel_test
+
+import (
+	"fmt"
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// climb raises the market by a quarter each 3 blocks.
+func climb(w *rig.World, from, to float64) {
+	for rate := from; rate < 1.25*to; rate *= 1.25 {
+		w.Chain.SetFeeRate(ln.SatPerVByte(min(rate, to)))
+		pass(w, 3)
+	}
+}
+
+func vanish(e *rig.End) {
+	e.Stop()
+	e.Wire.Cut()
+}
+
+// The commitment pays more than the market throughout its rise, so nothing closes the channel.
+func TestAnOpenerCannotMakeABloatedCommitmentCheapAfterARise(t *testing.T) {
+	for outputs, refusals := range map[int]int{10: 0, 250: 1} {
+		t.Run(fmt.Sprint(outputs), func(t *testing.T) {
+			t.Parallel()
+			w, hub, phone := reserved(t, ln.SatPerVByte(2))
+			w.Fund([]*rig.Node{phone}, 4*rig.Coin)
+			phone.SetFeeRate(ln.SatPerVByte(40))
+			cheat := w.Open(phone, 16_000_000, 0, hub)[0]
+			holdMany(w, cheat, 1, 800_000)
+			rig.Equal(w, "small payments", len(holdMany(w, cheat, outputs, 360)), outputs)
+			climb(w, 2, 60)
+			rig.Equal(w, "status", cheat.Far.View().Status, op.ChannelOpen)
+			cheat.Out.Inject(&lnwire.UpdateFee{On: cheat.On, FeeRate: ln.MinFeeRate})
+			w.Run()
+			rig.Equal(w, "refusals", len(rig.Sent[*lnwire.Warning](cheat.Far.Out)), refusals)
+		})
+	}
+}
+
+func TestAHeldPaymentDoesNotOutlastASlowRiseOnACheapSplice(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	spliceNow(w, cheat, 100_000)
+	holdMany(w, cheat, 1, 800_000)
+	vanish(cheat)
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	pass(w, 8)
+	rig.Equal(w, "status while it lacks little", cheat.Far.View().Status, op.ChannelOpen)
+	climb(w, 100, 600)
+	w.Must(closeIsMined(w, cheat.Far), "the close is mined", cheat.Far.View())
+}
+
+// Closing first does not help: nothing can be claimed before the preimages come.
+func TestOpenBugAPileThatIsHeldThroughARiseIsGivenUp(t *testing.T) {
+	t.Parallel()
+	claims := func(closesFirst bool) int {
+		w, hub, phone := reserved(t, ln.SatPerVByte(5))
+		theirs := w.Open(phone, 5_000_000, 0, hub)[0]
+		held := holdMany(w, theirs, pile, 2850)
+		vanish(theirs)
+		if closesFirst {
+			hub.Call(&op.Close{Channel: theirs.Far.Alias, Force: true})
+		}
+		climb(w, 5, 20)
+		for _, p := range held {
+			p.Settle()
+		}
+		pass(w, blocksLeft(w, theirs)-1)
+		return claimed(w, theirs.Far)
+	}
+	openbugs.Expect(t, "ruses-4", claims(false) == pile || claims(true) == pile, "held payments are claimed after a slow rise")
+}
