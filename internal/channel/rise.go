@@ -39,14 +39,23 @@ func (c *Channel) closeOutgrown() bool {
 	return c.bloated() && c.closeSaves(maxHeldUp) || c.spliceLags() && c.closeSaves(cloggedStake)
 }
 
-// closeSaves reports whether the HTLCs that are worth claiming come to more than a sum.
+// closeSaves reports whether the HTLCs that may be ours, and are worth claiming, come to more than a sum.
 func (c *Channel) closeSaves(sum ln.Sat) bool {
-	saved := func(h *commitments.HTLC) bool { return c.letIn(h) && c.claimable(h.Amount) }
+	saved := func(h *commitments.HTLC) bool {
+		return c.letIn(h) && c.claimable(h.Amount) && (h.Incoming || h.Preimage == nil)
+	}
 	return c.exposure(saved).staked > sum.Msat()
 }
 
-// spliceLags reports whether a standard splice under the commitment lacks more than it may.
-func (c *Channel) spliceLags() bool { return c.arrears() > cloggedStake/2 }
+// spliceLags reports whether a standard splice under the commitment lacks more than it may, or could with other witnesses.
+func (c *Channel) spliceLags() bool {
+	for k := range as[*standardSplice](c).unmined {
+		if c.mayLack(k) > cloggedStake/2 {
+			return true
+		}
+	}
+	return false
+}
 
 // bloated reports whether the outputs of an unrevoked commitment, or of one that the peer could park, lack more than they may.
 func (c *Channel) bloated() bool {

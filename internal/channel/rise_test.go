@@ -4,20 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
-
-// climb raises the market by a quarter each 3 blocks.
-func climb(w *rig.World, from, to float64) {
-	for rate := from; rate < 1.25*to; rate *= 1.25 {
-		w.Chain.SetFeeRate(ln.SatPerVByte(min(rate, to)))
-		pass(w, 3)
-	}
-}
 
 func vanish(e *rig.End) {
 	e.Stop()
@@ -55,6 +48,43 @@ func TestAHeldPaymentDoesNotOutlastASlowRiseOnACheapSplice(t *testing.T) {
 	rig.Equal(w, "status while it lacks little", cheat.Far.View().Status, op.ChannelOpen)
 	climb(w, 100, 600)
 	w.Must(closeIsMined(w, cheat.Far), "the close is mined", cheat.Far.View())
+}
+
+// The splice pays 10 sat/vB, so its peer could publish it with witnesses that make it ten times its size.
+func TestARiseClosesAChannelWhoseSpliceThePeerCouldPad(t *testing.T) {
+	for _, pads := range []bool{false, true} {
+		t.Run(fmt.Sprint(pads), func(t *testing.T) {
+			t.Parallel()
+			w, cheat := cheapPair(t, lnwire.Offered(), true)
+			hub := cheat.Far
+			w.Chain.Hold(hub.View().Funding)
+			cheat.SetFeeRate(ln.SatPerVByte(10))
+			spliceNow(w, cheat, 100_000)
+			holdMany(w, cheat, 1, 800_000)
+			vanish(cheat)
+			if pads {
+				hub.Tamper((*channel.Channel).PretendPeerCoinsAreScripts)
+			}
+			climb(w, 2, 12)
+			rig.Equal(w, "status while it could lack little", hub.View().Status, op.ChannelOpen)
+			climb(w, 12, 60)
+			rig.Equal(w, "whether it has closed", hub.View().Status != op.ChannelOpen, pads)
+		})
+	}
+}
+
+// The money is the payee's, which has only gone to sleep before it signed.
+func TestARiseClosesNoChannelForAPaymentThatItsPayeeHasClaimed(t *testing.T) {
+	t.Parallel()
+	w, payee := cheapPair(t, lnwire.Offered(), true)
+	spliceNow(w, payee, 100_000)
+	paid := holdMany(w, payee.Far, 1, 800_000)[0]
+	payee.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	paid.Settle()
+	paid.Succeeds()
+	vanish(payee)
+	climb(w, 100, 600)
+	rig.Equal(w, "status", payee.Far.View().Status, op.ChannelOpen)
 }
 
 // Closing first does not help: nothing can be claimed before the preimages come.

@@ -6,6 +6,10 @@
 
 **Fix** (`channel/rise.go`). One test now covers both, for payments that are settled or not. It counts only the HTLCs that we have let in, so a busy peer's refused ones close nothing.
 
-**Test.** `TestAHeldPaymentDoesNotOutlastASlowRiseOnACheapSplice`.
+Two of the finder's leads were of the same kind, and both showed in the rig. The test went by the splice's honest weight, though a peer with a script among its coins can pad it after the rise. And it counted our offers
+that their payee had claimed, so it closed on a sleeping phone for nothing.
 
-**Cost.** An honest peer is closed on if over 100,000 sat stays in flight for 6 blocks in which its standard splice lacks over 50,000. The channel has an alarm meanwhile.
+**Tests.** `TestAHeldPaymentDoesNotOutlastASlowRiseOnACheapSplice`, which also needs [ruses-6](ruses-6-an-early-close-is-not-paid-for.md), `TestARiseClosesAChannelWhoseSpliceThePeerCouldPad` and `TestARiseClosesNoChannelForAPaymentThatItsPayeeHasClaimed`.
+The finder's script passes.
+
+**Cost.** An honest peer is closed on if over 100,000 sat stays in flight for 6 blocks in which its standard splice could lack over 50,000. The channel has an alarm meanwhile.
