@@ -97,6 +97,7 @@ func Start(cfg Config) group.Start {
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
+		c.loadUnpaid()
 		c.resumeOpens()
 		return c
 	}
@@ -126,6 +127,7 @@ func (c *control) handle(event any) {
 	case *chain.Block:
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
 		c.uncrowd()
+		c.expireUnpaid(e.Height)
 		c.wallet.CutForCloses()
 		if inWallet {
 			c.tellSpends(e.Height)
@@ -174,6 +176,8 @@ func (c *control) letter(from group.Index, body any) {
 	switch m := body.(letters.ToControl).(type) {
 	case *letters.OpenChannel:
 		c.openFor(from, m)
+	case *letters.SaleEnded:
+		c.dropUnpaid(m.Channel)
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.NeedCoins:

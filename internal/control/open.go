@@ -35,6 +35,8 @@ type opener struct {
 	funding *funding
 	// nextFunding is when another may begin.
 	nextFunding time.Time
+	// unpaid holds the channels that have been opened for first payments and not paid for.
+	unpaid map[ln.ShortID]*unpaid
 }
 
 // openRecord is enough for the next leader to abandon a try. A caller then repeats its request, and a
@@ -50,6 +52,7 @@ type openRecord struct {
 type asker struct {
 	Shard group.Index
 	Tag   ln.Hash
+	Sale  *letters.Sale `cbor:",omitempty"`
 }
 
 // open is one request. All its channels are in one transaction, which it may share with others.
@@ -100,7 +103,13 @@ func (c *control) openUnder(key string) *open {
 }
 
 func (c *control) openFor(shard group.Index, m *letters.OpenChannel) {
-	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{shard, m.Tag}}})
+	if m.Sale != nil {
+		if err := c.checkUnpaid(shard, m.Sale); err != nil {
+			c.tell(shard, &letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: true})
+			return
+		}
+	}
+	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{shard, m.Tag, m.Sale}}})
 }
 
 func (c *control) begin(o *open) {
@@ -177,6 +186,9 @@ func (c *control) succeed(o *open, opened *op.Opened) {
 	c.env.Delete(o.key())
 	if o.Asker == nil {
 		c.env.Put(openedKey(o.Request.Key), codec.Marshal(opened))
+	}
+	if u := o.sold(); u != nil {
+		c.addUnpaid(u)
 	}
 	c.endOpen(o, opened, letters.ChannelOpened{Channel: opened.Channels[0], TxID: opened.TxID})
 }

@@ -20,6 +20,17 @@ const (
 // IsForward reports whether an offered HTLC has an incoming one waiting on it.
 func IsForward(origin []byte) bool { return origin[0] == OriginForward || origin[0] == OriginForward4 }
 
+// CameBy returns the channel of a forward's incoming HTLC, or zero for a payment of ours.
+func CameBy(origin []byte) ln.ShortID {
+	switch origin[0] {
+	case OriginForward:
+		return ln.ShortID(binary.BigEndian.Uint64(origin[2:]))
+	case OriginForward4:
+		return ln.ShortID(binary.BigEndian.Uint64(origin[1:]))
+	}
+	return 0
+}
+
 // Slack returns by how many blocks a forward's incoming HTLC outlasts the offered one, or zero if its origin does not say.
 func Slack(origin []byte) int32 {
 	if origin[0] != OriginForward {

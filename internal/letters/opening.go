@@ -15,7 +15,20 @@ type OpenChannel struct {
 	// Tag is the shard's own name for the request.
 	Tag     ln.Hash
 	Channel op.NewChannel
+	// Sale is set if a first payment is to pay for the channel. It then counts as unpaid until a SaleEnded.
+	Sale *Sale `cbor:",omitempty"`
 }
+
+// Sale is what the bounds on unpaid channels need to know of one.
+type Sale struct {
+	// Payer is the channel that the payment came in by, or zero if it is our own.
+	Payer ln.ShortID
+	// Places is how many unpaid channels the shard may have.
+	Places int
+}
+
+// SaleEnded says that a channel has been paid for, or is gone.
+type SaleEnded struct{ Channel ln.ShortID }
 
 // ChannelOpened says that the funding transaction is stored and will never be replaced, or that there is none.
 type ChannelOpened struct {
@@ -24,9 +37,12 @@ type ChannelOpened struct {
 	Channel ln.ShortID
 	TxID    chainhash.Hash
 	Failure *op.Error
+	// Withheld says that the failure is a bound on unpaid channels.
+	Withheld bool `cbor:",omitzero"`
 }
 
 func (*OpenChannel) toControl() {}
+func (*SaleEnded) toControl()   {}
 func (*ChannelOpened) toShard() {}
 
 // CheckUnasked refuses a channel that no operator has asked for, while a plain funding of it would cost over a quarter of its size.
@@ -38,4 +54,4 @@ func CheckUnasked(market ln.FeeRate, size ln.Sat) *op.Error {
 	return nil
 }
 
-func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}) }
+func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}, &SaleEnded{}) }

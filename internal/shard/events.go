@@ -64,6 +64,9 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.feed.File((*op.Loss)(ev))
 	case *channel.FeeKept:
 		s.feed.File((*op.OpeningFee)(ev))
+		if !e.Unpaid() {
+			s.endSale(e)
+		}
 	case *channel.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
 		s.tell((*letters.Report)(ev))

@@ -68,12 +68,27 @@ func (o *order) complete() *firstPayment {
 	return nil
 }
 
+// payer is the channel that brought the largest part of a payment, so that a token part cannot put it down to another.
+func (o *order) payer(f *firstPayment) ln.ShortID {
+	var largest orderPart
+	member := f.members()
+	for _, p := range o.Parts {
+		if member(&p) && p.Amount > largest.Amount {
+			largest = p
+		}
+	}
+	return htlc.CameBy(largest.Origin)
+}
+
+// unpaidPlaces is the shard's share of MaxUnpaid.
+func (s *shard) unpaidPlaces() int { return (s.Sell.MaxUnpaid + s.Shards - 1) / s.Shards }
+
 // unpaidRoom is how many more channels the shard may open before one is paid for.
 func (s *shard) unpaidRoom() int {
 	if s.Sell == nil {
 		return 0
 	}
-	room := (s.Sell.MaxUnpaid+s.Shards-1)/s.Shards - len(s.orders.opening)
+	room := s.unpaidPlaces() - len(s.orders.opening)
 	for _, e := range s.channels {
 		if e.Unpaid() { // closing ones too, or a peer could make room by closing
 			room--
@@ -88,8 +103,12 @@ func (s *shard) pursue(o *order, room *int) {
 		s.refuseParts(o, errNoChannel, func(*orderPart) bool { return true })
 	}
 	f := o.complete()
-	if f != nil && *room <= 0 && !now.Before(f.until) && o.Opening == 0 && !o.Opened {
-		s.shortfall(o.Peer, o.ID, f.amount, "too many new channels have not been paid for")
+	if f != nil && !now.Before(f.until) && !o.Opened {
+		if o.withheld != "" {
+			s.shortfall(o.Peer, o.ID, f.amount, o.withheld)
+		} else if *room <= 0 && o.Opening == 0 {
+			s.shortfall(o.Peer, o.ID, f.amount, "too many new channels have not been paid for")
+		}
 	}
 	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
 	r, late := s.peers[o.Peer], errAbsent(o.ID)
@@ -236,8 +255,10 @@ func (s *shard) openFor(o *order, f *firstPayment, ordered ln.Msat) {
 		s.refuseParts(o, err, f.members())
 		return
 	}
-	m := &letters.OpenChannel{Tag: tagOf(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true}}
-	s.tell(m)
+	s.tell(&letters.OpenChannel{
+		Tag: tagOf(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true},
+		Sale: &letters.Sale{Payer: o.payer(f), Places: s.unpaidPlaces()},
+	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
 }
@@ -247,6 +268,9 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	if s.repaid(m) {
 		return
 	}
+	if e := s.byAlias[m.Channel]; m.Failure == nil && (e == nil || e.Gone()) {
+		s.tell(&letters.SaleEnded{Channel: m.Channel})
+	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
 	if o == nil { // an override has lost it, and the channel is closed as unpaid
 		return
@@ -254,8 +278,11 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	fee, all := o.Opening, func(*orderPart) bool { return true }
 	delete(s.orders.opening, o.Peer)
 	o.Opening, o.Opened, o.retryAt = 0, m.Failure == nil, s.shared.Now.Add(reopenAfter)
+	o.withheld = ""
 	s.saveOrder(o)
 	switch {
+	case m.Withheld:
+		o.withheld = m.Failure.Message
 	case m.Failure == nil:
 		if e := s.use(m.Channel); e != nil {
 			e.Sell(o.ID, fee)
@@ -269,6 +296,13 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	default:
 		s.Log.Warn("could not open a channel for a first payment", "peer", o.Peer, "reason", m.Failure.Message)
 		s.refuseParts(o, errNoChannel, all)
+	}
+}
+
+// endSale tells the control group when a channel that we opened for an order has been paid for, or is gone.
+func (s *shard) endSale(e *entry) {
+	if e.Opener && e.Opening.ZeroConf != nil {
+		s.tell(&letters.SaleEnded{Channel: e.Alias})
 	}
 }
 

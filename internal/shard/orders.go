@@ -51,6 +51,8 @@ type order struct {
 	// hindered is since when its payment has waited for another order's.
 	hindered        time.Time
 	woken, isActive bool
+	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
+	withheld string
 }
 
 // orderPart is an HTLC that waits, until then at the latest.
@@ -212,6 +214,8 @@ func (s *shard) tickOrders() {
 	active := b.active
 	b.active, b.review = nil, time.Time{}
 	room := s.unpaidRoom()
+	// Orders that are refused again and again must not take the room from one that has had no try.
+	slices.SortStableFunc(active, func(a, b *order) int { return a.retryAt.Compare(b.retryAt) })
 	for _, o := range active {
 		s.pursue(o, &room)
 		o.isActive = len(o.Parts) > 0

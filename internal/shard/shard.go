@@ -333,6 +333,9 @@ func (s *shard) save() {
 		} else if e.Gone() {
 			s.vanished(e)
 		}
+		if e.Gone() {
+			s.endSale(e)
+		}
 		if s.Saved != nil {
 			s.Saved(e.Channel)
 		}

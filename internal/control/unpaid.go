@@ -1,0 +1,101 @@
+package control
+
+import (
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// This file bounds the channels that are opened for first payments and not paid for. Node keys and refused payments
+// are free, but the channel that a payment comes in by is not. So half of each bound is kept for payers with none unpaid.
+
+const (
+	// No more are opened once they hold one part in unpaidShare of what they and the wallet have together.
+	unpaidShare = 4
+	// An unpaid channel has been closed and swept within unpaidLasts blocks. Its shard's word can be lost in an override.
+	unpaidLasts = 3000
+)
+
+// unpaidPrefix is followed by a channel's alias, and holds an unpaid.
+const unpaidPrefix = "Ou"
+
+type unpaid struct {
+	Channel, Payer ln.ShortID
+	Shard          group.Index
+	Capacity       ln.Sat
+	Since          int32
+}
+
+func unpaidKey(alias ln.ShortID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(unpaidPrefix), uint64(alias))
+}
+
+// sold returns nil unless a first payment is to pay for the request's channel.
+func (o *open) sold() *unpaid {
+	if o.Asker == nil || o.Asker.Sale == nil {
+		return nil
+	}
+	return &unpaid{Channel: o.aliases[0], Payer: o.Asker.Sale.Payer, Shard: o.Asker.Shard, Capacity: o.capacity()}
+}
+
+func (c *control) loadUnpaid() {
+	c.unpaid = map[ln.ShortID]*unpaid{}
+	for _, u := range group.All[unpaid](c.env, []byte(unpaidPrefix)) {
+		c.unpaid[u.Channel] = u
+	}
+}
+
+func (c *control) addUnpaid(u *unpaid) {
+	u.Since, c.unpaid[u.Channel] = c.blocks.Height(), u
+	c.env.Put(unpaidKey(u.Channel), codec.Marshal(u))
+}
+
+func (c *control) dropUnpaid(alias ln.ShortID) {
+	if c.unpaid[alias] != nil {
+		delete(c.unpaid, alias)
+		c.env.Delete(unpaidKey(alias))
+	}
+}
+
+// expireUnpaid reads the store, for its order.
+func (c *control) expireUnpaid(height int32) {
+	for _, u := range group.All[unpaid](c.env, []byte(unpaidPrefix)) {
+		if height-u.Since > unpaidLasts {
+			c.dropUnpaid(u.Channel)
+		}
+	}
+}
+
+// checkUnpaid refuses another channel for as long as too many are unpaid. Those that are being opened count.
+func (c *control) checkUnpaid(shard group.Index, sale *letters.Sale) *op.Error {
+	var tied ln.Sat
+	places, owes := 0, false
+	count := func(u *unpaid) {
+		tied, owes = tied+u.Capacity, owes || u.Payer == sale.Payer
+		if u.Shard == shard {
+			places++
+		}
+	}
+	for _, u := range c.unpaid {
+		count(u)
+	}
+	// The wallet still has the coins of those that are being opened.
+	w := c.wallet.View()
+	limit := (tied + w.Spendable + w.Pending + w.Reserved + w.AnchorReserve) / unpaidShare
+	for _, o := range c.opens {
+		if u := o.sold(); u != nil {
+			count(u)
+		}
+	}
+	switch {
+	case owes && (2*tied >= limit || 2*places >= sale.Places):
+		return op.Errorf(op.Busy, "too many new channels have not been paid for, and the payer's channel has one of them")
+	case tied > 0 && tied >= limit:
+		return op.Errorf(op.Busy, "new channels that have not been paid for hold %d sat, which is all that the wallet can spare", tied)
+	}
+	return nil
+}
