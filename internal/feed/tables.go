@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -78,6 +79,19 @@ func (f *Feed) Truncate(value any) {
 	for _, key := range keys {
 		f.env.Delete(key)
 	}
+}
+
+// FeesKept adds up the opening fees of a channel. It reads the whole table.
+func (f *Feed) FeesKept(channel ln.ShortID) (sum ln.Msat) {
+	if f == nil {
+		return 0
+	}
+	for _, fee := range group.All[op.OpeningFee](f.env, prefixOf(op.FeeTable)) {
+		if fee.Channel == channel {
+			sum += fee.Amount
+		}
+	}
+	return sum
 }
 
 // Rows reads a page of a table.

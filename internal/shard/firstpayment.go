@@ -177,9 +177,16 @@ func (s *shard) resell(e *entry, o *order, fee ln.Msat) ln.Msat {
 	}
 	o.Opened = true
 	s.saveOrder(o)
+	z := e.Opening.ZeroConf
+	// Format 5 kept what had been paid only in the books. It can be all of a smaller order's fee, which then pays what is owed.
+	if z.Paid == 0 && e.View().Remote > 0 {
+		if z.Paid = s.feed.FeesKept(e.Alias); z.Paid >= fee {
+			z.Paid = fee - z.Owed
+		}
+	}
 	e.Sell(o.ID, fee)
 	s.touch(e)
-	return e.Opening.ZeroConf.Owed
+	return z.Owed
 }
 
 // channelsFor returns a channel that can carry a payment, and one that could if the order paid for it. None is
