@@ -110,7 +110,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 		wake = c.blocks.Retry()
 	} else {
 		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Tick()))
-		wake = group.Sooner(wake, c.wallet.CutForCloses())
+		wake = group.Sooner(wake, group.Sooner(c.wallet.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 	}
 	return group.Sooner(wake, c.box.Flush())
 }
@@ -190,6 +190,8 @@ func (c *control) letter(from group.Index, body any) {
 		c.release(m)
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
+	case *letters.Lapse:
+		c.wallet.Lapsed(m.Owner, m.Until)
 	case *letters.Publish:
 		c.wallet.PublishShared(m.Tx, m.Funding, m.Shared, m.Close)
 	case *letters.Forget:

@@ -1,7 +1,12 @@
 package control
 
 import (
+	"time"
+
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -19,9 +24,15 @@ func (c *control) price(r *op.PriceSplice) any {
 		return err
 	}
 	if r.Admit && need != nil {
-		c.wallet.Promise(channelOwner(r.Channel, false), need.Amount)
+		c.wallet.Promise(channelOwner(r.Channel, false), r.Channel, need.Amount)
 	}
 	quote := r.Quote
 	quote.Fee, quote.Delta = share.Fee, share.Delta
 	return &quote
+}
+
+// askLapse is for a promise whose earmark has not come in time.
+func (c *control) askLapse(owner string, alias ln.ShortID, until time.Time) {
+	shard, _ := alias.Shard()
+	c.tell(group.Shard(shard), &letters.Lapse{Owner: owner, Until: until})
 }

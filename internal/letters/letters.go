@@ -16,6 +16,7 @@ func (*Abandon) toShard()    {}
 func (*CoinSpent) toShard()  {}
 func (*CloseFound) toShard() {}
 func (*Granted) toShard()    {}
+func (*Lapse) toShard()      {}
 func (*Muster) toShard()     {}
 func (*Forewarn) toShard()   {}
 func (*Order) toShard()      {}
@@ -29,6 +30,7 @@ func (*Opening) toControl()      {}
 func (*NeedCoins) toControl()    {}
 func (*ReleaseCoins) toControl() {}
 func (*Earmark) toControl()      {}
+func (*Lapse) toControl()        {}
 func (*Publish) toControl()      {}
 func (*Forget) toControl()       {}
 func (*FindClose) toControl()    {}

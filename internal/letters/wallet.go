@@ -1,6 +1,8 @@
 package letters
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -66,6 +68,12 @@ type (
 		// Only, unless it is empty, has the coins of claims that go back. The others stay reserved.
 		Only []wallet.Returned `cbor:",omitempty"`
 	}
+	// Lapse goes to the shard of a splice-in that the wallet admitted, once that can no longer take it, and is sent
+	// back. Mail keeps its order, so the request's Earmark arrives first if there is one.
+	Lapse struct {
+		Owner string
+		Until time.Time
+	}
 	// Earmark has the wallet keep an amount for a channel's queued splice-in, or with zero stop.
 	Earmark struct {
 		Channel ln.ShortID
@@ -126,5 +134,5 @@ type Grant struct {
 }
 
 func init() {
-	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{}, &CoinSpent{}, &FindClose{}, &CloseFound{})
+	codec.Register(420, &Propose{}, &Fund{}, &Abandon{}, &Granted{}, &Opening{}, &NeedCoins{}, &ReleaseCoins{}, &Publish{}, &Forget{}, &Earmark{}, &CoinSpent{}, &FindClose{}, &CloseFound{}, &Lapse{})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
@@ -48,16 +47,42 @@ func TestASpliceInThatIsHeldUpDoesNotShareItsCoins(t *testing.T) {
 	})
 }
 
-func TestOpenBugASpliceInWhoseEarmarkIsHeldUpSharesItsCoins(t *testing.T) {
-	var other error
-	onStage(t, func(s *stage) {
-		second := s.Open(s.hub, rig.Capacity, 0, s.Node("second", rig.Options{}))[0]
-		amount := s.hub.Wallet().Spendable * 2 / 3
-		s.hub.Mail.Drop = func(_, to group.Index, _ any) bool { return to == group.Control }
-		_, err := s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "a", Channel: s.phone.Far.Alias, Amount: amount})
-		require.NoError(s.t, err)
-		s.wait(20 * time.Second)
-		_, other = s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "b", Channel: second.Alias, Amount: amount})
-	})
-	openbugs.Expect(t, "known-20", other != nil, "only one of them is accepted")
+func TestASpliceInWhoseEarmarkIsHeldUpDoesNotShareItsCoins(t *testing.T) {
+	for name, before := range map[string]func(*stage){
+		"the channel's first": func(*stage) {},
+		"after one that is cancelled": func(s *stage) {
+			_, err := s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "small", Channel: s.phone.Far.Alias, Amount: 10_000})
+			require.NoError(s.t, err)
+			s.wait(time.Second)
+			s.holdMailToWallet()
+			_, err = s.machine().CancelSplice(s.t.Context(), &op.CancelSplice{Key: "small", Channel: s.phone.Far.Alias})
+			require.NoError(s.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, func(s *stage) {
+				second := s.Open(s.hub, rig.Capacity, 0, s.Node("second", rig.Options{}))[0]
+				amount := s.hub.Wallet().Spendable * 2 / 3
+				another := func() error {
+					_, err := s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "b", Channel: second.Alias, Amount: amount})
+					return err
+				}
+				before(s)
+				s.holdMailToWallet()
+				_, err := s.machine().RequestSplice(s.t.Context(), &op.RequestSplice{Key: "a", Channel: s.phone.Far.Alias, Amount: amount})
+				require.NoError(s.t, err)
+				s.wait(20 * time.Second)
+				s.hub.Failover(s.hub.Groups[group.Control])
+				s.wait(time.Minute)
+				require.True(s.t, hasCode(another(), op.Busy))
+				s.hub.Mail.Drop = nil
+				s.wait(time.Minute)
+				require.True(s.t, hasCode(another(), op.InsufficientFunds))
+			})
+		})
+	}
+}
+
+func (s *stage) holdMailToWallet() {
+	s.hub.Mail.Drop = func(_, to group.Index, _ any) bool { return to == group.Control }
 }

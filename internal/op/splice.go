@@ -67,8 +67,8 @@ type PriceSplice struct {
 	At time.Time `cbor:",omitzero"`
 }
 
-// A wallet that admits a splice-in keeps the money for PromiseFor. The channel takes the request only for AdmittedFor
-// from just before that, which leaves time for its earmark to arrive.
+// A wallet that admits a splice-in keeps the money, and after PromiseFor asks the channel's shard whether it must still.
+// The channel takes the request only for AdmittedFor from just before the wallet's yes, so that answer is final.
 const (
 	PromiseFor  = 15 * time.Second
 	AdmittedFor = 10 * time.Second

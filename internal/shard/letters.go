@@ -48,6 +48,8 @@ func (s *shard) letter(from group.Index, body any) {
 		if e := s.use(m.Channel); e != nil {
 			e.CloseFound(m.TxID)
 		}
+	case *letters.Lapse:
+		s.tell(m)
 	case *letters.Muster:
 		s.musters = append(s.musters, m)
 	case *letters.Forewarn:

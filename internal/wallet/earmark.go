@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -18,7 +19,9 @@ const MemberCoins = 8
 // Earmark keeps an amount for owner, who will Reserve it later, or with zero ends that. It ties up no
 // coin: other spends may take any, as long as their change leaves enough.
 func (w *Wallet) Earmark(owner string, amount ln.Sat) {
-	delete(w.state.Promises, owner)
+	if amount > 0 { // the end of an earlier request may come after the next one's promise
+		delete(w.state.Promises, owner)
+	}
 	if amount == 0 {
 		delete(w.state.Earmarks, owner)
 	} else if w.state.Earmarks == nil {
@@ -30,31 +33,56 @@ func (w *Wallet) Earmark(owner string, amount ln.Sat) {
 }
 
 // promise stands in for an earmark, from when its request is admitted until its channel has stored that and written.
+// No clock ends it, since the earmark may be on its way. At Until the channel's shard is asked.
 type promise struct {
-	Amount ln.Sat
-	Until  time.Time
+	Amount  ln.Sat
+	Until   time.Time
+	Channel ln.ShortID `cbor:",omitzero"`
+
+	asked bool
 }
 
-// Promise keeps an amount for owner until its Earmark.
-func (w *Wallet) Promise(owner string, amount ln.Sat) {
-	if w.state.Earmarks[owner] != 0 {
-		return
-	}
+// Promise keeps an amount for owner until its Earmark, or until the promise has Lapsed.
+func (w *Wallet) Promise(owner string, channel ln.ShortID, amount ln.Sat) {
 	if w.state.Promises == nil {
 		w.state.Promises = map[string]promise{}
 	}
-	w.state.Promises[owner] = promise{amount, w.env.Now().Add(op.PromiseFor)}
+	// Of two calls for one channel, either may be the one that it takes.
+	amount = max(amount, w.state.Promises[owner].Amount)
+	w.state.Promises[owner] = promise{Amount: amount, Until: w.env.Now().Add(op.PromiseFor), Channel: channel}
 	w.saveState()
 }
 
+// Overdue shows each promise whose time is up, once under each leader, and returns when the next will be.
+func (w *Wallet) Overdue(ask func(owner string, channel ln.ShortID, until time.Time)) (wake time.Time) {
+	for _, owner := range slices.Sorted(maps.Keys(w.state.Promises)) {
+		p := w.state.Promises[owner]
+		switch left := p.Until.Sub(w.env.Now()); {
+		case p.asked:
+		case left > 0 && left <= 2*op.PromiseFor: // the last leader's clock may have been far ahead
+			wake = group.Sooner(wake, p.Until)
+		default:
+			p.asked = true
+			w.state.Promises[owner] = p
+			ask(owner, p.Channel, p.Until)
+		}
+	}
+	return wake
+}
+
+// Lapsed ends an Overdue promise for which no earmark will come, unless it has been made anew.
+func (w *Wallet) Lapsed(owner string, until time.Time) {
+	if p, ok := w.state.Promises[owner]; ok && p.Until.Equal(until) {
+		delete(w.state.Promises, owner)
+		w.saveState()
+	}
+}
+
+// promisedBesides leaves out what the same owners have earmarked, which is counted as that.
 func (w *Wallet) promisedBesides(owner string) (sum ln.Sat) {
-	maps.DeleteFunc(w.state.Promises, func(_ string, p promise) bool {
-		left := p.Until.Sub(w.env.Now())
-		return left <= 0 || left > 2*op.PromiseFor // the last leader's clock may have been far ahead
-	})
 	for other, p := range w.state.Promises {
 		if other != owner {
-			sum += p.Amount
+			sum += max(0, p.Amount-w.state.Earmarks[other])
 		}
 	}
 	return sum

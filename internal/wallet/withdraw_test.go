@@ -129,9 +129,22 @@ func TestAQueuedSpliceKeepsCoinsThatItCanUse(t *testing.T) {
 
 func TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes(t *testing.T) {
 	r := funded(t, 1_000_000)
-	r.do(func() { r.w.Promise("a", 900_000) })
+	r.do(func() { r.w.Promise("a", 1, 900_000) })
 	require.Equal(t, op.Busy, r.refusal("k", 900_000))
 	require.Equal(t, op.Busy, r.refusal("all", 0))
-	r.world.Advance(op.PromiseFor + time.Second)
+	var asked []time.Time
+	wait := func(d time.Duration) {
+		r.world.Advance(d)
+		r.do(func() { r.w.Overdue(func(_ string, _ ln.ShortID, until time.Time) { asked = append(asked, until) }) })
+	}
+	wait(op.PromiseFor - time.Second)
+	require.Empty(t, asked)
+	wait(2 * time.Second)
+	r.do(func() { r.w.Promise("a", 1, 10_000) })
+	r.do(func() { r.w.Lapsed("a", asked[0]) })
+	r.do(func() { r.w.Earmark("a", 0) })
+	require.Equal(t, op.Busy, r.refusal("k", 900_000), "old news does not end a promise that was made anew")
+	wait(op.PromiseFor + time.Second)
+	r.do(func() { r.w.Lapsed("a", asked[1]) })
 	r.withdraw("k", 900_000, 0)
 }
