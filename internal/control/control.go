@@ -176,8 +176,8 @@ func (c *control) letter(from group.Index, body any) {
 	switch m := body.(letters.ToControl).(type) {
 	case *letters.OpenChannel:
 		c.openFor(from, m)
-	case *letters.SaleEnded:
-		c.dropUnpaid(m.Channel)
+	case *letters.Unpaid:
+		c.hearUnpaid(m)
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.NeedCoins:

@@ -104,7 +104,7 @@ func (c *control) openUnder(key string) *open {
 
 func (c *control) openFor(shard group.Index, m *letters.OpenChannel) {
 	if m.Sale != nil {
-		if err := c.checkUnpaid(shard, m.Sale); err != nil {
+		if err := c.checkUnpaid(m.Sale); err != nil {
 			c.tell(shard, &letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: true})
 			return
 		}

@@ -25,7 +25,6 @@ const unpaidPrefix = "Ou"
 
 type unpaid struct {
 	Channel, Payer ln.ShortID
-	Shard          group.Index
 	Capacity       ln.Sat
 	Since          int32
 }
@@ -39,7 +38,7 @@ func (o *open) sold() *unpaid {
 	if o.Asker == nil || o.Asker.Sale == nil {
 		return nil
 	}
-	return &unpaid{Channel: o.aliases[0], Payer: o.Asker.Sale.Payer, Shard: o.Asker.Shard, Capacity: o.capacity()}
+	return &unpaid{Channel: o.aliases[0], Payer: o.Asker.Sale.Payer, Capacity: o.capacity()}
 }
 
 func (c *control) loadUnpaid() {
@@ -61,6 +60,15 @@ func (c *control) dropUnpaid(alias ln.ShortID) {
 	}
 }
 
+// hearUnpaid also learns of the channels that format 5 or an override has left uncounted. They are put down to no payer.
+func (c *control) hearUnpaid(m *letters.Unpaid) {
+	if m.Capacity == 0 {
+		c.dropUnpaid(m.Channel)
+	} else if c.unpaid[m.Channel] == nil {
+		c.addUnpaid(&unpaid{Channel: m.Channel, Payer: m.Channel, Capacity: m.Capacity})
+	}
+}
+
 // expireUnpaid reads the store, for its order.
 func (c *control) expireUnpaid(height int32) {
 	for _, u := range group.All[unpaid](c.env, []byte(unpaidPrefix)) {
@@ -71,31 +79,27 @@ func (c *control) expireUnpaid(height int32) {
 }
 
 // checkUnpaid refuses another channel for as long as too many are unpaid. Those that are being opened count.
-func (c *control) checkUnpaid(shard group.Index, sale *letters.Sale) *op.Error {
-	var tied ln.Sat
-	places, owes := 0, false
-	count := func(u *unpaid) {
-		tied, owes = tied+u.Capacity, owes || u.Payer == sale.Payer
-		if u.Shard == shard {
-			places++
-		}
-	}
+func (c *control) checkUnpaid(sale *letters.Sale) *op.Error {
+	var spent, unspent ln.Sat
+	count, owes := len(c.unpaid), false
 	for _, u := range c.unpaid {
-		count(u)
+		spent, owes = spent+u.Capacity, owes || u.Payer == sale.Payer
 	}
-	// The wallet still has the coins of those that are being opened.
-	w := c.wallet.View()
-	limit := (tied + w.Spendable + w.Pending + w.Reserved + w.AnchorReserve) / unpaidShare
 	for _, o := range c.opens {
 		if u := o.sold(); u != nil {
-			count(u)
+			count, unspent, owes = count+1, unspent+u.Capacity, owes || u.Payer == sale.Payer
 		}
 	}
+	if count == 0 {
+		return nil
+	}
+	w := c.wallet.View()
+	tied, limit := spent+unspent, (spent+w.Spendable+w.Pending+w.Reserved+w.AnchorReserve)/unpaidShare
 	switch {
-	case owes && (2*tied >= limit || 2*places >= sale.Places):
-		return op.Errorf(op.Busy, "too many new channels have not been paid for, and the payer's channel has one of them")
-	case tied > 0 && tied >= limit:
-		return op.Errorf(op.Busy, "new channels that have not been paid for hold %d sat, which is all that the wallet can spare", tied)
+	case count >= sale.MaxUnpaid || tied >= limit:
+		return op.Errorf(op.Busy, "too many new channels have not been paid for: %d, with %d sat", count, tied)
+	case owes && (2*count > sale.MaxUnpaid || 2*tied >= limit):
+		return op.Errorf(op.Busy, "too many new channels have not been paid for: %d, with %d sat, and the payer's channel brought some", count, tied)
 	}
 	return nil
 }

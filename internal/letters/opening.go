@@ -15,7 +15,7 @@ type OpenChannel struct {
 	// Tag is the shard's own name for the request.
 	Tag     ln.Hash
 	Channel op.NewChannel
-	// Sale is set if a first payment is to pay for the channel. It then counts as unpaid until a SaleEnded.
+	// Sale is set if a first payment is to pay for the channel. It then counts as unpaid until an Unpaid says otherwise.
 	Sale *Sale `cbor:",omitempty"`
 }
 
@@ -23,12 +23,15 @@ type OpenChannel struct {
 type Sale struct {
 	// Payer is the channel that the payment came in by, or zero if it is our own.
 	Payer ln.ShortID
-	// Places is how many unpaid channels the shard may have.
-	Places int
+	// MaxUnpaid is the seller's.
+	MaxUnpaid int
 }
 
-// SaleEnded says that a channel has been paid for, or is gone.
-type SaleEnded struct{ Channel ln.ShortID }
+// Unpaid says that a channel has yet to be paid for, or with no Capacity that it has been, or is gone.
+type Unpaid struct {
+	Channel  ln.ShortID
+	Capacity ln.Sat
+}
 
 // ChannelOpened says that the funding transaction is stored and will never be replaced, or that there is none.
 type ChannelOpened struct {
@@ -42,7 +45,7 @@ type ChannelOpened struct {
 }
 
 func (*OpenChannel) toControl() {}
-func (*SaleEnded) toControl()   {}
+func (*Unpaid) toControl()      {}
 func (*ChannelOpened) toShard() {}
 
 // CheckUnasked refuses a channel that no operator has asked for, while a plain funding of it would cost over a quarter of its size.
@@ -54,4 +57,4 @@ func CheckUnasked(market ln.FeeRate, size ln.Sat) *op.Error {
 	return nil
 }
 
-func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}, &SaleEnded{}) }
+func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}, &Unpaid{}) }

@@ -20,6 +20,8 @@ import (
 const (
 	// reopenAfter paces the tries at one order's channel.
 	reopenAfter = time.Second
+	// asksPerReview bounds the work that the orders which it refuses make for the control group.
+	asksPerReview = 10
 	// fundingMargin and a fiftieth of the rest pay for our reserve and the commitment's fee.
 	fundingMargin ln.Sat = 30_000
 	leastCapacity ln.Sat = 100_000
@@ -80,35 +82,15 @@ func (o *order) payer(f *firstPayment) ln.ShortID {
 	return htlc.CameBy(largest.Origin)
 }
 
-// unpaidPlaces is the shard's share of MaxUnpaid.
-func (s *shard) unpaidPlaces() int { return (s.Sell.MaxUnpaid + s.Shards - 1) / s.Shards }
-
-// unpaidRoom is how many more channels the shard may open before one is paid for.
-func (s *shard) unpaidRoom() int {
-	if s.Sell == nil {
-		return 0
-	}
-	room := s.unpaidPlaces() - len(s.orders.opening)
-	for _, e := range s.channels {
-		if e.Unpaid() { // closing ones too, or a peer could make room by closing
-			room--
-		}
-	}
-	return room
-}
-
-func (s *shard) pursue(o *order, room *int) {
+// pursue takes from asks if it asks for a channel.
+func (s *shard) pursue(o *order, asks *int) {
 	now, tip := s.shared.Now, int64(s.blocks.Tip())
 	if o.Opening == 0 && !o.Opened && !now.Before(o.Quote.Expires()) {
 		s.refuseParts(o, errNoChannel, func(*orderPart) bool { return true })
 	}
 	f := o.complete()
-	if f != nil && !now.Before(f.until) && !o.Opened {
-		if o.withheld != "" {
-			s.shortfall(o.Peer, o.ID, f.amount, o.withheld)
-		} else if *room <= 0 && o.Opening == 0 {
-			s.shortfall(o.Peer, o.ID, f.amount, "too many new channels have not been paid for")
-		}
+	if f != nil && !now.Before(f.until) && o.withheld != "" {
+		s.shortfall(o.Peer, o.ID, f.amount, o.withheld)
 	}
 	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
 	r, late := s.peers[o.Peer], errAbsent(o.ID)
@@ -152,8 +134,8 @@ func (s *shard) pursue(o *order, room *int) {
 		}
 	case s.awaitsRoom(r, o, f):
 		o.hinder(now)
-	case *room > 0 && !now.Before(o.retryAt):
-		*room--
+	case *asks > 0 && s.Sell != nil && !now.Before(o.retryAt):
+		*asks--
 		s.openFor(o, f, ordered)
 	}
 }
@@ -264,7 +246,7 @@ func (s *shard) openFor(o *order, f *firstPayment, ordered ln.Msat) {
 	}
 	s.tell(&letters.OpenChannel{
 		Tag: tagOf(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true},
-		Sale: &letters.Sale{Payer: o.payer(f), Places: s.unpaidPlaces()},
+		Sale: &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.Sell.MaxUnpaid},
 	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
@@ -276,7 +258,7 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 		return
 	}
 	if e := s.byAlias[m.Channel]; m.Failure == nil && (e == nil || e.Gone()) {
-		s.tell(&letters.SaleEnded{Channel: m.Channel})
+		s.tell(&letters.Unpaid{Channel: m.Channel})
 	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
 	if o == nil { // an override has lost it, and the channel is closed as unpaid
@@ -306,10 +288,19 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	}
 }
 
+// tellUnpaid is for a new leader.
+func (s *shard) tellUnpaid() {
+	for _, e := range s.channels {
+		if e.Unpaid() {
+			s.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
+		}
+	}
+}
+
 // endSale tells the control group when a channel that we opened for an order has been paid for, or is gone.
 func (s *shard) endSale(e *entry) {
 	if e.Opener && e.Opening.ZeroConf != nil {
-		s.tell(&letters.SaleEnded{Channel: e.Alias})
+		s.tell(&letters.Unpaid{Channel: e.Alias})
 	}
 }
 

@@ -213,11 +213,11 @@ func (s *shard) tickOrders() {
 	}
 	active := b.active
 	b.active, b.review = nil, time.Time{}
-	room := s.unpaidRoom()
-	// Orders that are refused again and again must not take the room from one that has had no try.
+	asks := asksPerReview
+	// Orders that are refused again and again must not take the turn of one that has had no try.
 	slices.SortStableFunc(active, func(a, b *order) int { return a.retryAt.Compare(b.retryAt) })
 	for _, o := range active {
-		s.pursue(o, &room)
+		s.pursue(o, &asks)
 		o.isActive = len(o.Parts) > 0
 		if o.isActive {
 			b.active, b.review = append(b.active, o), now.Add(reviewEvery)

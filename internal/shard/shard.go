@@ -156,6 +156,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.loadParked(old)
 		s.loadOrders(old)
+		s.tellUnpaid()
 		s.recallOnions()
 		s.startSearch()
 		return s

@@ -119,3 +119,18 @@ func TestNewUsersOfOnePayerTakeTurnsAtASmallWallet(t *testing.T) {
 	}
 	require.Empty(t, m.hub.Control().Keys("Ou"))
 }
+
+func TestUnpaidChannelsThatAreNotOnRecordAreCountedAtAStart(t *testing.T) {
+	m := newMarket(t, func(terms *lsps.Terms) { terms.MaxUnpaid = 2 })
+	m.refuse(m.payer.Node, 2, firstAmount)
+	control := m.hub.Control()
+	for _, key := range control.Keys("Ou") {
+		control.Env().Delete([]byte(key))
+	}
+	control.Step()
+	control.Commit()
+	m.hub.Crash()
+	m.Heal()
+	m.refuse(m.hub, 2, firstAmount)
+	require.Len(t, m.sold(), 2)
+}
