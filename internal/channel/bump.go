@@ -2,6 +2,7 @@ package channel
 
 import (
 	"cmp"
+	"fmt"
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -50,10 +51,14 @@ func (c *Channel) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Err
 	if least := splice.ReplacingFeeRate(last.Tx.FeeRate); rate < least {
 		return false, op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
 	}
+	limit := cmp.Or(feeLimit, s.defaultLimit())
+	if last.Withdrawn && !c.Request.carried() && c.lacksFeeAt(rate) {
+		c.coinBringer(fmt.Sprintf("replace %v, %d", last.OutPoint.Hash, c.serial()), limit).bringCoin()
+	}
 	if r := c.Request.direct(); r != nil && feeLimit != 0 {
 		r.FeeLimit = feeLimit
 	}
-	s.bump = &bump{rate: rate, limit: cmp.Or(feeLimit, s.defaultLimit())}
+	s.bump = &bump{rate: rate, limit: limit}
 	return false, nil
 }
 

@@ -303,6 +303,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Stage == confirming {
 		c.Opening.advance()
 	}
+	c.failWithoutCommitment()
 	if c.Stage == active {
 		c.announceFates()
 		wake = c.expireSettlement()

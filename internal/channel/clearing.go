@@ -29,15 +29,20 @@ func (s *standardSplice) clearWithdrawn() {
 	next := splice.NextFeeRate(k.Tx.FeeRate)
 	least, most := max(next, rateThatPays(owed, initiatorWeight)), rateThatPays(k.FeeLimit, initiatorWeight)
 	rate, weight := min(max(c.env.FeeRate, least), most), initiatorWeight
-	if c.checkOwnDelta(-rate.Fee(weight), c.commits.Newest(), false) != nil && s.bringCoin(k) {
+	var payer *request
+	if c.lacksFeeAt(rate) {
+		payer = c.coinBringer(fmt.Sprintf("replace %v", k.OutPoint.Hash), k.FeeLimit)
+	}
+	if payer != nil {
 		weight += bolt3.KeyInputWeight
 		least = max(next, rateThatPays(owed, weight)+1)
-		most = rateThatPays(c.Request.FeeLimit, weight+bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{})))
+		most = rateThatPays(payer.FeeLimit, weight+bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{})))
 	}
 	if least > most { // the peer may have chosen that fee, and never pays it
 		s.notCleared(fmt.Sprintf("a replacement would pay %d sat, which is over the fee limit", least.Fee(weight)))
 		return
 	}
+	payer.bringCoin()
 	s.bump = &bump{rate: min(max(c.env.FeeRate, least), most), limit: k.FeeLimit, clears: true}
 }
 
@@ -46,25 +51,37 @@ func rateThatPays(fee ln.Sat, weight ln.Weight) ln.FeeRate {
 	return ln.FeeRate(fee * 1000 / ln.Sat(weight))
 }
 
-// bringCoin has the wallet pay for a replacement that our balance cannot. That takes a splice-in: the user's if one
-// is waiting, or else, once, the least that there can be.
-func (s *standardSplice) bringCoin(k *standardCandidate) bool {
-	c, key := s.c, fmt.Sprintf("replace %v", k.OutPoint.Hash)
-	if c.Request == nil && FinishedSplice(c.env.Store, c.Alias, key) == nil {
-		c.returnCoins()
-		c.Request = &request{
-			Splice: op.Splice{Key: key, Channel: c.Alias, Amount: splice.MinOutput, FeeLimit: k.FeeLimit, Created: c.env.Now},
-			ID:     c.serial(), Mode: op.SpliceJoin, Clears: true, c: c,
+// lacksFeeAt reports whether our balance cannot pay for an empty replacement.
+func (c *Channel) lacksFeeAt(rate ln.FeeRate) bool {
+	return c.checkOwnDelta(-rate.Fee(initiatorWeight), c.commits.Newest(), false) != nil
+}
+
+// coinBringer returns the splice-in by which the wallet could pay for a replacement, or nil. That is the user's if one is
+// waiting, or else, once for a key, the least that there can be. It changes nothing.
+func (c *Channel) coinBringer(key string, limit ln.Sat) *request {
+	r := c.Request
+	if r == nil && FinishedSplice(c.env.Store, c.Alias, key) == nil {
+		return &request{
+			Splice: op.Splice{Key: key, Channel: c.Alias, Amount: splice.MinOutput, FeeLimit: limit, Created: c.env.Now},
+			Mode:   op.SpliceJoin, Clears: true, c: c,
 		}
 	}
-	r := c.Request
 	if r == nil || r.Amount <= 0 || r.Inbound != 0 || r.Sale != nil {
-		return false
+		return nil
 	}
-	if r.settling() != nil { // no settlement can take the channel before this is over
+	return r
+}
+
+// bringCoin puts a coinBringer, which may be nil, into the next replacement.
+func (r *request) bringCoin() {
+	switch {
+	case r == nil:
+	case r.c.Request == nil:
+		r.c.returnCoins()
+		r.ID, r.c.Request = r.c.serial(), r
+	case r.settling() != nil: // no settlement can take the channel before this is over
 		r.Mode = op.SpliceNow
 	}
-	return true
 }
 
 func (s *standardSplice) notCleared(why string) {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -200,4 +201,59 @@ func TestAnOldDiskDoesNotWithdrawASpliceThatHasBeenMined(t *testing.T) {
 	w.Must(alice.Splice().Status != op.SpliceFailed, "it has not failed", alice.Splice())
 	reunite(w)
 	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+}
+
+// withdrawnAtItsQuote leaves an end with no balance and a withdrawn splice-in, whose fee limit no replacement can keep.
+func withdrawnAtItsQuote(t *testing.T) (*rig.World, *rig.End) {
+	t.Helper()
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
+	w.Fund([]*rig.Node{hub}, 4*rig.Coin, 4*rig.Coin)
+	w.Fund([]*rig.Node{phone}, 900_000, 900_000)
+	e := w.Open(hub, rig.Capacity, 0, phone)[0].Far
+	request := op.RequestSplice{Key: w.Key(), Channel: e.Alias, Amount: 300_000, Mode: op.SpliceNow}
+	request.FeeLimit = rig.Ask[op.SpliceQuote](phone, rig.Ask[op.PriceSplice](phone, &op.QuoteSplice{Request: request})).Fee
+	e.Far.Out.HoldAt(lnwire.TypeTxSignatures)
+	rig.Ask[op.Splice](phone, &request)
+	w.Run()
+	e.Wire.Cut()
+	w.Mine(150)
+	rig.Equal(w, "status", e.Splice().Status, op.SpliceFailed)
+	reunite(w)
+	return w, e
+}
+
+func TestTheNextSpliceInEndsOneThatWasWithdrawnAtItsQuote(t *testing.T) {
+	t.Parallel()
+	w, e := withdrawnAtItsQuote(t)
+	e.Request(200_000, op.SpliceAuto)
+	reunite(w)
+	e.Agree(0)
+	rig.Equal(w, "balance", e.View().Local.Sat(), 200_000)
+}
+
+func TestABumpBringsACoinToEndAWithdrawnSplice(t *testing.T) {
+	t.Parallel()
+	w, e := withdrawnAtItsQuote(t)
+	e.Call(&op.Close{Channel: e.Alias})
+	w.Mine(200)
+	w.Must(e.View().Alarm != "", "there is an alarm")
+	bump := e.Call(&op.BumpSplice{Channel: e.Alias, FeeRate: 2 * market, FeeLimit: 10_000})
+	w.Advance(rest)
+	rig.Answer[op.Channel](w, bump)
+	reunite(w)
+	reunite(w)
+	rig.Equal(w, "status", e.View().Status, op.ChannelClosed)
+}
+
+func TestAWithdrawnSpliceIsReplacedOnAChannelOfTheLeastSize(t *testing.T) {
+	t.Parallel()
+	w, alice := halfSignedSpliceIn(t, rig.Options{Accept: channel.Acceptance{MinCapacity: rig.Capacity}})
+	w.Mine(144)
+	reunite(w)
+	alice.Agree(0)
+	size := alice.View().Capacity
+	alice.Request(-50_000, op.SpliceNow)
+	reunite(w)
+	rig.Equal(w, "capacity after a splice-out", alice.View().Capacity, size)
 }

@@ -195,7 +195,7 @@ func (r *resolver) greet(conn *Conn) {
 	if c.Closing.Forced && !c.Recovers() && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
 		conn.Out = append(conn.Out, c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))})
 		// A splice changes no number, so a peer that has just started would take ours for current, and leave the close to us.
-		if c.Closing.Progress.Kind == onchain.Lost && conn.Init.Has(lnwire.Settlements) {
+		if c.onlyPeerCanClose() && conn.Init.Has(lnwire.Settlements) {
 			conn.Out = append(conn.Out, Disown(c.env, c.numbers())...)
 		}
 	}

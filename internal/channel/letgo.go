@@ -84,7 +84,7 @@ func (s *standardSplice) recall() {
 		if k.Request != r.ID {
 			continue
 		}
-		if k.Withdrawn || k.Height == 0 || c.env.Height < k.Height+stuckBlocks || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
+		if k.Withdrawn || !k.overdue(c.env) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
 			return
 		}
 		held = append(held, k)

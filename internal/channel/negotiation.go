@@ -88,7 +88,7 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 		f.RemoteKey = *key
 	}
 	f.Stake, f.Capacity = c.standardStake(n.share.Delta, delta), c.Funding.Capacity+n.share.Delta+delta
-	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.checkOpenerStays(f), c.env.Accept.checkSize(f.Capacity, delta)); err != nil {
+	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.checkOpenerStays(f), n.checkSize(delta)); err != nil {
 		return err
 	}
 	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.output())
@@ -107,6 +107,14 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 		n.builder.AddOutput(out)
 	}
 	return nil
+}
+
+// checkSize holds the peer's contribution to our bounds, unless it only pays for an empty replacement. Nothing else ends a withdrawn splice.
+func (n *negotiation) checkSize(delta ln.Sat) error {
+	if !n.initiator && n.c.splice.candidateCount() > 0 && delta < 0 && -delta <= n.rate.Fee(initiatorWeight) {
+		return nil
+	}
+	return n.c.env.Accept.checkSize(n.funding.Capacity, delta)
 }
 
 func (n *negotiation) takeTurn() {

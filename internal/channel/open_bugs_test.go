@@ -49,6 +49,12 @@ func TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation(t *testing.T) {
 	openbugs.Expect(t, "seams-7", v.Online && !v.Paused, "the channel carries payments before the coin's return is final", v.Paused)
 }
 
+func TestOpenBugASpliceInThatIsWithdrawnAtItsQuoteIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	_, e := withdrawnAtItsQuote(t)
+	openbugs.Expect(t, "joints-2", len(e.View().Candidates) == 0, "a withdrawn splice-in ends by itself", e.View().Alarm)
+}
+
 func TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit(t *testing.T) {
 	t.Parallel()
 	w, alice, _ := rig.Pair(t, rig.Options{})

@@ -74,6 +74,41 @@ func TestACoinIsRecalledFromASpliceThatThePeerWithholds(t *testing.T) {
 	paysBothWays(alice)
 }
 
+func TestARecallHoldsUpNoPaymentOnceThePeerSigns(t *testing.T) {
+	everywhere(t, 5, func(t *testing.T, strike func(*rig.World, *rig.End)) {
+		w, alice, bob := standardPair(t)
+		joinAndSign(w, alice, bob)
+		alice.Wire.Cut()
+		w.Chain.SetFeeRate(2 * market)
+		w.Must(w.Chain.Submit(bob.Broadcast[len(bob.Broadcast)-1]) == nil, "Bob's splice waits in the mempool")
+		alice.Mute = true
+		w.Mine(145)
+		w.Must(len(alice.Broadcast) > 0 && alice.Splice().Status == op.SplicePending, "her coin's return is not mined")
+		strike(w, alice)
+		w.Heal()
+		calm(w)
+		paysBothWays(alice)
+		w.Chain.SetFeeRate(market)
+		reunite(w)
+		alice.Agree(0)
+		rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+	})
+}
+
+func TestAnEndThatWasAwayItselfTriesThePeerBeforeItRecalls(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	joinAndSign(w, alice, bob)
+	alice.Stop()
+	w.Mine(150)
+	alice.Restart()
+	w.Run()
+	reunite(w)
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+	rig.Equal(w, "capacity", alice.View().Capacity, rig.Capacity+600_000)
+	rig.Equal(w, "replacements", len(rig.Sent[*lnwire.TxInitRBF](alice.Out)), 0)
+}
+
 func TestASpliceThatBeatsItsRecallIsCarriedOut(t *testing.T) {
 	t.Parallel()
 	w, alice, bob := standardPair(t)

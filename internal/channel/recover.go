@@ -63,8 +63,7 @@ func (c *Channel) Reestablishes() bool { return c.Stored() && c.Stage < onChain 
 
 // NeedsPeerToClose reports whether, given the peer's numbers, only its commitment can end the channel.
 func (c *Channel) NeedsPeerToClose(m *lnwire.ChannelReestablish) bool {
-	kind := c.Closing.Progress.Kind
-	return c.Stored() && !c.Recovers() && (kind == onchain.Lost || kind == onchain.Unspent && errors.Is(c.checkNumbers(m), errBehind))
+	return c.Stored() && !c.Recovers() && (c.onlyPeerCanClose() || c.Closing.Progress.Kind == onchain.Unspent && errors.Is(c.checkNumbers(m), errBehind))
 }
 
 // LostHTLCs counts the HTLCs in a stand-in's commitment. Anybody can pay us in the shape of one, so on a

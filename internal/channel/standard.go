@@ -275,7 +275,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		k.Aborted = true
 		c.session.negotiator.abort(requestCancelled)
 		return nil
-	case k.Withdrawn && !c.env.conflicted(&k.candidate):
+	case k.Withdrawn && k.Phase == inputsUnsigned && !c.env.conflicted(&k.candidate):
 		return nil // it repeats them when the pause has run out
 	case k.Phase == inputsUnsigned && s.beaten(k):
 		return nil // the peer has signed and cannot abort, so the lock must end this round

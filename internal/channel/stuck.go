@@ -12,6 +12,9 @@ const stuckBlocks = 144
 // stuck says why the open splice may never end by itself, or returns "". Our signatures cannot be taken
 // back, so only a transaction that spends the funding ends it, and which one is the operator's choice.
 func (c *Channel) stuck() string {
+	if c.lacksCommitment() {
+		return noCommitment
+	}
 	if c.Stage != active || c.splice.candidateCount() == 0 {
 		return ""
 	}

@@ -112,6 +112,9 @@ func (s *State) SigsOn(f *Funding) *bolt3.Sigs {
 	return nil
 }
 
+// SignedOn reports whether SigsOn has any.
+func (s *State) SignedOn(f *Funding) bool { return findSigs(s.sigs, f) != nil }
+
 // fundings visits the current funding, then the candidates.
 func (s *State) fundings(yield func(*Funding) bool) {
 	if !yield(s.funding) {
