@@ -178,6 +178,8 @@ func TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws(t *testing.T) {
 			w.Heal()
 			paysBothWays(alice)
 		}
+		w.Mine(1)
+		w.Must(peerIsThere || len(w.Chain.Mempool()) == 1, "the next block begins the return of her coin")
 		w.Mine(3)
 		rig.Equal(w, "status", alice.Splice().Status, want)
 	}

@@ -45,6 +45,7 @@ func (p *part) letGo(dead func(*candidate) bool) {
 // letGo frees our request from candidates that are dead, and withdraws it from one that has stood half signed for long.
 func (s *standardSplice) letGo() {
 	c := s.c
+	s.giveUpUnsigned()
 	for _, k := range s.Candidates {
 		// The wallet misses a spend of the peer's coin from before it was given the transaction.
 		if k.Phase == inputsComplete && !k.disowned && c.env.conflicted(&k.candidate) {
@@ -57,11 +58,21 @@ func (s *standardSplice) letGo() {
 		}
 	}
 	s.recall()
-	if k := s.withdrawable(); k != nil && k.overdue(c.env) {
+	s.clearWithdrawn()
+}
+
+// giveUpUnsigned fails our request once the peer has had its time. One that does not let us refuse would keep the channel paused
+// for our signatures. So the request stays until the return of its coins is final, and until then we can still sign.
+func (s *standardSplice) giveUpUnsigned() {
+	c, k := s.c, s.withdrawable()
+	switch {
+	case k == nil || !k.Withdrawn && !k.overdue(c.env):
+	case c.Withdraws || k.Withdrawn && c.env.conflicted(&k.candidate):
 		s.withdraw(k)
 		c.Request.finish(op.SpliceFailed, "the peer never finished signing it")
+	default:
+		s.takeCoinsBack(k)
 	}
-	s.clearWithdrawn()
 }
 
 // overdue reports whether the peer has had its time to finish signing. If we were the ones away, it has until the next block.
@@ -119,12 +130,18 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 // withdraw frees our request from the candidate. To drop that is no way out: the peer may have signed its inputs, and then
 // cannot. If it lets us refuse, we never sign. Otherwise we spend our coins back, and sign once the transaction can never confirm.
 func (s *standardSplice) withdraw(k *standardCandidate) {
-	k.Withdrawn, k.Request, k.FeeLimit = true, 0, s.c.Request.FeeLimit
 	if s.c.Withdraws {
 		k.Coins = nil
-	} else {
+	}
+	s.takeCoinsBack(k)
+	k.Request = 0
+}
+
+func (s *standardSplice) takeCoinsBack(k *standardCandidate) {
+	if !k.Withdrawn && len(k.Coins) > 0 {
 		s.spendBack(k.Coins)
 	}
+	k.Withdrawn, k.FeeLimit = true, s.c.Request.FeeLimit
 }
 
 // release frees a request that is to be cancelled from its candidates, as far as it can.

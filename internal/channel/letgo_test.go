@@ -15,6 +15,9 @@ func TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer(t *testing.T) {
 	for _, lost := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
 		for _, cancel := range []bool{false, true} {
 			for _, early := range []bool{false, true} {
+				if early && !cancel {
+					continue // TestASpliceInWhoseCoinIsOnItsWayBackCanStillBeSigned
+				}
 				w, alice, bob := standardPair(t)
 				before := alice.Wallet().Spendable
 				bob.Out.HoldAt(lost)
@@ -54,6 +57,52 @@ func TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The peer is not spliced, and returns just after Alice has begun to spend her coin back.
+func TestASpliceInWhoseCoinIsOnItsWayBackCanStillBeSigned(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
+		for _, spliceWins := range []bool{false, true} {
+			w, alice, bob := standardPair(t)
+			before := alice.Wallet().Spendable
+			bob.Out.HoldAt(lost)
+			alice.Request(300_000, op.SpliceNow)
+			w.Run()
+			alice.Wire.Cut()
+			w.Mine(144)
+			alice.Crash()
+			w.Must(len(w.Chain.Mempool()) == 1 && alice.Splice().Status == op.SpliceNegotiating, "the request stays while its coin's return is not final", alice.Splice())
+			w.Heal()
+			w.Advance(3 * time.Second)
+			paysBothWays(alice)
+			if spliceWins {
+				w.Must(w.Chain.Force(bob.Broadcast[len(bob.Broadcast)-1]) == nil, "Bob has the whole splice")
+			}
+			reunite(w)
+			reunite(w)
+			alice.Agree(0)
+			rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+			rig.Equal(w, "capacity", alice.View().Capacity, rig.Capacity+300_000)
+			wallet := alice.Wallet()
+			w.Must(wallet.Reserved+wallet.Pending == 0 && wallet.Spendable > before-300_000-alice.Splice().Fee-1000, "it has been paid once", wallet)
+			paysBothWays(alice)
+		}
+	}
+}
+
+func TestASpliceInCanBeCancelledWhileItsCoinIsOnItsWayBack(t *testing.T) {
+	t.Parallel()
+	w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
+	w.Mine(144)
+	rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
+	w.Heal()
+	w.Advance(3 * time.Second)
+	w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
+	reunite(w)
+	reunite(w)
+	alice.Agree(0)
+	w.Must(alice.View().Capacity < rig.Capacity, "her coin has stayed out", alice.View())
 }
 
 func TestABumpWithoutARequestKeepsToItsLimit(t *testing.T) {

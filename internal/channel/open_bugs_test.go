@@ -41,8 +41,8 @@ func TestOpenBugAPeerKeepsASignedSpliceOpen(t *testing.T) {
 func TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation(t *testing.T) {
 	t.Parallel()
 	w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
-	w.Mine(144)
-	rig.Equal(w, "status", alice.Splice().Status, op.SpliceFailed)
+	w.Mine(36)
+	rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
 	w.Heal()
 	w.Advance(rest)
 	v := alice.View()

@@ -46,8 +46,8 @@ type standardCandidate struct {
 	Vouched bool
 	askedAt int32
 	looked  bool
-	// Withdrawn says that we sign only once a spend of Coins elsewhere is final, and never if it has none. It was last replaced at clearedAt.
-	// FeeLimit is then that of its request.
+	// Withdrawn says that Coins are being spent elsewhere. Once its request has ended, we sign only when that is final, and never
+	// if it has none. It was last replaced at clearedAt. FeeLimit is then that of its request.
 	Withdrawn bool
 	clearedAt int32
 	FeeLimit  ln.Sat
@@ -275,7 +275,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		k.Aborted = true
 		c.session.negotiator.abort(requestCancelled)
 		return nil
-	case k.Withdrawn && k.Phase == inputsUnsigned && !c.env.conflicted(&k.candidate):
+	case k.Withdrawn && k.Phase == inputsUnsigned && k.Request == 0 && !c.env.conflicted(&k.candidate):
 		return nil // it repeats them when the pause has run out
 	case k.Phase == inputsUnsigned && s.beaten(k):
 		return nil // the peer has signed and cannot abort, so the lock must end this round
